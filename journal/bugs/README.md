@@ -216,6 +216,8 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 410 | [An `up` that failed replaced the provider that its folder remembered](410-refused-up-replaces-the-provider.md) | Fixed |
 | 411 | [The repeat of a forgotten request took any refusal for its answer](411-repeat-of-a-forgotten-call-is-not-in-doubt.md) | Fixed |
 | 412 | [One digest named the effects of four different transfers](412-one-digest-for-two-transfers.md) | Fixed |
+| 413 | [A bare key that was rotated as in release 0.1.0 stopped all payments](413-overwritten-key-stops-all-calls.md) | Fixed |
+| 414 | [A program's own error was taken for a runtime error](414-own-error-taken-for-a-fault.md) | Fixed |
 | 420 | [A barred request was told that it was rejected, and its pending take was sold twice](420-barred-request-is-refused.md) | Fixed |
 | 421 | [A sale between the count and `lower` put a sold unit back on sale](421-sale-between-count-and-lower.md) | Fixed |
 | 422 | [A workflow that may have paid in what was forgotten was refused by a runtime error](422-fault-after-a-recovery-is-a-refusal.md) | Fixed |

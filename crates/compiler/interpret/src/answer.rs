@@ -8,12 +8,19 @@ use crate::Fault;
 pub struct Answer {
     pub status: u16,
     pub body: Json,
+    /// Whether this is how the runtime ends an event that has done nothing: at a runtime error, or by a cancellation. It is
+    /// false of a program's own error, however that is worded.
+    pub denies_effects: bool,
 }
 
 impl Answer {
+    pub fn new(status: u16, body: Json) -> Answer {
+        Answer { status, body, denies_effects: false }
+    }
+
     /// A problem document (RFC 9457).
     pub fn problem(status: u16, code: &str, detail: &str) -> Answer {
-        Answer { status, body: json!({ "status": status, "code": code, "detail": detail }) }
+        Answer::new(status, json!({ "status": status, "code": code, "detail": detail }))
     }
 
     /// The answer for an event that is still running when its client's time limit has passed.
@@ -29,12 +36,8 @@ impl Answer {
 
     /// The answer for a workflow with no lasting effect that an operator has ended.
     pub fn cancelled() -> Answer {
-        Answer::problem(409, "cancelled", "An operator cancelled this request while it was waiting.")
-    }
-
-    /// Whether this is how a workflow ends that has done nothing: at a runtime error, or by a cancellation.
-    pub(crate) fn denies_effects(&self) -> bool {
-        (self.status, self.code()) == (422, Some("out_of_range")) || *self == Answer::cancelled()
+        let detail = "An operator cancelled this request while it was waiting.";
+        Answer { denies_effects: true, ..Answer::problem(409, "cancelled", detail) }
     }
 
     /// The `code` of a problem document.
@@ -62,6 +65,6 @@ impl From<Fault> for Answer {
             Fault::BadAddress => "A text in this request cannot be part of the address of an external call.",
             Fault::OverBudget => "This request needs more work or memory than one request may use.",
         };
-        Answer::problem(422, "out_of_range", detail)
+        Answer { denies_effects: true, ..Answer::problem(422, "out_of_range", detail) }
     }
 }

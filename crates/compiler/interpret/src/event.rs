@@ -213,7 +213,7 @@ impl<'p> Event<'p> {
 
     fn tell(&mut self, answer: Answer) -> Next {
         self.own_answer = Some(answer.clone());
-        Next::Answer(if self.changed_before_once && answer.denies_effects() { Answer::partly_done() } else { answer })
+        Next::Answer(if self.changed_before_once && answer.denies_effects { Answer::partly_done() } else { answer })
     }
 
     /// Evaluates the next step as far as that can be done without the world.
@@ -375,7 +375,7 @@ impl<'p> Event<'p> {
     fn answer(&mut self) -> Result<Answer, Fault> {
         Ok(match self.end {
             End::Reply { status, body, .. } => {
-                Answer { status: *status, body: self.scope.send(body)?.to_json(&body.ty, self.scope.context.program) }
+                Answer::new(*status, self.scope.send(body)?.to_json(&body.ty, self.scope.context.program))
             }
             End::Error { status, code, detail, .. } => Answer::problem(*status, code, self.scope.send(detail)?.text()),
         })

@@ -36,7 +36,7 @@ impl Context<'_> {
     pub fn route(&self, http: HttpRequest) -> Result<Routed, Answer> {
         let (path, query) = http.target.split_once('?').unwrap_or((http.target, ""));
         if (http.method, path) == ("GET", "/healthz") {
-            return Err(Answer { status: 200, body: json!({}) });
+            return Err(Answer::new(200, json!({})));
         }
         let found = (self.program.requests.iter().enumerate())
             .filter(|(_, request)| request.method.name() == http.method)

@@ -280,6 +280,32 @@ pub struct Request<'a> {
 
 pub const MAX_BODY: usize = 64 * 1024;
 
+/// Why an expression or a step gives no value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// An overflow, a division by zero or a negative amount.
+    OutOfRange,
+    OverBudget,
+    BadAddress,
+    /// The role that ran a fold's update does not say which of the others it met.
+    InUpdate,
+}
+
+impl Fault {
+    const ALL: [Fault; 4] = [Fault::OutOfRange, Fault::OverBudget, Fault::BadAddress, Fault::InUpdate];
+
+    /// The answer of an event that has met this before it had stored anything.
+    pub fn reply(self) -> Reply {
+        let detail = match self {
+            Fault::OutOfRange => "A number in this request, or one computed from it, is out of range.",
+            Fault::OverBudget => "This request needs more work or memory than one request may use.",
+            Fault::BadAddress => "A text in this request cannot be part of the address of an external call.",
+            Fault::InUpdate => "This request would put a number out of range, or make a stored value too large.",
+        };
+        Reply::plain_problem(422, "out_of_range", detail)
+    }
+}
+
 impl Reply {
     /// The 503 answer, which promises that this attempt stored nothing, and never will.
     pub fn refused(detail: &str) -> Reply {
@@ -310,18 +336,49 @@ impl Reply {
 
     /// The answer of an event that went over its budget before it had stored anything.
     pub fn over_budget() -> Reply {
-        Reply::plain_problem(422, "out_of_range", "This request needs more work or memory than one request may use.")
+        Fault::OverBudget.reply()
     }
 
     /// Whether this is how the runtime ends a workflow that has done nothing: at a runtime error, or by a cancellation.
-    pub(crate) fn denies_effects(&self) -> bool {
-        self.status == 422 && self.body.starts_with(br#"{"status":422,"code":"out_of_range","#)
-            || self.status == 409 && *self == Reply::cancelled()
+    ///
+    /// A stored answer is only a status and a body, so the very bytes of these few say what kind they are. They must never
+    /// be reworded, and no [program's error](Reply::into_programs_own) has them.
+    pub fn denies_effects(&self) -> bool {
+        match self.status {
+            422 => Fault::ALL.iter().any(|fault| *self == fault.reply()),
+            409 => *self == Reply::cancelled(),
+            _ => false,
+        }
+    }
+
+    /// Keeps an error that a program has worded from passing for the runtime's, by a line break that JSON ignores.
+    pub fn into_programs_own(self) -> Reply {
+        if self.denies_effects() { Reply { body: [&self.body[..], b"\n"].concat().into(), ..self } } else { self }
     }
 
     /// Builds a problem document. `detail` is inserted as it is, so it must need no JSON escaping.
     fn plain_problem(status: u16, code: &str, detail: &str) -> Reply {
         let body = format!(r#"{{"status":{status},"code":"{code}","detail":"{detail}"}}"#);
         Reply { status, body: body.into_bytes().into() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_refusals_that_format_18_stored_are_known_for_the_runtimes_and_a_programs_copies_are_not() {
+        for (status, code, detail) in [
+            (422, "out_of_range", "A number in this request, or one computed from it, is out of range."),
+            (422, "out_of_range", "This request needs more work or memory than one request may use."),
+            (422, "out_of_range", "A text in this request cannot be part of the address of an external call."),
+            (422, "out_of_range", "This request would put a number out of range, or make a stored value too large."),
+            (409, "cancelled", "An operator cancelled this request while it was waiting."),
+        ] {
+            let body = format!(r#"{{"status":{status},"code":"{code}","detail":"{detail}"}}"#);
+            let stored = Reply { status, body: body.into_bytes().into() };
+            assert!(stored.denies_effects() && !stored.into_programs_own().denies_effects(), "{detail}");
+        }
     }
 }

@@ -45,9 +45,7 @@ async fn respond(
         body: &read_body(body).await?,
     };
     let answer = match events.context.route(http) {
-        _ if (http.method, head.uri.path()) == ("GET", "/openapi.json") => {
-            Answer { status: 200, body: openapi.clone() }
-        }
+        _ if (http.method, head.uri.path()) == ("GET", "/openapi.json") => Answer::new(200, openapi.clone()),
         Err(answer) => answer,
         Ok(routed) => {
             let flow = &events.context.program.requests[routed.request].flow;

@@ -51,3 +51,35 @@ fn the_reference_refuses_no_request_that_has_changed_something() {
     let service = Service::run(PROGRAM, &settings);
     assert_neither_is_refused(&Client(service.address));
 }
+
+/// Each is asked twice, since a repeat is given the stored answer.
+fn assert_own_errors_are_told_as_written(client: &Client) {
+    let details = [
+        "Mine.",
+        "This request needs more work or memory than one request may use.",
+        "A number in this request, or one computed from it, is out of range.",
+        "An operator cancelled this request while it was waiting.",
+    ];
+    for (route, status, code) in [("objections", 422, "out_of_range"), ("withdrawals", 409, "cancelled")] {
+        for detail in details.repeat(2) {
+            let told = client.send(&format!("POST /desks/front/{route} {}", json!({ "detail": detail })));
+            assert_eq!(told, (status, json!({ "status": status, "code": code, "detail": detail })));
+        }
+    }
+    for _ in 0..2 {
+        assert_eq!(client.send(r#"POST /desks/front/divisions {"among": 0}"#).1["code"], "partly_done");
+    }
+}
+
+#[test]
+fn a_cluster_takes_no_error_of_a_program_for_the_runtimes() {
+    let fleet = Fleet::plan_named("own_errors");
+    fleet.launch();
+    assert_own_errors_are_told_as_written(&fleet.client(1));
+}
+
+#[test]
+fn the_reference_takes_no_error_of_a_program_for_the_runtimes() {
+    let service = Service::run(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/examples/own_errors.calm"), &[]);
+    assert_own_errors_are_told_as_written(&Client(service.address));
+}

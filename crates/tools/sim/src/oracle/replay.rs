@@ -399,7 +399,7 @@ fn request(Http { method, target, authorization, body }: &Http) -> HttpRequest<'
 }
 
 fn is_fault(answer: &Answer) -> bool {
-    (answer.status, answer.code()) == (422, Some("out_of_range")) || *answer == Answer::partly_done()
+    answer.denies_effects && answer.status == 422 || *answer == Answer::partly_done()
 }
 
 fn answer_of<'e>(event: &'e Event) -> Option<&'e Answer> {
@@ -410,7 +410,9 @@ fn answer_of<'e>(event: &'e Event) -> Option<&'e Answer> {
 }
 
 fn same_answer(expected: Option<&Answer>, reply: &Reply) -> Result<(), Violation> {
-    let same = expected.is_some_and(|answer| is_same_answer(answer, reply, !is_fault(answer)));
+    let same = expected.is_some_and(|answer| {
+        answer.denies_effects == reply.denies_effects() && is_same_answer(answer, reply, !is_fault(answer))
+    });
     require!(same, "the same answer as the reference", "got {reply:?}, not {expected:?}");
     Ok(())
 }

@@ -144,7 +144,11 @@ impl Judge<'_> {
             (Action::Call(call), Outcome::Response { status, body }) => call.outcome(self.context, *status, body)?,
             (Action::Once { .. }, Outcome::Answer(reply)) => {
                 let body = serde_json::from_slice(&reply.body).ok()?;
-                reference::Outcome::Repeat(Answer { status: reply.status, body })
+                reference::Outcome::Repeat(Answer {
+                    status: reply.status,
+                    body,
+                    denies_effects: reply.denies_effects(),
+                })
             }
             _ => return None,
         })
