@@ -13,7 +13,6 @@
 //! are *spilled* to a list in the store. That needs no record in the log: a checkpoint has both lists, and a replay
 //! changes them as the original did.
 
-use super::StoredValue;
 use crate::bytes::encode;
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, covered, planted};
@@ -96,12 +95,15 @@ impl FrozenKeys {
         self.epoch.1 += 1;
     }
 
-    /// Whether a key is frozen and mute.
-    pub fn is_mute(&self, disk: &mut Disk, key: &[u8]) -> bool {
+    /// Whether a key, which is in this phase, is frozen and mute.
+    pub fn is_mute(&self, disk: &Disk, key: &[u8], phase: Phase) -> bool {
+        if !is_frozen(phase) {
+            debug_assert!(!self.keys.contains_key(key), "only frozen keys are listed");
+            return false;
+        }
         let is_mute = match self.keys.get(key) {
             Some(frozen) => frozen.is_mute,
-            None if self.spilled == 0 => false,
-            None => is_frozen(StoredValue::decode(disk.cache.get(key)).phase) && self.is_spilled_as_mute(disk, key),
+            None => self.spilled > 0 && self.is_spilled_as_mute(disk, key),
         };
         is_mute && !planted(Bug::NoMute)
     }

@@ -12,7 +12,7 @@ use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::Cache;
 use crate::storage::key::Keys;
-use crate::{Facts, FactsRef};
+use crate::{Fact, Facts, FactsRef};
 
 /// The large stored values that have been merged into since the last checkpoint, and so are in the cache.
 #[cfg_attr(test, derive(Default))]
@@ -53,6 +53,16 @@ impl LargeValues {
             self.made += 1;
             LargeValue { number: self.made, ..LargeValue::of(stored) }
         })
+    }
+
+    /// How many facts a key has, and how many paths `facts` would add to those. `stored` is what the cache has.
+    pub fn count(&mut self, stored: &[u8], key: &[u8], facts: FactsRef, large_bytes: usize) -> (usize, usize) {
+        if !is_large(stored, large_bytes) {
+            let own = StoredValue::decode(stored).facts;
+            return (own.iter().count(), with_other_paths(facts, own).count());
+        }
+        let large = self.indexed(key, stored);
+        (large.facts, large.change(stored, facts).added())
     }
 
     /// How many facts a key has, and those of `facts` whose paths it lacks. The key's value need not be large.
@@ -254,11 +264,15 @@ fn starts(facts: FactsRef, mut next: usize) -> impl Iterator<Item = u32> {
 
 /// Those of `facts` whose paths are not in `others`.
 pub fn without_paths_of(facts: FactsRef, others: FactsRef) -> Facts {
+    Facts::of_sorted(with_other_paths(facts, others))
+}
+
+fn with_other_paths<'a>(facts: FactsRef<'a>, others: FactsRef) -> impl Iterator<Item = Fact<'a>> {
     let mut others = others.iter().peekable();
-    Facts::of_sorted(facts.iter().filter(|fact| {
+    facts.iter().filter(move |fact| {
         while others.next_if(|other| other.0 < fact.0).is_some() {}
         others.peek().is_none_or(|other| other.0 != fact.0)
-    }))
+    })
 }
 
 /// Whether a stored value is indexed, and digested fact by fact. Only an open one takes a few facts at a time, so only

@@ -3,8 +3,8 @@
 use super::{MergeResult, NEW, Replica, Source, StoredValue, has_at_least};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::storage::Disk;
 use crate::storage::key::Key;
+use crate::storage::{Disk, Slot};
 use crate::wire::{CorrelationId, Count, FromReplica, KeyRef, Message, Phase, SealPayload, ToReplica};
 use crate::{FencingToken, NodeId, Seen, TableKind};
 
@@ -51,6 +51,7 @@ impl Replica {
         ) {
             self.large.write_back(&mut disk.cache, &key);
         }
+        let slot = &mut Slot::of(&key);
         let (mut full, mut merged, mut count) = (false, MergeResult::Unchanged, Count::default());
         match request {
             ToReplica::Merge { facts, suppliers } => {
@@ -59,19 +60,19 @@ impl Replica {
                 let limit = limit.map(|limit| if is_catching_up { 0 } else { limit });
                 let incoming = StoredValue { facts, ..StoredValue::default() };
                 merged = match (suppliers, limit) {
-                    (Some(_), _) => self.merge(disk, &key, incoming, Source::Repair),
-                    (None, None) => self.merge(disk, &key, incoming, NEW),
+                    (Some(_), _) => self.merge_at(disk, slot, incoming, Source::Repair),
+                    (None, None) => self.merge_at(disk, slot, incoming, NEW),
                     (None, Some(limit)) => (self.meet_reservations(disk, &key, facts, limit, is_claim))
-                        .unwrap_or_else(|| self.merge(disk, &key, incoming, Source::Caller { limit })),
+                        .unwrap_or_else(|| self.merge_at(disk, slot, incoming, Source::Caller { limit })),
                 };
                 full = merged == MergeResult::Full;
                 env.counts.merges += 1;
                 env.counts.duplicate_merges += u64::from(merged == MergeResult::Unchanged);
             }
             ToReplica::Check { facts, .. } => {
-                let (stored, added) = self.large.lacking(&mut disk.cache, &key, facts, self.large_bytes);
-                full = !added.is_empty() && limit.is_some_and(|limit| stored + added.len() > limit);
-                count = Count { facts: stored as u32, new: added.len() as u32 };
+                let (stored, added) = self.large.count(disk.cache.get_at(slot), &key, facts, self.large_bytes);
+                full = added > 0 && limit.is_some_and(|limit| stored + added > limit);
+                count = Count { facts: stored as u32, new: added as u32 };
             }
             ToReplica::Reserve { facts, .. } | ToReplica::HasReserved { facts } if !is_catching_up => {
                 let Some(limit) = limit else { return };
@@ -82,20 +83,20 @@ impl Replica {
             ToReplica::Watch { .. } | ToReplica::Subscribe { .. } => {}
             ToReplica::Fence { .. } if planted(Bug::NoFence) => {}
             ToReplica::Fence { token: token @ FencingToken(1..=0x7fff_ffff_ffff_fffe), .. } => {
-                self.merge(
+                self.merge_at(
                     disk,
-                    &key,
+                    slot,
                     StoredValue { phase: Phase::frozen(token), ..StoredValue::default() },
                     Source::Repair,
                 );
             }
             ToReplica::WriteBack { phase, facts, .. } if !phase.is_open() && phase != Phase::SEALED => {
-                if StoredValue::decode(disk.cache.get(&key)).phase > phase {
+                if StoredValue::decode(disk.cache.get_at(slot)).phase > phase {
                     return covered("stale fence");
                 }
                 let value = StoredValue { phase, facts, ..StoredValue::default() };
                 // The fence may never be committed, and its successor may read replicas that lack these facts.
-                if self.merge(disk, &key, value, Source::CatchUp) == MergeResult::Changed
+                if self.merge_at(disk, slot, value, Source::CatchUp) == MergeResult::Changed
                     && !planted(Bug::WriteBackDoesNotMute)
                 {
                     self.frozen.mute(disk, &key);
@@ -103,13 +104,13 @@ impl Replica {
             }
             // Without the fence, this replica cannot tell that it has acknowledged nothing which the seal would erase.
             ToReplica::SealDecision { phase: Phase::SEALED, payload, .. }
-                if StoredValue::decode(disk.cache.get(&key)).phase.freezing_token()
+                if StoredValue::decode(disk.cache.get_at(slot)).phase.freezing_token()
                     != Some(SealPayload::decode(payload).token) => {}
             ToReplica::SealDecision { phase, sealed_value, payload } if phase.is_open() || phase == Phase::SEALED => {
-                self.merge(disk, &key, StoredValue { phase, payload, facts: sealed_value }, Source::Repair);
+                self.merge_at(disk, slot, StoredValue { phase, payload, facts: sealed_value }, Source::Repair);
             }
             ToReplica::WriteSealBack { sealed_value: facts, payload, .. } => {
-                self.merge(disk, &key, StoredValue { phase: Phase::SEALED, payload, facts }, Source::Repair);
+                self.merge_at(disk, slot, StoredValue { phase: Phase::SEALED, payload, facts }, Source::Repair);
             }
             _ => return,
         }
@@ -119,8 +120,9 @@ impl Replica {
         let as_full = if full { self.peers_as_full(disk, &key) } else { 0 };
         let is_read = matches!(request, ToReplica::Read);
         let durable = disk.is_durable(env.now, &key) || is_read && planted(Bug::ReadShowsUnsynced);
-        let (is_mute, is_stalled) = (self.frozen.is_mute(disk, &key), disk.is_stalled(env.now));
-        let StoredValue { phase, payload, facts } = StoredValue::decode(disk.cache.get(&key));
+        let phase = StoredValue::decode(disk.cache.get_at(slot)).phase;
+        let (is_mute, is_stalled) = (self.frozen.is_mute(disk, &key, phase), disk.is_stalled(env.now));
+        let StoredValue { payload, facts, .. } = StoredValue::decode(disk.cache.get_at(slot));
         let reply = match request {
             ToReplica::SealDecision { .. } | ToReplica::WriteBack { .. } | ToReplica::WriteSealBack { .. } => {
                 FromReplica::Stored(phase)

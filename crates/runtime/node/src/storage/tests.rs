@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use super::key::{Key, Keys, Space};
-use super::{Cache, Checkpoint};
+use super::{Cache, Checkpoint, Slot};
 use crate::{Config, Layout, Position, Store, Tuning};
 
 const PART_BYTES: usize = 8;
@@ -147,5 +147,33 @@ fn every_reader_sees_whole_values_and_no_part_outlives_its_value() {
     for seed in 0..100 {
         let mut model = Model::new(seed);
         (0..1000).for_each(|_| model.step());
+    }
+}
+
+#[test]
+fn a_slot_finds_its_key_whatever_has_been_done_since_it_was_last_used() {
+    for seed in 0..100 {
+        let mut model = Model::new(seed);
+        let keys = [(); 3].map(|()| model.key());
+        let mut slots = keys.each_ref().map(|key| Slot::of(key));
+        for _ in 0..300 {
+            let (slot, key) = (&mut slots[model.below(3)], model.key());
+            let own = model.values.get(slot.key()).cloned().unwrap_or_default();
+            assert_eq!(model.cache.get_at(slot), own);
+            match model.below(8) {
+                0..2 => {
+                    let bytes = model.bytes();
+                    model.cache.put_at(slot, &bytes);
+                    model.values.insert(slot.key().into(), bytes);
+                    model.values.retain(|_, value| !value.is_empty());
+                }
+                2..5 => model.change(&key, model.values.get(&key[..]).cloned().unwrap_or_default()),
+                5 => {
+                    model.under_way = Some((model.cache.checkpoint(Position(0), Vec::new()), model.values.clone()));
+                    model.finish_checkpoint();
+                }
+                _ => {}
+            }
+        }
     }
 }
