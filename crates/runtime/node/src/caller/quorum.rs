@@ -351,11 +351,9 @@ impl Quorum {
             (Stage::SealDecision { phase, .. }, Some(by)) => Message::Reopen(correlation_id, key, *phase, by.clone()),
             _ => Message::ToReplica(correlation_id, key, request),
         };
-        for (replica_index, &node) in env.config.layout.replicas(self.shard).iter().enumerate() {
-            if replica_mask & 1 << replica_index != 0 {
-                env.outbox.send(node, &message);
-            }
-        }
+        let replicas = env.config.layout.replicas(self.shard).iter().enumerate();
+        let asked = replicas.filter(|(replica_index, _)| replica_mask & 1 << replica_index != 0);
+        env.outbox.send_to_each(asked.map(|(_, &node)| node), &message);
     }
 
     fn handle_sealed(&mut self, voter: u8, facts: FactsRef, payload: &[u8]) {

@@ -21,6 +21,8 @@ const FULL_PACKET: usize = 1 << 20;
 /// With this much memory taken up for one destination, further messages are lost; the host would drop them anyway. A disk
 /// can hang, so nothing else bounds it.
 const MAX_QUEUED: usize = 16 << 20;
+/// The most memory that is kept from the encoding of one request for the next.
+const MOST_SCRATCH: usize = 256 << 10;
 
 /// A packet's destination, and its encoded messages.
 type Packet = (NodeId, Vec<u8>);
@@ -43,6 +45,7 @@ pub struct Outbox {
     /// The room for answers with much data. One that finds none is lost, and its caller asks again.
     pub room: Room,
     pub messages_sent: u64,
+    scratch: Vec<u8>,
 }
 
 struct Packets {
@@ -70,6 +73,7 @@ impl Outbox {
             waiting: VecDeque::new(),
             room: Room::new(layout, room),
             messages_sent: 0,
+            scratch: Vec::new(),
         }
     }
 
@@ -80,6 +84,23 @@ impl Outbox {
         self.messages_sent += 1;
         if let Some(parcel) = self.ready.put_or_wrap(&self.room, to, message) {
             self.dispatch(parcel, None);
+        }
+    }
+
+    /// Sends a request to several nodes, and encodes it only once.
+    pub fn send_to_each(&mut self, nodes: impl Iterator<Item = NodeId>, request: &Message) {
+        debug_assert_eq!(answer_bytes(request), 0, "an answer needs room of its own");
+        let mut bytes = std::mem::take(&mut self.scratch);
+        put(&mut bytes, request);
+        for to in nodes {
+            self.messages_sent += 1;
+            if let Some(long) = self.ready.write(to, |packet| packet.extend_from_slice(&bytes)) {
+                self.dispatch(Parcel::new(to, request, long, None), None);
+            }
+        }
+        if bytes.capacity() <= MOST_SCRATCH {
+            bytes.clear();
+            self.scratch = bytes;
         }
     }
 
@@ -256,7 +277,13 @@ impl Packets {
             let mut bytes = Vec::with_capacity(data + 1024);
             put(&mut bytes, message);
             return Some(Parcel::new(to, message, bytes, Some(charge)));
-        } else if self.queued[to as usize] >= MAX_QUEUED {
+        }
+        self.write(to, |packet| put(packet, message)).map(|bytes| Parcel::new(to, message, bytes, None))
+    }
+
+    /// Has `write` add one message to its destination's packet. If that is long, it is taken out again and returned.
+    fn write(&mut self, to: NodeId, write: impl FnOnce(&mut Vec<u8>)) -> Option<Vec<u8>> {
+        if self.queued[to as usize] >= MAX_QUEUED {
             return None;
         }
         let (at, before) = match self.unfilled_packet(to) {
@@ -264,7 +291,7 @@ impl Packets {
             None => (self.begin(to, Vec::with_capacity(1024)), 0),
         };
         let (start, packet) = (self.list[at].1.len(), &mut self.list[at].1);
-        put(packet, message);
+        write(packet);
         let long = (packet.len() - start > FIRST_WINDOW).then(|| {
             // The message stays where it is, and what came before it is moved.
             let earlier = packet.drain(..start).collect();
@@ -275,7 +302,7 @@ impl Packets {
         if packet.is_empty() {
             self.list.pop();
         }
-        long.map(|bytes| Parcel::new(to, message, bytes, None))
+        long
     }
 
     fn append(&mut self, to: NodeId, messages: Vec<u8>) {
