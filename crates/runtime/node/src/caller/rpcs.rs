@@ -36,15 +36,17 @@ impl Rpcs {
         self.serial << INDEX_BITS | self.free.last().copied().unwrap_or(self.ids.len()) as u64
     }
 
-    pub fn insert(&mut self, rpc: Rpc) -> RpcId {
+    /// An RPC is large, so it is made where it is to stay.
+    pub fn insert(&mut self, make: impl FnOnce() -> Rpc) -> RpcId {
         let id = self.spend_id();
-        if let Some(index) = self.free.pop() {
-            (self.ids[index], self.entries[index]) = (Some(id), Some(rpc));
-        } else {
+        let index = self.free.pop().unwrap_or_else(|| {
             assert!(self.ids.len() < 1 << INDEX_BITS, "the budget of memory allows far fewer RPCs");
-            self.ids.push(Some(id));
-            self.entries.push(Some(rpc));
-        }
+            self.ids.push(None);
+            self.entries.push(None);
+            self.ids.len() - 1
+        });
+        self.ids[index] = Some(id);
+        self.entries[index].get_or_insert_with(make);
         id
     }
 
@@ -68,13 +70,13 @@ impl Rpcs {
         self.get(id.rpc)?.work.sub_requests.get_mut(id.sub_request as usize)
     }
 
-    pub fn remove(&mut self, env: &mut Env, id: RpcId) -> Rpc {
+    pub fn remove(&mut self, env: &mut Env, id: RpcId) {
         let index = self.index(id).expect("it is in flight");
         self.ids[index] = None;
         self.free.push(index);
-        let rpc = self.entries[index].take().expect("each id has an entry");
+        let rpc = self.entries[index].as_ref().expect("each id has an entry");
         env.memory.update(Holder::Reads, rpc.buffered_bytes, 0);
-        rpc
+        self.entries[index] = None;
     }
 
     pub fn iter(&mut self) -> impl Iterator<Item = (RpcId, &mut Rpc)> {

@@ -224,10 +224,11 @@ impl Gateway {
         };
         task.waited |= matches!(op, Op::Poll);
         let writes = !matches!(op, Op::Poll | Op::Read { .. } | Op::LeaderRead { .. });
-        let work = match op {
+        let mut work = match op {
             Op::Poll => Work::watch(env, task.flow.last_read()),
-            op => Work::of(env, step, op, None).reducing(task.flow.reducer()),
+            op => Work::of(env, step, op, None),
         };
+        work.reduce_with(task.flow.reducer());
         task.account = task.account.or(work.account());
         task.waits = match if writes && !task.wrote { reachability(env, caller, &work) } else { Reachability::Yes } {
             Reachability::Yes if writes => begin_write(env, caller, id, work),
