@@ -1,5 +1,7 @@
 //! Packets: which of those that arrive are believed and where their messages go, and how the node's own leave.
 
+use smallvec::SmallVec;
+
 use super::Node;
 use crate::bytes::encode;
 use crate::caller::{Answer, Responder};
@@ -43,7 +45,7 @@ impl Node {
             self.caller.peers.lagged(&self.env, node);
         }
         self.caller.handle_header(&mut self.env, node, &header);
-        let mut some = Vec::with_capacity(32);
+        let mut some = SmallVec::<[Message; 32]>::new();
         loop {
             some.extend(messages.by_ref().take(32));
             if some.is_empty() {
