@@ -10,8 +10,3 @@ include!(concat!(env!("OUT_DIR"), "/programs.rs"));
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
-
-/// Quillmart's emitted code, for a test that runs nodes without the simulator.
-pub mod emitted_quillmart {
-    pub use super::quillmart::{GATEWAY, ROLES};
-}

@@ -85,6 +85,11 @@ impl ProgramUnderTest {
         self
     }
 
+    /// The optimised build, for a test that runs nodes without the simulator.
+    pub fn emitted(&self) -> Emitted<'static> {
+        self.variants[0].optimised
+    }
+
     /// Whether the program has requests, and shards for them to load.
     pub(crate) fn can_be_overloaded(&self) -> bool {
         let program = &self.variants[0].program;

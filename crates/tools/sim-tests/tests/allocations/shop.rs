@@ -6,8 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use becalm_node::*;
-
-use crate::{GATEWAY, ROLES};
+use becalm_sim::Emitted;
 
 const GATE: NodeId = 9;
 const BATCH: usize = 32;
@@ -67,11 +66,11 @@ impl Store for EmptyStore {
 
 impl Shop {
     /// A founded cluster, with items on sale.
-    pub fn open() -> Shop {
+    pub fn open(emitted: Emitted<'static>) -> Shop {
         let now = Time(1_000_000 * SECOND);
         let tiers = [0, 3, 6].map(|first| vec![vec![first, first + 1, first + 2]]);
         let layout = Arc::new(Layout::new(1, 0, tiers.into(), 10, |_| 1));
-        let nodes = (0..=GATE).map(|node| start(now, node, layout.clone())).collect();
+        let nodes = (0..=GATE).map(|node| start(now, node, layout.clone(), emitted)).collect();
         let mut shop = Shop { now, nodes, network: VecDeque::new(), replies: Vec::new() };
         for _ in 0..50 {
             for founder in [0, 3, 6] {
@@ -126,8 +125,8 @@ impl Shop {
     }
 }
 
-fn start(now: Time, node: NodeId, layout: Arc<Layout>) -> Node {
-    let program = ROLES.get(node as usize / 3).copied().unwrap_or(&GATEWAY);
+fn start(now: Time, node: NodeId, layout: Arc<Layout>, emitted: Emitted<'static>) -> Node {
+    let program = emitted.roles.get(node as usize / 3).copied().unwrap_or(emitted.gateway);
     let value = |setting: &Setting| if setting.name == "payments_url" { "http://provider.test" } else { "key" }.into();
     let config = Config {
         node,
