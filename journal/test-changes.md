@@ -836,7 +836,7 @@ A recovered shard is now [held](the-hold.md), so every test that forces a recove
 
 ## From 6791b508 to release 0.2.0
 These are the verdicts of a checker who wrote none of the changes, from reading the diff of every test, oracle, scenario, model and audit step that existed at 6791b508.
-No assertion about a wrong answer or lost data has been loosened.
+No assertion about a second charge, a sale or lost data has been loosened.
 
 ### Not as strict
 | | Test | Change | What is lost |
@@ -853,6 +853,9 @@ No assertion about a wrong answer or lost data has been loosened.
 | 7 | `an_add_takes_one_round_again_…`; `the_messages_of_one_turn_share_a_packet`; Quillmart's plan | Deleted; sent unchecked; two more hops. | An add takes two rounds. That is the stated price of the check for room. |
 | 8 | The audit's provider | The 400 for an invalid card has a `code` that Quillmart believes in doubt. | No run had a 400 without one. The new run `doubts` has: it must decline a first attempt, and settle no retry. |
 | 9 | `new_settings`, and `secrets.rs` | The account is named before its key is rotated. | A bare key can no longer be overwritten with calls in flight. That is a deliberate break, and `a_bare_key_that_has_changed_…` and `accounts` test what happens instead. |
+
+A tenth is looser in a harmless direction. The simulator's oracle now takes 500 `partly_done` in place of 422, from any workflow that began before a forced recovery of its shard or met a key in doubt.
+It takes whichever the client was told. So it does not demand the 500, and would accept one from a workflow that had answered before the recovery. Only a scripted test demands it.
 
 The list of promises had also been edited: P74 said "a runtime error" where it had said 422. The row has its old words again, and notes the weakening.
 
@@ -893,5 +896,6 @@ Someone else should check these.
 
 | Change | Why |
 | --- | --- |
-| `overfull_carts` pauses the replicas and then the gateways before its cut. | An add that reaches one replica now stores nothing. Each must be told of room first, or no cart passes its limit. The rules, and the demand for such a cart, are as they were. |
+| `overfull_carts` pauses the replicas and then the gateways before its cut. | An add that reaches one replica now stores nothing. Each must be told of room first, or no cart passes its limit. The rules, and the demand for such a cart, are as they were. Its carts had 2,573 and 2,750 lines, where 6791b508 had 2,637 and 3,072 on the same busy machine. A first version left only 915 to 1,156. |
+| The seeded violation `shrinking_cart` drops a line that its session had been told. | It dropped any line that anyone had been told. In a run with `--full-carts` that was another client's, which breaks no rule of sessions, so the checker was blamed for a miss. It must still be found. |
 | Every audit run has the rules `stays-full` and `no-store`, and `forged_commands` tries six more targets. | Stricter. The runs from the first release are not held to `no-store`. |

@@ -15,6 +15,7 @@ from commands import outcome
 from faults import wipe
 from history import APART, read_lines
 from programs import QUILLMART
+from provider import QUIET_SECONDS
 from strangers import Strangers
 
 Json = dict[str, Any]
@@ -67,7 +68,7 @@ class Reconciling(Strangers):
         self.check_out(unfinished, "first", 0, patience=3)
         with c.change("two columns lost, and a stale one recovered"):
             c.kill(lost)
-            time.sleep(4)  # So that the provider has decided every attempt that has reached it.
+            time.sleep(QUIET_SECONDS)  # So that the provider has decided every attempt that has reached it.
             self.provider.release()
             for name in lost:
                 wipe(c.nodes[name])
@@ -172,7 +173,7 @@ class Reconciling(Strangers):
         self.expect(results == ["lowered"], f"the counter had units that were sold: {results}")
         with c.change("resumed"):
             self.expect(c.command("resume", *foundings), f"`resume` takes the foundings that `reconcile list` gave: {foundings}")
-        self.soon(lambda: self.tend_workflows(kept) and c.healthy(), "`status` passes after `resume`", 90)
+        self.soon(lambda: self.tend_workflows(set()) and c.healthy(), "`status` passes after `resume`", 90)
         self.judge_sales(carts, sku, refunded)
 
     ALL: list[Any] = [*Strangers.ALL, reconciled_sales]

@@ -4,7 +4,7 @@ from math import inf
 
 from client import NOT_FINAL
 from conduct import called, should_be_well
-from history import fact_of
+from history import fact_of, facts_told
 from shoppers import FULL
 from timing import quiet_reads
 from unnoticed import SILENCE, after_a_death, after_a_silence, due_at_once, in_drains, payment, shown_while_held, views_during_payments
@@ -90,8 +90,14 @@ def stale_session(history, ledger):
 
 @violation("session")
 def shrinking_cart(history, ledger):
-    return any(drop_old_line(cart, a, 0) for cart, a in open_views(history)
-               if a["session"] and {b["session"] for b in cart.attempts} <= {a["session"], None})
+    for cart, a in open_views(history):
+        earlier = (b for b in cart.attempts if a["session"] and b["session"] == a["session"] and b["t1"] < a["t0"])
+        told = set().union(*map(facts_told, earlier))
+        for line in a["reply"]["lines"]:
+            if ("line", line["id"], line["sku"], line["qty"]) in told:
+                a["reply"]["lines"].remove(line)
+                return True
+    return False
 
 
 @violation("refused-appears")
