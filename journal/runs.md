@@ -2,6 +2,149 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The check of release 0.2.0
+By a checker who wrote none of the product, with [`verify/check`](../verify/check), which has each run's shape and faults. The nodes' data was on a tmpfs, and the compiler was a debug build, whose runtime is optimised.
+**The machine was shared:** its 32 cores had a load of 30 to 120, mostly from builds and other tests. Every run that was started is here, with the latest commit first.
+
+### a1fff1be
+After more fixes to the hold, to calls in doubt and to `cancel`, ten runs that they touch were made with `verify/check 51000 10 --only …`. They made 891,155 attempts, and all held.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `recovery-groups` | 51027 | 40,037 | Held |  |
+| `stale-checkouts` | 51029 | 60,058 | Held |  |
+| `stale-checkouts-groups` | 51030 | 70,014 | Held |  |
+| `stale-commands` | 51052 | 282,884 | Held |  |
+| `backup-payments` | 51058 | 121,596 | Held |  |
+| `tiers` | 51063 | 162,360 | Held |  |
+| `tiers-reconciled` | 51066 | 38,617 | Held |  |
+| `tiers-reconciled-groups` | 51067 | 44,369 | Held |  |
+| `reconciled` | 51068 | 36,347 | Held |  |
+| `accounts` | 51070 | 34,873 | Held |  |
+
+Someone else ran `verify/audit/run --only forgotten_payments` at 419c160b, and it was **broken**: a sealed cart's checkout was told `contended`. That is [bug 437](bugs/437-contended-for-a-sealed-cart.md). The five runs of that fault here did not meet it.
+
+### 83d1d85e
+The whole check ran once, by `verify/check 50000 12`. It made 6,393,966 attempts. Of its 74 runs 72 held, and none had a wrong answer or a timed finding.
+Two faults were mended while it ran, before their runs began: the wait after `resume` in `reconciled_sales`, and the pauses in `overfull_carts`.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-leaders` | 50000 | 179,050 | Held |  |
+| `clocks-followers` | 50001 | 164,061 | Held |  |
+| `clocks-groups` | 50002 | 193,705 | Held |  |
+| `hubs` | 50003 | 178,863 | Held |  |
+| `stuck-payments` | 50004 | 191,430 | Held |  |
+| `deck` | 50005 | 122,517 | Held |  |
+| `four-shards` | 50006 | 160,061 | Held |  |
+| `five-replicas` | 50007 | 128,680 | Held |  |
+| `fronts` | 50008 | 132,383 | Held |  |
+| `tls` | 50009 | 138,229 | Held |  |
+| `courtesy` | 50010 | 148,554 | Held |  |
+| `courtesy-fronts` | 50011 | 99,443 | Held |  |
+| `outages` | 50012 | 165,794 | Held |  |
+| `dead-shards` | 50013 | 217,963 | Held |  |
+| `rush` | 50014 | 119,768 | **Broken** | 1 trouble: 78,002 of 300,000 payments were left after 70 s. They all finished later. See below |
+| `sick-disks` | 50015 | 87,785 | Held |  |
+| `idle-disks` | 50016 | 57,339 | Held |  |
+| `upgrades` | 50017 | 118,563 | Held |  |
+| `volumes` | 50018 | 49,000 | Held |  |
+| `hostile` | 50019 | 77,184 | Held |  |
+| `overload` | 50020 | 128,833 | Held |  |
+| `busy-gateway` | 50021 | 37,128 | Held |  |
+| `passes` | 50022 | 71,125 | Held |  |
+| `full-disks` | 50023 | 64,611 | Held |  |
+| `large-carts` | 50024 | 114,182 | Held | Its racing adds left 2,562 and 2,576 lines |
+| `large-carts-five` | 50025 | 111,811 | Held | 4,581 and 4,730 lines |
+| `recovery` | 50026 | 69,449 | Held |  |
+| `recovery-groups` | 50027 | 39,904 | Held |  |
+| `recovery-five` | 50028 | 54,269 | Held |  |
+| `stale-checkouts` | 50029 | 73,024 | Held |  |
+| `stale-checkouts-groups` | 50030 | 69,413 | Held |  |
+| `stale-survivors` | 50031 | 65,513 | Held |  |
+| `checkpoints` | 50032 | 58,002 | Held |  |
+| `aftermath` | 50033 | 30,117 | Held |  |
+| `new-provider` | 50034 | 47,220 | Held |  |
+| `backups` | 50035 | 57,307 | Held |  |
+| `bare-mounts` | 50036 | 10,922 | Held |  |
+| `throng` | 50037 | 17,723 | Held |  |
+| `strangers` | 50038 | 18,380 | Held |  |
+| `strangers-tls` | 50039 | 17,469 | Held |  |
+| `pages` | 50040 | 32,943 | Held |  |
+| `sluices` | 50041 | 29,689 | Held |  |
+| `auction` | 50042 | 22,930 | Held |  |
+| `chat` | 50043 | 31,132 | Held |  |
+| `ledger` | 50044 | 34,826 | Held |  |
+| `poll` | 50045 | 43,988 | Held |  |
+| `reach` | 50046 | 41,779 | Held |  |
+| `seats` | 50047 | 40,295 | Held |  |
+| `basket` | 50048 | 27,139 | Held |  |
+| `roads` | 50049 | 38,423 | Held |  |
+| `language` | 50050 | 64 | Held |  |
+| `cut-link` | 50051 | 39,127 | Held |  |
+| `stale-commands` | 50052 | 275,362 | Held |  |
+| `stale-commands-groups` | 50053 | 275,220 | Held |  |
+| `second-payments` | 50054 | 188,003 | Held |  |
+| `second-payments-groups` | 50055 | 193,181 | Held |  |
+| `silent-leaders` | 50056 | 69,419 | Held |  |
+| `surges` | 50057 | 71,742 | Held |  |
+| `backup-payments` | 50058 | 124,362 | Held |  |
+| `backup-payments-groups` | 50059 | 121,318 | Held |  |
+| `busy-carts` | 50060 | 29,533 | Held |  |
+| `old-release-up` | 50061 | 45,185 | Held |  |
+| `old-release-file` | 50062 | 42,778 | Held |  |
+| `tiers` | 50063 | 156,007 | **Broken** | The check's fault: it found nothing wrong, but had planted `shrinking_cart` where that was no violation. With [the plant mended](test-changes.md#the-checkers-own-changes), the same record passes |
+| `tiers-groups` | 50064 | 123,095 | Held |  |
+| `tiers-fronts` | 50065 | 135,081 | Held |  |
+| `tiers-reconciled` | 50066 | 45,270 | Held |  |
+| `tiers-reconciled-groups` | 50067 | 36,330 | Held |  |
+| `reconciled` | 50068 | 42,291 | Held |  |
+| `doubts` | 50069 | 70,250 | Held |  |
+| `accounts` | 50070 | 32,923 | Held |  |
+| `just-filled` | 50071 | 27,807 | Held |  |
+| `copied-anchors` | 50072 | 13,301 | Held |  |
+| `admin-tls` | 50073 | 6,399 | Held |  |
+
+`rush` needs eight cores of its own. It had none, and the checker's own build and the runs of a1fff1be added to the load. To tell that from a slower product, the same command and seed were then run
+on this commit and on 6791b508, side by side, under a load of 19 to 30. The two took the same time, so want of CPU is the likely cause. The failure stands all the same.
+
+| Commit | Attempts | Verdict | Its payments took |
+| --- | --- | --- | --- |
+| 83d1d85e | 90,185 | Held | 50 s of their 70 |
+| 6791b508 | 84,363 | Held | 49 s |
+
+These runs tried out the new faults on the same commit.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `tiers-reconciled` | 49166 | 32,639 | Held |  |
+| `doubts` | 49169 | 75,141 | Held |  |
+
+| By `verify/audit/run`, seed 1 | Attempts | Verdict |
+| --- | --- | --- |
+| `overfull_carts`, first version | 23,356 | Held, with carts of 915 and 1,124 lines |
+| `overfull_carts`, as it is now | 23,515 | Held, with 2,573 and 2,750 |
+| `overfull_carts` at 6791b508, for comparison | 24,565 | Held, with 2,637 and 3,072 |
+| `--combine --only reconciled_sales`, with an operator who neither marks nor lowers | 11,352 | **Broken, as it must be:** carts were charged twice, and 56 of 46 units were sold |
+| `--combine --only two_accounts`, with a false `replaces=` | 10,927 | **Broken, as it must be:** four carts were charged twice |
+
+### 1f3ec27f
+The first trials of the new faults, and of old ones whose procedures had changed, by `verify/check 49000 12 --only …`.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `large-carts` | 49024 | 115,320 | Held | Its racing adds left only 1,004 and 1,156 lines, so the fault was sharpened |
+| `stale-checkouts` | 49029 | 58,548 | Held |  |
+| `new-provider` | 49034 | 47,219 | Held |  |
+| `strangers-tls` | 49039 | 16,520 | Held |  |
+| `second-payments` | 49054 | 188,759 | Held |  |
+| `reconciled` | 49068 | 106,762 | **Broken** | The check's fault: it waited until no shopper had a call. `status` had passed a second after `resume` |
+| `doubts` | 49069 |  | **Inconclusive** | The new fault misread a key in `workflows --json`, and stopped |
+| `accounts` | 49070 | 33,048 | Held |  |
+| `just-filled` | 49071 | 29,615 | Held |  |
+| `copied-anchors` | 49072 | 13,587 | Held |  |
+| `admin-tls` | 49073 | 7,194 | Held |  |
+
 ## The check of the promises, from 08985fa on
 By a checker who wrote none of the fixes, with [`verify/check`](../verify/check), which has each run's shape and faults. A seed here is the run's own.
 Two or three runs shared four cores, on a machine whose other cores and disk were very busy. Unless a note says otherwise, the nodes' data was on a tmpfs.
