@@ -6,6 +6,22 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 By a checker who wrote none of the product, with [`verify/check`](../verify/check), which has each run's shape and faults. The nodes' data was on a tmpfs, and the compiler was a debug build, whose runtime is optimised.
 **The machine was shared:** its 32 cores had a load of 30 to 120, mostly from builds and other tests. Every run that was started is here, with the latest commit first.
 
+### fe0a5185
+After fixes to the check for room, to inherited takes and to bare secrets, ten runs were made with `verify/check 52000 10 --only …`. They made 688,395 attempts, and all held.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `large-carts` | 52024 | 106,867 | Held |  |
+| `stale-checkouts` | 52029 | 67,671 | Held |  |
+| `stale-survivors` | 52031 | 78,871 | Held |  |
+| `new-provider` | 52034 | 50,498 | Held |  |
+| `basket` | 52048 | 29,721 | Held |  |
+| `backup-payments` | 52058 | 117,677 | Held |  |
+| `tiers-groups` | 52064 | 120,188 | Held |  |
+| `tiers-reconciled` | 52066 | 41,671 | Held |  |
+| `reconciled` | 52068 | 47,833 | Held |  |
+| `just-filled` | 52071 | 27,398 | Held |  |
+
 ### a1fff1be
 After more fixes to the hold, to calls in doubt and to `cancel`, ten runs that they touch were made with `verify/check 51000 10 --only …`. They made 891,155 attempts, and all held.
 
@@ -22,7 +38,7 @@ After more fixes to the hold, to calls in doubt and to `cancel`, ten runs that t
 | `reconciled` | 51068 | 36,347 | Held |  |
 | `accounts` | 51070 | 34,873 | Held |  |
 
-Someone else ran `verify/audit/run --only forgotten_payments` at 419c160b, and it was **broken**: a sealed cart's checkout was told `contended`. That is [bug 437](bugs/437-contended-for-a-sealed-cart.md). The five runs of that fault here did not meet it.
+Someone else ran `verify/audit/run --only forgotten_payments` at 419c160b, and it was **broken**: a sealed cart's checkout was told `contended`. That is [bug 437](bugs/437-contended-for-a-sealed-cart.md). The six runs of that fault here did not meet it.
 
 ### 83d1d85e
 The whole check ran once, by `verify/check 50000 12`. It made 6,393,966 attempts. Of its 74 runs 72 held, and none had a wrong answer or a timed finding.

@@ -844,12 +844,12 @@ No assertion about a second charge, a sale or lost data has been loosened.
 | 1 | `a_watermark_that_passes_suspended_folds_…` | It tries up to 60 pauses, and takes the first at which its first assertion holds. | That assertion was about one schedule, and is now about any of 60. The bytes are judged only there. Its author found that 7 of 8 other random streams failed, for a [known bug](bugs/282-watermark-copies-large-outcomes.md). **Since pinned** to one moment, with the old assertions. That moment was chosen because it passes. |
 | 2 | `a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered` | A repeat that starts a workflow may get 504, and is then resolved by hand. | It demanded the answer with no further help. The excuse is narrow, and the count of keys is still asserted. But the manual says of such a recovery that "new requests are not affected". |
 | 3 | `a_survivor_is_still_intact_when_its_founder_begins_again`, in the simulator | This expected failure was deleted, and a scripted one took its name. | Seed 38,034,597 was no longer run. **Since restored.** |
-| 4 | `a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_…` | The gateway is told that the dead replica's connection has closed. | The limit of 1 ms held with a replica that was merely silent. A check for room waits 4 ms for that one, and no test bounds this case now. |
+| 4 | `a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_…` | The gateway is told that the dead replica's connection has closed. | The limit of 1 ms held with a replica that was merely silent. A check for room waits 4 ms for that one, and no test bounded this case. **Since mended** in the system, and the test is as it was. |
 | 5 | The simulator's scenario for limits | `inherit_merges` is drawn in a third of the seeds, where it was a half. | Each pinned seed runs another schedule, and fewer have that fault. The planted bug that needs it must still be caught. **Since** `limits` runs 450 seeds, and not 300. |
 | 6 | `held.rs`, `shuffled_volumes.rs` and some of `basics.rs`, `limits.rs` and `flow_control.rs` | They send adds with `ask_checked`, which plants `NoCheckForRoom`. | The merge is tested exactly as before, but no longer the add that users get. Where no fact has to be put on a minority, they should run both ways. The simulator and the audit do run the real add. **Since** `shuffled_volumes.rs` runs as many seeds again with the whole add, and `held.rs` has a test of it. |
 | 4 | `a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_…` | The gateway is told that the dead replica's connection has closed. | The limit of 1 ms held with a replica that was merely silent. A check for room waits 4 ms for that one, and no test bounded this case. [Bug 380](bugs/380-check-waits-for-a-silent-replica.md) has put the test back as it was. |
-| 5 | The simulator's scenario for limits | `inherit_merges` is drawn in a third of the seeds, where it was a half. | Each pinned seed runs another schedule, and fewer have that fault. The planted bug that needs it must still be caught. |
-| 6 | `held.rs`, `shuffled_volumes.rs` and some of `basics.rs`, `limits.rs` and `flow_control.rs` | They send adds with `ask_checked`, which plants `NoCheckForRoom`. | The merge is tested exactly as before, but no longer the add that users get. Where no fact has to be put on a minority, they should run both ways. The simulator and the audit do run the real add. |
+| 5 | The simulator's scenario for limits | `inherit_merges` is drawn in a third of the seeds, where it was a half. | Each pinned seed runs another schedule, and fewer have that fault. The planted bug that needs it must still be caught. **Since made up for:** `limits` runs 450 seeds, and not 300. |
+| 6 | `held.rs`, `shuffled_volumes.rs` and some of `basics.rs`, `limits.rs` and `flow_control.rs` | They send adds with `ask_checked`, which plants `NoCheckForRoom`. | The merge is tested exactly as before, but no longer the add that users get. Where no fact has to be put on a minority, they should run both ways. The simulator and the audit do run the real add. **Since mended** in `held.rs` and `shuffled_volumes.rs`, which run both. |
 | 7 | `an_add_takes_one_round_again_…`; `the_messages_of_one_turn_share_a_packet`; Quillmart's plan | Deleted; sent unchecked; two more hops. | An add takes two rounds. That is the stated price of the check for room. |
 | 8 | The audit's provider | The 400 for an invalid card has a `code` that Quillmart believes in doubt. | No run had a 400 without one. The new run `doubts` has: it must decline a first attempt, and settle no retry. |
 | 9 | `new_settings`, and `secrets.rs` | The account is named before its key is rotated. | A bare key can no longer be overwritten with calls in flight. That is a deliberate break, and `a_bare_key_that_has_changed_…` and `accounts` test what happens instead. |
@@ -890,6 +890,8 @@ Two expected failures stopped failing when adds took two rounds, though nothing 
 | `a_shard_with_rules_always_serves_nine_in_ten_…` | Dead shards of `reach`, from seed 246669 on; the first 84 had one | 247011 serves 84% promptly and 247809 serves 86%. The old seed served 89%. |
 
 In `half_done.calm`, no `ask` took both of its merges, so the plan's main line was never counted. One more value of `flaw` takes both, and the other four are as they were.
+
+The checker finds these as strict: no seed or limit is gone, and each test still fails until all of its seeds keep the promise. The new seeds miss by a little more than the old ones did, and whether the bugs have grown was not measured.
 
 ### The checker's own changes
 Someone else should check these.
