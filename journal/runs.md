@@ -6,6 +6,14 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 By a checker who wrote none of the product, with [`verify/check`](../verify/check), which has each run's shape and faults. The nodes' data was on a tmpfs, and the compiler was a debug build, whose runtime is optimised.
 **The machine was shared:** its 32 cores had a load of 30 to 120, mostly from builds and other tests. Every run that was started is here, with the latest commit first.
 
+### cc537f46
+After a change to `status --ready` for bare secrets, by `verify/check 53000 4 --only …`.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `new-provider` | 53034 | 46,415 | Held |  |
+| `accounts` | 53070 | 34,452 | Held |  |
+
 ### fe0a5185
 After fixes to the check for room, to inherited takes and to bare secrets, ten runs were made with `verify/check 52000 10 --only …`. They made 688,395 attempts, and all held.
 

@@ -857,6 +857,8 @@ No assertion about a second charge, a sale or lost data has been loosened.
 A tenth is looser in a harmless direction. The simulator's oracle now takes 500 `partly_done` in place of 422, from any workflow that began before a forced recovery of its shard or met a key in doubt.
 It takes whichever the client was told. So it does not demand the 500, and would accept one from a workflow that had answered before the recovery. Only a scripted test demands it.
 
+Up to cc537f46, the later changes only add tests, or are stricter: the oracle also compares whether an answer denies effects.
+
 The list of promises had also been edited: P74 said "a runtime error" where it had said 422. The row has its old words again, and notes the weakening.
 
 ### As strict, or stricter
