@@ -22,7 +22,7 @@ All attempts, by all leaders, are then under keys that the operator has declared
 | Put the binding in the cluster file | It does not follow the secret's file when that is overwritten first, and older cluster files have none. |
 | Let a bare key change freely for new workflows | That is bug 10: it cannot be told from a new provider's key at the old address. |
 | Refuse to start with a half-changed pair | A replica that crashes after the file has been edited would stay down, and with it checkouts that need no call, and the calls in flight. |
-| Remember pairs in each Raft group | It would outlast a lost disk, but needs a stored type, and a write at each election. A bound secret gives the same with neither. |
+| Remember pairs in each Raft group | It would outlast a lost disk, but needs a stored type, and a write at each election. It was left out at first, since a bound secret needs neither, and [added](bugs/433-new-disk-forgets-a-bare-secrets-address.md) when a new disk had leaked a key. |
 
 An earlier review had rejected remembered pairs, because an edit of the program changes a service's address. So a pair has only the address's *base*: its origin, and as much of its path as a setting gives.
 For the same reason a line must name at least that base. Two providers behind one proxy differ only in their paths, and a line for the bare host would cover both.
@@ -30,7 +30,7 @@ The first version checked that only at the start, and the leader compared prefix
 admitted a call for the new path under the old key. Hence the third digest.
 
 ## What is left
-- A replica with a new disk, or at its first start after format 18, takes a bare secret to be for its present address.
+- At its first start after format 18, a replica takes a bare secret to be for its present address.
 - An operator who keeps an account's name for another account's key is believed.
 - `up` binds a bare key to the address on the same command line, since giving both is the explicit way to change them.
 - A journal of format 18 whose key was rotated before the upgrade may have been sent under both keys. Its call is withheld until `replaces=` says that they are one account.

@@ -44,7 +44,7 @@ They read the code, and showed what they found on real processes, with load and 
 ## Calls in doubt, pinned accounts and named effects
 The fixes of 340 to 342, 350 to 353 and 360 to 363 were read, and then tried on real processes.
 
-**Found, and fixed:** [410](bugs/410-refused-up-replaces-the-provider.md), [411](bugs/411-repeat-of-a-forgotten-call-is-not-in-doubt.md) and [412](bugs/412-one-digest-for-two-transfers.md), and later [413](bugs/413-overwritten-key-stops-all-calls.md) and [414](bugs/414-own-error-taken-for-a-fault.md).
+**Found, and fixed:** [410](bugs/410-refused-up-replaces-the-provider.md), [411](bugs/411-repeat-of-a-forgotten-call-is-not-in-doubt.md) and [412](bugs/412-one-digest-for-two-transfers.md), and later [413](bugs/413-overwritten-key-stops-all-calls.md) and [414](bugs/414-own-error-taken-for-a-fault.md). A new disk leaked a bare key, which is [433](bugs/433-new-disk-forgets-a-bare-secrets-address.md).
 The manual also had no way out for a call that began with one provider's key and another's address. Giving the old provider's key a line again left that withheld, so it now says to resolve it.
 
 | Promise | What was tried | Result |
@@ -56,10 +56,6 @@ The manual also had no way out for a call that began with one provider's key and
 | Calls of format 18 finish once | 24 calls in flight under `6791b508`, with an address that ended in `/`. Then the upgrade, the corrected Quillmart in two passes, and a new account. | With 24 later ones, 39 confirmed with one charge in the old account, and 9 declined with none |
 | `run` and a cluster agree on a runtime error | 26 requests with an error before and after merges, full keys, folds, takes, commits, calls and a `once`. One secret with two accounts served a route and two services. | The same answers. Two were left waiting by both |
 | No terminal escapes | A payment method with ESC, BEL and U+009B, in `workflows`, `resolve --halt` and the logs | Held. A form's body is percent-encoded, and a JSON body was not tried |
-
-**Found, and not fixed:**
-- **A new disk can leak a bare key.** A new provider's key was written over the old one, and the address was left. Calls were withheld and `status` failed, as intended. Then a replica's disk was replaced, and when it led it sent the new key to the old provider.
-  To close that, a blank replica must learn the pairs from its peers. A first start after format 18 has nobody to ask.
 
 **Seen only by reading:**
 - A workflow that has made a call cannot be ended while its version is missing. If that source is lost, its holds stay for ever.

@@ -21,7 +21,7 @@ the address that it is configured with. No rule can tell the two apart, so the m
 "No rule can tell the two apart" was true only of a node that knows nothing but its present settings. A secret can now name its addresses, `up` writes it so, and each replica remembers which address a bare key came with.
 A key or an address that changes alone is withheld. See [pinning a call to its account](../pinned-accounts.md), which replaces the rule above.
 
-The cost is that a bare key can no longer be rotated, nor its address changed, without writing the secret in the new form. A replica with a new disk knows only its present settings, so a bare secret is safe only on one that has run with the old pair.
+The cost is that a bare key can no longer be rotated, nor its address changed, without writing the secret in the new form. A replica with a new disk [learns the pairs from its group](433-new-disk-forgets-a-bare-secrets-address.md).
 The tests are `protocols/secrets.rs`, `server/src/pairings.rs` and `a_node_checks_its_settings_and_remembers_which_address_a_bare_key_is_for`.
 
 ## Test of the first fix

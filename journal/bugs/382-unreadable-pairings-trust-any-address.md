@@ -11,7 +11,7 @@ An error was treated as an empty file.
 
 ## Fix
 Such a replica takes a bare secret to be for no address, and leaves the file alone. So it withholds new calls, `status` fails, and its log says what to do. A secret that names its address works as before.
-To stop the node would also have taken a vote from its shard, for a file that most of its work does not need. A replica with a new disk is still [open](433-new-disk-forgets-a-bare-secrets-address.md).
+To stop the node would also have taken a vote from its shard, for a file that most of its work does not need. A replica with a new disk is [bug 433](433-new-disk-forgets-a-bare-secrets-address.md).
 
 ## Test
 `a_bare_secret_is_for_no_address_while_the_file_cannot_be_read`.

@@ -7,9 +7,22 @@ One that starts on a new disk takes the new pair to be right, and sends the key 
 ## Cause
 Each replica remembers its pairs by itself, and they are not among the data that it copies from its peers.
 
-## Why it is open
-No fix has been tried. The pairs could be kept in the shard's Raft group. To refuse bare secrets would end it too, and would break every existing cluster file that has a service.
-A secret that [names its address](../../docs/operations/secrets.md#writing-a-secret) is not affected, and nor is `becalm up`, which writes it so.
+## Fix
+Each Raft group stores the pairs that its leaders have had, as digests. A new leader adds its own if its secret is bound, or if neither its data folder nor the group disputes it.
+It withholds a bare key from an address if the group knows either with another, and never both together. It then fails `status`, and logs why.
+
+| Option | Why not |
+| --- | --- |
+| Compare with the journals in flight | An idle group has none. |
+| Record a pair at each admission | A group that had admitted nothing would know nothing. |
+| Copy the file from the peers | The node would have to write its host's file, and to know when it had heard enough. |
+| Refuse bare secrets | It would break every existing cluster file that has a service. |
+
+The file stays, since a follower must say at its start that its secret is half changed.
+
+## What it cost
+One stored name, a read at each election, and a write at the first election with each pair. A call with a bare key looks through the group's pairs. Speed was not measured.
+The first start after format 18 still takes a bare key to be for its present address, since nothing was remembered then. So does a shard that is founded with no data.
 
 ## Test
-`a_replica_with_a_new_disk_sends_no_bare_key_to_the_address_of_another`, in the CLI's `rotation.rs`, is expected to fail.
+`a_replica_with_a_new_disk_sends_no_bare_key_to_the_address_of_another`, on real processes, and `a_group_keeps_a_half_changed_bare_key_from_being_sent_…`.

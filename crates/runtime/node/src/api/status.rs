@@ -84,7 +84,8 @@ pub struct Status {
     pub stuck_calls: Vec<StuckCall>,
     /// The bare secrets that have changed without their services' addresses, or the reverse. New calls are withheld.
     pub unpaired_secrets: Vec<String>,
-    pub bare_secrets: Vec<BareSecret>,
+    /// Each secret that names no address, with the address that this node has for its service.
+    pub bare_secrets: Vec<crate::Pairing>,
     /// Whether this leader has held back a new workflow in the last few seconds, since its call would be withheld.
     pub lacks_key: bool,
     /// Workflows whose version this leader lacks.
@@ -138,14 +139,6 @@ impl Status {
             ("stuck_calls", self.stuck_calls.len() as u64),
         ]
     }
-}
-
-/// A service's secret that names no address: digests of its key, and of the address that the node has for the service.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BareSecret {
-    pub service: String,
-    pub key: [u8; 8],
-    pub address: [u8; 8],
 }
 
 /// An external call that has gone unresolved for over a minute, or that is not being sent.

@@ -4,13 +4,16 @@
 //! A gateway *pins* each workflow to the account that it has for each service, by sending digests of that account's key
 //! and name, and of its address's [base](base_of). They are journalled with the admission, so every leader reads the same ones. A leader sends the key that
 //! its own [`Secret`] has for that account, if that is for the call's address. Otherwise the call is *withheld*.
+//!
+//! A bare key names no address. Its host says which it has seen it with, but a new disk has seen none. So each group also
+//! remembers its leaders' [`Pairing`]s, and a bare key is withheld from an address if those *dispute* the two.
 
 use std::rc::Rc;
 
 use super::secret::{Account, Secret, base_of, is_under, origin_of};
 use crate::stored::frozen::secret_digest;
 pub use crate::stored::journal::SecretDigest;
-use crate::{BareSecret, Call, Config, LackedKey, Program, Settings};
+use crate::{Call, Config, LackedKey, Pairing, Program, Settings};
 
 /// The secrets of this node, with the addresses of the version that its cluster file serves.
 #[derive(Default)]
@@ -22,7 +25,6 @@ pub struct Credentials {
     pub digests: Vec<SecretDigest>,
     /// The bare secrets that are not known to be for their services' present addresses.
     pub unpaired: Vec<String>,
-    pub bare: Vec<BareSecret>,
 }
 
 struct Keyring {
@@ -30,6 +32,8 @@ struct Keyring {
     setting: &'static str,
     /// The key with which new workflows are pinned.
     present: String,
+    /// That key, with the service's present address.
+    pairing: Pairing,
     is_bare: bool,
     keys: Vec<Key>,
 }
@@ -72,9 +76,9 @@ impl Credentials {
             if is_bare && paired.is_some_and(|addresses| !addresses.iter().any(|it| it == base)) {
                 credentials.unpaired.push(setting.into());
             }
-            credentials.bare.extend(is_bare.then(|| BareSecret { service: service.name.into(), key, address }));
+            let pairing = Pairing { service: service.name.into(), key, address };
             let (present, keys) = (present.key.clone(), Key::all_of(&secret, text, paired, digest));
-            credentials.keyrings.push(Keyring { service: service.name, setting, present, is_bare, keys });
+            credentials.keyrings.push(Keyring { service: service.name, setting, present, pairing, is_bare, keys });
         }
         credentials.digests.extend(names.into_iter().chain(bases));
         credentials
@@ -92,16 +96,37 @@ impl Credentials {
         program.versions().zip(&config.settings).map(of_version).collect()
     }
 
+    pub fn bare_pairings(&self) -> Vec<Pairing> {
+        self.keyrings.iter().filter(|it| it.is_bare).map(|it| it.pairing.clone()).collect()
+    }
+
+    /// The settings whose present pairings are disputed by those that a group has `known`.
+    pub fn disputed<'a>(&'a self, known: &'a [Pairing]) -> impl Iterator<Item = &'static str> {
+        self.keyrings.iter().filter(|it| it.is_disputed(&it.pairing.address, known)).map(|it| it.setting)
+    }
+
+    /// The present pairings that a group has not `known`, and that neither it nor this node's host disputes.
+    pub fn news_for(&self, known: &[Pairing]) -> Vec<Pairing> {
+        let is_sound = |it: &&Keyring| {
+            it.keys[0].addresses.is_some()
+                && !self.unpaired.iter().any(|setting| setting == it.setting)
+                && !it.is_disputed(&it.pairing.address, known)
+        };
+        self.keyrings.iter().filter(is_sound).map(|it| it.pairing.clone()).filter(|it| !known.contains(it)).collect()
+    }
+
     /// Gives a call the key of the account that its workflow's gateway `pinned`. If this node has none, it says what it
     /// lacks, and leaves the call with no key.
-    pub fn authorize(&self, call: &mut Call, pinned: &[SecretDigest]) -> Result<(), Box<LackedKey>> {
+    pub fn authorize(&self, call: &mut Call, pinned: &[SecretDigest], known: &[Pairing]) -> Result<(), Box<LackedKey>> {
         let Some((keyring, [by_key, by_name, base])) = self.pins_of(call.service, pinned) else { return Ok(()) };
         let key = keyring.key_of(by_key, by_name);
         // No node remembered addresses in format 18, so all that is known is that a gateway had the two together.
         let is_paired_by_gateway = by_name.is_none() && keyring.is_bare;
         let names_base =
             |it: &Address| is_under(&call.url, &it.text) && base.is_none_or(|base| it.bases.contains(base));
-        let is_for = |addresses: &Vec<Address>| addresses.iter().any(names_base);
+        let is_for = |addresses: &Vec<Address>| {
+            addresses.iter().any(names_base) && !base.is_some_and(|base| keyring.is_disputed(base, known))
+        };
         if let Some(key) = key.filter(|key| is_paired_by_gateway || key.addresses.as_ref().is_none_or(is_for)) {
             call.bearer.get_or_insert_default().clone_from(&key.text);
             return Ok(());
@@ -116,10 +141,11 @@ impl Credentials {
     }
 
     /// Whether every call to `service` would be withheld from a new workflow whose gateway `pinned` these.
-    pub fn is_sure_to_withhold(&self, service: &str, pinned: &[SecretDigest]) -> bool {
+    pub fn is_sure_to_withhold(&self, service: &str, pinned: &[SecretDigest], known: &[Pairing]) -> bool {
         let Some((keyring, [by_key, by_name, Some(base)])) = self.pins_of(service, pinned) else { return false };
         let is_for_base = |addresses: &Vec<Address>| addresses.iter().any(|it| it.bases.contains(base));
-        !keyring.key_of(by_key, by_name).is_some_and(|key| key.addresses.as_ref().is_none_or(is_for_base))
+        keyring.is_disputed(base, known)
+            || !keyring.key_of(by_key, by_name).is_some_and(|key| key.addresses.as_ref().is_none_or(is_for_base))
     }
 
     /// The keyring of a service that has a secret, with those of the `pinned` digests that are for it: the key's, the
@@ -135,6 +161,15 @@ impl Credentials {
 }
 
 impl Keyring {
+    /// Whether the key is bare, and a group has `known` either it or this address with another, but never the two together.
+    fn is_disputed(&self, address: &SecretDigest, known: &[Pairing]) -> bool {
+        if !self.is_bare || self.keys[0].addresses.is_none() {
+            return false;
+        }
+        let pairing = Pairing { address: *address, ..self.pairing.clone() };
+        !known.contains(&pairing) && known.iter().any(|it| it.is_half_of(&pairing))
+    }
+
     /// The very key that the gateway had says more than a name, which an operator may have given to another since.
     fn key_of(&self, by_key: Option<&SecretDigest>, by_name: Option<&SecretDigest>) -> Option<&Key> {
         by_key.into_iter().chain(by_name).find_map(|pin| self.keys.iter().find(|key| key.pins.contains(pin)))
@@ -182,12 +217,16 @@ mod tests {
     fn key_sent(admitted: &str, text: &str) -> Option<String> {
         let (secret, digest) = (Secret::parse(text).unwrap(), |word: &str| secret_digest(7, "bank", word));
         let (keys, is_bare) = (Key::all_of(&secret, text, Some(&vec!["http://new".into()]), digest), secret.is_bare());
-        let keyring = Keyring { service: "bank", setting: "key", present: String::new(), is_bare, keys };
+        let pairing = Pairing { service: "bank".into(), key: digest(text), address: digest("http://new") };
+        let keyring = Keyring { service: "bank", setting: "key", present: String::new(), pairing, is_bare, keys };
         let (url, bearer) = ("http://old/charges".into(), Some("present".into()));
         let mut call =
             Call { service: "bank", method: "POST", url, bearer, content_type: "", body: Default::default() };
-        let outcome =
-            Credentials { keyrings: vec![keyring], ..Credentials::default() }.authorize(&mut call, &[digest(admitted)]);
+        let outcome = Credentials { keyrings: vec![keyring], ..Credentials::default() }.authorize(
+            &mut call,
+            &[digest(admitted)],
+            &[],
+        );
         assert_eq!(outcome.is_ok(), call.bearer.is_some());
         call.bearer
     }

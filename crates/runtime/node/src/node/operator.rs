@@ -61,8 +61,10 @@ impl Node {
             status.serves = Some(gateway.version);
             status.quiescent &= gateway.requests() == 0;
         }
-        status.unpaired_secrets.clone_from(&self.env.credentials.unpaired);
-        status.bare_secrets.clone_from(&self.env.credentials.bare);
+        status.unpaired_secrets.extend_from_slice(&self.env.credentials.unpaired);
+        status.unpaired_secrets.sort();
+        status.unpaired_secrets.dedup();
+        status.bare_secrets = self.env.credentials.bare_pairings();
         status.disk_failed = self.disk_failed;
         status.draining = self.is_draining;
         status

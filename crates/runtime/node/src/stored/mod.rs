@@ -23,7 +23,7 @@ mod value;
 
 pub use checkpoint::{DIGEST_PARTS, Entries, Meta, SavedSweep};
 pub use group::{CalendarState, Change, DedupTable, OperationId, Resident, Watermark};
-pub use names::{Answer, Counter, DedupRecord, Findings, Name};
+pub use names::{Answer, Counter, DedupRecord, Findings, Name, Pairing};
 pub use phase::{Phase, SealPayload};
 pub use replica::{ClockReadings, ClockState, Founding, Incarnations, LastSeen, MAX_REPLICAS, PerGroup, Reading};
 pub use value::StoredValue;

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::OperationId;
 use super::frozen::RequestName;
+use super::journal::SecretDigest;
 use super::key::{Key, Keys, Space, split};
 use crate::bytes::{decode, encode};
 use crate::{Bytes, Fence, GroupId, HeldUnits, Increment, Outcome, Partition, Reply, StepId, TableId, WorkflowId};
@@ -55,6 +56,23 @@ pub enum Name<'a> {
     },
     /// The group's [`Findings`], in its first partition.
     Findings(#[serde(skip)] Partition),
+    /// Each [`Pairing`] that a leader of the group has taken to be sound, in its first partition.
+    Pairings(#[serde(skip)] Partition),
+}
+
+/// A service's key and the base of its address, as a node has had them together. Each is a digest.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Pairing {
+    pub service: String,
+    pub key: SecretDigest,
+    pub address: SecretDigest,
+}
+
+impl Pairing {
+    /// Whether the two have the same key or the same address, but not both.
+    pub fn is_half_of(&self, other: &Pairing) -> bool {
+        self.service == other.service && (self.key == other.key) != (self.address == other.address)
+    }
 }
 
 /// What a leader has found for an operator, which its successor could not see in the group's own state.
@@ -93,6 +111,7 @@ impl Name<'_> {
     pub const STORED_HOLD: u8 = 13;
     pub const BARRED: u8 = 14;
     pub const FINDINGS: u8 = 16;
+    pub const PAIRINGS: u8 = 17;
 
     pub fn key(&self, keys: &impl AsRef<Keys>, table: TableId) -> Key {
         let keys = keys.as_ref();
@@ -110,6 +129,7 @@ impl Name<'_> {
             | Name::StoredHold(partition, _)
             | Name::Barred(partition, _)
             | Name::Findings(partition)
+            | Name::Pairings(partition)
             | Name::Suspended(partition, _)
             | Name::Due(partition, ..)
             | Name::DueCount(partition, _)

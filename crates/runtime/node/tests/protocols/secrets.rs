@@ -246,3 +246,46 @@ fn a_leader_that_has_seen_a_call_withheld_admits_no_more_that_would_be_and_goes_
         assert!(!cluster.status(cluster.leader(FLOWS)).lacks_key);
     }
 }
+
+/// Restarts every node as a host does that has never seen another pair, and so takes this one to be right.
+fn restart_unaware(cluster: &mut Cluster, address: &str, secret: &str) {
+    cluster.bare_addresses.insert("bank".into(), vec![address.into()]);
+    restart(cluster, &ALL, address, secret);
+}
+
+/// A cluster whose leaders have had this secret with the address `old`, and have made no call.
+fn paired_under(secret: &str) -> Cluster {
+    let mut cluster = Cluster::new();
+    (cluster.edited, cluster.edited_gateway) = (Some(&PAYING), Some(&GATEWAY));
+    restart_unaware(&mut cluster, "old", secret);
+    cluster
+}
+
+#[test]
+fn a_group_keeps_a_half_changed_bare_key_from_being_sent_by_a_leader_that_remembers_nothing() {
+    for before in ["first", "address=old key=first"] {
+        for (address, key) in [("old", "second"), ("new", "first")] {
+            let mut cluster = paired_under(before);
+            for _ in 0..2 {
+                restart_unaware(&mut cluster, address, key);
+                withheld(&mut cluster, "one");
+                assert_eq!(cluster.status(cluster.leader(FLOWS)).unpaired_secrets, ["key"]);
+            }
+            restart_unaware(&mut cluster, address, &format!("address={address} key={key}"));
+            assert_eq!(pay(&mut cluster, "one"), [format!("{address} {key}")]);
+            restart_unaware(&mut cluster, address, key);
+            assert_eq!(pay(&mut cluster, "two"), [format!("{address} {key}")]);
+        }
+    }
+}
+
+#[test]
+fn a_group_lets_a_bare_key_change_with_its_address_and_back() {
+    let mut cluster = paired_under("first");
+    for (request, address, key) in [("one", "new", "second"), ("two", "old", "first")] {
+        restart_unaware(&mut cluster, address, key);
+        assert_eq!(pay(&mut cluster, request), [format!("{address} {key}")]);
+    }
+    restart_unaware(&mut cluster, "old", "second");
+    withheld(&mut cluster, "three");
+}

@@ -38,7 +38,6 @@ fn a_rolling_restart_with_an_overwritten_bare_key_is_stopped_at_once_in_its_firs
 }
 
 #[test]
-#[should_panic(expected = "a call was sent")]
 fn a_replica_with_a_new_disk_sends_no_bare_key_to_the_address_of_another() {
     let (fleet, provider) = (Fleet::plan_with("--groups 3"), TcpListener::bind("127.0.0.1:0").unwrap());
     let (file, address) = (fs::read_to_string(fleet.path("cluster.toml")).unwrap(), provider.local_addr().unwrap());
@@ -61,4 +60,5 @@ fn a_replica_with_a_new_disk_sends_no_bare_key_to_the_address_of_another() {
     });
     provider.set_nonblocking(true).unwrap();
     assert!(provider.accept().is_err(), "a call was sent");
+    assert!(fleet.fails("status . --ready").contains("has changed without its address"));
 }

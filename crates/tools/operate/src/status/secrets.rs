@@ -1,7 +1,7 @@
 //! Bare secrets that have changed without their services' addresses, or the reverse. New calls are then withheld, and
 //! each further restart adds to them, so the cluster is not ready.
 
-use becalm_node::{BareSecret, Status};
+use becalm_node::{Pairing, Status};
 
 use super::{Node, Problem};
 use crate::admin::Answer;
@@ -11,14 +11,13 @@ pub const ADVICE: &str = "Restart no others yet. Write the secret as `account=NA
                           between those for `becalm status --ready --despite-secrets`.";
 
 /// The nodes that have the key or the address of a replica's sound pair, but not both. A gateway remembers no pairs, and
-/// nor does a new disk, so only this comparison shows their change.
+/// a new disk learns them only when it leads, so only this comparison shows their change.
 pub fn find(nodes: &[Node], answers: &[Answer]) -> Option<Problem> {
     let statuses = || answers.iter().flatten().filter(|it| it.runs_workflows && it.unpaired_secrets.is_empty());
     let mut sound = Vec::from_iter(statuses().flat_map(|it| &it.bare_secrets));
     sound.sort();
     sound.dedup();
-    let is_half_changed =
-        |a: &BareSecret| sound.iter().any(|b| a.service == b.service && (a.key == b.key) != (a.address == b.address));
+    let is_half_changed = |pairing: &Pairing| sound.iter().any(|it| it.is_half_of(pairing));
     // A node that knows of its own change is named for that.
     let differs = |it: &Status| {
         (it.runs_workflows || it.serves.is_some())

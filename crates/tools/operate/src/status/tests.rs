@@ -186,8 +186,7 @@ fn a_cluster_is_not_ready_while_a_node_of_its_file_misses_the_roll_call() {
 #[test]
 fn a_gateway_whose_bare_secret_or_address_has_changed_alone_keeps_the_cluster_from_being_ready() {
     let with = |key, address| {
-        let bare_secrets =
-            vec![becalm_node::BareSecret { service: "bank".into(), key: [key; 8], address: [address; 8] }];
+        let bare_secrets = vec![becalm_node::Pairing { service: "bank".into(), key: [key; 8], address: [address; 8] }];
         Status { bare_secrets, groups: 0, ..well() }
     };
     let of = |changed| {

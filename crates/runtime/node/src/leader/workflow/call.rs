@@ -102,7 +102,7 @@ impl Workflow {
         let Op::Call { mut call, retry_seconds, resolves } = op else { return None };
         let request = Name::request_of(&self.name);
         let key_of = |step| idempotency_key(&env.config.cluster, env.config.layout.seed, request, step);
-        let lacks = env.credentials.authorize(&mut call, &self.secrets).err();
+        let lacks = env.credentials.authorize(&mut call, &self.secrets, &shared.pairings).err();
         let may_have_been_decided = self.may_have_forgotten_decisions(shared);
         let is_unsent = matches!(attempt, Attempt::First { .. });
         let may_have_run_before = self.may_have_forgotten_effects(shared);
