@@ -222,6 +222,9 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 421 | [A sale between the count and `lower` put a sold unit back on sale](421-sale-between-count-and-lower.md) | Fixed |
 | 422 | [A workflow that may have paid in what was forgotten was refused by a runtime error](422-fault-after-a-recovery-is-a-refusal.md) | Fixed |
 | 423 | [A frozen key with a reservation kept a shard held for ever](423-frozen-key-keeps-a-shard-held.md) | Fixed |
+| 424 | [A take that had been released in what was forgotten was committed, and its unit sold twice](424-released-take-is-committed.md) | Fixed |
+| 425 | [The manual had an operator add units that a workflow held](425-held-units-are-added-again.md) | Fixed |
+| 426 | [A recount is wrong if requests change its counter meanwhile](426-recount-races-with-requests.md) | **Open** |
 | 430 | [A plain `cancel` put units that may have been sold on sale again](430-cancel-releases-a-forgotten-take.md) | Fixed |
 | 431 | [The manual's way to migrate paid for every order again](431-manual-replays-payments.md) | Fixed |
 | 432 | [Abandoning a workflow reopens a key whose payment is kept](432-abandon-reopens-a-paid-key.md) | **Open** |
@@ -230,13 +233,4 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 435 | [A changed setting can make a retry store a second fact, or be refused](435-setting-before-once.md) | **Open** |
 | 436 | [Any user of a node's machine can read its metrics](436-local-users-read-metrics.md) | **Open** |
 | 437 | [After a forced recovery, a checkout of a sealed cart was told `contended`](437-contended-for-a-sealed-cart.md) | **Open** |
-| 337 | [A machine that booted from a snapshot lost an add, and nothing ever said so](337-machine-from-a-snapshot.md) | **Partly open** |
-| 338 | [After a forced recovery a refused fact appeared, at any later time](338-forgotten-reservation.md) | Fixed |
-| 420 | [A barred request was told that it was rejected, and its pending take was sold twice](420-barred-request-is-refused.md) | Fixed |
-| 421 | [A sale between the count and `lower` put a sold unit back on sale](421-sale-between-count-and-lower.md) | Fixed |
-| 422 | [A workflow that may have paid in what was forgotten was refused by a runtime error](422-fault-after-a-recovery-is-a-refusal.md) | Fixed |
-| 423 | [A frozen key with a reservation kept a shard held for ever](423-frozen-key-keeps-a-shard-held.md) | Fixed |
-| 424 | [A take that had been released in what was forgotten was committed, and its unit sold twice](424-released-take-is-committed.md) | Fixed |
-| 425 | [The manual had an operator add units that a workflow held](425-held-units-are-added-again.md) | Fixed |
-| 426 | [A recount is wrong if requests change its counter meanwhile](426-recount-races-with-requests.md) | **Open** |
 | 450 | [A take of which half a snapshot had kept a part passed for remembered](450-half-a-hold-passes-for-whole.md) | Fixed |
