@@ -4,11 +4,18 @@
 In one run of `verify/audit/run --only forgotten_payments`, among 474,908 attempts. A cart was shown as sealed, and 4 ms later a new checkout of it was rejected as `contended`, where the contract asks for 409. Nothing was charged twice.
 
 ## Cause
-From the record and the code, and not from a scripted test. The first checkout had paid and committed while the surviving replica was down. The cart's shard had the seal, but the recovered workflow was back at its call, where it waited for an operator.
-It held the key's lock meanwhile, and `Workflow::seal` says `busy` for a held lock without asking the key's replicas.
+The first checkout had paid and committed while the surviving replica was down. The cart's shard had the seal, but the recovered workflow was back at its call, where it waited for an operator.
+It held the key's lock meanwhile, and `Workflow::seal` said `busy` for a held lock without asking the key's replicas.
 
-## Why it is open
-No fix has been tried. A lock from before a forced recovery could count as changing, so that a rival waits, and is told `sealed` or `unavailable`.
+## Fix
+In a group that has been forced to recover, a seal that finds the lock held first reads the key. It ends as `sealed` if the key is, and otherwise as `busy`.
+To have the rival wait for the lock was rejected: it would be told `unavailable` with every node up, even where `busy` is true.
+
+## What is left
+If the key's replicas do not answer that read within 3 s, the answer is still `busy`. `a_call_is_retried_once_its_key_can_be_reached_…` asks for that, and the key may be sealed all the same.
 
 ## Test
-The audit's rule `sealed-for-good`, in that scenario, when a shopper's checkout happens to fall in that time.
+`a_rival_is_told_sealed_and_not_busy_…`, in `protocols/forgotten_resolutions.rs`. It failed before the fix.
+
+## Cost
+One read for each seal that is `busy`, in a group that was ever recovered. Other groups pay nothing.

@@ -270,3 +270,25 @@ fn a_forgotten_release_that_arrives_late_does_not_open_a_key_that_is_being_paid_
     SETS.into_iter().for_each(|node| cluster.deliver_lost(leader, node));
     assert_eq!(cluster.ask("add k b"), "504");
 }
+
+#[test]
+fn a_rival_is_told_sealed_and_not_busy_if_the_holders_commit_was_forgotten() {
+    for (has_committed, expected) in [(true, "Sealed"), (false, "Busy")] {
+        for wait in [SECOND, 70 * SECOND] {
+            let mut cluster = running(&DECLINABLE);
+            cluster.stuck = Some("k");
+            assert_eq!(cluster.ask("buy k 1"), "504");
+            cluster.cut_off.insert(FLOWS[2]);
+            if has_committed {
+                cluster.stuck = None;
+                cluster.wait(70 * SECOND);
+                assert_eq!(cluster.ask("read k"), "sealed a");
+            }
+            cluster.stuck = Some("k");
+            recover(&mut cluster);
+            cluster.wait(wait);
+            assert_eq!(cluster.workflows(cluster.leader(FLOWS)).len(), 1, "the holder is back at its call");
+            assert_eq!(cluster.ask("buy k 2"), expected);
+        }
+    }
+}

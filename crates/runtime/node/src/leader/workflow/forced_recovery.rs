@@ -19,6 +19,7 @@
 //! A forced recovery of the key's own shard may forget a seal. So the group that committed it remembers that too.
 
 use super::call::Attempt;
+use super::steps::GIVE_UP;
 use super::{Body, SchedulerState, State, Workflow};
 use crate::bytes::encode;
 use crate::caller::{Owner, Probe, Purpose, RpcId, WAIT_LEASE, Work};
@@ -60,6 +61,14 @@ impl Workflow {
     pub(super) fn is_sealing_in_doubt(&self, shared: &SchedulerState) -> bool {
         matches!(self.obligations.pending, Some((_, Intent::Op { op: Op::Seal { .. }, number, .. }))
             if number < shared.doubted_below.0 || self.obligations.has_found_doubt)
+    }
+
+    /// A lock that is held says `busy`, but its holder may have committed in what was forgotten. So the key is read, and
+    /// the seal ends as `Sealed` if it is. Otherwise, or if its replicas do not answer in time, the seal is `Busy`.
+    pub(super) fn peek_at_locked_key(&mut self, cx: &mut Context, step: StepId, (table, key): (TableId, Bytes)) {
+        let read = Op::Read { table, keys: vec![key], may_give_up: false };
+        let rpc = cx.caller.begin(cx.env, Owner::Step(self.id), Work::of(cx.env, step, read, None));
+        self.state = State::Peeking { step, rpc, until: cx.env.now + GIVE_UP };
     }
 
     /// Remembers the seals of the pending commit, if there is one, in the entry that ends it and lets go of its locks.

@@ -39,6 +39,12 @@ pub(super) enum State {
         rpc: RpcId,
         op: Box<Op>,
     },
+    /// Reading the key of a seal whose lock is held, in case a forced recovery has forgotten its holder's commit.
+    Peeking {
+        step: StepId,
+        rpc: RpcId,
+        until: Time,
+    },
     /// Waiting to probe again for the pending seal, whose key is in doubt until an operator reopens it.
     Doubting {
         until: Time,

@@ -66,6 +66,7 @@ impl Workflow {
             | State::Ready { .. }
             | State::Logging(_)
             | State::Queued { .. }
+            | State::Peeking { .. }
             | State::AwaitingRoom { .. }
             | State::Retiming(..) => false,
         };
