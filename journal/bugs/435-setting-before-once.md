@@ -15,4 +15,4 @@ The checker keeps settings out of identities, counters and the choice between tw
 No fix has been tried. To reject these programs would strand those that have data, since nothing before a `once` can be edited. A setting that is used after `once` is safe.
 
 ## Test
-None yet.
+`a_setting_is_not_merged_into_a_set_before_once_without_a_mark` is expected to fail.

@@ -11,4 +11,4 @@ The metrics show the amount of business. They have no key, value or secret.
 No fix has been tried. To ask it of everyone is simple, but stops every local scraper, and `becalm up` has no TLS to carry the token.
 
 ## Test
-None yet.
+`a_user_of_the_nodes_own_machine_needs_the_token_for_the_metrics` is expected to fail.

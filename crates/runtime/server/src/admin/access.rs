@@ -58,4 +58,11 @@ mod tests {
         let refusals = [&own, &other, "key", ""].map(|token| refusal(Privacy::Encrypted, "/metrics", token));
         assert_eq!(refusals, [None, Some(401), Some(401), Some(401)]);
     }
+
+    // Expected to fail: see docs/known-issues.md.
+    #[test]
+    #[should_panic(expected = "the metrics are open")]
+    fn a_user_of_the_nodes_own_machine_needs_the_token_for_the_metrics() {
+        assert_eq!(refusal(Privacy::NotNeeded, "/metrics", ""), Some(401), "the metrics are open");
+    }
 }
