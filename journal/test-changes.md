@@ -895,6 +895,11 @@ In `half_done.calm`, no `ask` took both of its merges, so the plan's main line w
 
 The checker finds these as strict: no seed or limit is gone, and each test still fails until all of its seeds keep the promise. The new seeds miss by a little more than the old ones did, and whether the bugs have grown was not measured.
 
+### The test of the runbook skipped a step
+`an_operator_who_follows_the_manual_…` failed in a full run of the tests, and then in 2 of 35 runs on a busy machine: a checkout after `resume` was `out_of_stock`.
+The item had no price. Two replicas had acknowledged it just after the start, and those were the two that the test destroys. The manual's step 11 says to send prices again, and the test sent only
+its restocks. It now sends the price and the cart's line too. No assertion, fault or wait changed.
+
 ### The checker's own changes
 Someone else should check these.
 

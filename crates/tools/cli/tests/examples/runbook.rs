@@ -51,7 +51,8 @@ fn an_operator_who_follows_the_manual_after_losing_two_machines_charges_no_cart_
         let mut answers = (0..20).map(|attempt| shop.ok(&checkout(cart, &format!("{cart}-{attempt}"))));
         answers.find(|answer| answer["reason"] != "unavailable").unwrap()
     };
-    shop.ok(r#"PUT /items/vase {"price_cents": 100, "version": 1}"#);
+    let price = || shop.ok(r#"PUT /items/vase {"price_cents": 100, "version": 1}"#);
+    price();
     restock("first", 3);
     ["early", "kept", "refunded"].into_iter().for_each(|cart| _ = fill(cart));
     assert_eq!(buy("early")["status"], "confirmed");
@@ -93,6 +94,9 @@ fn an_operator_who_follows_the_manual_after_losing_two_machines_charges_no_cart_
     assert_eq!(shop.ok("GET /carts/refunded")["state"], "open");
     charges.lock().unwrap().retain(|_, paid| !paid.starts_with("refunded,"));
 
+    // The survivor need not have been in the majority of any write, so the operator sends them again.
+    price();
+    fill("refunded");
     restock("first", 3);
     restock("late", 2);
     fs::write(fleet.path("counts.csv"), "sku,unsold\nvase,3\n").unwrap();
@@ -105,7 +109,8 @@ fn an_operator_who_follows_the_manual_after_losing_two_machines_charges_no_cart_
 
     assert_eq!(shop.send(&checkout("kept", "again")).1["code"], "cart_sealed");
     assert_eq!(shop.send(&checkout("refunded", orders[1]["id"].as_str().unwrap())).1["code"], "abandoned");
-    assert_eq!(shop.ok(&checkout("refunded", "again"))["status"], "confirmed");
+    let again = shop.ok(&checkout("refunded", "again"));
+    assert_eq!(again["status"], "confirmed", "{again}");
     for (cart, outcome) in [("a", "confirmed"), ("b", "confirmed"), ("c", "rejected")] {
         fill(cart);
         assert_eq!(buy(cart)["status"], outcome);
