@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{Correction, Finding, Layout, NodeId, Op, Part, Program, SECOND};
+use becalm_node::{Correction, Finding, Layout, NodeId, Op, Part, Program, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, Data, UNITS};
 use crate::program::role;
@@ -185,6 +185,40 @@ fn a_take_is_found_to_be_forgotten_if_the_founder_lacks_any_of_its_counters() {
             assert_eq!(cluster.reconcile(leader, &[], Correction::LookFor(take)), Finding::Forgotten, "{when}");
         }
     });
+    assert!(was_partly_kept);
+}
+
+#[test]
+fn a_take_that_is_repeated_does_not_hold_the_counters_that_the_founder_lacks() {
+    use crate::cluster::FLOWS;
+    let take_unheard = |cluster: &mut Cluster| {
+        hold_two(cluster);
+        cluster.disconnect(&UNITS, &FLOWS);
+        cluster.wait(SECOND);
+        FLOWS.into_iter().for_each(|node| cluster.kill(node));
+        cluster.cut_links.clear();
+    };
+    let mut was_partly_kept = false;
+    at_each_point(
+        Setback::BlankDisk,
+        take_unheard,
+        |_| {},
+        |mut cluster, when| {
+            if cluster.ask("count u") == "Units([0])" {
+                was_partly_kept |= cluster.figure(FOUNDER, "dedup_records") == 1;
+                crate::edits::run(&mut cluster, Some(&TAKES_EACH));
+                cluster.wait(3 * SECOND);
+                let listed = cluster.workflows(cluster.leader(FLOWS));
+                assert!(listed[0].takes.is_empty(), "it counts on units that nobody holds: {when}");
+                cluster.wait(5 * SECOND);
+                let listed = cluster.workflows(cluster.leader(FLOWS));
+                assert!(
+                    listed[0].takes.is_empty() && listed[0].waits_for == WaitsFor::Data,
+                    "it has not failed: {when}"
+                );
+            }
+        },
+    );
     assert!(was_partly_kept);
 }
 
