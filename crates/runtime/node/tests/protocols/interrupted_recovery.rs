@@ -41,7 +41,6 @@ fn a_survivor_is_intact_although_another_replica_is_the_founder() {
     assert!(!halts_the_call(false));
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
 fn a_survivor_is_still_intact_when_its_founder_begins_again() {
     assert!(!halts_the_call(true), "the call is left to an operator");
