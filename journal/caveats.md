@@ -15,7 +15,7 @@ The verdicts come from reading the documents and the code. Of these faults, only
 | A replica with a new disk does not know which address a bare secret is for | `secrets.md` | Fixed: [433](bugs/433-new-disk-forgets-a-bare-secrets-address.md) |
 | `becalm up` believes the anchors in a copy of its folder | `disks.md` | Open: [434](bugs/434-up-believes-an-old-copy.md) |
 | A setting that is used before `once` can store a second fact at a retry, or refuse a retry that has taken effect | `language.md` | Open: [435](bugs/435-setting-before-once.md) |
-| `reconcile lower` takes away what is added between the count and the command | `recovery.md` | [426](bugs/426-recount-races-with-requests.md) |
+| `reconcile lower` takes away what is added between the count and the command | `recovery.md` | Fixed: [426](bugs/426-recount-races-with-requests.md) |
 | Any user of a node's machine can read its metrics | `security.md` | Open: [436](bugs/436-local-users-read-metrics.md) |
 
 ## Fixed in 0.2.0, and no longer in the documents

@@ -44,5 +44,5 @@ Each of these is reasoned, and only the chosen one was built.
 - A commit with no call before it, which only a deposed leader had logged, is confirmed with the key's replicas as before, and goes on while held. If those have forgotten its release too, two requests can be told that they sealed one key. No money moves.
 - No command corrects an `Ordered` value, or seals a marked key with a note, so such a key reads as open.
 - A take that is still pending is not among the open takes. It matters only if a workflow from before one recovery waits at one held shard, while another shard that has granted its part is recovered too.
-- `lower` takes away whatever was added between the operator's count and the command ([426](bugs/426-recount-races-with-requests.md)).
+- A counter to which requests keep adding cannot be lowered until they stop ([426](bugs/426-recount-races-with-requests.md)).
 - A commit of a take that only a deposed leader had logged is not confirmed, since its counter cannot tell an earlier copy of that commit from a release. If the real leader had released the take, its units are sold twice. This was read, and not run.

@@ -7,9 +7,22 @@ At a counter that is not held, a sale since the count looks like a missing unit,
 ## Cause
 A count is of one moment, and the command does not say which. A held counter gives no new take, but it accepts increments.
 
-## Why it is open
-The file could give the value that was seen before the count, and `lower` could refuse a counter that has changed since. That needs a way to read counters in bulk, and a busy counter would be refused every time.
-Meanwhile the manual says to stop such requests.
+## Fix
+`reconcile counters` notes each counter's units before the count, and `lower` refuses a counter that no longer has them. A held counter gives no take, so nothing has been added to one that is unchanged.
+The manual's rule for a counter that is not held stands: count again if any unit has been sold.
+
+These were reasoned, and not built:
+
+| Option | Why not |
+| --- | --- |
+| Subtract `seen` less `unsold` from whatever the counter has | A count that includes an increment from after `seen` counts it twice, and oversells. The operator cannot cut its records at that moment. |
+| A held counter takes no increment | Forgotten restocks must be sent again before the count, and no node can tell those from new ones. A transfer in `ledger` would also wait for hours with its debit held. |
+| Keep all that was added since the founding | That has the forgotten restocks, which the count has too. |
+| The operator gives what was sold | That races with nothing. But a counter stores no total of its increments or its sales, so all its receipts would have to be read at once. And a take that was counted as sold, and added again, would put the two totals at odds for ever. |
 
 ## Test
-None, since the cluster cannot tell such an increment from one that the count has left out on purpose.
+`protocols/recounts.rs`, and the first test of `cli/tests/examples/runbook.rs`, on real processes.
+
+## Cost
+One more command and one more column. A counter to which requests keep adding is refused until they are stopped.
+An increment that was stored and never acknowledged is in `seen`, and is taken away if the count leaves it out. So is one whose number makes an old file's `seen` true again, if that file is run after a newer one.

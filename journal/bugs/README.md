@@ -224,7 +224,8 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 423 | [A frozen key with a reservation kept a shard held for ever](423-frozen-key-keeps-a-shard-held.md) | Fixed |
 | 424 | [A take that had been released in what was forgotten was committed, and its unit sold twice](424-released-take-is-committed.md) | Fixed |
 | 425 | [The manual had an operator add units that a workflow held](425-held-units-are-added-again.md) | Fixed |
-| 426 | [A recount is wrong if requests change its counter meanwhile](426-recount-races-with-requests.md) | **Open** |
+| 426 | [A recount is wrong if requests change its counter meanwhile](426-recount-races-with-requests.md) | Fixed |
+| 427 | [A shard could be resumed although a counter had not been lowered](427-resume-after-a-refused-count.md) | Fixed |
 | 430 | [A plain `cancel` put units that may have been sold on sale again](430-cancel-releases-a-forgotten-take.md) | Fixed |
 | 431 | [The manual's way to migrate paid for every order again](431-manual-replays-payments.md) | Fixed |
 | 432 | [Abandoning a workflow reopens a key whose payment is kept](432-abandon-reopens-a-paid-key.md) | **Open** |

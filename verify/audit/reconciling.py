@@ -169,7 +169,10 @@ class Reconciling(Strangers):
         kept, refunded = self.reconcile_payments()
         for name, qty in RESTOCKS.items():
             self.ask("restock", [sku], {"id": name, "qty": qty})
-        results = self.correct("lower", "units", ["sku", "unsold"], [(sku, sum(RESTOCKS.values()) - len(kept & set(carts)))])
+        items = c.folder.with_name("items.csv")
+        items.write_text(f"sku\n{sku}\n")
+        columns, (_, seen, _) = csv.reader(self.reconcile("counters", "units", str(items)).stdout.splitlines())
+        results = self.correct("lower", "units", columns, [(sku, seen, sum(RESTOCKS.values()) - len(kept & set(carts)))])
         self.expect(results == ["lowered"], f"the counter had units that were sold: {results}")
         with c.change("resumed"):
             self.expect(c.command("resume", *foundings), f"`resume` takes the foundings that `reconcile list` gave: {foundings}")

@@ -96,6 +96,8 @@ pub struct Status {
     pub workflows_unexamined: bool,
     /// Takes that a forced recovery has left without a workflow. Only an operator can release their units.
     pub forgotten_takes: Vec<u64>,
+    /// How many held counters of the groups that this node leads were refused when they were last to be lowered.
+    pub refused_counts: u64,
     /// A version of a workflow that this leader lacks, and has been asked to run in the last few seconds.
     pub lacks_version: Option<Version>,
     /// The version of each program that this replica's build carries.

@@ -59,7 +59,7 @@ impl Correction {
             env.schema.roles.get(usize::from(role))?.coordinated.then(|| env.config.layout.group_of(role, key))
         };
         match self {
-            Correction::Lower { table, key, .. } => of_counter(*table, key),
+            Correction::Lower { table, key, .. } | Correction::Show { table, key } => of_counter(*table, key),
             Correction::LookFor(take) => of_counter(take.table, &take.key),
             Correction::MarkSealed { role, home, table, .. } => env.table(*table).and(of_workflow(*role, home)),
             Correction::Bar { role, key, .. } => of_workflow(*role, key),

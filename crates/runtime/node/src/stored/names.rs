@@ -48,16 +48,25 @@ pub enum Name<'a> {
     StoredHold(#[serde(skip)] Partition, OperationId),
     /// That an operator has barred the request whose answer would have this stored key, in this partition.
     Barred(#[serde(skip)] Partition, &'a Bytes),
-    /// That an operator has lowered a counter to so many units, while the founding with this nonce was held.
+    /// The units that were left when an operator lowered a counter from `seen` towards `to`, while the founding with this
+    /// nonce was held.
     Lowered {
         key: &'a Bytes,
         founding: u64,
+        seen: u64,
         to: u64,
     },
     /// The group's [`Findings`], in its first partition.
     Findings(#[serde(skip)] Partition),
     /// Each [`Pairing`] that a leader of the group has taken to be sound, in its first partition.
     Pairings(#[serde(skip)] Partition),
+    /// Whether the last attempt to lower a counter was refused, while the founding with this nonce was held.
+    RefusedLine {
+        key: &'a Bytes,
+        founding: u64,
+    },
+    /// How many of the group's counters have that. It is in the first partition.
+    RefusedLines(#[serde(skip)] Partition, u64),
 }
 
 /// A service's key and the base of its address, as a node has had them together. Each is a digest.
@@ -110,8 +119,11 @@ impl Name<'_> {
     pub const SEALED: u8 = 12;
     pub const STORED_HOLD: u8 = 13;
     pub const BARRED: u8 = 14;
+    pub const LOWERED: u8 = 15;
     pub const FINDINGS: u8 = 16;
     pub const PAIRINGS: u8 = 17;
+    pub const REFUSED_LINE: u8 = 18;
+    pub const REFUSED_LINES: u8 = 19;
 
     pub fn key(&self, keys: &impl AsRef<Keys>, table: TableId) -> Key {
         let keys = keys.as_ref();
@@ -120,6 +132,7 @@ impl Name<'_> {
             | Name::Increment(Increment { key, .. })
             | Name::Answer { key, .. }
             | Name::Lowered { key, .. }
+            | Name::RefusedLine { key, .. }
             | Name::Hold(_, key)
             | Name::Folded(_, key)
             | Name::LargeOutcome(_, key) => keys.partition(key),
@@ -130,6 +143,7 @@ impl Name<'_> {
             | Name::Barred(partition, _)
             | Name::Findings(partition)
             | Name::Pairings(partition)
+            | Name::RefusedLines(partition, _)
             | Name::Suspended(partition, _)
             | Name::Due(partition, ..)
             | Name::DueCount(partition, _)

@@ -17,14 +17,17 @@ pub struct Corrections {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Correction {
-    /// Lowers a counter of a held shard to so many units, among which are those that takes hold.
-    Lower { table: TableId, key: Bytes, to: u64 },
+    /// Lowers a counter of a held shard to so many units, among which are those that takes hold. It must still have
+    /// those that were `seen` before it was counted.
+    Lower { table: TableId, key: Bytes, seen: u64, to: u64 },
     /// Records that a key has been sealed. Its seals are decided by the workflows of `role` at the key `home`.
     MarkSealed { role: RoleId, home: Bytes, table: TableId, key: Bytes },
     /// Keeps the request with this identity at a `once` step from running.
     Bar { role: RoleId, step: StepId, key: Bytes, identity: Bytes },
     /// Changes nothing, and asks whether a held shard has forgotten this take.
     LookFor(OpenTake),
+    /// Changes nothing, and asks for a counter's units.
+    Show { table: TableId, key: Bytes },
 }
 
 /// One group's part of a take that has yet to be settled, with one of its keys.
@@ -72,4 +75,12 @@ pub enum Finding {
     Forgotten,
     /// The counter's shard is held, and remembers the take.
     Remembered,
+    /// The counter has so many units, among which are those that takes hold.
+    Shown {
+        units: u64,
+    },
+    /// The counter has so many units, which are not those that were seen before it was counted. Nothing was changed.
+    Changed {
+        units: u64,
+    },
 }

@@ -4,7 +4,7 @@ use becalm_node::*;
 
 use crate::cluster::{FLOWS, UNITS};
 use crate::program::{role, ship, show};
-use crate::reconciling::{bar, lower, recover_and_hold, reopen_the_key_in_doubt, resume};
+use crate::reconciling::{bar, lower, recover_and_hold, reopen_the_key_in_doubt, resume, seen};
 use crate::steps_after_a_call::running;
 use crate::stocked;
 
@@ -37,7 +37,8 @@ fn a_barred_workflow_whose_pending_take_falls_short_is_answered_as_abandoned() {
         cluster.wait(SECOND);
         recover_and_hold(&mut cluster, &[UNITS, FLOWS]);
         assert_eq!(bar(&mut cluster, 0, key, "1"), Finding::Done);
-        assert!(matches!(lower(&mut cluster, 0), Finding::Lowered { .. }));
+        let seen = seen(&mut cluster);
+        assert!(matches!(lower(&mut cluster, seen, 0), Finding::Lowered { .. }));
         cluster.wait(wait);
         resume(&mut cluster);
         cluster.wait(40 * SECOND);
@@ -75,10 +76,10 @@ fn a_barred_workflow_gives_back_a_pending_take_while_its_counter_is_held() {
     cluster.send("buy k 1");
     cluster.wait(SECOND);
     recover_and_hold(&mut cluster, &[UNITS, FLOWS]);
-    assert_eq!(lower(&mut cluster, 0), Finding::TooManyHeld { held: 1 });
+    assert_eq!(lower(&mut cluster, 1, 0), Finding::TooManyHeld { held: 1 });
     assert_eq!(bar(&mut cluster, 0, "k", "1"), Finding::Done);
     cluster.wait(5 * SECOND);
-    assert_eq!(lower(&mut cluster, 0), Finding::Lowered { from: 1 });
+    assert_eq!(lower(&mut cluster, 1, 0), Finding::Lowered { from: 1 });
     resume(&mut cluster);
     assert!(cluster.ask("buy other 1").starts_with("Short"), "a unit is sold twice");
 }

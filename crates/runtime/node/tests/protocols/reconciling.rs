@@ -44,12 +44,17 @@ pub fn bar(cluster: &mut Cluster, step: StepId, key: &str, identity: &str) -> Fi
     )
 }
 
-fn lowering(to: u64) -> Correction {
-    Correction::Lower { table: 1, key: b"u"[..].into(), to }
+fn lowering(seen: u64, to: u64) -> Correction {
+    Correction::Lower { table: 1, key: b"u"[..].into(), seen, to }
 }
 
-pub fn lower(cluster: &mut Cluster, to: u64) -> Finding {
-    reconcile(cluster, lowering(to))
+pub fn lower(cluster: &mut Cluster, seen: u64, to: u64) -> Finding {
+    reconcile(cluster, lowering(seen, to))
+}
+
+pub fn seen(cluster: &mut Cluster) -> u64 {
+    let found = reconcile(cluster, Correction::Show { table: 1, key: b"u"[..].into() });
+    if let Finding::Shown { units } = found { units } else { panic!("{found:?}") }
 }
 
 fn charges(cluster: &Cluster) -> usize {
@@ -111,7 +116,7 @@ fn commands_that_name_an_earlier_founding_do_nothing_to_the_next_hold() {
     resume(&mut cluster);
     recover_and_hold(&mut cluster, &[UNITS]);
     earlier.iter().for_each(|&(node, founding)| cluster.input(node, Input::Resume { founding }));
-    assert_eq!(cluster.reconcile(GATE, &earlier, lowering(0)), Finding::NotHeld { units: 3 });
+    assert_eq!(cluster.reconcile(GATE, &earlier, lowering(3, 0)), Finding::NotHeld { units: 3 });
     assert_eq!((holds(&cluster).len(), cluster.ask("count u")), (3, "Units([3])".into()));
 }
 
@@ -271,13 +276,13 @@ fn a_counter_is_lowered_once_for_each_line_and_only_while_it_is_held() {
     assert_eq!([cluster.ask("buy a 1"), cluster.ask("buy b 1")], ["sealed "; 2]);
     cluster.wait(5 * SECOND);
     recover_and_hold(&mut cluster, &[UNITS]);
-    assert_eq!(reconcile(&mut cluster, lowering(5)), Finding::NotLowered { units: 2 });
-    assert_eq!(reconcile(&mut cluster, lowering(0)), Finding::Lowered { from: 2 });
+    assert_eq!(reconcile(&mut cluster, lowering(2, 5)), Finding::NotLowered { units: 2 });
+    assert_eq!(reconcile(&mut cluster, lowering(2, 0)), Finding::Lowered { from: 2 });
     assert_eq!(cluster.ask("increment u late"), "Done");
-    assert_eq!(reconcile(&mut cluster, lowering(0)), Finding::NotLowered { units: 1 });
+    assert_eq!(reconcile(&mut cluster, lowering(2, 0)), Finding::NotLowered { units: 1 });
     let held = holds(&cluster);
     resume(&mut cluster);
-    assert_eq!(cluster.reconcile(GATE, &held, lowering(0)), Finding::NotHeld { units: 1 });
+    assert_eq!(cluster.reconcile(GATE, &held, lowering(2, 0)), Finding::NotHeld { units: 1 });
     assert_eq!(cluster.ask("buy c 1"), "sealed ");
     assert!(cluster.ask("buy d 1").starts_with("Short"), "a unit is sold twice");
 }
@@ -288,7 +293,10 @@ fn a_counter_that_is_not_held_is_shown_with_the_units_that_takes_hold() {
     cluster.stuck = Some("k");
     assert_eq!(cluster.ask("buy k 1"), "504");
     recover_and_hold(&mut cluster, &[FLOWS]);
-    assert_eq!((lower(&mut cluster, 3), cluster.ask("count u")), (Finding::NotHeld { units: 3 }, "Units([2])".into()));
+    assert_eq!(
+        (lower(&mut cluster, 3, 3), cluster.ask("count u")),
+        (Finding::NotHeld { units: 3 }, "Units([2])".into())
+    );
 }
 
 #[test]
@@ -308,7 +316,7 @@ fn a_take_that_its_counter_has_forgotten_is_told_from_one_that_it_remembers() {
         let takes = listed.into_iter().flat_map(|it| it.open_takes);
         let found = Vec::from_iter(takes.map(|take| reconcile(&mut cluster, Correction::LookFor(take))));
         assert_eq!(found, [Finding::Remembered, Finding::Forgotten]);
-        assert_eq!(reconcile(&mut cluster, lowering(0)), Finding::TooManyHeld { held: 1 });
+        assert_eq!(reconcile(&mut cluster, lowering(2, 0)), Finding::TooManyHeld { held: 1 });
         assert_eq!(cluster.ask("count u"), "Units([0])");
     }
 }

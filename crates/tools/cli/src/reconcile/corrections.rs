@@ -7,13 +7,15 @@ use becalm_interpret::{Scope, Value};
 use becalm_ir::{Expr, ExprKind, Flow, Op, Program, RoleId, State, StateId, StateKind, Step, Type};
 use becalm_operate::key::encode;
 use becalm_operate::reconcile::Correction;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 pub struct Line {
     pub number: usize,
     /// The line's values, as JSON.
     pub shown: String,
+    /// The line's cells, as they were written.
+    pub cells: Vec<String>,
     pub correction: Correction,
 }
 
@@ -76,10 +78,26 @@ pub fn marks(loaded: &Loaded, name: &str, file: &Path) -> Result<Vec<Line>> {
     Ok(sheet::read(program, file, &columns)?.iter().map(mark).collect())
 }
 
+/// The name of the column for the counters' keys, and a line that shows each counter.
+pub fn counters(loaded: &Loaded, name: &str, file: &Path) -> Result<(String, Vec<Line>)> {
+    let (program, state) = (&loaded.program, counter_state(&loaded.program, name)?);
+    let columns = [key_column(program, state)];
+    let (rows, mut shown) = (sheet::read(program, file, &columns)?, HashSet::new());
+    let show = |row: &Row| {
+        let key = bytes(program, &columns[0].ty, &row.values[0]).into();
+        line(program, &columns, row, Correction::Show { table: state.table, key })
+    };
+    Ok((columns[0].name.clone(), rows.iter().filter(|row| shown.insert(&row.values[0])).map(show).collect()))
+}
+
+fn counter_state<'p>(program: &'p Program, name: &str) -> Result<&'p State> {
+    Ok(state(program, "`Bounded` state", name, |_, state| matches!(state.kind, StateKind::Bounded))?.1)
+}
+
 pub fn counts(loaded: &Loaded, name: &str, file: &Path) -> Result<Vec<Line>> {
-    let program = &loaded.program;
-    let (_, state) = state(program, "`Bounded` state", name, |_, state| matches!(state.kind, StateKind::Bounded))?;
-    let columns = [key_column(program, state), Column { name: "unsold".into(), ty: Type::Int(Some((0, i64::MAX))) }];
+    let (program, state) = (&loaded.program, counter_state(&loaded.program, name)?);
+    let number = |name: &str| Column { name: name.into(), ty: Type::Int(Some((0, i64::MAX))) };
+    let columns = [key_column(program, state), number("seen"), number("unsold")];
     let (rows, mut first) = (sheet::read(program, file, &columns)?, HashMap::new());
     let mut lines = Vec::new();
     for row in &rows {
@@ -91,15 +109,16 @@ pub fn counts(loaded: &Loaded, name: &str, file: &Path) -> Result<Vec<Line>> {
             row.line,
             file.display()
         );
-        let (key, to) = (bytes(program, &columns[0].ty, &row.values[0]).into(), row.values[1].int() as u64);
-        lines.push(line(program, &columns, row, Correction::Lower { table: state.table, key, to }));
+        let key = bytes(program, &columns[0].ty, &row.values[0]).into();
+        let (seen, to) = (row.values[1].int() as u64, row.values[2].int() as u64);
+        lines.push(line(program, &columns, row, Correction::Lower { table: state.table, key, seen, to }));
     }
     Ok(lines)
 }
 
 fn line(program: &Program, columns: &[Column], row: &Row, correction: Correction) -> Line {
     let shown = columns.iter().zip(&row.values).map(|(column, value)| value.to_json(&column.ty, program).to_string());
-    Line { number: row.line, shown: Vec::from_iter(shown).join(" "), correction }
+    Line { number: row.line, shown: Vec::from_iter(shown).join(" "), cells: row.cells.clone(), correction }
 }
 
 fn bytes(program: &Program, ty: &Type, value: &Value) -> Vec<u8> {

@@ -6,9 +6,9 @@ mod sheet;
 use crate::cluster::Existing;
 use crate::load::{Loaded, load};
 use crate::terminal::printable;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_operate::reconcile::{Correction, Finding, Waivers};
+use becalm_operate::reconcile::{Correction, Finding, Obstacle, Waivers};
 use becalm_operate::{founding, key};
 use corrections::Line;
 use std::collections::BTreeMap;
@@ -38,7 +38,9 @@ enum Command {
     Bar(Bulk),
     /// Mark keys as sealed before, so that none is paid for again. NAME is the state, and the column is its key
     Sealed(Bulk),
-    /// Lower counters of a held shard. NAME is the state, and the columns are its key and `unsold`
+    /// Print the file for `lower`, to be filled in with your count. NAME is the state, and the column is its key
+    Counters(Bulk),
+    /// Lower counters of a held shard. NAME is the state, and the columns are its key, `seen` and `unsold`
     Lower {
         #[command(flatten)]
         bulk: Bulk,
@@ -76,6 +78,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Takes { cluster, program } => takes(&cluster, program),
         Command::Bar(bulk) => correct(&bulk, OpenTakes::default(), corrections::bars),
         Command::Sealed(bulk) => correct(&bulk, OpenTakes::default(), corrections::marks),
+        Command::Counters(bulk) => counters(&bulk),
         Command::Lower { bulk, takes } => correct(&bulk, takes, corrections::counts),
     }
 }
@@ -117,15 +120,38 @@ fn takes(existing: &Existing, program: Option<PathBuf>) -> Result<()> {
     Ok(())
 }
 
+impl Bulk {
+    fn load_program(&self) -> Result<Loaded> {
+        let given = &self.cluster.given;
+        ensure!(self.program.is_some() || given.is_dir(), "name the program that the cluster runs, with `--program`");
+        load(self.program.as_ref().unwrap_or(given))
+    }
+}
+
+/// Prints each counter's key and its units as CSV, with an empty cell for the operator's count.
+fn counters(bulk: &Bulk) -> Result<()> {
+    let loaded = bulk.load_program()?;
+    let ((key_name, lines), cluster) = (corrections::counters(&loaded, &bulk.name, &bulk.file)?, bulk.cluster.load()?);
+    let admin = Admin::new(&cluster, TIMEOUT)?;
+    admin.expect_program(becalm_emit::version(loaded.to_emit()))?;
+    let mut rows = vec![[key_name, "seen".into(), "unsold".into()]];
+    admin.correct(&[], &Vec::from_iter(lines.iter().map(|line| line.correction.clone())), |index, finding| {
+        let Finding::Shown { units } = finding else { bail!("a node has not shown a counter: {finding:?}") };
+        rows.push([lines[index].cells[0].clone(), units.to_string(), String::new()]);
+        Ok(())
+    })?;
+    let mut out = csv::Writer::from_writer(std::io::stdout().lock());
+    rows.iter().try_for_each(|row| out.write_record(row))?;
+    Ok(out.flush()?)
+}
+
 /// Reads the whole file before it sends anything, and then prints a row for each line.
 fn correct(
     bulk: &Bulk,
     takes: OpenTakes,
     read: fn(&Loaded, &str, &std::path::Path) -> Result<Vec<Line>>,
 ) -> Result<()> {
-    let given = &bulk.cluster.given;
-    ensure!(bulk.program.is_some() || given.is_dir(), "name the program that the cluster runs, with `--program`");
-    let loaded = load(bulk.program.as_ref().unwrap_or(given))?;
+    let loaded = bulk.load_program()?;
     let (lines, cluster) = (read(&loaded, &bulk.name, &bulk.file)?, bulk.cluster.load()?);
     let admin = Admin::new(&cluster, TIMEOUT)?;
     admin.expect_program(becalm_emit::version(loaded.to_emit()))?;
@@ -134,17 +160,18 @@ fn correct(
     if let Some(Correction::Lower { .. }) = corrections.first() {
         // A fact takes nothing from a counter.
         let waivers = Waivers { open_takes: takes.open_takes_are_sold, unpromoted_reservations: true };
-        let obstacles = admin.obstacles()?.but_for(waivers);
+        let mut obstacles = admin.obstacles()?.but_for(waivers);
+        obstacles.all.retain(|it| !matches!(it, Obstacle::RefusedCounts { .. }));
         obstacles.refuse("nothing was lowered. More units may yet be sold or given back, so count again afterwards")?;
         held = obstacles.held;
     }
     let (mut out, mut totals, mut failed) = (std::io::stdout().lock(), BTreeMap::<_, usize>::new(), 0);
     writeln!(out, "line\tvalues\tresult\tdetail")?;
     admin.correct(&held, &corrections, |index, finding| {
-        let Line { number, shown, correction } = &lines[index];
+        let Line { number, shown, correction, .. } = &lines[index];
         failed += usize::from(matches!(
             finding,
-            Finding::TooManyHeld { .. } | Finding::HasCalled { .. } | Finding::NotHeld { .. }
+            Finding::TooManyHeld { .. } | Finding::Changed { .. } | Finding::HasCalled { .. } | Finding::NotHeld { .. }
         ));
         let (result, detail) = describe(correction, finding);
         *totals.entry(result).or_default() += 1;
@@ -174,7 +201,13 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
         (Finding::NotLowered { units }, Correction::Lower { to, .. }) if units > *to => {
             ("grown", format!("it has {units}, since it has been added to after this line was carried out"))
         }
-        (Finding::NotLowered { units }, _) => ("unchanged", format!("it has {units}")),
+        (Finding::NotLowered { units } | Finding::Shown { units }, _) => ("unchanged", format!("it has {units}")),
+        (Finding::Changed { units }, _) => (
+            "changed",
+            format!(
+                "it has {units} now, so nothing was done: run `becalm reconcile counters`, and then count it again"
+            ),
+        ),
         (Finding::TooManyHeld { held }, _) => (
             "too_many_held",
             format!("workflows hold {held}, and nothing else is left: end or bar some, and run this again"),

@@ -16,6 +16,8 @@ pub struct Row {
     pub line: usize,
     /// A value for each of the columns that were asked for.
     pub values: Vec<Value>,
+    /// The same, as they were written.
+    pub cells: Vec<String>,
 }
 
 pub fn read(program: &Program, path: &Path, columns: &[Column]) -> Result<Vec<Row>> {
@@ -67,7 +69,8 @@ fn parse(program: &Program, text: &str, columns: &[Column]) -> Result<Vec<Row>> 
             let cell = record.get(at).unwrap_or_default();
             value(program, &column.ty, cell).with_context(|| format!("line {line} has {cell:?} for `{}`", column.name))
         };
-        Ok(Row { line, values: columns.iter().zip(&places).map(value).collect::<Result<_>>()? })
+        let cells = places.iter().map(|&at| record.get(at).unwrap_or_default().into()).collect();
+        Ok(Row { line, cells, values: columns.iter().zip(&places).map(value).collect::<Result<_>>()? })
     };
     let rows = records.map(row).collect::<Result<Vec<_>>>()?;
     ensure!(!rows.is_empty(), "it has no line but the one that names the columns");

@@ -98,9 +98,20 @@ fn an_operator_who_follows_the_manual_after_losing_two_machines_charges_no_cart_
     price();
     fill("refunded");
     restock("first", 3);
+    fs::write(fleet.path("items.csv"), "sku\nvase\n").unwrap();
+    let count = |unsold: u32| {
+        let counters = reconcile("counters cluster.toml units items.csv");
+        fs::write(fleet.path("counts.csv"), format!("{}{unsold}\n", counters.trim_end())).unwrap();
+    };
+    // A restock comes between the count and its line.
+    count(0);
     restock("late", 2);
-    fs::write(fleet.path("counts.csv"), "sku,unsold\nvase,3\n").unwrap();
-    assert!(reconcile("lower cluster.toml units counts.csv").contains("\"vase\" 3\tlowered\tit had 4"));
+    assert!(
+        fleet.fails("reconcile lower cluster.toml units counts.csv --program program.calm").contains("\tchanged\t")
+    );
+    assert!(fleet.fails(&resume).contains("last said `changed` or `too_many_held` (1)"));
+    count(3);
+    assert!(reconcile("lower cluster.toml units counts.csv").contains("\"vase\" 4 3\tlowered\tit had 4"));
 
     let (all_but_one, _) = resume.trim().rsplit_once(' ').unwrap();
     assert!(fleet.fails(all_but_one).contains("which you have not named"));
@@ -151,7 +162,7 @@ fn a_counter_is_not_recounted_while_a_payment_for_its_units_is_open() {
     shop.assert_waits(&checkout("slow", "1"));
     lose_and_recover(&fleet, &["stock"]);
 
-    fs::write(fleet.path("counts.csv"), "sku,unsold\nvase,3\n").unwrap();
+    fs::write(fleet.path("counts.csv"), "sku,seen,unsold\nvase,3,3\n").unwrap();
     for command in ["list cluster.toml", "lower cluster.toml units counts.csv --program program.calm"] {
         assert!(fleet.fails(&format!("reconcile {command}")).contains("may yet sell units of a held counter"));
     }

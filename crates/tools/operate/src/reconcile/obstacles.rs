@@ -31,6 +31,11 @@ pub enum Obstacle {
         leader: String,
         count: usize,
     },
+    /// So many of this leader's counters may still have units that are sold, since they were not lowered as was asked.
+    RefusedCounts {
+        leader: String,
+        count: u64,
+    },
     /// The workflow holds a take that its counter has forgotten. Its commit would take nothing from the counter.
     UncountedTake {
         leader: String,
@@ -67,6 +72,11 @@ impl Display for Obstacle {
             Obstacle::ForgottenTakes { leader, count } => {
                 write!(out, "{leader} lists takes that have no workflow ({count}): run `becalm reconcile takes`.")
             }
+            Obstacle::RefusedCounts { leader, count } => write!(
+                out,
+                "{leader} has counters for which `becalm reconcile lower` last said `changed` or `too_many_held` ({count}): \
+                 do what it said, until it succeeds."
+            ),
             Obstacle::UncountedTake { leader, workflow, waits_for } => {
                 let advice = advice(*waits_for);
                 write!(out, "Workflow {workflow} at {leader} holds a take that its counter has forgotten: {advice}.")
@@ -91,7 +101,10 @@ impl Obstacles {
         self.all.retain(|it| match it {
             Obstacle::UncountedTake { .. } | Obstacle::SaleUnderWay { .. } => !waivers.open_takes,
             Obstacle::UnpromotedReservations(_) => !waivers.unpromoted_reservations,
-            Obstacle::NotReady | Obstacle::Passing(_) | Obstacle::ForgottenTakes { .. } => true,
+            Obstacle::NotReady
+            | Obstacle::Passing(_)
+            | Obstacle::ForgottenTakes { .. }
+            | Obstacle::RefusedCounts { .. } => true,
         });
         self
     }
@@ -124,8 +137,10 @@ impl Admin<'_> {
             for (leader, status) in
                 self.cluster.nodes.iter().zip(&answers).filter_map(|it| Some((it.0, it.1.as_ref().ok()?)))
             {
-                let (leader, count) = (leader.name.clone(), status.forgotten_takes.len());
-                all.extend((count > 0).then_some(Obstacle::ForgottenTakes { leader, count }));
+                let (leader, count) = (&leader.name, status.forgotten_takes.len());
+                all.extend((count > 0).then(|| Obstacle::ForgottenTakes { leader: leader.clone(), count }));
+                let count = status.refused_counts;
+                all.extend((count > 0).then(|| Obstacle::RefusedCounts { leader: leader.clone(), count }));
             }
             // A recovered shard's founder hands its groups back just now, which spoils a listing.
             all.extend(loop {

@@ -1,0 +1,82 @@
+//! An operator's recount of a held group's counters.
+//!
+//! A count is true of one moment, and increments go on while a shard is held. So each line says how many units the counter
+//! had before it was counted, and is refused if that has changed. A counter whose last line was refused may have units
+//! that are sold. The group stores how many such counters it has, and its shard is not resumed while there are any.
+
+use super::Context;
+use super::counters::{counter, put_counter};
+use crate::consensus::{Counter, Name};
+use crate::sim_hooks::covered;
+use crate::{Bytes, Finding, Partition, TableId};
+
+pub(super) struct Recount {
+    /// The group's first partition.
+    home: Partition,
+    /// How many counters' last lines were refused, in the present hold.
+    pub refused: u64,
+}
+
+impl Recount {
+    pub fn read(cx: &Context, home: Partition) -> Recount {
+        let stored = |founding| cx.proposer.read_once(cx.disk, &Name::RefusedLines(home, founding).key(cx.disk, 0));
+        Recount { home, refused: cx.env.held.and_then(stored).unwrap_or(0) }
+    }
+
+    /// Lowers a counter that still has the units that were `seen`, while its shard is held by this `founding`.
+    pub fn lower(
+        &mut self,
+        cx: &mut Context,
+        founding: Option<u64>,
+        (table, key): (TableId, &Bytes),
+        seen: u64,
+        to: u64,
+    ) -> Finding {
+        let Some(founding) = founding.filter(|&it| cx.env.held == Some(it)) else {
+            return Finding::NotHeld { units: units(cx, table, key) };
+        };
+        let finding = carry_out(cx, founding, (table, key), seen, to);
+        let is_refused = matches!(finding, Finding::Changed { .. } | Finding::TooManyHeld { .. });
+        let flag = Name::RefusedLine { key, founding }.key(cx.disk, table);
+        if cx.proposer.read_once(cx.disk, &flag).unwrap_or(false) != is_refused {
+            self.refused = if is_refused { self.refused + 1 } else { self.refused.saturating_sub(1) };
+            cx.proposer.put(flag, &is_refused);
+            cx.proposer.put(Name::RefusedLines(self.home, founding).key(cx.disk, 0), &self.refused);
+        }
+        finding
+    }
+}
+
+/// A counter's units, among which are those that takes hold.
+pub(super) fn units(cx: &mut Context, table: TableId, key: &Bytes) -> u64 {
+    shown(counter(cx, table, key).1.units)
+}
+
+fn carry_out(cx: &mut Context, founding: u64, (table, key): (TableId, &Bytes), seen: u64, to: u64) -> Finding {
+    let (stored, found) = counter(cx, table, key);
+    let (units, held) = (shown(found.units), shown(found.held));
+    let receipt = Name::Lowered { key, founding, seen, to }.key(cx.disk, table);
+    let left: Option<u64> = cx.proposer.read_once(cx.disk, &receipt);
+    if left == Some(to) {
+        return Finding::NotLowered { units };
+    }
+    if units != left.unwrap_or(seen) {
+        covered("counter changed since it was counted");
+        return Finding::Changed { units };
+    }
+    // A counter with fewer gets no receipt, so that the line is refused once a forgotten increment has been sent again.
+    if units >= to {
+        cx.proposer.put(receipt, &to.max(held));
+    }
+    if units <= to {
+        return Finding::NotLowered { units };
+    }
+    covered("counter lowered");
+    put_counter(cx, stored, Counter { units: found.held.max(to.into()), ..found });
+    if held > to { Finding::TooManyHeld { held } } else { Finding::Lowered { from: units } }
+}
+
+/// An operator's numbers are those of the language, so a counter that is beyond them is shown as the greatest.
+fn shown(units: u128) -> u64 {
+    units.min(i64::MAX as u128) as u64
+}
