@@ -232,8 +232,8 @@ class Cluster:
         return done.returncode == 0
 
     def end(self, row: dict, commits: bool = False) -> bool:
-        """Cancels what is listed in this row. If it has effects, this names them, and releases or `commits` each of its takes."""
-        named = ["--abandon", row["effects_digest"]] if row["effects_digest"] else []
+        """Cancels what is listed in this row. If it has effects, this names them, and releases its holds, or `commits` its takes and marks its keys."""
+        named = ["--abandon", row["effects_digest"], "--mark-sealed" if commits else "--reopen"] if row["effects_digest"] else []
         verdicts = [f"--{'commit' if commits else 'release'}={number + 1}" for number in range(len(row["takes"]))] if named else []
         return self.command("cancel", row["node"], row["workflow"], *named, *verdicts, *(["--unsold"] if row["units"] else []))
 

@@ -11,7 +11,7 @@ use std::path::PathBuf;
     after_help = "A workflow that has changed nothing has its holds released, and its request is answered with 409 \
                         `cancelled`, now and at every retry. One that has merged, folded, committed or called, or may \
                         have, is refused, and its effects are listed. Undo or accept those, and then name them with \
-                        --abandon. They stay, its seals are released, and its request is answered with 500 `abandoned`. \
+                        --abandon. They stay, its holds are ended as you say, and its request is answered with 500 `abandoned`. \
                         Neither can be undone."
 )]
 pub struct Args {
@@ -31,6 +31,12 @@ pub struct Args {
     /// Give the units of the take with this number back
     #[arg(long, value_name = "TAKE", requires = "abandon", value_delimiter = ',')]
     release: Vec<usize>,
+    /// Never let the keys that it has sealed be sealed again, since what it has paid for them stands
+    #[arg(long, requires = "abandon", conflicts_with = "reopen")]
+    mark_sealed: bool,
+    /// Let those keys be sealed, and paid for, again
+    #[arg(long, requires = "abandon")]
+    reopen: bool,
     /// Give back the units of takes that a forced recovery has forgotten, which your own records show were not sold
     #[arg(long, conflicts_with = "abandon")]
     unsold: bool,
@@ -45,7 +51,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match (&args.abandon, &args.workflows[..]) {
         (None, workflows) => admin.cancel(node, workflows, args.unsold, program.as_ref())?,
         (Some(effects_digest), &[workflow]) => {
-            let verdicts = Verdicts { effects_digest, commit: &args.commit, release: &args.release };
+            let marks_sealed = (args.mark_sealed || args.reopen).then_some(args.mark_sealed);
+            let verdicts = Verdicts { effects_digest, commit: &args.commit, release: &args.release, marks_sealed };
             admin.abandon(node, workflow, &verdicts, program.as_ref())?
         }
         (Some(_), _) => bail!("a digest names the effects of one workflow, so abandon them one at a time"),

@@ -21,6 +21,8 @@ pub struct Verdicts<'a> {
     pub effects_digest: &'a str,
     pub commit: &'a [usize],
     pub release: &'a [usize],
+    /// Whether its sealed keys may never be sealed again, if the operator has said.
+    pub marks_sealed: Option<bool>,
 }
 
 impl<'a> Admin<'a> {
@@ -52,7 +54,8 @@ impl<'a> Admin<'a> {
             advice(summary, program)
         );
         let commits = takes.map(|take| verdicts.commit.contains(&take)).collect();
-        let abandonment = Abandonment { effects_digest: verdicts.effects_digest.to_owned(), commits };
+        let marks_sealed = marks_sealed(summary, verdicts.marks_sealed, program)?;
+        let abandonment = Abandonment { effects_digest: verdicts.effects_digest.to_owned(), commits, marks_sealed };
         self.end(replica, &listed, Some(&abandonment), program)
     }
 
@@ -149,6 +152,21 @@ fn check_cancellable(summary: &WorkflowSummary, are_unsold: bool, program: Optio
     Ok(())
 }
 
+/// What the operator has `said` of the workflow's sealed keys. Silence reopens them only if no call can have paid for them.
+fn marks_sealed(summary: &WorkflowSummary, said: Option<bool>, program: Option<&Program>) -> Result<bool> {
+    ensure!(
+        said.is_some() || !may_have_paid_for_a_key(summary),
+        "say what becomes of the keys that workflow {} has sealed.{}",
+        summary.workflow,
+        advice(summary, program)
+    );
+    Ok(said == Some(true))
+}
+
+fn may_have_paid_for_a_key(summary: &WorkflowSummary) -> bool {
+    !summary.seals.is_empty() && !summary.calls.is_empty()
+}
+
 fn must_go_on(number: u64) -> String {
     format!("workflow {number} has made an external call and may yet finish, or is not waiting")
 }
@@ -164,10 +182,11 @@ fn advice(summary: &WorkflowSummary, program: Option<&Program>) -> String {
              for, since released units can be taken again"
         }
     };
-    let reopening = match summary.seals.is_empty() || summary.calls.is_empty() {
-        true => "",
-        false => {
-            ". Its sealed keys then reopen, and another request can make the same calls for them, so undo its calls first"
+    let reopening = match may_have_paid_for_a_key(summary) {
+        false => "",
+        true => {
+            ". Add `--mark-sealed` if its calls stand, so that its keys are never sealed again, or `--reopen` if you have \
+             undone them, since another request can then make the same calls for those keys"
         }
     };
     let remedy = match summary.waits_for {
@@ -207,14 +226,15 @@ mod tests {
     }
 
     #[test]
-    fn an_operator_is_told_that_abandoning_reopens_a_key_for_which_a_call_was_made() {
+    fn a_key_for_which_a_call_was_made_is_reopened_only_if_the_operator_says_so() {
         let paid = json!({
             "workflow": 7, "version": 0, "key": "", "identity": "00", "waits_for": "operator", "holds": 1, "units": [],
             "open_takes": [], "suspended": false, "calls": ["k"], "effects": [], "takes": [],
             "seals": [{"state": "lines", "keys": [], "more": 1}], "may_be_cancelled": false, "may_be_abandoned": true,
         });
         let paid: WorkflowSummary = serde_json::from_value(paid).unwrap();
-        assert!(advice(&paid, None).contains("then reopen"));
-        assert!(!advice(&WorkflowSummary { calls: Vec::new(), ..paid }, None).contains("then reopen"));
+        assert!(marks_sealed(&paid, None, None).unwrap_err().to_string().contains("`--mark-sealed`"));
+        assert_eq!([true, false].map(|said| marks_sealed(&paid, Some(said), None).unwrap()), [true, false]);
+        assert!(!marks_sealed(&WorkflowSummary { calls: Vec::new(), ..paid }, None, None).unwrap());
     }
 }

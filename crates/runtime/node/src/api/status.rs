@@ -316,6 +316,8 @@ pub struct Abandonment {
     pub effects_digest: String,
     /// For each of that listing's [`takes`](WorkflowSummary::takes), whether to commit it. The others are released.
     pub commits: Vec<bool>,
+    /// Whether the keys of that listing's [`seals`](WorkflowSummary::seals) may never be sealed again.
+    pub marks_sealed: bool,
 }
 
 impl LastingEffect {

@@ -591,6 +591,7 @@ impl Cluster {
 /// The command that ends a workflow as it is listed here, and releases all of its holds.
 pub fn order_to_end(listed: &WorkflowSummary) -> Input<'static> {
     let (workflow, commits) = (listed.workflow, vec![false; listed.takes.len()]);
-    let abandon = |effects_digest| Input::Abandon { workflow, abandonment: Abandonment { effects_digest, commits } };
+    let named = |effects_digest| Abandonment { effects_digest, commits, marks_sealed: false };
+    let abandon = |effects_digest| Input::Abandon { workflow, abandonment: named(effects_digest) };
     listed.effects_digest.clone().map_or(Input::Cancel { workflow }, abandon)
 }

@@ -73,7 +73,11 @@ fn only_workflow(cluster: &mut Cluster) -> (NodeId, WorkflowSummary) {
 }
 
 fn abandon(cluster: &mut Cluster, listed: &WorkflowSummary, commits: &[bool]) {
-    let abandonment = Abandonment { effects_digest: listed.effects_digest.clone().unwrap(), commits: commits.into() };
+    let abandonment = Abandonment {
+        effects_digest: listed.effects_digest.clone().unwrap(),
+        commits: commits.into(),
+        marks_sealed: false,
+    };
     cluster.input(cluster.leader(FLOWS), Input::Abandon { workflow: listed.workflow, abandonment });
     cluster.wait(2 * SECOND);
 }
@@ -270,4 +274,23 @@ fn a_page_of_the_list_stays_short_however_many_keys_its_workflows_have_merged_in
     let page = cluster.whole_page_of_workflows(leader);
     assert!(page.next.is_some() && page.workflows.len() < 25, "{} are on one page", page.workflows.len());
     assert_eq!(cluster.workflows(leader).iter().filter(|it| it.effects.len() == 8).count(), 40);
+}
+
+#[test]
+fn a_key_that_is_marked_as_its_workflow_is_abandoned_is_not_paid_for_again() {
+    let script = "seal-call-fault";
+    for (marks_sealed, wait) in [(true, SECOND), (true, 60 * SECOND), (false, SECOND)] {
+        let mut cluster = prepared();
+        assert_eq!(cluster.ask(&format!("buy {script} 1")), "504");
+        cluster.wait(wait);
+        let (leader, listed) = only_workflow(&mut cluster);
+        let abandonment = Abandonment { effects_digest: listed.effects_digest.unwrap(), commits: vec![], marks_sealed };
+        cluster.input(leader, Input::Abandon { workflow: listed.workflow, abandonment });
+        assert_eq!(cluster.ask(&format!("buy {script} 1")), "500");
+        cluster.edited = None;
+        FLOWS.into_iter().for_each(|node| cluster.start(node));
+        cluster.wait(5 * SECOND);
+        let (calls, expected) = (cluster.calls.len(), if marks_sealed { ("Sealed", 0) } else { ("sealed ", 1) });
+        assert_eq!((&*cluster.ask(&format!("buy {script} 2")), cluster.calls.len() - calls), expected);
+    }
 }

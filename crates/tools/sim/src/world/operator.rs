@@ -58,7 +58,8 @@ impl World<'_> {
             let has_changed = effects.iter().any(|effect| effect.keys().is_some());
             let commits =
                 effects_digest.bytes().cycle().take(takes.len()).map(|it| has_changed && it % 2 == 1).collect();
-            self.handle(leader, Input::Abandon { workflow, abandonment: Abandonment { effects_digest, commits } });
+            let abandonment = Abandonment { effects_digest, commits, marks_sealed: false };
+            self.handle(leader, Input::Abandon { workflow, abandonment });
         }
         self.cancel(leader, workflow);
     }

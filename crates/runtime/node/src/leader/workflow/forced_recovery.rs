@@ -78,6 +78,14 @@ impl Workflow {
         }
     }
 
+    /// Remembers the keys that the workflow holds as if it had sealed them. This must be in the entry that releases them.
+    pub(super) fn mark_keys_sealed(&self, cx: &mut Context) {
+        for Fence { table, key, .. } in self.obligations.frozen() {
+            covered("key of an abandoned workflow marked as sealed");
+            cx.proposer.put(Name::Sealed(partition_of(&self.name), key).key(cx.disk, *table), &true);
+        }
+    }
+
     /// The outcome of the pending step. A key that was sealed is not sealed again, whatever its replicas now say.
     /// No leader can make a hold of such a fence, so it is lifted at once.
     pub(super) fn unless_sealed_before(&self, cx: &mut Context, shared: &SchedulerState, outcome: Outcome) -> Outcome {

@@ -56,7 +56,12 @@ impl Workflow {
                 self.finish(cx, shared, step, Outcome::Response { status, body: body.into() })
             }
             (true, Decision::Cancel, _) => self.end(cx, shared, JournalEntry::Cancelled, &[]),
-            (true, Decision::Abandon(it), _) => self.end(cx, shared, JournalEntry::Abandoned, &it.commits),
+            (true, Decision::Abandon(it), _) => {
+                if it.marks_sealed {
+                    self.mark_keys_sealed(cx);
+                }
+                self.end(cx, shared, JournalEntry::Abandoned, &it.commits)
+            }
             _ => return false,
         }
         true
