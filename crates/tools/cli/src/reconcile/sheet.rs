@@ -105,7 +105,7 @@ mod tests {
     use super::*;
 
     fn read(text: &str) -> Result<Vec<(usize, String, i64)>, String> {
-        let columns = [("sku", Type::Text(None)), ("unsold", Type::Int(Some((0, 1000))))];
+        let columns = [("key", Type::Text(None)), ("unsold", Type::Int(Some((0, 1000))))];
         let columns = columns.map(|(name, ty)| Column { name: name.into(), ty });
         let rows = parse(&Program::default(), text, &columns).map_err(|error| format!("{error:#}"))?;
         Ok(rows.iter().map(|row| (row.line, row.values[0].text().into(), row.values[1].int())).collect())
@@ -113,14 +113,14 @@ mod tests {
 
     #[test]
     fn a_file_as_spreadsheets_save_it_gives_the_same_rows_as_a_clean_one() {
-        let clean = read("sku,unsold\ntea,3\n\"a,b\",0\n").unwrap();
+        let clean = read("key,unsold\ntea,3\n\"a,b\",0\n").unwrap();
         assert_eq!(clean, [(2, "tea".into(), 3), (3, "a,b".into(), 0)]);
         let saved = [
-            "\u{feff}sku,unsold\r\ntea,3\r\n\"a,b\",0\r\n\r\n,\r\n",
-            "sku;unsold\ntea;3\na,b;0\n",
-            "sku\tunsold\ntea\t3\na,b\t0\n",
-            "sku,unsold\rtea,3\r\"a,b\",0",
-            "Unsold ,note,SKU\n 3,,tea\n0,x,\"a,b\",\n",
+            "\u{feff}key,unsold\r\ntea,3\r\n\"a,b\",0\r\n\r\n,\r\n",
+            "key;unsold\ntea;3\na,b;0\n",
+            "key\tunsold\ntea\t3\na,b\t0\n",
+            "key,unsold\rtea,3\r\"a,b\",0",
+            "Unsold ,note,KEY\n 3,,tea\n0,x,\"a,b\",\n",
         ];
         saved.into_iter().for_each(|text| assert_eq!(read(text).unwrap(), clean, "{text:?}"));
     }
@@ -128,14 +128,14 @@ mod tests {
     #[test]
     fn a_file_that_could_be_misread_is_refused_with_its_cause() {
         let cases = [
-            ("tea,3\n", "no column `sku`"),
-            ("sku;unsold\ntea;1.000\n", "line 2 has \"1.000\""),
-            ("sku,unsold\n\n\ntea,1,000\n", "line 4 has more cells"),
-            ("sku,unsold\ntea,-1\n", "line 2 has \"-1\" for `unsold`"),
-            ("sku,unsold\ntea\n", "it is empty"),
-            ("sku,unsold\ntea ,1\n", "the spaces around it"),
-            ("sku,unsold\ntea,1\nsku,unsold\n", "line 3 names the columns again"),
-            ("sku,unsold\n", "no line but"),
+            ("tea,3\n", "no column `key`"),
+            ("key;unsold\ntea;1.000\n", "line 2 has \"1.000\""),
+            ("key,unsold\n\n\ntea,1,000\n", "line 4 has more cells"),
+            ("key,unsold\ntea,-1\n", "line 2 has \"-1\" for `unsold`"),
+            ("key,unsold\ntea\n", "it is empty"),
+            ("key,unsold\ntea ,1\n", "the spaces around it"),
+            ("key,unsold\ntea,1\nkey,unsold\n", "line 3 names the columns again"),
+            ("key,unsold\n", "no line but"),
         ];
         for (text, cause) in cases {
             assert!(read(text).as_ref().is_err_and(|error| error.contains(cause)), "{text:?}: {:?}", read(text));
