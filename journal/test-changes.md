@@ -842,14 +842,11 @@ No assertion about a second charge, a sale or lost data has been loosened.
 | | Test | Change | What is lost |
 | --- | --- | --- | --- |
 | 1 | `a_watermark_that_passes_suspended_folds_…` | It tries up to 60 pauses, and takes the first at which its first assertion holds. | That assertion was about one schedule, and is now about any of 60. The bytes are judged only there. Its author found that 7 of 8 other random streams failed, for a [known bug](bugs/282-watermark-copies-large-outcomes.md). **Since pinned** to one moment, with the old assertions. That moment was chosen because it passes. |
-| 2 | `a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered` | A repeat that starts a workflow may get 504, and is then resolved by hand. | It demanded the answer with no further help. The excuse is narrow, and the count of keys is still asserted. But the manual says of such a recovery that "new requests are not affected". |
+| 2 | `a_repeat_of_a_request_whose_workflow_was_forgotten_is_answered` | A repeat that starts a workflow may get 504, and is then resolved by hand. | It demanded the answer with no further help. The excuse is narrow, and the count of keys is still asserted. But the manual said of such a recovery that "new requests are not affected". **It has since** named this exception. |
 | 3 | `a_survivor_is_still_intact_when_its_founder_begins_again`, in the simulator | This expected failure was deleted, and a scripted one took its name. | Seed 38,034,597 was no longer run. **Since restored.** |
-| 4 | `a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_…` | The gateway is told that the dead replica's connection has closed. | The limit of 1 ms held with a replica that was merely silent. A check for room waits 4 ms for that one, and no test bounded this case. **Since mended** in the system, and the test is as it was. |
-| 5 | The simulator's scenario for limits | `inherit_merges` is drawn in a third of the seeds, where it was a half. | Each pinned seed runs another schedule, and fewer have that fault. The planted bug that needs it must still be caught. **Since** `limits` runs 450 seeds, and not 300. |
-| 6 | `held.rs`, `shuffled_volumes.rs` and some of `basics.rs`, `limits.rs` and `flow_control.rs` | They send adds with `ask_checked`, which plants `NoCheckForRoom`. | The merge is tested exactly as before, but no longer the add that users get. Where no fact has to be put on a minority, they should run both ways. The simulator and the audit do run the real add. **Since** `shuffled_volumes.rs` runs as many seeds again with the whole add, and `held.rs` has a test of it. |
 | 4 | `a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_…` | The gateway is told that the dead replica's connection has closed. | The limit of 1 ms held with a replica that was merely silent. A check for room waits 4 ms for that one, and no test bounded this case. [Bug 380](bugs/380-check-waits-for-a-silent-replica.md) has put the test back as it was. |
 | 5 | The simulator's scenario for limits | `inherit_merges` is drawn in a third of the seeds, where it was a half. | Each pinned seed runs another schedule, and fewer have that fault. The planted bug that needs it must still be caught. **Since made up for:** `limits` runs 450 seeds, and not 300. |
-| 6 | `held.rs`, `shuffled_volumes.rs` and some of `basics.rs`, `limits.rs` and `flow_control.rs` | They send adds with `ask_checked`, which plants `NoCheckForRoom`. | The merge is tested exactly as before, but no longer the add that users get. Where no fact has to be put on a minority, they should run both ways. The simulator and the audit do run the real add. **Since mended** in `held.rs` and `shuffled_volumes.rs`, which run both. |
+| 6 | `held.rs`, `shuffled_volumes.rs` and some of `basics.rs`, `limits.rs` and `flow_control.rs` | They send adds with `ask_checked`, which plants `NoCheckForRoom`. | The merge is tested exactly as before, but no longer the add that users get. Where no fact has to be put on a minority, they should run both ways. The simulator and the audit do run the real add. **Since** `shuffled_volumes.rs` runs as many seeds again with the whole add, and `held.rs` has a test of it. |
 | 7 | `an_add_takes_one_round_again_…`; `the_messages_of_one_turn_share_a_packet`; Quillmart's plan | Deleted; sent unchecked; two more hops. | An add takes two rounds. That is the stated price of the check for room. |
 | 8 | The audit's provider | The 400 for an invalid card has a `code` that Quillmart believes in doubt. | No run had a 400 without one. The new run `doubts` has: it must decline a first attempt, and settle no retry. |
 | 9 | `new_settings`, and `secrets.rs` | The account is named before its key is rotated. | A bare key can no longer be overwritten with calls in flight. That is a deliberate break, and `a_bare_key_that_has_changed_…` and `accounts` test what happens instead. |
@@ -901,10 +898,22 @@ The item had no price. Two replicas had acknowledged it just after the start, an
 its restocks. It now sends the price and the cart's line too. No assertion, fault or wait changed.
 
 ### The checker's own changes
-Someone else should check these.
+A second checker has [judged these](#a-second-checkers-verdicts).
 
 | Change | Why |
 | --- | --- |
 | `overfull_carts` pauses the replicas and then the gateways before its cut. | An add that reaches one replica now stores nothing. Each must be told of room first, or no cart passes its limit. The rules, and the demand for such a cart, are as they were. Its carts had 2,573 and 2,750 lines, where 6791b508 had 2,637 and 3,072 on the same busy machine. A first version left only 915 to 1,156. |
 | The seeded violation `shrinking_cart` drops a line that its session had been told. | It dropped any line that anyone had been told. In a run with `--full-carts` that was another client's, which breaks no rule of sessions, so the checker was blamed for a miss. It must still be found. |
 | Every audit run has the rules `stays-full` and `no-store`, and `forged_commands` tries six more targets. | Stricter. The runs from the first release are not held to `no-store`. |
+
+### A second checker's verdicts
+This checker wrote none of these changes, and judged them by reading. It ran nothing.
+
+| Change | Was the old one wrong or obsolete? | Is the new one as strict? |
+| --- | --- | --- |
+| `overfull_carts` | Obsolete. With the check for room, an add that reaches one replica stores nothing, so the old schedule could not overfill a cart. | Yes, in its rules, its 3,072 adds, its cut, and its demand for a sealed cart past the limit. Its carts were 2% and 10% smaller than the old ones. That demand asks only for 1,025 lines, as before, so a schedule that overfilled by little would go unnoticed. |
+| `shrinking_cart` | Wrong. It could drop a line that only a client with no session had been told, which breaks no rule of sessions. | Yes. The rule is unchanged, and each plant is now a true violation that must be found. It may also be planted in a cart that several sessions share. |
+| `stays-full`, `no-store` | They are new. | Stricter, and each has a seeded violation. |
+| The oracle's `is_fault` and `same_answer` ([414](bugs/414-own-error-taken-for-a-fault.md)) | Wrong. It took a program's own 422 `out_of_range` for a runtime error, as the runtime did. | Stricter. Such an error must now match in its whole body, and each answer's kind must match too. The reference takes the kind of a stored answer from the runtime, as it does its status and body. The oracle has no case that the old one rejected and this accepts, but for the right answer to such an error. |
+| The test of the runbook | Wrong. It relied on writes that the survivor need not have had, and skipped part of step 11. | For what its name promises, yes: the faults, the charges and the counts are the same. **But it no longer shows that the survivor keeps a price or a cart's line,** since both are sent again. `a_forced_recovery_from_any_of_the_volumes_keeps_all_…` shows that in a scripted cluster. The record does not show that the survivor had never got the price, as against losing it. A test that waited until the survivor had it, before the stop, would tell the two apart. |
+| `a_replica_with_a_new_disk_sends_no_bare_key_…` | Obsolete: it was expected to fail, and [433](bugs/433-new-disk-forgets-a-bare-secrets-address.md) is fixed. | Stricter. Its schedule is the same, and `status --ready` must also fail. |

@@ -216,7 +216,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 410 | [An `up` that failed replaced the provider that its folder remembered](410-refused-up-replaces-the-provider.md) | Fixed |
 | 411 | [The repeat of a forgotten request took any refusal for its answer](411-repeat-of-a-forgotten-call-is-not-in-doubt.md) | Fixed |
 | 412 | [One digest named the effects of four different transfers](412-one-digest-for-two-transfers.md) | Fixed |
-| 413 | [A bare key that was rotated as in release 0.1.0 stopped all payments](413-overwritten-key-stops-all-calls.md) | Fixed |
+| 413 | [A bare key that was rotated as in release 0.1.0 stopped all payments](413-overwritten-key-stops-all-calls.md) | **Partly open** |
 | 414 | [A program's own error was taken for a runtime error](414-own-error-taken-for-a-fault.md) | Fixed |
 | 420 | [A barred request was told that it was rejected, and its pending take was sold twice](420-barred-request-is-refused.md) | Fixed |
 | 421 | [A sale between the count and `lower` put a sold unit back on sale](421-sale-between-count-and-lower.md) | Fixed |
@@ -230,6 +230,8 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 431 | [The manual's way to migrate paid for every order again](431-manual-replays-payments.md) | Fixed |
 | 432 | [Abandoning a workflow reopens a key whose payment is kept](432-abandon-reopens-a-paid-key.md) | Fixed |
 | 433 | [A replica with a new disk can send a bare secret to another provider](433-new-disk-forgets-a-bare-secrets-address.md) | Fixed |
+| 432 | [Abandoning a workflow reopens a key whose payment is kept](432-abandon-reopens-a-paid-key.md) | **Open** |
+| 433 | [A replica with a new disk can send a bare secret to another provider](433-new-disk-forgets-a-bare-secrets-address.md) | **Partly open** |
 | 434 | [`becalm up` serves an old copy of its folder as if nothing were lost](434-up-believes-an-old-copy.md) | **Open** |
 | 435 | [A changed setting can make a retry store a second fact, or be refused](435-setting-before-once.md) | **Open** |
 | 436 | [Any user of a node's machine can read its metrics](436-local-users-read-metrics.md) | **Open** |
