@@ -917,3 +917,6 @@ This checker wrote none of these changes, and judged them by reading. It ran not
 | The oracle's `is_fault` and `same_answer` ([414](bugs/414-own-error-taken-for-a-fault.md)) | Wrong. It took a program's own 422 `out_of_range` for a runtime error, as the runtime did. | Stricter. Such an error must now match in its whole body, and each answer's kind must match too. The reference takes the kind of a stored answer from the runtime, as it does its status and body. The oracle has no case that the old one rejected and this accepts, but for the right answer to such an error. |
 | The test of the runbook | Wrong. It relied on writes that the survivor need not have had, and skipped part of step 11. | For what its name promises, yes: the faults, the charges and the counts are the same. **But it no longer shows that the survivor keeps a price or a cart's line,** since both are sent again. `a_forced_recovery_from_any_of_the_volumes_keeps_all_…` shows that in a scripted cluster. The record does not show that the survivor had never got the price, as against losing it. A test that waited until the survivor had it, before the stop, would tell the two apart. |
 | `a_replica_with_a_new_disk_sends_no_bare_key_…` | Obsolete: it was expected to fail, and [433](bugs/433-new-disk-forgets-a-bare-secrets-address.md) is fixed. | Stricter. Its schedule is the same, and `status --ready` must also fail. |
+| The seed 38,034,597, in `a_survivor_is_still_intact_…` | Obsolete: it had been restored as an expected failure, and failed a full run by passing, since [296](bugs/296-founder-forgets-an-intact-survivor.md) is fixed. | Stricter. The seed must now show no violation. |
+| `lower` is given what was `seen` ([426](bugs/426-recount-races-with-requests.md)), in `reconciling.rs`, `forgotten_effects.rs`, the test of the runbook and the audit | Obsolete: the command needs that column. | Yes. Each finding and count is asserted as before. The runbook's test also demands that a stale line is refused, and `resume` after it. |
+| `--abandon` says what becomes of a key ([432](bugs/432-abandon-reopens-a-paid-key.md)), in the scripted cluster, the simulator, the fixtures and the audit | Obsolete: the command needs a verdict. | Yes. All reopen the key as before, except that the audit marks one whose payment it keeps, as the manual says. The simulator never marks a key in this way. |

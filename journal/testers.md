@@ -97,8 +97,8 @@ after a third of the sales, and the others later lost their disks. Payments were
 | Replicas killed during `bar`; all nodes killed while held, and just after `resume` | No bar was lost, and the hold was as before. `bar` fails, and says to run it again, if the replica that it talks to dies |
 
 **Found, and not fixed:**
-- [426](bugs/426-recount-races-with-requests.md), by reading.
+- [426](bugs/426-recount-races-with-requests.md), by reading. It has since been fixed.
 - If only the workflows' shard is recovered, a workflow whose seal was pending finishes before it can be barred. It finds the key sealed by its own forgotten commit, and answers 409 `cart_sealed` for ever. Step 10 of the manual then keeps the payment.
-- `resume` does not refuse after `lower` has said `too_many_held`.
+- `resume` does not refuse after `lower` has said `too_many_held`. That has since been fixed too ([427](bugs/427-resume-after-a-refused-count.md)).
 
 **Not tried:** `ledger` and `auction`, hubs, clients' traffic during the steps, a kill during `resume`, and a replica that is away across it.
