@@ -892,10 +892,10 @@ In `half_done.calm`, no `ask` took both of its merges, so the plan's main line w
 
 The checker finds these as strict: no seed or limit is gone, and each test still fails until all of its seeds keep the promise. The new seeds miss by a little more than the old ones did, and whether the bugs have grown was not measured.
 
-### The test of the runbook skipped a step
+### The test of the runbook relied on a write that the survivor lacked
 `an_operator_who_follows_the_manual_…` failed in a full run of the tests, and then in 2 of 35 runs on a busy machine: a checkout after `resume` was `out_of_stock`.
-The item had no price. Two replicas had acknowledged it just after the start, and those were the two that the test destroys. The manual's step 11 says to send prices again, and the test sent only
-its restocks. It now sends the price and the cart's line too. No assertion, fault or wait changed.
+The item had no price. A first mend sent the price again, which would also have hidden a recovery that loses it. Now the test instead waits until the replicas' digests agree before it stops the survivor.
+In 2 of 61 runs they did not yet agree at that point, and all 61 passed. So the survivor had never got the price. No assertion or fault changed, and nothing is sent again.
 
 ### The checker's own changes
 A second checker has [judged these](#a-second-checkers-verdicts).
@@ -915,7 +915,7 @@ This checker wrote none of these changes, and judged them by reading. It ran not
 | `shrinking_cart` | Wrong. It could drop a line that only a client with no session had been told, which breaks no rule of sessions. | Yes. The rule is unchanged, and each plant is now a true violation that must be found. It may also be planted in a cart that several sessions share. |
 | `stays-full`, `no-store` | They are new. | Stricter, and each has a seeded violation. |
 | The oracle's `is_fault` and `same_answer` ([414](bugs/414-own-error-taken-for-a-fault.md)) | Wrong. It took a program's own 422 `out_of_range` for a runtime error, as the runtime did. | Stricter. Such an error must now match in its whole body, and each answer's kind must match too. The reference takes the kind of a stored answer from the runtime, as it does its status and body. The oracle has no case that the old one rejected and this accepts, but for the right answer to such an error. |
-| The test of the runbook | Wrong. It relied on writes that the survivor need not have had, and skipped part of step 11. | For what its name promises, yes: the faults, the charges and the counts are the same. **But it no longer shows that the survivor keeps a price or a cart's line,** since both are sent again. `a_forced_recovery_from_any_of_the_volumes_keeps_all_…` shows that in a scripted cluster. The record does not show that the survivor had never got the price, as against losing it. A test that waited until the survivor had it, before the stop, would tell the two apart. |
+| The test of the runbook | Wrong. It relied on writes that the survivor need not have had, and skipped part of step 11. | For what its name promises, yes: the faults, the charges and the counts are the same. **But it no longer shows that the survivor keeps a price or a cart's line,** since both are sent again. `a_forced_recovery_from_any_of_the_volumes_keeps_all_…` shows that in a scripted cluster. The record does not show that the survivor had never got the price, as against losing it. A test that waited until the survivor had it, before the stop, would tell the two apart. **Since** it does so, and sends neither again. |
 | `a_replica_with_a_new_disk_sends_no_bare_key_…` | Obsolete: it was expected to fail, and [433](bugs/433-new-disk-forgets-a-bare-secrets-address.md) is fixed. | Stricter. Its schedule is the same, and `status --ready` must also fail. |
 | The seed 38,034,597, in `a_survivor_is_still_intact_…` | Obsolete: it had been restored as an expected failure, and failed a full run by passing, since [296](bugs/296-founder-forgets-an-intact-survivor.md) is fixed. | Stricter. The seed must now show no violation. |
 | `lower` is given what was `seen` ([426](bugs/426-recount-races-with-requests.md)), in `reconciling.rs`, `forgotten_effects.rs`, the test of the runbook and the audit | Obsolete: the command needs that column. | Yes. Each finding and count is asserted as before. The runbook's test also demands that a stale line is refused, and `resume` after it. |

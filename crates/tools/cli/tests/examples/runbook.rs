@@ -5,7 +5,10 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
+use becalm_cluster::Cluster;
+use becalm_operate::admin::Admin;
 use serde_json::Value;
 
 use crate::fleet::{Fleet, MACHINES};
@@ -38,6 +41,16 @@ fn checkout(cart: &str, id: &str) -> String {
     format!(r#"POST /carts/{cart}/checkouts {{"id": "{id}", "payment_method": "card"}}"#)
 }
 
+/// Whether the replicas of each role, which has one shard, have the same facts.
+fn replicas_agree(fleet: &Fleet) -> bool {
+    let cluster = Cluster::load(&fleet.path("cluster.toml")).unwrap();
+    let answers = Admin::new(&cluster, Duration::from_secs(30)).unwrap().ask_all();
+    let mut digests = BTreeMap::new();
+    cluster.nodes.iter().zip(answers).all(|(node, answer)| {
+        answer.is_ok_and(|status| *digests.entry(&node.role).or_insert(status.digest) == status.digest)
+    })
+}
+
 #[test]
 fn an_operator_who_follows_the_manual_after_losing_two_machines_charges_no_cart_twice_and_oversells_nothing() {
     let charges = Charges::default();
@@ -51,12 +64,13 @@ fn an_operator_who_follows_the_manual_after_losing_two_machines_charges_no_cart_
         let mut answers = (0..20).map(|attempt| shop.ok(&checkout(cart, &format!("{cart}-{attempt}"))));
         answers.find(|answer| answer["reason"] != "unavailable").unwrap()
     };
-    let price = || shop.ok(r#"PUT /items/vase {"price_cents": 100, "version": 1}"#);
-    price();
+    shop.ok(r#"PUT /items/vase {"price_cents": 100, "version": 1}"#);
     restock("first", 3);
     ["early", "kept", "refunded"].into_iter().for_each(|cart| _ = fill(cart));
     assert_eq!(buy("early")["status"], "confirmed");
     wait_for(|| (fleet.status()["totals"]["gauges"]["workflows_in_flight"] == 0).then_some(()));
+    // The survivor need not have been in the majority that acknowledged the price or a line.
+    wait_for(|| replicas_agree(&fleet).then_some(()));
 
     fleet.stop(3);
     restock("late", 2);
@@ -94,9 +108,6 @@ fn an_operator_who_follows_the_manual_after_losing_two_machines_charges_no_cart_
     assert_eq!(shop.ok("GET /carts/refunded")["state"], "open");
     charges.lock().unwrap().retain(|_, paid| !paid.starts_with("refunded,"));
 
-    // The survivor need not have been in the majority of any write, so the operator sends them again.
-    price();
-    fill("refunded");
     restock("first", 3);
     fs::write(fleet.path("items.csv"), "sku\nvase\n").unwrap();
     let count = |unsold: u32| {
