@@ -6,6 +6,89 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 By a checker who wrote none of the product, with [`verify/check`](../verify/check), which has each run's shape and faults. The nodes' data was on a tmpfs, and the compiler was a debug build, whose runtime is optimised.
 **The machine was shared:** its 32 cores had a load of 30 to 120, mostly from builds and other tests. Every run that was started is here, with the latest commit first.
 
+### 736e767d
+This is the commit of format 19, and no source outside tests has changed since. The whole check ran once, by `verify/check 54000 12`, beside the whole of `.ci/run`, at a load of up to 190.
+It made 6,446,007 attempts. Of its 74 runs 72 held, and none had a wrong answer.
+
+| Run | Seed | Attempts | Verdict | Notes |
+| --- | --- | --- | --- | --- |
+| `clocks-leaders` | 54000 | 183,104 | Held |  |
+| `clocks-followers` | 54001 | 168,376 | Held |  |
+| `clocks-groups` | 54002 | 194,579 | Held |  |
+| `hubs` | 54003 | 179,019 | Held |  |
+| `stuck-payments` | 54004 | 196,096 | Held |  |
+| `deck` | 54005 | 124,669 | Held |  |
+| `four-shards` | 54006 | 162,073 | Held |  |
+| `five-replicas` | 54007 | 132,292 | Held |  |
+| `fronts` | 54008 | 130,820 | Held |  |
+| `tls` | 54009 | 134,708 | Held |  |
+| `courtesy` | 54010 | 144,208 | Held |  |
+| `courtesy-fronts` | 54011 | 92,951 | Held |  |
+| `outages` | 54012 | 172,630 | Held |  |
+| `dead-shards` | 54013 | 232,405 | Held |  |
+| `rush` | 54014 | 85,665 | Held |  |
+| `sick-disks` | 54015 | 90,430 | **Trouble** | Four of ten checkouts got 503 after an election on very slow disks, as in [bug 240](bugs/240-slow-commits-fill-a-small-leader.md) |
+| `idle-disks` | 54016 | 61,470 | Held |  |
+| `upgrades` | 54017 | 129,310 | Held |  |
+| `volumes` | 54018 | 49,182 | Held |  |
+| `hostile` | 54019 | 78,078 | Held |  |
+| `overload` | 54020 | 124,403 | Held |  |
+| `busy-gateway` | 54021 | 40,171 | Held |  |
+| `passes` | 54022 | 69,426 | Held |  |
+| `full-disks` | 54023 | 62,593 | Held |  |
+| `large-carts` | 54024 | 113,127 | Held |  |
+| `large-carts-five` | 54025 | 94,778 | Held |  |
+| `recovery` | 54026 | 73,124 | Held |  |
+| `recovery-groups` | 54027 | 45,063 | Held |  |
+| `recovery-five` | 54028 | 53,632 | Held |  |
+| `stale-checkouts` | 54029 | 69,079 | Held |  |
+| `stale-checkouts-groups` | 54030 | 68,872 | Held |  |
+| `stale-survivors` | 54031 | 71,798 | Held |  |
+| `checkpoints` | 54032 | 60,159 | Held |  |
+| `aftermath` | 54033 | 34,075 | Held |  |
+| `new-provider` | 54034 | 48,927 | Held |  |
+| `backups` | 54035 | 60,642 | Held |  |
+| `bare-mounts` | 54036 | 10,560 | Held |  |
+| `throng` | 54037 | 23,481 | Held |  |
+| `strangers` | 54038 | 21,256 | Held |  |
+| `strangers-tls` | 54039 | 18,240 | Held |  |
+| `pages` | 54040 | 28,724 | Held |  |
+| `sluices` | 54041 | 24,738 | Held |  |
+| `auction` | 54042 | 26,422 | Held |  |
+| `chat` | 54043 | 33,494 | Held |  |
+| `ledger` | 54044 | 31,818 | Held |  |
+| `poll` | 54045 | 44,745 | Held |  |
+| `reach` | 54046 | 46,836 | Held |  |
+| `seats` | 54047 | 39,731 | Held |  |
+| `basket` | 54048 | 27,907 | Held |  |
+| `roads` | 54049 | 31,606 | Held |  |
+| `language` | 54050 | 64 | Held |  |
+| `cut-link` | 54051 | 41,353 | Held |  |
+| `stale-commands` | 54052 | 262,672 | Held |  |
+| `stale-commands-groups` | 54053 | 280,027 | Held |  |
+| `second-payments` | 54054 | 196,728 | Held |  |
+| `second-payments-groups` | 54055 | 186,252 | Held |  |
+| `silent-leaders` | 54056 | 74,824 | Held |  |
+| `surges` | 54057 | 72,642 | Held |  |
+| `backup-payments` | 54058 | 124,084 | Held |  |
+| `backup-payments-groups` | 54059 | 132,747 | Held |  |
+| `busy-carts` | 54060 | 27,009 | Held |  |
+| `old-release-up` | 54061 | 42,713 | Held |  |
+| `old-release-file` | 54062 | 46,492 | Held |  |
+| `tiers` | 54063 | 163,125 | **Timed**: 14 *adds-go-on* | The recorder was itself behind, by 4.5 s during the first add listed, which took 3.7 s |
+| `tiers-groups` | 54064 | 131,562 | Held |  |
+| `tiers-fronts` | 54065 | 136,951 | Held |  |
+| `tiers-reconciled` | 54066 | 34,990 | Held |  |
+| `tiers-reconciled-groups` | 54067 | 48,874 | Held |  |
+| `reconciled` | 54068 | 45,519 | Held |  |
+| `doubts` | 54069 | 71,826 | Held |  |
+| `accounts` | 54070 | 36,238 | Held |  |
+| `just-filled` | 54071 | 29,034 | Held |  |
+| `copied-anchors` | 54072 | 13,222 | Held |  |
+| `admin-tls` | 54073 | 5,567 | Held |  |
+
+To tell the machine from the product, `tiers` was run once more with the same seed, beside only the tests. Its verdict was *held*, in 159,724 attempts. The first verdict stands.
+
 ### cc537f46
 After a change to `status --ready` for bare secrets, by `verify/check 53000 4 --only …`.
 
