@@ -9,6 +9,7 @@ A take that found a record of a hold was taken for a repeat of the whole.
 
 ## Fix
 A repeat is answered only if the hold has all of its keys. Otherwise the take gives up, and releases the rest.
+Since [records are kept by key](../names-by-partition.md), it tries to hold the missing keys instead.
 
 ## Test
 `a_take_that_is_repeated_does_not_hold_the_counters_that_the_founder_lacks`, in `protocols/undone_snapshots.rs`.

@@ -11,7 +11,7 @@ use std::fmt::Write;
 use std::time::SystemTime;
 
 use becalm_cluster::Https;
-use becalm_node::{Abandonment, Decision, Input, MAX_GROUPS, Node, Request, Status, Term, Time};
+use becalm_node::{Abandonment, Decision, Input, Node, Request, Status, Term, Time};
 use mio::Registry;
 use serde::Deserialize;
 
@@ -41,6 +41,7 @@ pub struct Admin {
 #[derive(Deserialize)]
 struct Resolve {
     workflow: u64,
+    group: Option<u8>,
     /// A workflow may make several calls, so its number alone does not say which one the operator means.
     idempotency_key: String,
     status: u16,
@@ -51,6 +52,7 @@ struct Resolve {
 #[derive(Deserialize)]
 struct Halt {
     workflow: u64,
+    group: Option<u8>,
     idempotency_key: String,
 }
 
@@ -58,6 +60,7 @@ struct Halt {
 #[derive(Deserialize)]
 struct Cancel {
     workflow: u64,
+    group: Option<u8>,
     /// Needed for a workflow that has lasting effects.
     abandonment: Option<Abandonment>,
 }
@@ -165,9 +168,9 @@ fn not_the_leader() -> Response<'static> {
     Response::problem(409, "conflict", "This node does not lead that Raft group. Try again.")
 }
 
-/// The node, if it leads the workflow's group, whose index is in the low bits of the workflow's number.
-fn leader_of(now: Time, node: Option<&mut Node>, workflow: u64) -> Option<&mut Node> {
-    node.filter(|node| node.status(now).leads.contains(&((workflow % MAX_GROUPS as u64) as u8)))
+/// The node, if it leads the group under which a command's workflow was listed; or any group, if the command names none.
+fn leader_of(now: Time, node: Option<&mut Node>, group: Option<u8>) -> Option<&mut Node> {
+    node.filter(|node| node.status(now).leads.iter().any(|&led| group.is_none_or(|group| group == led)))
 }
 
 fn workflows(now: Time, node: Option<&mut Node>, from: &str) -> Response<'static> {
@@ -177,10 +180,10 @@ fn workflows(now: Time, node: Option<&mut Node>, from: &str) -> Response<'static
 }
 
 fn cancel(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
-    let Ok(Cancel { workflow, abandonment }) = serde_json::from_slice(body) else {
+    let Ok(Cancel { workflow, group, abandonment }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow as a number.");
     };
-    let Some(node) = leader_of(now, node, workflow) else { return not_the_leader() };
+    let Some(node) = leader_of(now, node, group) else { return not_the_leader() };
     tracing::warn!(workflow, ?abandonment, "an operator asked to cancel a workflow");
     let abandon = |abandonment| Input::Abandon { workflow, abandonment };
     node.handle(now, abandonment.map_or(Input::Cancel { workflow }, abandon));
@@ -189,20 +192,20 @@ fn cancel(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> 
 
 /// Answers with the reason why the response was refused, or with `null`.
 fn resolve(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
-    let Ok(Resolve { workflow, idempotency_key, status, body }) = serde_json::from_slice(body) else {
+    let Ok(Resolve { workflow, group, idempotency_key, status, body }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow, idempotency_key, status and body.");
     };
-    let Some(node) = leader_of(now, node, workflow) else { return not_the_leader() };
+    let Some(node) = leader_of(now, node, group) else { return not_the_leader() };
     tracing::warn!(workflow, idempotency_key, status, "an operator gave the outcome of a call");
     node.handle(now, Input::Resolve { workflow, idempotency_key, status, body: body.into_bytes() });
     Response::json(200, serde_json::to_vec(&node.last_refusal(workflow)).expect("plain data"))
 }
 
 fn halt(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
-    let Ok(Halt { workflow, idempotency_key }) = serde_json::from_slice(body) else {
+    let Ok(Halt { workflow, group, idempotency_key }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow and idempotency_key.");
     };
-    let Some(node) = leader_of(now, node, workflow) else { return not_the_leader() };
+    let Some(node) = leader_of(now, node, group) else { return not_the_leader() };
     tracing::warn!(workflow, idempotency_key, "an operator halted a call");
     node.handle(now, Input::HaltCall { workflow, idempotency_key });
     Response::json(200, &b"{}"[..])
@@ -211,10 +214,10 @@ fn halt(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
 /// Says whether the command that had this body took effect.
 fn confirm(node: Option<&Node>, body: &[u8]) -> Response<'static> {
     let (workflow, decision) = match (serde_json::from_slice(body), serde_json::from_slice(body)) {
-        (Ok(Resolve { workflow, idempotency_key: key, status, body }), _) => {
+        (Ok(Resolve { workflow, idempotency_key: key, status, body, .. }), _) => {
             (workflow, Decision::Resolve { key, status, body: body.into_bytes() })
         }
-        (_, Ok(Cancel { workflow, abandonment })) => {
+        (_, Ok(Cancel { workflow, abandonment, .. })) => {
             (workflow, abandonment.map_or(Decision::Cancel, Decision::Abandon))
         }
         _ => return Response::problem(400, "invalid", "Send the body of a /resolve or a /cancel."),

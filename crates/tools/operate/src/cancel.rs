@@ -6,12 +6,12 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
 use becalm_ir::Program;
-use becalm_node::{Abandonment, REMEMBERED_DECISIONS, WaitsFor, WorkflowSummary};
+use becalm_node::{Abandonment, MAX_GROUPS, REMEMBERED_DECISIONS, WaitsFor, WorkflowSummary};
 use serde_json::json;
 
 use crate::admin::Admin;
 use crate::effects::describe;
-use crate::workflows::{BETWEEN_LOOKS, ENDING_LIMIT, IF_INTERRUPTED, group_of, look_twice};
+use crate::workflows::{BETWEEN_LOOKS, ENDING_LIMIT, IF_INTERRUPTED, look_twice};
 
 /// Workflows by their numbers, each with its group's leader.
 type Listed<'a> = BTreeMap<u64, (&'a Node, WorkflowSummary)>;
@@ -66,13 +66,16 @@ impl<'a> Admin<'a> {
         abandonment: Option<&Abandonment>,
         program: Option<&Program>,
     ) -> Result<()> {
-        let command = |number: u64| json!({ "workflow": number, "abandonment": abandonment }).to_string();
+        let command = |number: u64| {
+            json!({ "workflow": number, "group": listed[&number].1.group, "abandonment": abandonment }).to_string()
+        };
         let mut unconfirmed = Vec::new();
         for some in Vec::from_iter(listed.keys().copied()).chunks(REMEMBERED_DECISIONS) {
             for &number in some {
                 self.tell(listed[&number].0, "/cancel", &command(number)).context(IF_INTERRUPTED)?;
             }
-            self.wait_for_end(replica, some, abandonment.map(|it| &it.effects_digest), program)?;
+            let groups = BTreeSet::from_iter(some.iter().map(|number| listed[number].1.group));
+            self.wait_for_end(replica, some, &groups, abandonment.map(|it| &it.effects_digest), program)?;
             for &number in some.iter().filter(|it| is_a_workflow(&listed[it].1)) {
                 if !self.confirms(listed[&number].0, &command(number)).context(IF_INTERRUPTED)? {
                     unconfirmed.push(number);
@@ -92,12 +95,13 @@ impl<'a> Admin<'a> {
         &self,
         replica: &Node,
         numbers: &[u64],
+        groups: &BTreeSet<u8>,
         named: Option<&String>,
         program: Option<&Program>,
     ) -> Result<()> {
         let deadline = Instant::now() + ENDING_LIMIT;
         loop {
-            let first = || Ok(self.workflows_among(replica, numbers)?.into_values().next());
+            let first = || Ok(self.workflows_among(replica, numbers, groups.clone())?.into_values().next());
             let Some((_, listed)) = look_twice(first).context(IF_INTERRUPTED)? else { return Ok(()) };
             ensure!(
                 !listed.may_be_abandoned || listed.effects_digest.as_ref() == named,
@@ -111,7 +115,7 @@ impl<'a> Admin<'a> {
     }
 
     fn find_all(&self, replica: &Node, numbers: &[u64]) -> Result<Listed<'a>> {
-        let listed = self.workflows_among(replica, numbers)?;
+        let listed = self.workflows_among(replica, numbers, (0..MAX_GROUPS as u8).collect())?;
         match numbers.iter().find(|number| !listed.contains_key(number)) {
             Some(number) => bail!("the shard of `{}` has no workflow {number}", replica.name),
             None => Ok(listed),
@@ -119,9 +123,10 @@ impl<'a> Admin<'a> {
     }
 
     /// Those of these workflows that are in flight in the shard that `replica` is in, each with its group's leader.
-    fn workflows_among(&self, replica: &Node, numbers: &[u64]) -> Result<Listed<'a>> {
+    /// Unless all are found, the leader of each group that they may be in must answer. Those groups are `unseen` at first.
+    fn workflows_among(&self, replica: &Node, numbers: &[u64], mut unseen: BTreeSet<u8>) -> Result<Listed<'a>> {
         let id = self.cluster.node_id(&replica.name)?;
-        let (mut found, mut unseen) = (BTreeMap::new(), BTreeSet::from_iter(numbers.iter().map(|&it| group_of(it))));
+        let mut found = BTreeMap::new();
         for (node, answer) in self.cluster.nodes.iter().zip(self.ask_all()) {
             let Some(status) = answer.ok().filter(|it| it.leader && it.shard.contains(&id)) else { continue };
             let mut listed = self.workflows(node, &status.leads)?;
@@ -129,7 +134,7 @@ impl<'a> Admin<'a> {
             unseen.retain(|group| *group < status.groups && !status.leads.contains(group));
         }
         ensure!(
-            unseen.is_empty(),
+            unseen.is_empty() || numbers.iter().all(|number| found.contains_key(number)),
             "`{}` is in no shard whose leader answers for each of these workflows",
             replica.name
         );
@@ -213,6 +218,7 @@ mod tests {
     fn a_forgotten_take_is_released_only_if_the_operator_says_that_its_units_are_unsold() {
         let key_in_doubt = json!({
             "workflow": 7, "version": 0, "key": "", "identity": "", "waits_for": "operator", "holds": 1, "units": [],
+            "partition": 0, "group": 0,
             "open_takes": [], "suspended": false, "calls": [], "effects": [], "takes": [], "seals": [],
             "may_be_cancelled": true, "may_be_abandoned": false,
         });
@@ -229,6 +235,7 @@ mod tests {
     fn a_key_for_which_a_call_was_made_is_reopened_only_if_the_operator_says_so() {
         let paid = json!({
             "workflow": 7, "version": 0, "key": "", "identity": "00", "waits_for": "operator", "holds": 1, "units": [],
+            "partition": 0, "group": 0,
             "open_takes": [], "suspended": false, "calls": ["k"], "effects": [], "takes": [],
             "seals": [{"state": "lines", "keys": [], "more": 1}], "may_be_cancelled": false, "may_be_abandoned": true,
         });

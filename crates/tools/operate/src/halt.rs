@@ -11,12 +11,15 @@ impl Admin<'_> {
     pub fn halt(&self, key: &str) -> Result<StuckCall> {
         for (leader, groups) in self.leaders().nodes {
             let find = || {
-                let mut calls = self.workflows(leader, &groups)?.into_values().filter_map(|it| it.stuck_call);
-                anyhow::Ok(calls.find(|call| call.idempotency_key == key))
+                let listed = self.workflows(leader, &groups)?.into_values();
+                anyhow::Ok(
+                    listed.filter_map(|it| Some((it.group, it.stuck_call?))).find(|it| it.1.idempotency_key == key),
+                )
             };
-            let Some(StuckCall { workflow, .. }) = find()? else { continue };
-            self.tell(leader, "/halt", &json!({ "workflow": workflow, "idempotency_key": key }).to_string())?;
-            let call = find()?.context("the call is no longer listed. Its service may have answered it")?;
+            let Some((group, StuckCall { workflow, .. })) = find()? else { continue };
+            let command = json!({ "workflow": workflow, "group": group, "idempotency_key": key });
+            self.tell(leader, "/halt", &command.to_string())?;
+            let (_, call) = find()?.context("the call is no longer listed. Its service may have answered it")?;
             ensure!(call.expired, "the call has not been halted. Try again");
             return Ok(call);
         }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
-use becalm_node::{MAX_GROUPS, ResolveRefusal, Status, WorkflowPage, WorkflowSummary};
+use becalm_node::{ResolveRefusal, Status, WorkflowPage, WorkflowSummary};
 use serde_json::json;
 
 use crate::admin::Admin;
@@ -70,13 +70,14 @@ impl<'a> Admin<'a> {
             anyhow::Ok(self.workflows(leader, groups)?.into_values().find(has_key))
         };
         for (leader, groups) in self.leaders().nodes {
-            let Some(WorkflowSummary { workflow, .. }) = find(leader, &groups)? else { continue };
-            let command = json!({ "workflow": workflow, "idempotency_key": key, "status": status, "body": body });
+            let Some(WorkflowSummary { workflow, group, .. }) = find(leader, &groups)? else { continue };
+            let command =
+                json!({ "workflow": workflow, "group": group, "idempotency_key": key, "status": status, "body": body });
             if let Some(refusal) = self.propose(leader, &command.to_string()).context(IF_INTERRUPTED)? {
                 bail!("{}. If an earlier `resolve` of it was still waiting, that is withdrawn", explain(refusal));
             }
             let deadline = Instant::now() + ENDING_LIMIT;
-            while let Some(listed) = look_twice(|| find(leader, &[group_of(workflow)])).context(IF_INTERRUPTED)? {
+            while let Some(listed) = look_twice(|| find(leader, &[group])).context(IF_INTERRUPTED)? {
                 ensure!(
                     listed.decision_waits_for.is_some(),
                     "the call is still stuck, and your answer is not waiting. Another command may have withdrawn it"
@@ -128,9 +129,4 @@ fn explain(refusal: ResolveRefusal) -> &'static str {
 /// A list misses a workflow that is suspended between two of its pages, so one look cannot show that it has gone.
 pub(crate) fn look_twice<T>(look: impl Fn() -> Result<Option<T>>) -> Result<Option<T>> {
     look()?.map_or_else(look, |found| Ok(Some(found)))
-}
-
-/// The index of a workflow's group is in the low bits of its number.
-pub(crate) fn group_of(workflow: u64) -> u8 {
-    (workflow % MAX_GROUPS as u64) as u8
 }

@@ -98,16 +98,23 @@ impl Layout {
     }
 
     pub fn group_in(&self, tier: TierId, key: &[u8]) -> GroupId {
-        let ranges = &self.ranges[usize::from(tier)];
-        if let [(_, only)] = ranges[..] {
-            return only;
+        match self.ranges[usize::from(tier)][..] {
+            [(_, only)] => only,
+            _ => self.group_at(tier, self.partition(key)),
         }
-        let partition = self.partition(key);
-        ranges[ranges.partition_point(|range| range.0 <= partition) - 1].1
     }
 
     pub fn partition(&self, key: &[u8]) -> Partition {
         partition_of_hash(hash_key(self.seed, key))
+    }
+
+    pub fn group_at(&self, tier: TierId, partition: Partition) -> GroupId {
+        let ranges = &self.ranges[usize::from(tier)];
+        ranges[ranges.partition_point(|range| range.0 <= partition) - 1].1
+    }
+
+    pub fn partitions_of(&self, group: GroupId) -> Range<Partition> {
+        self.groups(group.shard).nth(group.index.into()).expect("the layout has the group").1
     }
 
     pub fn shard_of(&self, role: RoleId, key: &[u8]) -> Shard {

@@ -1,9 +1,11 @@
 //! A newtype for each kind of number that the protocols compare and pass around, so that none is taken for another.
 
 use std::fmt;
-use std::ops::{Add, AddAssign, Sub};
+use std::ops::{Add, AddAssign, RangeInclusive, Sub};
 
 use serde::{Deserialize, Serialize};
+
+use crate::Partition;
 
 macro_rules! numbers {
     ($($(#[$doc:meta])* $visibility:vis $name:ident,)*) => {$(
@@ -37,12 +39,21 @@ numbers! {
     pub Incarnation,
     /// A Raft term.
     pub Term,
-    /// Tells one take or fold from all others that the same Raft group asks for.
+    /// Tells one take or fold from all others that have the same sender.
     pub(crate) OperationNumber,
     /// Tells one attempt to seal a key from the others. A replica obeys only the greatest that it has seen.
     pub FencingToken,
-    /// Tells a workflow from all others of its shard, for ever.
-    pub(crate) WorkflowId,
+    /// Tells a workflow from all others of its partition, for ever. Operators name it by this.
+    pub(crate) WorkflowNumber,
+}
+
+/// Tells a workflow from all others of its tier, whichever group runs it. What is stored in its own partition, beside its
+/// answer, has only the number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct WorkflowId {
+    pub number: WorkflowNumber,
+    /// The partition of the workflow's key.
+    pub partition: Partition,
 }
 
 /// A length of time, in microseconds.
@@ -85,9 +96,9 @@ impl Sub for Time {
 }
 
 impl WorkflowId {
-    /// The index of the workflow's group in its shard. Every number that a leader gives out has that in its low bits.
-    pub(crate) fn group(self) -> u8 {
-        (self.0 % crate::MAX_GROUPS as u64) as u8
+    /// The ids that have this number, in any partition.
+    pub fn all_with(number: WorkflowNumber) -> RangeInclusive<WorkflowId> {
+        WorkflowId { number, partition: 0 }..=WorkflowId { number, partition: Partition::MAX }
     }
 }
 

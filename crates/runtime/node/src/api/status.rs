@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Micros, NodeId, OpenTake, SECOND, Term, Version};
+use crate::{Micros, NodeId, OpenTake, Partition, SECOND, Term, Version};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -234,7 +234,11 @@ pub struct WorkflowPage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WorkflowSummary {
+    /// The workflow's number, and the partition of its key. Together they tell it from all others of its tier.
     pub workflow: u64,
+    pub partition: Partition,
+    /// The index of the group that runs it now.
+    pub group: u8,
     /// The version of the workflow's code that its gateway named.
     pub version: Version,
     /// The key of the workflow's `once`, encoded, as hex. After 1,000 bytes it ends in `...`. `identity` has the same form.

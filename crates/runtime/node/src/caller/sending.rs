@@ -72,9 +72,10 @@ impl Caller {
         let class = match rpc.owner {
             // A coordinator works under its owner's credits.
             Some(Owner::Coordinator(..)) => return self.send(env, id),
-            Some(Owner::Settlement { .. } | Owner::Thaw(_)) => URGENT,
+            // These free what others hold, and must not wait behind the work that takes more.
+            Some(Owner::Settlement { .. } | Owner::Thaw(..) | Owner::Watermark(..)) => URGENT,
             // Nobody waits for these, and there may be thousands at a shard that is down.
-            Some(Owner::Watch(_)) => class_of(EXPENSIVE, 0),
+            Some(Owner::Watch(..)) => class_of(EXPENSIVE, 0),
             Some(Owner::Request(request)) => class_of(rpc.cost.max(debt.last_cost), debt.at_rank(rank_of(request))),
             // Work that has begun is not held to account for a key, since others made that key popular.
             _ => class_of(rpc.cost.max(debt.last_cost), 0),

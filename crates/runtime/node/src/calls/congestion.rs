@@ -5,9 +5,10 @@
 //! have begun nothing.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use super::services::Ticket;
-use crate::{Micros, SECOND, Time, WorkflowId};
+use crate::{Micros, Partition, SECOND, Time, WorkflowId};
 
 const CONGESTED_FOR: Micros = 10 * SECOND;
 /// A workflow that has not come to its call in this time is waiting for something else.
@@ -76,9 +77,9 @@ impl Congestion {
         self.promises.remove(&workflow);
     }
 
-    pub fn forget_group(&mut self, group: u8) {
-        self.promises.retain(|workflow, _| workflow.group() != group);
-        self.queue.retain(|(_, ticket)| ticket.workflow.group() != group);
+    pub fn forget_group(&mut self, partitions: &Range<Partition>) {
+        self.promises.retain(|workflow, _| !partitions.contains(&workflow.partition));
+        self.queue.retain(|(_, ticket)| !partitions.contains(&ticket.workflow.partition));
     }
 
     pub fn note_call(&mut self, now: Time, took: Micros) {

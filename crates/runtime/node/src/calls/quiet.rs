@@ -82,7 +82,8 @@ mod tests {
 
     #[test]
     fn the_quiet_time_of_a_workflows_last_call_does_not_count_for_its_next() {
-        let (mut quiet, mut time, workflow) = (QuietTimes::new(0), SureTime::default(), WorkflowId(1));
+        let (mut quiet, mut time) = (QuietTimes::new(0), SureTime::default());
+        let workflow = WorkflowId { number: crate::WorkflowNumber(1), partition: 0 };
         quiet.note_halt(workflow);
         quiet.note_commit(workflow, 1);
         quiet.advance(&time, SECOND, |_| true);

@@ -6,6 +6,7 @@
 //! some for those before it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -16,7 +17,8 @@ use super::quiet::QuietTimes;
 use crate::flow_control::Queue;
 use crate::sim_hooks::covered;
 use crate::{
-    Abridger, CallId, CallResponse, Config, FailedAttempt, Micros, Provisos, SECOND, StepId, Time, WorkflowId,
+    Abridger, CallId, CallResponse, Config, FailedAttempt, Micros, Partition, Provisos, SECOND, StepId, Time,
+    WorkflowId,
 };
 
 /// An attempt is *overdue* once it has taken this many times as long as its service's answers do, and over a second.
@@ -248,11 +250,11 @@ impl Services {
 
     /// Takes back the places that a group's workflows have not used, when this node stops leading it. Returns the attempts
     /// that are in flight, which must be abandoned: the next leader's quiet time begins once this node has heard of it.
-    pub fn give_back_all(&mut self, group: u8) -> Vec<CallId> {
-        let places = self.attempts.iter().filter(|(_, place)| place.ticket.workflow.group() == group);
+    pub fn give_back_all(&mut self, partitions: &Range<Partition>) -> Vec<CallId> {
+        let places = self.attempts.iter().filter(|(_, place)| partitions.contains(&place.ticket.workflow.partition));
         let mut ids: Vec<_> = places.map(|(&id, _)| id).collect();
         ids.iter().for_each(|&id| self.give_back(id));
-        self.windows.values_mut().for_each(|window| window.congestion.forget_group(group));
+        self.windows.values_mut().for_each(|window| window.congestion.forget_group(partitions));
         ids.retain(|&id| self.is_in_flight(id));
         ids
     }

@@ -43,7 +43,7 @@ impl Group {
             covered("group founded from a former log");
             log(&mut saved, GroupRecord::Restore);
         } else if !had_a_log {
-            let resident = encode(&saved.resident).into();
+            let resident = saved.resident.encode().into();
             log(
                 &mut saved,
                 GroupRecord::SnapshotMeta(SnapshotMeta {
@@ -92,10 +92,13 @@ impl Group {
 fn record_of_recovery(log: &Log, term: Term, has_intact_data: bool) -> Vec<u8> {
     let uncommitted =
         log.unapplied().map(RaftEntry::of).filter(|it| it.index > log.hard_state.commit && !it.membership);
-    let workflow = |change| if let Change::Journal(workflow, _) = change { Some(workflow) } else { None };
-    let workflows = BTreeSet::from_iter(uncommitted.flat_map(|entry| decode_all(entry.data)).filter_map(workflow));
+    let mark = |change| match change {
+        Change::Journal(workflow, _) => Some(encode(&Change::ForcedJournal(workflow))),
+        Change::OldJournal(number, _) => Some(encode(&Change::OldForcedJournal(number))),
+        _ => None,
+    };
+    let marks = BTreeSet::from_iter(uncommitted.flat_map(|entry| decode_all(entry.data)).filter_map(mark));
     let forced =
         [Change::Forced(term)].into_iter().chain((!has_intact_data).then_some(Change::ForcedFromOldData(term)));
-    let changes = forced.chain(workflows.into_iter().map(Change::ForcedJournal));
-    changes.flat_map(|change| encode(&change)).collect()
+    forced.map(|change| encode(&change)).chain(marks).flatten().collect()
 }

@@ -43,13 +43,13 @@ impl Saved {
             GroupRecord::Entry(entry) => self.log.append(entry.to_raft()),
             GroupRecord::SnapshotMeta(snapshot_meta) => {
                 self.log.reset_to_snapshot(&snapshot_meta);
-                self.resident = decode(&snapshot_meta.resident);
+                self.resident = Resident::decode(disk.keys, &snapshot_meta.resident);
                 // The checkpoint of an empty log has a snapshot too, at index 0.
                 self.former.take_if(|_| snapshot_meta.index > 0);
             }
             GroupRecord::Fetched(chunk) => {
                 let has_log = self.has_log();
-                self.undo.store(&mut disk.cache, &mut self.resident, has_log, &chunk)
+                self.undo.store(disk, &mut self.resident, has_log, &chunk)
             }
             GroupRecord::Undo(undo) => self.undo = undo,
         }
@@ -93,7 +93,7 @@ impl Group {
 }
 
 fn snapshot_meta(log: &Log, resident: &Resident) -> SnapshotMeta {
-    let resident = encode(resident).into();
+    let resident = resident.encode().into();
     SnapshotMeta { index: log.applied, term: log.applied_term(), voters: log.voters.clone(), resident }
 }
 

@@ -15,7 +15,7 @@ use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
 
 use super::undo::{Sweep, overtakes};
-use super::validate::{are_changes, is_stored};
+use super::validate::{are_all, is_stored};
 use super::{Change, Group};
 use crate::bytes::{decode_all, put};
 use crate::env::Env;
@@ -236,7 +236,7 @@ impl Group {
         let hashes = first..start + chunk.copied.end;
         let fetched =
             FetchedChunk { is_first: chunk.first == 0, group_start: start, hashes, keys, writes, dedup_changes };
-        self.undo.store(&mut disk.cache, &mut self.resident, has_log, &fetched);
+        self.undo.store(disk, &mut self.resident, has_log, &fetched);
         self.sweep = Some(Sweep::NEW);
         disk.log(&Record::Group(self.id.index, GroupRecord::Fetched(fetched)));
         let (request, term, send_at) = (request.wrapping_add(1), chunk.term, env.now + PAUSE);
@@ -263,9 +263,9 @@ impl Chunk {
         (self.first..=length).contains(&self.copied.end)
             && (1..1 << 62).contains(&self.term)
             && self.writes.iter().chain(&self.keys).all(|(key, value)| is_stored(env, own, key, value))
-            && are_changes(&self.dedup_changes, |change| is_of_dedup_table(change) && change.is_well_formed(env, own))
+            && are_all(&self.dedup_changes, |change| is_of_dedup_table(change) && change.is_well_formed(env, own))
             && self.snapshot_meta.as_ref().map_or(!is_last, |it| {
-                is_last && it.index == self.copied.index && it.term <= self.term && it.is_well_formed(env)
+                is_last && it.index == self.copied.index && it.term <= self.term && it.is_well_formed(env, own)
             })
     }
 }

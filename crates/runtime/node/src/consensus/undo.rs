@@ -13,7 +13,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Change, DedupRecord, Group, Resident};
+use super::{Change, Group, Resident, TakeRecords};
 use crate::api::BITS_IN_PARTITION;
 use crate::bytes::{decode, decode_all, encode};
 use crate::env::Env;
@@ -21,7 +21,7 @@ use crate::sim_hooks::covered;
 use crate::storage::key::{Hashes, Space, hash_of, hashes, in_space};
 use crate::storage::{Cache, Disk, FetchedChunk, UndoState};
 use crate::stored::raft::UndoRecord;
-use crate::{Bytes, MILLISECOND, Micros, Time};
+use crate::{MILLISECOND, Micros, Time};
 
 const BETWEEN_STEPS: Micros = 2 * MILLISECOND;
 
@@ -40,7 +40,8 @@ impl Sweep {
 
 impl UndoState {
     /// Stores a chunk of a snapshot, when it comes and when its record is replayed.
-    pub(super) fn store(&mut self, cache: &mut Cache, resident: &mut Resident, has_log: bool, chunk: &FetchedChunk) {
+    pub(super) fn store(&mut self, disk: &mut Disk, resident: &mut Resident, has_log: bool, chunk: &FetchedChunk) {
+        let cache = &mut disk.cache;
         if chunk.is_first {
             // Only a replay finds any, and then no more than were deleted since the checkpoint.
             self.clear_whole_partitions(cache, usize::MAX);
@@ -52,7 +53,7 @@ impl UndoState {
                 (*resident, self.cleared_below) = (Resident::default(), chunk.group_start);
             }
             self.whole_below = start_of_partition(chunk.hashes.end);
-            resident.apply(|key, value| cache.put(key, value), &chunk.dedup_changes);
+            resident.apply(disk.keys, |key, value| cache.put(key, value), &chunk.dedup_changes);
         }
         let undone_from = if is_kept { self.whole_below } else { 0 };
         for (key, value) in &chunk.writes {
@@ -118,12 +119,12 @@ impl UndoState {
 
     /// Drops the holds on counters that a founder with no log had yet to fetch. To end one would free another's units.
     pub(super) fn forget_unfetched_holds(&self, disk: &Disk, resident: &mut Resident) {
-        resident.dedup_records.retain(|record| {
-            let DedupRecord::Held(mut hold) = decode(record) else { return true };
-            hold.amounts.retain(|(key, _)| u64::from(disk.keys.hash(key)) < self.whole_below);
-            let holds_some = !hold.amounts.is_empty();
-            *record = Bytes(encode(&DedupRecord::Held(hold)));
-            holds_some
+        resident.dedup_records.edit(|records| {
+            let Some(mut take) = TakeRecords::decode(records) else { return records.into() };
+            if let Some(hold) = &mut take.hold {
+                hold.amounts.retain(|(key, _)| u64::from(disk.keys.hash(key)) < self.whole_below);
+            }
+            take.encode()
         });
     }
 }

@@ -134,7 +134,7 @@ impl Replica {
             ToReplica::Subscribe { digest, workflow } => {
                 let Some((shard, _)) = env.shard_and_index(to) else { return };
                 let has_changed = digest != Seen::digest(facts, phase == Phase::SEALED);
-                return self.waiters.subscriptions.add(env, &key, (shard, workflow), has_changed);
+                return self.waiters.subscriptions.add(env, &key, shard.tier, workflow, has_changed);
             }
             _ if phase == Phase::SEALED => FromReplica::Final(facts, payload),
             // The facts under a later fencing token are not the sealed value for this one.

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::env::Env;
 use crate::wire::Message;
-use crate::{Micros, SECOND, Shard, Time, WorkflowId};
+use crate::{Micros, Partition, SECOND, Shard, TierId, Time, WorkflowId, WorkflowNumber};
 
 /// What a subscription takes up in a tree whose nodes are half full.
 const SUBSCRIPTION_BYTES: usize = 48;
@@ -18,7 +18,8 @@ const SUBSCRIPTION_BYTES: usize = 48;
 const GENERATION: Micros = 3600 * SECOND;
 const WAKES_PER_FLUSH: usize = 1000;
 
-type Subscriber = (Shard, WorkflowId);
+/// A workflow, with its tier. It is not a [`WorkflowId`], whose padding would make a subscription a third larger.
+type Subscriber = (TierId, WorkflowNumber, Partition);
 
 #[derive(Default)]
 pub struct Subscriptions {
@@ -30,7 +31,8 @@ pub struct Subscriptions {
 
 impl Subscriptions {
     /// Adds a subscriber, or wakes it if the key `has_changed` already.
-    pub fn add(&mut self, env: &Env, key: &[u8], subscriber: Subscriber, has_changed: bool) {
+    pub fn add(&mut self, env: &Env, key: &[u8], tier: TierId, workflow: WorkflowId, has_changed: bool) {
+        let subscriber = (tier, workflow.number, workflow.partition);
         if has_changed {
             self.woken.insert(subscriber);
             return;
@@ -47,7 +49,7 @@ impl Subscriptions {
     pub fn wake(&mut self, key: &[u8]) {
         for generation in self.generations.iter_mut().filter(|it| !it.is_empty()) {
             let hash = xxh3_64(key);
-            let least = (hash, (Shard { tier: 0, index: 0 }, WorkflowId(0)));
+            let least = (hash, (0, WorkflowNumber(0), 0));
             while let Some(&subscription) = generation.range(least..).next().filter(|it| it.0 == hash) {
                 generation.remove(&subscription);
                 self.woken.insert(subscription.1);
@@ -55,11 +57,12 @@ impl Subscriptions {
         }
     }
 
-    /// Tells every replica of the woken workflows' shards, since any may lead by now.
+    /// Tells every replica of the shards that have the woken workflows now, since any may lead by now.
     pub fn flush(&mut self, env: &mut Env) {
         let mut by_shard = BTreeMap::<Shard, Vec<WorkflowId>>::new();
-        for (shard, workflow) in std::iter::from_fn(|| self.woken.pop_first()).take(WAKES_PER_FLUSH) {
-            by_shard.entry(shard).or_default().push(workflow);
+        for (tier, number, partition) in std::iter::from_fn(|| self.woken.pop_first()).take(WAKES_PER_FLUSH) {
+            let shard = env.config.layout.group_at(tier, partition).shard;
+            by_shard.entry(shard).or_default().push(WorkflowId { number, partition });
         }
         for (shard, workflows) in by_shard {
             let message = Message::Wake(workflows);

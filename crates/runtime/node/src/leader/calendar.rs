@@ -8,7 +8,6 @@
 //! read from a clock, so a wrong clock can change its pace but never strands an entry in the future.
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use super::Context;
 use crate::consensus::{CalendarState, Change, Name};
@@ -57,15 +56,16 @@ impl Calendar {
         self.state.entries > 0 && self.state.second <= self.state.now
     }
 
-    /// Takes the entry at the cursor. At the end of a second it only moves on to the next, so each call does one lookup.
-    pub fn pop<T: DeserializeOwned>(&mut self, cx: &mut Context) -> Option<T> {
+    /// Takes the encoded entry at the cursor. At the end of a second it only moves on to the next, so each call does one lookup.
+    pub fn pop(&mut self, cx: &mut Context) -> Option<Vec<u8>> {
         assert!(self.is_behind(), "a second that has not begun may yet be given entries");
         let CalendarState { second, next, .. } = self.state;
         let key = Name::Due(self.home, second, next).key(cx.disk, 0);
-        let Some(entry) = cx.proposer.read_once(cx.disk, &key) else {
+        let entry = cx.proposer.get_once(cx.disk, &key).into_owned();
+        if entry.is_empty() {
             (self.state.second, self.state.next) = (second.saturating_add(1), 0);
             return None;
-        };
+        }
         cx.proposer.remove(key);
         if next == 0 {
             cx.proposer.remove(Name::DueCount(self.home, second).key(cx.disk, 0));

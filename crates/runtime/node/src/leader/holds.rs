@@ -2,27 +2,34 @@
 
 use super::Context;
 use super::suspended::scan_partition;
-use crate::bytes::decode;
-use crate::consensus::{DedupRecord, DedupTable, Name};
+use crate::bytes::decode_if_any;
+use crate::consensus::{DedupTable, Name, TakeRecords};
 use crate::env::Env;
-use crate::wire::{Message, OperationId, Route};
-use crate::{GroupId, HeldUnits, Micros, Outcome, Partition, SECOND, Term, Time};
+use crate::wire::{Message, Route, Senders};
+use crate::{GroupId, Micros, OperationNumber, Outcome, Partition, SECOND, Term, Time};
 
 /// How much of the group's first partition is read for one page.
 const PAGE_BYTES: usize = 16 << 10;
 const ANNOUNCE_EVERY: Micros = 30 * SECOND;
 
-/// A page of the holds of one sender that are `below` an operation id, from a position in the group's `home` partition.
+/// A page of the holds of some senders that are `below` a number, from a position in the group's `home` partition.
 /// A hold only moves from the deduplication records to the store, so those come first, and none is missed.
-pub fn list(cx: &Context, dedup_records: &DedupTable, home: Partition, below: OperationId, from: u64) -> Outcome {
-    let recorded = dedup_records.of(below.sender).filter(|_| from == 0).filter_map(|record| match decode(record) {
-        DedupRecord::Held(hold) => Some(hold),
-        _ => None,
+pub fn list(
+    cx: &Context,
+    dedup_records: &DedupTable,
+    home: Partition,
+    senders: &[Senders],
+    below: OperationNumber,
+    from: u64,
+) -> Outcome {
+    let recorded = senders.iter().filter(|_| from == 0).flat_map(|run| dedup_records.of(run));
+    let recorded = recorded.filter_map(|(id, records)| Some((id.sender, TakeRecords::decode(records)?.hold?)));
+    let (scanned, next) = scan_partition(cx, home, from, PAGE_BYTES);
+    let stored = scanned.iter().filter_map(|((_, key), hold)| {
+        let id = Name::of_stored_hold(key).filter(|id| senders.iter().any(|run| run.contains(&id.sender)))?;
+        Some((id.sender, decode_if_any(hold)?))
     });
-    let (mut keys, next) = scan_partition(cx, home, from, PAGE_BYTES);
-    keys.retain(|(_, key)| Name::of_stored_hold(key).is_some_and(|id| id.sender == below.sender));
-    let stored = keys.iter().filter_map(|(_, key)| cx.proposer.read_once::<HeldUnits>(cx.disk, key));
-    Outcome::Holds { holds: recorded.chain(stored).filter(|hold| hold.take < below.number.0).collect(), next }
+    Outcome::Holds { holds: recorded.chain(stored).filter(|(_, hold)| hold.take < below.0).collect(), next }
 }
 
 /// Tells every group that a forced recovery of this one may have forgotten their settlements. It does so again and again,

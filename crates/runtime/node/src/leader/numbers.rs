@@ -2,6 +2,7 @@
 //!
 //! A number has the term in its high bits, and the index of the group in its low bits. So numbers grow from leader to
 //! leader with nothing stored, as long as each leader counts once from the start of its term, and stops before the end.
+//! The low bits only keep the numbers of a shard's groups apart for operators. Nothing finds a group by them.
 
 use crate::sim_hooks::{Bug, planted};
 use crate::{GroupId, MAX_GROUPS, Term};
@@ -51,6 +52,11 @@ impl Numbers {
 
     fn halfway(&self) -> u64 {
         self.term.0 << TERM_SHIFT | 1 << (TERM_SHIFT - 1)
+    }
+
+    #[cfg(feature = "sim")]
+    pub fn reuse(&mut self, count: u64) {
+        self.last -= NUMBER_STEP * count;
     }
 
     /// Skips `count` numbers, but stops `short_by` numbers before they are running out. With the planted bug that is

@@ -1,6 +1,6 @@
 //! The suspended set: where workflows that wait for long are kept, in the store and not in memory.
 //!
-//! A suspended workflow's journal is stored under its id, beside its answer. Its answer key leads there, unless it has
+//! A suspended workflow's journal is stored under its number, beside its answer. Its answer key leads there, unless it has
 //! answered already, and so does one [`Reminder`] in the calendar.
 //!
 //! A look at it does what a new leader does with an inherited journal, and sends again whatever may be unacknowledged.
@@ -10,16 +10,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Context;
 use super::calendar::Calendar;
+use super::fold_counts::{FoldAt, count_fold};
 use super::workflow::{Lock, LockKey};
 use crate::api::BITS_IN_PARTITION;
-use crate::bytes::decode_all;
+use crate::bytes::{decode_all, encode, undecodable};
 use crate::consensus::journal::{Intent, JournalEntry};
 use crate::consensus::{Change, Name, Resident};
 use crate::sim_hooks::covered;
 use crate::storage::key::{Key, hash_of, hashes, partition_of};
 use crate::stored::suspended::DirectoryEntry;
 pub use crate::stored::suspended::{Notes, Reminder};
-use crate::{Bytes, GroupId, Partition, TableId, Term, WaitsFor, WorkflowId, WorkflowSummary};
+use crate::{Bytes, Partition, TableId, Term, WaitsFor, WorkflowId, WorkflowNumber, WorkflowSummary};
 
 /// A status names at most this many workflows.
 pub const MAX_REPORTED: usize = 1000;
@@ -53,8 +54,8 @@ pub struct SuspendedSet {
 pub struct Claims {
     /// Were one of these missing, its key would be thawed, and could be paid for again.
     pub locks: Vec<(LockKey, Lock)>,
-    /// The group at which it awaits a fold, and which must remember whether it has made that.
-    pub fold_at: Option<GroupId>,
+    /// Where it awaits a fold. That place must remember whether it has made it.
+    pub fold_at: Option<FoldAt>,
 }
 
 pub struct StoredJournal {
@@ -76,31 +77,31 @@ impl SuspendedSet {
 
     /// Suspends a workflow: moves its journal from the group's memory to the store.
     pub fn put(&mut self, cx: &mut Context, reminder: Reminder, name: &Key, journal: StoredJournal, claims: Claims) {
-        let (id, partition) = (reminder.workflow, partition_of(name));
-        let entry = DirectoryEntry { partition, work: reminder.work, notes: journal.notes };
-        cx.proposer.put(Name::Suspended(self.home, id).key(cx.disk, 0), &entry);
-        cx.proposer.put(Name::Journal(partition, id).key(cx.disk, 0), &journal.bytes);
+        let id @ WorkflowId { number, partition } =
+            WorkflowId { number: reminder.workflow, partition: partition_of(name) };
+        self.set_entry(cx, id, Some(DirectoryEntry { partition, work: reminder.work, notes: journal.notes }));
+        cx.proposer.put(Name::Journal(partition, number).key(cx.disk, 0), &journal.bytes);
         for ((table, key), lock) in claims.locks {
-            cx.proposer.put(Name::Lock(partition, &key).key(cx.disk, table), &(id, lock));
+            cx.proposer.put(Name::Lock(partition, &key).key(cx.disk, table), &(number, lock));
         }
-        self.count_fold(cx, claims.fold_at, 1);
+        claims.fold_at.into_iter().for_each(|at| count_fold(cx, self.home, at, 1));
         cx.proposer.change(&Change::End(id));
         self.resize(cx, 1, reminder.work);
-        self.remind(cx, reminder, false);
+        self.remind(cx, reminder, partition, false);
     }
 
     /// Moves a suspended workflow's journal from the store back into memory. Its `claims` must be as they were put.
-    pub fn take(&mut self, cx: &mut Context, id: WorkflowId, name: &Key, claims: Claims) {
-        let partition = partition_of(name);
+    pub fn take(&mut self, cx: &mut Context, id: WorkflowId, claims: Claims) {
+        let WorkflowId { number, partition } = id;
         let work = self.locate(cx, id).map_or(0, |entry| entry.work);
         let journal = self.journal(cx, id).expect("a suspended workflow has a journal");
         cx.proposer.change(&Change::Journal(id, &journal.bytes));
-        cx.proposer.remove(Name::Journal(partition, id).key(cx.disk, 0));
-        cx.proposer.remove(Name::Suspended(self.home, id).key(cx.disk, 0));
+        cx.proposer.remove(Name::Journal(partition, number).key(cx.disk, 0));
+        self.set_entry(cx, id, None);
         for ((table, key), _) in claims.locks {
             cx.proposer.remove(Name::Lock(partition, &key).key(cx.disk, table));
         }
-        self.count_fold(cx, claims.fold_at, -1);
+        claims.fold_at.into_iter().for_each(|at| count_fold(cx, self.home, at, -1));
         self.troubled.remove(&id);
         self.resize(cx, -1, work);
     }
@@ -109,21 +110,7 @@ impl SuspendedSet {
     pub fn owes_nothing(&mut self, cx: &mut Context, id: WorkflowId) {
         let mut entry = self.locate(cx, id).expect("a suspended workflow is in the directory");
         entry.notes.owes = false;
-        cx.proposer.put(Name::Suspended(self.home, id).key(cx.disk, 0), &entry);
-    }
-
-    /// How many suspended workflows await a fold at this group.
-    pub fn folds_at(&self, cx: &Context, group: GroupId) -> u64 {
-        self.read(cx, Name::SuspendedFolds(self.home, group), 0).unwrap_or(0)
-    }
-
-    fn count_fold(&self, cx: &mut Context, group: Option<GroupId>, change: i64) {
-        let Some(group) = group else { return };
-        let key = Name::SuspendedFolds(self.home, group).key(cx.disk, 0);
-        match self.folds_at(cx, group).saturating_add_signed(change) {
-            0 => cx.proposer.remove(key),
-            count => cx.proposer.put(key, &count),
-        }
+        self.set_entry(cx, id, Some(entry));
     }
 
     fn resize(&mut self, cx: &mut Context, change: i64, work: usize) {
@@ -137,10 +124,13 @@ impl SuspendedSet {
     ///
     /// While some looks are left out, their order `must_shuffle`, or the same ones would be left out every time.
     pub fn next_due(&mut self, cx: &mut Context, must_shuffle: bool) -> Option<(WorkflowId, StoredJournal)> {
-        let reminder: Reminder = self.calendar.pop(cx)?;
-        let id = reminder.workflow;
+        let entry = self.calendar.pop(cx)?;
+        let (reminder, partition) = Reminder::try_decode(&entry).unwrap_or_else(|| undecodable("a reminder"));
+        // When reminders had no partition, no two workflows of a group had one number.
+        let partition = partition.or_else(|| Some(self.entries(cx, reminder.workflow).first()?.partition))?;
+        let id = WorkflowId { number: reminder.workflow, partition };
         let journal = self.journal(cx, id).filter(|journal| journal.bytes.len() == reminder.journal_bytes)?;
-        self.remind(cx, reminder, must_shuffle);
+        self.remind(cx, reminder, partition, must_shuffle);
         Some((id, journal))
     }
 
@@ -157,7 +147,9 @@ impl SuspendedSet {
                 };
                 covered("reminder written again after a forced recovery");
                 let (journal_bytes, is_calling) = (journal.bytes.len(), ends_at_a_call(&journal.bytes));
-                self.remind(cx, Reminder { workflow, journal_bytes, work: entry.work, is_calling, waited: 0 }, true);
+                let reminder =
+                    Reminder { workflow: workflow.number, journal_bytes, work: entry.work, is_calling, waited: 0 };
+                self.remind(cx, reminder, workflow.partition, true);
                 cx.run_queue.charge(cx.env, journal_bytes);
             }
             cx.run_queue.charge(cx.env, WORK_OF_A_LOOK);
@@ -168,7 +160,7 @@ impl SuspendedSet {
 
     /// Schedules the next look. The pause grows with the wait so far and with the work of a look, but only as far as
     /// the size of the set makes that worthwhile. A call's grows in any case, for the sake of its service.
-    fn remind(&mut self, cx: &mut Context, mut reminder: Reminder, must_shuffle: bool) {
+    fn remind(&mut self, cx: &mut Context, mut reminder: Reminder, partition: Partition, must_shuffle: bool) {
         let weight = weight_of(reminder.work);
         let by_age = reminder.waited.saturating_mul(weight) / 30;
         // A pause of one second leaves no room for jitter.
@@ -179,12 +171,12 @@ impl SuspendedSet {
         // Jitter changes the order of the looks, so that the same workflows do not get a service's places every time.
         let pause = pause - cx.env.random() % (pause / 2 + 1);
         reminder.waited = reminder.waited.saturating_add(pause);
-        self.calendar.push(cx, pause, &reminder);
+        self.calendar.push(cx, pause, &(reminder, partition));
     }
 
     /// Lists a workflow that is leaving memory in `troubled`, if an operator should hear of it.
     pub fn note(&mut self, summary: WorkflowSummary) {
-        let id = WorkflowId(summary.workflow);
+        let id = summary.id();
         self.troubled.remove(&id);
         if self.troubled.len() < MAX_REPORTED
             && (summary.stuck_call.is_some() || matches!(summary.waits_for, WaitsFor::Program | WaitsFor::Operator))
@@ -194,8 +186,8 @@ impl SuspendedSet {
     }
 
     pub fn journal(&self, cx: &Context, id: WorkflowId) -> Option<StoredJournal> {
-        let DirectoryEntry { partition, notes, .. } = self.locate(cx, id)?;
-        Some(StoredJournal { bytes: self.read(cx, Name::Journal(partition, id), 0)?, notes })
+        let DirectoryEntry { notes, .. } = self.locate(cx, id)?;
+        Some(StoredJournal { bytes: self.read(cx, Name::Journal(id.partition, id.number), 0)?, notes })
     }
 
     /// Whether a look at this workflow takes much more work than most do.
@@ -204,7 +196,27 @@ impl SuspendedSet {
     }
 
     fn locate(&self, cx: &Context, id: WorkflowId) -> Option<DirectoryEntry> {
-        self.read(cx, Name::Suspended(self.home, id), 0)
+        self.entries(cx, id.number).into_iter().find(|entry| entry.partition == id.partition)
+    }
+
+    /// The suspended workflows that have this number.
+    pub fn all_with(&self, cx: &Context, number: WorkflowNumber) -> impl Iterator<Item = WorkflowId> + use<> {
+        self.entries(cx, number).into_iter().map(move |entry| WorkflowId { number, partition: entry.partition })
+    }
+
+    /// The directory goes by number, so that an operator need give no more. Groups that have merged may have used one twice.
+    fn entries(&self, cx: &Context, number: WorkflowNumber) -> Vec<DirectoryEntry> {
+        match self.is_empty() {
+            true => Vec::new(),
+            false => decode_all(&cx.proposer.get_once(cx.disk, &Name::Suspended(self.home, number).key(cx.disk, 0)))
+                .collect(),
+        }
+    }
+
+    fn set_entry(&self, cx: &mut Context, id: WorkflowId, entry: Option<DirectoryEntry>) {
+        let others = self.entries(cx, id.number).into_iter().filter(|other| other.partition != id.partition);
+        let entries = others.chain(entry).flat_map(|entry| encode(&entry)).collect();
+        cx.proposer.put_encoded(Name::Suspended(self.home, id.number).key(cx.disk, 0), entries);
     }
 
     /// Lists the set from a position in its directory, whose order is that of the store, so that none ever moves. Gives
@@ -213,14 +225,21 @@ impl SuspendedSet {
         if self.is_empty() {
             return (BTreeSet::new(), None);
         }
-        let (keys, next) = scan_partition(cx, self.home, from, bytes);
-        (keys.iter().filter_map(|(position, key)| Some((*position, Name::of_suspended(key)?))).collect(), next)
+        let (stored, next) = scan_partition(cx, self.home, from, bytes);
+        let mut found = BTreeSet::new();
+        for ((position, key), entries) in stored {
+            let Some(number) = Name::of_suspended(&key) else { continue };
+            let id = |entry: DirectoryEntry| (position, WorkflowId { number, partition: entry.partition });
+            found.extend(decode_all(&entries).map(id));
+        }
+        (found, next)
     }
 
     /// The suspended workflow that has locked this key, if any. The checker sees to it that all workflows which seal a key
     /// have one key at their `once`, and so one `partition`.
     pub fn lock(&self, cx: &Context, partition: Partition, (table, key): &LockKey) -> Option<(WorkflowId, Lock)> {
         let lock = self.read(cx, Name::Lock(partition, key), *table);
+        let lock = lock.map(|(number, lock)| (WorkflowId { number, partition }, lock));
         // An owner that a forced recovery has forgotten would never let go. If it had frozen the key, that is in doubt.
         lock.filter(|&(owner, _)| !self.has_forgotten(cx, owner))
     }
@@ -239,20 +258,26 @@ impl SuspendedSet {
     }
 }
 
-/// Some keys of a partition from a position on, each with its position, and the position that follows, if there is one.
-/// Those that this leader has written or removed, and not yet committed, are among them.
-pub fn scan_partition(cx: &Context, partition: Partition, from: u64, bytes: usize) -> (Vec<(u64, Key)>, Option<u64>) {
+/// Some keys of a partition, each after its position, with their values.
+type Scanned = BTreeMap<(u64, Bytes), Bytes>;
+
+/// Scans a partition from a position on, and gives the position that follows, if there is one. This leader's uncommitted
+/// changes are included, so a value may be empty.
+pub fn scan_partition(cx: &Context, partition: Partition, from: u64, bytes: usize) -> (Scanned, Option<u64>) {
     let all = hashes(&(partition..partition + 1));
     if from >= 1 << BITS_IN_PARTITION {
-        return (Vec::new(), None);
+        return (Scanned::new(), None);
     }
     let (stored, end) = cx.disk.cache.scan_groups(all.start + from..all.end, bytes);
-    let keys = stored.iter().map(|(key, _)| &key[..]).chain(cx.proposer.uncommitted_keys());
-    let found = keys.filter_map(|key| {
-        let hash = Some(u64::from(hash_of(key))).filter(|hash| (all.start + from..end).contains(hash))?;
-        Some((hash - all.start, key.into()))
-    });
-    (found.collect(), (end < all.end).then_some(end - all.start))
+    let mut found = Scanned::new();
+    for (key, value) in stored.iter().map(|(key, value)| (&key[..], &value[..])).chain(cx.proposer.uncommitted_writes())
+    {
+        let hash = u64::from(hash_of(key));
+        if (all.start + from..end).contains(&hash) {
+            found.insert((hash - all.start, key.into()), value.into());
+        }
+    }
+    (found, (end < all.end).then_some(end - all.start))
 }
 
 pub fn ends_at_a_call(journal: &[u8]) -> bool {

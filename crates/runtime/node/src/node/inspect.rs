@@ -15,14 +15,20 @@ impl Node {
     /// group. A term has 2^33, and the skip ends where its leader must resign, after half of them.
     pub fn spend_numbers(&mut self, group: u8, count: u64) {
         let Some(storage_node) = &mut self.storage_node else { return };
-        storage_node.lead(&mut self.env, &mut self.caller, group, |leader, _| leader.spend_numbers(count, 0));
+        storage_node.lead(&mut self.env, &mut self.caller, group, |leader, _| leader.numbers_mut().spend(count, 0));
     }
 
     /// Lets the simulator skip ahead in each group that this node leads, until at most `left` numbers remain before it
     /// must resign.
     pub fn leave_numbers(&mut self, left: u64) {
         let members = self.storage_node.iter_mut().flat_map(|storage_node| &mut storage_node.members);
-        members.flat_map(|member| &mut member.leader).for_each(|leader| leader.spend_numbers(u64::MAX, left));
+        members.flat_map(|member| &mut member.leader).for_each(|leader| leader.numbers_mut().spend(u64::MAX, left));
+    }
+
+    /// Makes each group that this node leads give out its last `count` numbers again, as two groups that have merged may have.
+    pub fn reuse_numbers(&mut self, count: u64) {
+        let members = self.storage_node.iter_mut().flat_map(|storage_node| &mut storage_node.members);
+        members.flat_map(|member| &mut member.leader).for_each(|leader| leader.numbers_mut().reuse(count));
     }
 
     /// Tells the simulator whether this node has a key frozen.

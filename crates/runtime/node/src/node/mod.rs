@@ -18,7 +18,7 @@ use crate::gateway::Isolation;
 use crate::incarnation::PAUSE_THRESHOLD;
 use crate::last_seen::RollbackDetector;
 use crate::storage_node::StorageNode;
-use crate::{Config, Decision, Effect, Incarnation, Input, Micros, Part, Program, Recovered, Time, WorkflowId};
+use crate::{Config, Decision, Effect, Incarnation, Input, Micros, Part, Program, Recovered, Time};
 
 pub struct Node {
     env: Env,
@@ -122,7 +122,6 @@ impl Node {
 
     fn handle_storage_input(&mut self, input: Input) {
         let (env, caller, Some(node)) = (&mut self.env, &mut self.caller, &mut self.storage_node) else { return };
-        let group_of = |number: u64| WorkflowId(number).group();
         match input {
             Input::Synced(position) => node.disk.on_synced(env, position),
             Input::Checkpointed => node.disk.on_checkpointed(),
@@ -131,28 +130,24 @@ impl Node {
             Input::Found { after_term, is_new } => node.intend_to_found(env, after_term, is_new),
             Input::Resume { founding } => node.resume(env, founding),
             Input::CommitForgottenTake { take } => {
-                node.lead(env, caller, group_of(take), |leader, parts| leader.commit_forgotten_take(parts, take));
+                node.lead_for(env, caller, take, |leader, parts| leader.commit_forgotten_take(parts, take));
             }
             Input::Called { id, response } => {
                 if let Some(ticket) = env.services.end(env.now, id, response.is_some()) {
-                    node.lead(env, caller, ticket.workflow.group(), |leader, parts| {
+                    node.lead_at(env, caller, ticket.workflow.partition, |leader, parts| {
                         leader.called(parts, ticket, response)
                     });
                 }
             }
             Input::HaltCall { workflow, idempotency_key: key } => {
-                node.lead(env, caller, group_of(workflow), |leader, parts| leader.halt_call(parts, workflow, &key));
+                node.lead_for(env, caller, workflow, |leader, parts| leader.halt_call(parts, workflow, &key));
             }
             Input::Resolve { workflow, idempotency_key: key, status, body } => {
-                let group = group_of(workflow);
-                node.lead(env, caller, group, |leader, parts| leader.resolve_call(parts, workflow, &key, status, body));
+                node.decide(env, caller, workflow, Decision::Resolve { key, status, body })
             }
-            Input::Cancel { workflow } => {
-                node.lead(env, caller, group_of(workflow), |it, parts| it.end(parts, workflow, Decision::Cancel));
-            }
+            Input::Cancel { workflow } => node.decide(env, caller, workflow, Decision::Cancel),
             Input::Abandon { workflow, abandonment } => {
-                let decision = Decision::Abandon(abandonment);
-                node.lead(env, caller, group_of(workflow), |it, parts| it.end(parts, workflow, decision));
+                node.decide(env, caller, workflow, Decision::Abandon(abandonment))
             }
             _ => {}
         }

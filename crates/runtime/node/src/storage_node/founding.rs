@@ -77,9 +77,9 @@ impl StorageNode {
             Some(_) => Group::start(env, &this.lifecycle, index, saved),
             None => Group::found(env, &mut this.disk, &this.lifecycle, index, saved, is_new),
         });
-        for group in 0..env.groups as u8 {
-            caller.cancel_workflows(env, group);
-            env.end_calls(group);
+        for member in &self.members {
+            caller.cancel_for_leader(env, &member.group.partitions);
+            env.end_calls(&member.group.partitions);
         }
         self.follow_leadership(env, caller);
     }

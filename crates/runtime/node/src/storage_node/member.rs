@@ -70,8 +70,8 @@ impl Member {
         if let Some(leader) = self.leader.take_if(|leader| Some(leader.term) != term || leader.must_resign()) {
             self.group.resign(leader.term, may_lead);
             parts.env.notice(format!("no longer leads group {index}"));
-            parts.caller.cancel_workflows(parts.env, index);
-            parts.env.end_calls(index);
+            parts.caller.cancel_for_leader(parts.env, &self.group.partitions);
+            parts.env.end_calls(&self.group.partitions);
         }
         if let (None, Some(term)) = (&self.leader, leading_term(&self.group)) {
             parts.env.notice(format!("leads group {index} in term {term}"));

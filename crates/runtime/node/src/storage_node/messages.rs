@@ -136,17 +136,13 @@ impl StorageNode {
             }
             Message::Wake(workflows) => {
                 for workflow in workflows {
-                    self.lead(env, caller, workflow.group(), |leader, parts| leader.wake(parts.env, workflow));
+                    self.lead_at(env, caller, workflow.partition, |leader, parts| leader.wake(parts.env, workflow));
                 }
             }
             Message::Recovered(route, term) if let Some((shard, _)) = sender => {
                 let group = GroupId { shard, index: route.from };
                 self.lead(env, caller, route.to, |leader, parts| leader.handle_recovered(parts.env, group, term));
             }
-            Message::GetWatermark(..)
-            | Message::Watermark(..)
-            | Message::GetWatermarkFor(..)
-            | Message::WatermarkFor(..) => self.handle_watermark_message(env, caller, node, message),
             Message::Peer(message) => {
                 if let Some((_, replica_index)) = peer {
                     self.handle_peer(env, &Responder { node, replica_index, header }, message);

@@ -8,33 +8,43 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::bytes::{decode_all, put};
-use crate::{Bytes, GroupId, OperationNumber, Term, WorkflowId};
+use super::journal::JournalEntry;
+use super::key::Keys;
+use super::{DedupTable, OperationId, Sender, Senders, Watermark};
+use crate::bytes::{decode_all, encode, put, undecodable};
+use crate::{Bytes, GroupId, OperationNumber, Term, WorkflowId, WorkflowNumber};
 
+/// The variants whose names begin with `Old` are those of formats 18 and 19, which named no partition. Logs may still have
+/// them, and each is applied as the variant that has the rest of its name.
 #[derive(Serialize, Deserialize)]
 pub enum Change<'a> {
     /// Writes a stored key. An empty value stands for none.
     Put(#[serde(with = "serde_bytes")] &'a [u8], #[serde(with = "serde_bytes")] &'a [u8]),
-    /// Adds to a workflow's resident journal.
-    Journal(WorkflowId, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// Drops a workflow's resident journal.
-    End(WorkflowId),
+    OldJournal(WorkflowNumber, #[serde(with = "serde_bytes")] &'a [u8]),
+    OldEnd(WorkflowNumber),
+    /// Replaces all of an operation's deduplication records.
     Dedup(OperationId, #[serde(with = "serde_bytes")] &'a [u8]),
-    Watermark(GroupId, Watermark),
+    OldWatermark(GroupId, Watermark),
     /// The number of suspended workflows, and their weight.
     Suspended(u64, u64),
     Calendar(CalendarState),
     /// A forced recovery has founded the group again, in this term.
     Forced(Term),
-    /// That recovery has committed a part of this workflow's journal which may not have been committed before.
-    ForcedJournal(WorkflowId),
+    OldForcedJournal(WorkflowNumber),
     /// The recovery in this term had only data that may be old, such as backups.
     ForcedFromOldData(Term),
+    /// Adds to a workflow's resident journal.
+    Journal(WorkflowId, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Drops a workflow's resident journal.
+    End(WorkflowId),
+    Watermark(Senders, Watermark),
+    /// A forced recovery has committed a part of this workflow's journal which may not have been committed before.
+    ForcedJournal(WorkflowId),
 }
 
 /// The short-lived part of the group's state. It is bounded by the work in progress, and lives in memory, so that only
 /// a workflow that waits for long leaves a tombstone in the store.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Resident {
     pub journals: BTreeMap<WorkflowId, Bytes>,
     pub dedup_records: DedupTable,
@@ -49,6 +59,21 @@ pub struct Resident {
     pub forced_from_old_data_in: Term,
     /// The workflows whose last intents may be a deposed leader's, which its successors have contradicted.
     pub forced_journals: BTreeSet<WorkflowId>,
+}
+
+/// How an encoded [`Resident`] begins. The changes follow that make the rest of it.
+///
+/// Formats 18 and 19 had nothing but this. Later ones leave its collections empty.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ResidentHead {
+    journals: BTreeMap<WorkflowNumber, Bytes>,
+    dedup_records: BTreeMap<GroupId, (Watermark, BTreeMap<OperationNumber, Bytes>)>,
+    suspended: u64,
+    suspended_weight: u64,
+    calendar: CalendarState,
+    forced_in: Term,
+    forced_from_old_data_in: Term,
+    forced_journals: BTreeSet<WorkflowNumber>,
 }
 
 /// Where the group's calendar stands.
@@ -73,145 +98,97 @@ impl CalendarState {
     }
 }
 
-/// What has been done for other workflows' operation ids, kept until their senders say that they have ended.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct DedupTable {
-    senders: BTreeMap<GroupId, Sender>,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Sender {
-    watermark: Watermark,
-    /// The records, by the number of the operation id.
-    dedup_records: BTreeMap<OperationNumber, Bytes>,
-}
-
 impl Resident {
     /// Applies a Raft entry. `write` is given the stored keys that it changes, and their values.
-    pub fn apply(&mut self, mut write: impl FnMut(&[u8], &[u8]), entry: &[u8]) {
-        for change in decode_all(entry) {
-            match change {
-                Change::Put(key, value) => write(key, value),
-                Change::Journal(workflow, entries) => {
-                    self.journals.entry(workflow).or_default().extend_from_slice(entries)
-                }
-                Change::End(workflow) => {
-                    self.journals.remove(&workflow);
-                    self.forced_journals.remove(&workflow);
-                }
-                Change::Dedup(operation_id, dedup_record) => self.dedup_records.set(operation_id, dedup_record),
-                Change::Watermark(sender, watermark) => self.dedup_records.raise(sender, watermark),
-                Change::Suspended(size, weight) => (self.suspended, self.suspended_weight) = (size, weight),
-                Change::Calendar(state) => self.calendar = state,
-                Change::Forced(term) => {
-                    (self.forced_in, self.calendar) = (term, CalendarState::after_forced_recovery(term))
-                }
-                Change::ForcedFromOldData(term) => self.forced_from_old_data_in = term,
-                Change::ForcedJournal(workflow) => {
-                    self.forced_journals.extend(self.journals.contains_key(&workflow).then_some(workflow))
-                }
+    pub fn apply(&mut self, keys: Keys, mut write: impl FnMut(&[u8], &[u8]), entry: &[u8]) {
+        decode_all(entry).for_each(|change| self.apply_change(keys, &mut write, change));
+    }
+
+    fn apply_change(&mut self, keys: Keys, write: &mut impl FnMut(&[u8], &[u8]), change: Change) {
+        match change {
+            Change::Put(key, value) => write(key, value),
+            Change::Journal(workflow, entries) => self.journals.entry(workflow).or_default().extend_from_slice(entries),
+            Change::End(workflow) => {
+                self.journals.remove(&workflow);
+                self.forced_journals.remove(&workflow);
             }
-        }
-    }
-}
-
-impl DedupTable {
-    pub fn get(&self, operation_id: OperationId) -> Option<&[u8]> {
-        Some(self.senders.get(&operation_id.sender)?.dedup_records.get(&operation_id.number)?)
-    }
-
-    pub fn set(&mut self, operation_id: OperationId, dedup_record: &[u8]) {
-        self.senders
-            .entry(operation_id.sender)
-            .or_default()
-            .dedup_records
-            .insert(operation_id.number, dedup_record.into());
-    }
-
-    /// Keeps the records for which `keep` says so. It may change them too.
-    pub fn retain(&mut self, keep: impl Fn(&mut Bytes) -> bool) {
-        self.senders.values_mut().for_each(|sender| sender.dedup_records.retain(|_, dedup_record| keep(dedup_record)));
-    }
-
-    /// The encoded changes that would make this table of an empty one.
-    pub fn as_changes(&self) -> Vec<u8> {
-        let mut changes = Vec::new();
-        for (&sender, Sender { watermark, dedup_records }) in &self.senders {
-            put(&mut changes, &Change::Watermark(sender, watermark.clone()));
-            for (&number, dedup_record) in dedup_records {
-                put(&mut changes, &Change::Dedup(OperationId { sender, number }, dedup_record));
+            Change::Dedup(operation_id, records) => self.dedup_records.set(operation_id, records),
+            Change::Watermark(senders, watermark) => self.dedup_records.raise(&senders, &watermark),
+            Change::Suspended(size, weight) => (self.suspended, self.suspended_weight) = (size, weight),
+            Change::Calendar(state) => self.calendar = state,
+            Change::Forced(term) => {
+                (self.forced_in, self.calendar) = (term, CalendarState::after_forced_recovery(term))
             }
-        }
-        changes
-    }
-
-    /// Whether the operation id is behind its sender's watermark.
-    pub fn is_spent(&self, operation_id: OperationId) -> bool {
-        self.senders.get(&operation_id.sender).is_some_and(|sender| sender.watermark.has_passed(operation_id.number))
-    }
-
-    /// Raises a sender's low watermark, and drops the deduplication records behind it. Such a record had two uses left.
-    /// It turned duplicates away, which the watermark does from now on. And if it is a hold it has yet to be settled,
-    /// so the leader has first moved it to the store.
-    pub fn raise(&mut self, sender: GroupId, mut watermark: Watermark) {
-        let sender = self.senders.entry(sender).or_default();
-        if watermark.below >= sender.watermark.below {
-            watermark.live.retain(|&number| !sender.watermark.has_passed(number));
-            sender.dedup_records.retain(|&number, _| !watermark.has_passed(number));
-            sender.watermark = watermark;
+            Change::ForcedFromOldData(term) => self.forced_from_old_data_in = term,
+            Change::ForcedJournal(workflow) => {
+                self.forced_journals.extend(self.journals.contains_key(&workflow).then_some(workflow))
+            }
+            Change::OldJournal(number, entries) => {
+                self.apply_change(keys, write, Change::Journal(self.old_id(keys, number, entries), entries))
+            }
+            Change::OldEnd(number) => self.apply_change(keys, write, Change::End(self.old_id(keys, number, &[]))),
+            Change::OldForcedJournal(number) => {
+                self.apply_change(keys, write, Change::ForcedJournal(self.old_id(keys, number, &[])))
+            }
+            Change::OldWatermark(group, watermark) => self.dedup_records.raise(&Sender::only(group), &watermark),
         }
     }
 
-    /// The groups that have deduplication records here.
-    pub fn senders(&self) -> impl Iterator<Item = GroupId> {
-        self.senders.iter().filter(|(_, sender)| !sender.dedup_records.is_empty()).map(|(&group, _)| group)
+    /// The workflow that an old change means by this number, when no two of a group's had the same. If it has no journal
+    /// yet, these `entries` begin with its admission. Otherwise nothing can be replayed, and any partition will do.
+    fn old_id(&self, keys: Keys, number: WorkflowNumber, entries: &[u8]) -> WorkflowId {
+        let resident = self.journals.range(WorkflowId::all_with(number)).next().map(|(&id, _)| id);
+        resident.unwrap_or_else(|| match decode_all(entries).next() {
+            Some(JournalEntry::Admitted(admission)) => WorkflowId { number, partition: keys.partition(&admission.key) },
+            _ => WorkflowId { number, partition: 0 },
+        })
     }
 
-    /// The deduplication records that raising the watermark to this would drop.
-    pub fn behind(&self, sender: GroupId, watermark: &Watermark) -> impl Iterator<Item = (OperationId, &[u8])> {
-        let known = self.senders.get(&sender).filter(|known| watermark.below >= known.watermark.below);
-        let behind = known
-            .into_iter()
-            .flat_map(|known| &known.dedup_records)
-            .filter(|dedup_record| watermark.has_passed(*dedup_record.0));
-        behind.map(move |(&number, dedup_record)| (OperationId { sender, number }, &dedup_record[..]))
+    pub fn encode(&self) -> Vec<u8> {
+        let Resident { suspended, suspended_weight, calendar, forced_in, forced_from_old_data_in, .. } = *self;
+        let empty = ResidentHead::default();
+        let mut out = encode(&ResidentHead {
+            suspended,
+            suspended_weight,
+            calendar,
+            forced_in,
+            forced_from_old_data_in,
+            ..empty
+        });
+        self.journals.iter().for_each(|(&workflow, entries)| put(&mut out, &Change::Journal(workflow, entries)));
+        self.forced_journals.iter().for_each(|&workflow| put(&mut out, &Change::ForcedJournal(workflow)));
+        out.extend(self.dedup_records.as_changes());
+        out
     }
 
-    pub fn of(&self, sender: GroupId) -> impl Iterator<Item = &Bytes> {
-        self.senders.get(&sender).into_iter().flat_map(|sender| sender.dedup_records.values())
-    }
-
-    pub fn all(&self) -> impl Iterator<Item = &Bytes> {
-        self.senders.values().flat_map(|sender| sender.dedup_records.values())
-    }
-
-    pub fn count(&self) -> usize {
-        self.senders.values().map(|sender| sender.dedup_records.len()).sum()
+    pub fn decode(keys: Keys, bytes: &[u8]) -> Resident {
+        let (head, rest) = ResidentHead::split(bytes).unwrap_or_else(|| undecodable("a group's resident state"));
+        let ResidentHead { suspended, suspended_weight, calendar, forced_in, forced_from_old_data_in, .. } = head;
+        let empty = Resident::default();
+        let mut resident =
+            Resident { suspended, suspended_weight, calendar, forced_in, forced_from_old_data_in, ..empty };
+        for change in head.changes().chain(decode_all(rest)) {
+            resident.apply_change(keys, &mut |_, _| unreachable!("a resident state has no stored keys"), change);
+        }
+        resident
     }
 }
 
-/// One step of one workflow: what makes a take or a fold happen once, however often it is asked for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct OperationId {
-    pub sender: GroupId,
-    pub number: OperationNumber,
-}
+impl ResidentHead {
+    /// The head of an encoded [`Resident`], and the encoded changes that follow it.
+    pub fn split(bytes: &[u8]) -> Option<(ResidentHead, &[u8])> {
+        postcard::take_from_bytes(bytes).ok()
+    }
 
-/// A low watermark. Each operation id of the sender's with a number `below` it, except those in `live`, has had its
-/// outcome, and has been settled if its take failed. So nothing that bears it need be done now, unless it settles a
-/// hold, or its workflow is suspended.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Watermark {
-    pub below: OperationNumber,
-    /// The numbers that are still in use, in ascending order.
-    pub live: Vec<OperationNumber>,
-    /// Whether some suspended workflow awaits a fold at the receiver. The records of folds that this watermark passes
-    /// must then be moved to the store, and not dropped.
-    pub keeps_folds: bool,
-}
-
-impl Watermark {
-    fn has_passed(&self, number: OperationNumber) -> bool {
-        number < self.below && self.live.binary_search(&number).is_err()
+    /// What the head's own collections hold.
+    pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+        let journals = self.journals.iter().map(|(&number, entries)| Change::OldJournal(number, entries));
+        let forced = self.forced_journals.iter().copied().map(Change::OldForcedJournal);
+        let dedup_records = self.dedup_records.iter().flat_map(|(&group, (watermark, records))| {
+            let id = move |number| OperationId { sender: Sender::Group(group), number };
+            let records = records.iter().map(move |(&number, record)| Change::Dedup(id(number), record));
+            std::iter::once(Change::OldWatermark(group, watermark.clone())).chain(records)
+        });
+        journals.chain(forced).chain(dedup_records)
     }
 }

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::ClockReadings;
+use super::{ClockReadings, OperationId};
 use crate::{Bytes, Op, Outcome, StepId, Version};
 
 #[derive(Serialize, Deserialize)]
@@ -39,12 +39,26 @@ pub enum JournalEntry {
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Intent {
-    /// An operation on the cluster's own state. `number` is a seal's fencing token, or a take's or a fold's operation id.
+    /// An operation on the cluster's own state. `number` is a seal's fencing token, and tells any other effect from the rest.
+    /// Formats 18 and 19 logged takes and folds like this too, and named them by their group and this number.
     /// `full_keys` are those that a merge leaves out, because its check or its reservation found no room in them.
     Op { op: Op, number: u64, full_keys: Vec<Bytes> },
     /// An external call, with the clock readings at its start. The request is not logged: only the flow can judge a
     /// response, so it may as well rebuild the request too.
     Call { since: ClockReadings },
+    /// A take or a fold, with the name by which its receivers know a repeat.
+    Named { op: Op, id: OperationId },
+}
+
+impl Intent {
+    /// The operation, unless it is a call, and its number.
+    pub fn numbered_op(&self) -> Option<(&Op, u64)> {
+        match self {
+            Intent::Op { op, number, .. } => Some((op, *number)),
+            Intent::Named { op, id } => Some((op, id.number.0)),
+            Intent::Call { .. } => None,
+        }
+    }
 }
 
 /// An event at a `once`.

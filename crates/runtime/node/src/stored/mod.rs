@@ -7,12 +7,14 @@
 //! Messages may carry these types, but nothing here may depend on a message, so an edit to `wire` never changes a disk.
 
 mod checkpoint;
+mod dedup;
 pub mod frozen;
 mod group;
 pub mod journal;
 pub mod key;
 mod names;
 pub mod op;
+mod operation;
 pub mod parts;
 mod phase;
 pub mod raft;
@@ -22,12 +24,14 @@ pub mod suspended;
 mod value;
 
 pub use checkpoint::{DIGEST_PARTS, Entries, Meta, SavedSweep};
-pub use group::{CalendarState, Change, DedupTable, OperationId, Resident, Watermark};
-pub use names::{Answer, Counter, DedupRecord, Findings, Name, Pairing};
+pub use dedup::DedupTable;
+pub use group::{CalendarState, Change, Resident, ResidentHead};
+pub use names::{Answer, Counter, DedupRecord, Findings, Name, Pairing, TakeRecords};
+pub use operation::{OperationId, Sender, Senders, Watermark};
 pub use phase::{Phase, SealPayload};
 pub use replica::{ClockReadings, ClockState, Founding, Incarnations, LastSeen, MAX_REPLICAS, PerGroup, Reading};
 pub use value::StoredValue;
 
 /// The disk format: that of all that a node writes to its data folder and its anchor. It rises with any change to those,
 /// even one that needs no conversion, so that earlier releases refuse the folder.
-pub const DISK: u32 = 19;
+pub const DISK: u32 = 20;

@@ -1,13 +1,18 @@
 //! The keys and values that a group stores. The leader makes them, and a follower only checks their form.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::OperationId;
 use super::frozen::RequestName;
 use super::journal::SecretDigest;
 use super::key::{Key, Keys, Space, split};
-use crate::bytes::{decode, encode};
-use crate::{Bytes, Fence, GroupId, HeldUnits, Increment, Outcome, Partition, Reply, StepId, TableId, WorkflowId};
+use crate::bytes::{decode, decode_all, encode, put};
+use crate::{
+    Bytes, Fence, FencingToken, GroupId, HeldUnits, Increment, Outcome, Partition, Reply, StepId, TableId, TierId,
+    WorkflowNumber,
+};
 
 /// The group's stored keys. Each is in the partition of the program's key that it belongs to. A variant that does not
 /// name that key is given the partition.
@@ -26,16 +31,16 @@ pub enum Name<'a> {
     /// The units of one counter that a take holds, while its workflow is suspended.
     Hold(OperationId, &'a Bytes),
     /// A suspended workflow's journal, and a key that it has locked, in the partition of its answer.
-    Journal(#[serde(skip)] Partition, WorkflowId),
+    Journal(#[serde(skip)] Partition, WorkflowNumber),
     Lock(#[serde(skip)] Partition, &'a Bytes),
-    /// A suspended workflow's entry in the directory, which gives its partition. This and the calendar are in the group's
-    /// first partition, and follow from the journals.
-    Suspended(#[serde(skip)] Partition, WorkflowId),
+    /// The directory's entries for the suspended workflows with this number, one for each partition that has one. This and
+    /// the calendar are in the group's first partition, and follow from the journals.
+    Suspended(#[serde(skip)] Partition, WorkflowNumber),
     /// An entry of the calendar, by its second and its number; and how many entries a second has.
     Due(#[serde(skip)] Partition, u64, u32),
     DueCount(#[serde(skip)] Partition, u64),
-    /// How many suspended workflows await a fold at this group. It is in the first partition too.
-    SuspendedFolds(#[serde(skip)] Partition, GroupId),
+    /// How many suspended workflows await a fold at this group that format 18 or 19 began. It is in the first partition too.
+    OldSuspendedFolds(#[serde(skip)] Partition, GroupId),
     /// The outcome of a fold of this key, whose workflow may have been suspended before it heard that.
     Folded(OperationId, &'a Bytes),
     /// The outcome that goes with a [`DedupRecord::FoldedLarge`], for as long as that record is kept; or for good, if a
@@ -67,6 +72,8 @@ pub enum Name<'a> {
     },
     /// How many of the group's counters have that. It is in the first partition.
     RefusedLines(#[serde(skip)] Partition, u64),
+    /// The [`FoldCounts`](super::suspended::FoldCounts) for this block of a tier's partitions, in the group's first.
+    SuspendedFolds(#[serde(skip)] Partition, TierId, u16),
 }
 
 /// A service's key and the base of its address, as a node has had them together. Each is a digest.
@@ -88,7 +95,7 @@ impl Pairing {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings {
     /// The first of the keys in doubt, each after the token that froze it.
-    pub keys_in_doubt: Vec<(WorkflowId, TableId, Bytes)>,
+    pub keys_in_doubt: Vec<(FencingToken, TableId, Bytes)>,
     /// The groups whose audits for forgotten takes have not ended.
     pub audited: Vec<GroupId>,
 }
@@ -98,9 +105,9 @@ pub struct Findings {
 pub enum Answer {
     /// The answer, and the fences of the seals that gave up on the way to it.
     Given(Reply, Vec<Fence>),
-    Suspended(WorkflowId),
+    Suspended(WorkflowNumber),
     /// The answer was stored with a decision, and its workflow was suspended before it could tell it.
-    Withheld(WorkflowId, Reply),
+    Withheld(WorkflowNumber, Reply),
 }
 
 impl Name<'_> {
@@ -113,7 +120,7 @@ impl Name<'_> {
     pub const SUSPENDED: u8 = 6;
     pub const DUE: u8 = 7;
     pub const DUE_COUNT: u8 = 8;
-    pub const SUSPENDED_FOLDS: u8 = 9;
+    pub const OLD_SUSPENDED_FOLDS: u8 = 9;
     pub const FOLDED: u8 = 10;
     pub const LARGE_OUTCOME: u8 = 11;
     pub const SEALED: u8 = 12;
@@ -124,6 +131,7 @@ impl Name<'_> {
     pub const PAIRINGS: u8 = 17;
     pub const REFUSED_LINE: u8 = 18;
     pub const REFUSED_LINES: u8 = 19;
+    pub const SUSPENDED_FOLDS: u8 = 20;
 
     pub fn key(&self, keys: &impl AsRef<Keys>, table: TableId) -> Key {
         let keys = keys.as_ref();
@@ -147,7 +155,8 @@ impl Name<'_> {
             | Name::Suspended(partition, _)
             | Name::Due(partition, ..)
             | Name::DueCount(partition, _)
-            | Name::SuspendedFolds(partition, _) => partition,
+            | Name::OldSuspendedFolds(partition, _)
+            | Name::SuspendedFolds(partition, ..) => partition,
         };
         keys.of_group(partition, table, &encode(self))
     }
@@ -165,8 +174,8 @@ impl Name<'_> {
         RequestName { once, key, identity }
     }
 
-    /// The workflow that a stored key is for, if it is a key of [`Name::Suspended`].
-    pub fn of_suspended(stored: &[u8]) -> Option<WorkflowId> {
+    /// The number that a stored key is for, if it is a key of [`Name::Suspended`].
+    pub fn of_suspended(stored: &[u8]) -> Option<WorkflowNumber> {
         split(Space::Group, stored)?.1.strip_prefix(&[Name::SUSPENDED]).map(decode)
     }
 
@@ -193,6 +202,59 @@ pub enum DedupRecord {
     Folded(TableId, Bytes, Outcome),
     /// The fold's outcome is in the store, since every replica would keep a second's worth of them in memory.
     FoldedLarge(TableId, Bytes),
+}
+
+/// What has been done for each key of a take.
+#[derive(Default)]
+pub struct TakeRecords {
+    /// The keys that are held, if any are.
+    pub hold: Option<HeldUnits>,
+    /// The keys that are settled, with their table, if any are.
+    pub settled: Option<(TableId, Vec<Bytes>)>,
+}
+
+impl TakeRecords {
+    /// Reads an operation's records. Returns `None` if they are a fold's.
+    pub fn decode(records: &[u8]) -> Option<TakeRecords> {
+        let mut all = TakeRecords::default();
+        for record in decode_all(records) {
+            match record {
+                DedupRecord::Held(hold) => all.add_hold(hold),
+                DedupRecord::Settled(table, keys) => all.add_settled(table, keys),
+                DedupRecord::Folded(..) | DedupRecord::FoldedLarge(..) => return None,
+            }
+        }
+        Some(all)
+    }
+
+    pub fn encode(self) -> Vec<u8> {
+        let held = self.hold.filter(|hold| !hold.amounts.is_empty()).map(DedupRecord::Held);
+        let mut out = held.map_or(Vec::new(), |record| encode(&record));
+        self.settled.into_iter().for_each(|(table, keys)| put(&mut out, &DedupRecord::Settled(table, keys)));
+        out
+    }
+
+    pub fn add_hold(&mut self, more: HeldUnits) {
+        match &mut self.hold {
+            Some(hold) => hold.amounts.extend(more.amounts),
+            None => self.hold = Some(more),
+        }
+    }
+
+    pub fn add_settled(&mut self, table: TableId, more: Vec<Bytes>) {
+        match &mut self.settled {
+            Some((_, keys)) => keys.extend(more),
+            None => self.settled = Some((table, more)),
+        }
+    }
+
+    pub fn held_keys(&self) -> BTreeSet<&Bytes> {
+        self.hold.iter().flat_map(|hold| &hold.amounts).map(|(key, _)| key).collect()
+    }
+
+    pub fn settled_keys(&self) -> BTreeSet<&Bytes> {
+        self.settled.iter().flat_map(|(_, keys)| keys).collect()
+    }
 }
 
 impl Counter {

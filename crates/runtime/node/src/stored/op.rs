@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::{Sender, Senders, Watermark};
 use crate::{Bytes, Facts, FencingToken, RoleId, Shard, StepId, TableId, Version};
 
 /// An operation that a flow asks the runtime to perform. Keys within one operation are distinct, and there may be none.
@@ -163,13 +164,15 @@ pub enum Outcome {
     HoldLost,
     /// The answer of a workflow that gave up on some seals. A gateway reopens their keys, and gives its flow an `Answer`.
     AnswerAndReopen(Box<AnswerAndReopen>),
-    /// A page of a group's holds, and where the next begins. No flow is given this.
+    /// A page of a group's holds, and where the next begins. No flow is given this, so no journal has it.
     Holds {
-        holds: Vec<HeldUnits>,
+        holds: Vec<(Sender, HeldUnits)>,
         next: Option<u64>,
     },
     /// What has become of a workflow's reservation in each of these keys. No flow is given this.
     Reserved(Vec<(Bytes, Reserved)>),
+    /// The low watermark of these senders. No flow is given this.
+    Watermark(Box<(Senders, Watermark)>),
 }
 
 /// What has become of the reservation in one key.

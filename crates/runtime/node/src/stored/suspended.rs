@@ -1,13 +1,17 @@
 //! What a group stores of a suspended workflow, besides its journal.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Partition, WorkflowId};
+use crate::bytes::try_decode;
+use crate::{Partition, WorkflowNumber};
 
-/// An entry of the calendar, which says that it is time to look at a suspended workflow again.
+/// Says that it is time to look at a suspended workflow again. An entry of the calendar is this, and then the workflow's
+/// partition.
 #[derive(Serialize, Deserialize)]
 pub struct Reminder {
-    pub workflow: WorkflowId,
+    pub workflow: WorkflowNumber,
     /// A journal grows between one suspension and the next, so its size tells a stale reminder.
     pub journal_bytes: usize,
     /// An estimate of the work that a look takes.
@@ -16,6 +20,19 @@ pub struct Reminder {
     /// The seconds for which the workflow has made no progress.
     pub waited: u64,
 }
+
+impl Reminder {
+    /// Decodes an entry of the calendar, which has no partition if format 18 or 19 wrote it.
+    pub fn try_decode(entry: &[u8]) -> Option<(Reminder, Option<Partition>)> {
+        let (reminder, rest) = postcard::take_from_bytes(entry).ok()?;
+        Some((reminder, if rest.is_empty() { None } else { Some(try_decode(rest)?) }))
+    }
+}
+
+/// How many suspended workflows await a fold of a key in each partition of one block. No count is 0.
+pub type FoldCounts = BTreeMap<Partition, u64>;
+/// The partitions in a block. A fold rewrites the counts of one block, and a watermark reads at most 64.
+pub const FOLD_BLOCK: Partition = 256;
 
 /// What a suspended workflow knew that its journal does not say.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -29,7 +46,7 @@ pub struct Notes {
 }
 
 /// A workflow's entry in the directory.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct DirectoryEntry {
     pub partition: Partition,
     pub work: usize,

@@ -1,10 +1,14 @@
 //! What a caller asks of a group's leader, and what leaders tell each other.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
-use crate::stored::OperationId;
 use crate::stored::journal::SecretDigest;
-use crate::{Bytes, Correction, Op, OpenTake, StepId, TableId, Version, WorkflowId};
+use crate::stored::{OperationId, Sender, Senders};
+use crate::{
+    Bytes, Correction, Op, OpenTake, OperationNumber, Partition, StepId, TableId, TierId, Version, WorkflowNumber,
+};
 
 /// The indexes of a group of the sender's shard, and of one of the receiver's.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -30,21 +34,24 @@ pub enum LeaderRequest {
     Perform { step: StepId, op: Op, origin: Option<Origin>, secrets: Vec<SecretDigest> },
     /// Ends a take's hold on these keys.
     Settle { operation_id: OperationId, table: TableId, keys: Vec<Bytes>, commit: bool },
-    /// Asks for a page of the holds of that operation's sender that have lower numbers. Gives `Holds`.
-    ListHolds { below: OperationId, from: u64 },
+    /// Asks for a page of the holds of these senders that have numbers `below` this one. Gives `Holds`.
+    ListHolds { senders: Vec<Senders>, below: OperationNumber, from: u64 },
     /// Asks for the answer of a `once`, and starts no workflow. Gives `Unavailable` if the request has neither.
     Inquire { step: StepId, key: Bytes, identity: Bytes },
     /// An operator's correction, with the founding by which the operator takes the shard to be held.
     Reconcile { correction: Correction, founding: Option<u64> },
     /// Asks whether a take still holds its units. Gives `Done`, or else `HoldLost`.
     Confirm(OpenTake),
+    /// Asks for the low watermark of a sender, on behalf of a group that has these partitions of this tier. Gives `Watermark`.
+    Watermark { of: Sender, tier: TierId, partitions: Range<Partition> },
 }
 
 /// Which effect of which workflow an operation is, and the version of that workflow, which has a fold's update.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Origin {
+    /// A seal has no use for the sender. Its number is the fencing token.
     pub id: OperationId,
-    pub workflow: WorkflowId,
+    pub workflow: WorkflowNumber,
     pub version: Version,
     /// Whether the workflow has been suspended at this effect, so that a watermark may have passed `id` too soon.
     pub was_suspended: bool,

@@ -70,7 +70,7 @@ pub enum ToReplica<'a> {
         payload: &'a [u8],
         suppliers: Suppliers,
     },
-    /// Like `Watch`, for a suspended workflow of the sender's shard. Its only answer is a `Wake`.
+    /// Like `Watch`, for a suspended workflow of the sender's tier. Its only answer is a `Wake`.
     Subscribe {
         digest: u64,
         workflow: WorkflowId,

@@ -78,6 +78,8 @@ pub struct Cluster {
     pub fronts: bool,
     /// The shards of each role, if they are not the usual three.
     roles: Option<Vec<Vec<Vec<NodeId>>>>,
+    /// The layout of the nodes that are started from now on, if it has changed.
+    pub recut: Option<Layout>,
     pub cache_bytes: Option<usize>,
     pub settings: Vec<String>,
     pub bare_addresses: BTreeMap<String, Vec<String>>,
@@ -158,7 +160,7 @@ impl Cluster {
     pub fn layout(&self) -> Layout {
         let roles = self.roles.clone().unwrap_or_else(|| [SETS, FLOWS, UNITS].map(|shard| vec![shard.into()]).into());
         let nodes = roles.iter().flatten().flatten().count() + 1;
-        Layout::new(1, 0, roles, nodes, |_| self.groups.max(1))
+        self.recut.clone().unwrap_or_else(|| Layout::new(1, 0, roles, nodes, |_| self.groups.max(1)))
     }
 
     fn founded(self) -> Cluster {

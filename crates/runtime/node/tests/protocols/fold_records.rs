@@ -72,6 +72,9 @@ fn with_suspended_folds() -> Cluster {
 /// One watermark has been asked for and given, this long after the folds were suspended.
 fn with_a_watermark_after(pause: Micros) -> Cluster {
     let mut cluster = with_suspended_folds();
+    // With little memory, few workflows are being looked at, at any moment. A watermark does not pass those.
+    cluster.tune = Some(|tuning| tuning.flow_bytes = 8 * 4096);
+    crate::edits::run(&mut cluster, None);
     cluster.wait(pause);
     cluster.history.clear();
     cluster.lost.clear();
@@ -87,18 +90,20 @@ fn with_a_watermark_after(pause: Micros) -> Cluster {
 
 #[test]
 fn a_watermark_that_passes_suspended_folds_does_not_copy_their_large_outcomes() {
-    // Looks come at random times, so at many other moments nearly all of the workflows are in memory.
-    let mut cluster = with_a_watermark_after(33 * SECOND);
-    assert!(
-        cluster.figure(cluster.leader(UNITS), "dedup_records") < 30,
-        "it passes those that are not being looked at"
-    );
-    let logged: usize = cluster.packets(&UNITS, &UNITS[..1]).iter().chain(&cluster.packets(&UNITS, &UNITS[1..2])).sum();
-    assert!(logged < 10 * VALUE, "{logged} bytes went to the log");
-    cluster.cut_links.clear();
-    (0..40).for_each(|n| assert!(cluster.ask(&format!("say k {n}")).starts_with("Folded")));
-    let last = Bytes::from(&vec![b'a' + 40; VALUE][..]);
-    assert!(cluster.ask("hear k") == format!("{:?}", Outcome::Values(vec![Some(last)])), "each fold happens once");
+    for pause in 30..36 {
+        let mut cluster = with_a_watermark_after(pause * SECOND);
+        assert!(
+            cluster.figure(cluster.leader(UNITS), "dedup_records") < 30,
+            "it passes those that are not being looked at"
+        );
+        let logged: usize =
+            cluster.packets(&UNITS, &UNITS[..1]).iter().chain(&cluster.packets(&UNITS, &UNITS[1..2])).sum();
+        assert!(logged < 10 * VALUE, "{logged} bytes went to the log");
+        cluster.cut_links.clear();
+        (0..40).for_each(|n| assert!(cluster.ask(&format!("say k {n}")).starts_with("Folded")));
+        let last = Bytes::from(&vec![b'a' + 40; VALUE][..]);
+        assert!(cluster.ask("hear k") == format!("{:?}", Outcome::Values(vec![Some(last)])), "each fold happens once");
+    }
 }
 
 // Expected to fail: see docs/known-issues.md.

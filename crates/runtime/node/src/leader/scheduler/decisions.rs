@@ -5,7 +5,7 @@
 //! A workflow may leave the list although the decision did not count, as when its service has answered first. So a command
 //! reports success only if the leader confirms that very decision.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use super::Scheduler;
@@ -13,7 +13,10 @@ use crate::consensus::Group;
 use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::sim_hooks::covered;
-use crate::{Decision, NodeId, REMEMBERED_DECISIONS, ResolveRefusal, WorkflowId, WorkflowSummary};
+use crate::{
+    Decision, FencingToken, NodeId, OperationNumber, REMEMBERED_DECISIONS, ResolveRefusal, WorkflowId, WorkflowNumber,
+    WorkflowSummary,
+};
 
 #[derive(Default)]
 pub struct Decisions {
@@ -28,8 +31,6 @@ pub struct Decisions {
     pub uncommitted: BTreeMap<WorkflowId, WorkflowSummary>,
     /// The digests of the latest decisions that were carried out, oldest first.
     carried_out: VecDeque<u64>,
-    /// Why the very last decision was refused, if it was.
-    refusal: Option<ResolveRefusal>,
 }
 
 impl Decisions {
@@ -40,7 +41,7 @@ impl Decisions {
     /// Notes in a listing which workflows have decisions under way.
     pub fn describe(&self, summaries: &mut [WorkflowSummary]) {
         for summary in summaries {
-            let id = WorkflowId(summary.workflow);
+            let id = summary.id();
             if let Some(before) = self.uncommitted.get(&id) {
                 *summary = WorkflowSummary { decision_waits_for: Some(Vec::new()), ..before.clone() };
             } else if self.waiting.get(&id).is_some_and(|(decision, _)| decision.is_some()) {
@@ -51,18 +52,37 @@ impl Decisions {
 }
 
 impl Scheduler {
+    /// The workflow that an operator means by this number, in memory or not. If several have it, none is meant.
+    pub(super) fn find(&self, cx: &Context, number: WorkflowNumber) -> Option<WorkflowId> {
+        let mut all = self.all_with(cx, number);
+        all.pop_first().filter(|_| all.is_empty())
+    }
+
+    fn all_with(&self, cx: &Context, number: WorkflowNumber) -> BTreeSet<WorkflowId> {
+        let in_memory = self.running.keys().copied().filter(|id| id.number == number);
+        in_memory.chain(self.shared.suspended.all_with(cx, number)).collect()
+    }
+
+    /// How many workflows, keys in doubt and forgotten takes are listed under this number.
+    pub fn count_listed(&self, cx: &Context, number: WorkflowNumber) -> usize {
+        let is_a_key = self.thaws.in_doubt.contains_key(&FencingToken(number.0));
+        let is_a_take = self.forgotten_takes.listed_under(OperationNumber(number.0)).next().is_some();
+        self.all_with(cx, number).len() + usize::from(is_a_key) + usize::from(is_a_take)
+    }
+
     /// Every decision waits for an entry of its own, so that no replica is left with what an earlier leader made of another.
-    pub fn decide(&mut self, cx: &mut Context, id: WorkflowId, decision: Decision) {
+    /// Returns why it is refused, if it is.
+    pub fn decide(&mut self, cx: &mut Context, number: WorkflowNumber, decision: Decision) -> Option<ResolveRefusal> {
         if let Decision::Cancel = decision {
-            self.end_doubt(cx, id);
-            self.release_forgotten_take(cx, id);
+            self.end_doubt(cx, FencingToken(number.0));
+            self.settle_forgotten_take(cx, OperationNumber(number.0), false);
         }
+        let id = self.find(cx, number)?;
         let (mut refusal, mut is_halted) = (None, false);
         self.with_any(cx, id, |workflow, cx, shared| {
             refusal = workflow.refusal_of(cx, &decision);
             is_halted = workflow.halt_for(cx, shared, &decision);
         });
-        self.decisions.refusal = refusal;
         if refusal.is_some() {
             // The operator no longer stands by an earlier decision.
             self.decisions.waiting.entry(id).and_modify(|earlier| earlier.0 = None);
@@ -71,10 +91,7 @@ impl Scheduler {
             self.decisions.waiting.insert(id, (Some(decision), halts + 1));
             cx.proposer.then(Then::Halted(id));
         }
-    }
-
-    pub fn last_refusal(&self) -> Option<ResolveRefusal> {
-        self.decisions.refusal
+        refusal
     }
 
     /// Notes that a workflow's halt is among the entries up to this index, which are committed.
@@ -99,7 +116,7 @@ impl Scheduler {
 
     fn carry_out(&mut self, cx: &mut Context, id: WorkflowId, decision: Decision) {
         covered("operator's decision carried out");
-        let (digest, mut before, mut has_counted) = (digest(id, &decision), None, false);
+        let (digest, mut before, mut has_counted) = (digest(id.number, &decision), None, false);
         self.with_any(cx, id, |workflow, cx, shared| {
             before = Some((id, workflow.summary(cx.env, shared, cx.env.now)));
             has_counted = workflow.carry_out(cx, shared, decision);
@@ -116,13 +133,14 @@ impl Scheduler {
         self.decisions.uncommitted.remove(&id);
     }
 
-    pub fn confirms(&self, id: WorkflowId, decision: &Decision) -> bool {
-        !self.decisions.uncommitted.contains_key(&id) && self.decisions.carried_out.contains(&digest(id, decision))
+    pub fn confirms(&self, number: WorkflowNumber, decision: &Decision) -> bool {
+        self.decisions.uncommitted.range(WorkflowId::all_with(number)).next().is_none()
+            && self.decisions.carried_out.contains(&digest(number, decision))
     }
 }
 
-fn digest(id: WorkflowId, decision: &Decision) -> u64 {
+fn digest(number: WorkflowNumber, decision: &Decision) -> u64 {
     let mut hasher = DefaultHasher::new();
-    (id, decision).hash(&mut hasher);
+    (number, decision).hash(&mut hasher);
     hasher.finish()
 }

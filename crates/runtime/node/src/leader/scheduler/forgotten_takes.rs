@@ -5,20 +5,22 @@
 //! counters' group: it asks for its older holds there, round after round, until none is left. A hold whose workflow lacks
 //! the take may only just have been settled. So it is listed once the next round has found it too.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Scheduler;
 use crate::bytes::decode_all;
 use crate::caller::{Owner, Work};
-use crate::consensus::journal::{Intent, JournalEntry};
+use crate::consensus::journal::JournalEntry;
 use crate::env::Env;
 use crate::leader::suspended::MAX_REPORTED;
-use crate::leader::workflow::abridged;
+use crate::leader::workflow::{SchedulerState, abridged};
 use crate::leader::{Context, has_counters};
 use crate::sim_hooks::covered;
-use crate::wire::OperationId;
+use crate::wire::{OperationId, Sender};
 use crate::{
-    GroupId, HeldUnits, Micros, OperationNumber, Outcome, SECOND, Term, Time, WaitsFor, WorkflowId, WorkflowSummary,
+    GroupId, HeldUnits, Micros, OperationNumber, Outcome, Partition, SECOND, Term, Time, WaitsFor, WorkflowId,
+    WorkflowNumber, WorkflowSummary,
 };
 
 const BETWEEN_ROUNDS: Micros = 30 * SECOND;
@@ -27,13 +29,14 @@ const BEFORE_A_SECOND_LOOK: Micros = SECOND;
 /// A listing names at most this many counters of one take.
 const MOST_UNITS_LISTED: usize = 16;
 
-/// Holds, by the number of their take.
-type Holds = BTreeMap<u64, HeldUnits>;
+/// Holds, by the number and the sender of their take.
+type Holds = BTreeMap<(u64, Sender), HeldUnits>;
+const FIRST_SENDER: Sender = Sender::Partition(0, 0);
 
 #[derive(Default)]
 pub struct ForgottenTakes {
-    /// The audits, each under a number that has this group in its low bits, as a workflow's id does.
-    audits: BTreeMap<WorkflowId, Audit>,
+    /// The audits, each under a number that is above those of all the takes that it is for.
+    audits: BTreeMap<OperationNumber, Audit>,
     /// The last forced recovery of each group that has told this leader of one.
     recoveries: BTreeMap<GroupId, Term>,
 }
@@ -53,17 +56,23 @@ struct Audit {
 
 impl ForgottenTakes {
     /// The takes from this number on, as an operator is shown them.
-    pub fn summaries(&self, env: &Env, from: u64, limit: usize) -> impl Iterator<Item = WorkflowSummary> {
-        let mut takes = BTreeMap::<u64, Vec<_>>::new();
-        for (&number, hold) in self.audits.values().flat_map(|audit| audit.listed.range(from..).take(limit)) {
+    pub fn summaries(&self, env: &Env, group: u8, from: u64, limit: usize) -> impl Iterator<Item = WorkflowSummary> {
+        let mut takes = BTreeMap::<_, Vec<_>>::new();
+        for (&take, hold) in
+            self.audits.values().flat_map(|audit| audit.listed.range((from, FIRST_SENDER)..).take(limit))
+        {
             let state = env.table(hold.table).map_or("", |table| table.name);
             let units = hold.amounts.iter().map(|(key, amount)| (state.to_string(), abridged(key), *amount));
-            takes.entry(number).or_default().extend(units);
+            takes.entry(take).or_default().extend(units);
         }
-        takes.into_iter().take(limit).map(|(workflow, mut units)| {
+        takes.into_iter().take(limit).map(move |((number, sender), mut units)| {
+            let partition = match sender {
+                Sender::Partition(_, partition) => partition,
+                Sender::Group(old) => env.config.layout.partitions_of(old).start,
+            };
             let holds = units.len();
             units.truncate(MOST_UNITS_LISTED);
-            WorkflowSummary { holds, units, ..WorkflowSummary::for_an_operator(workflow) }
+            WorkflowSummary { holds, units, ..WorkflowSummary::for_an_operator(number, partition, group) }
         })
     }
 
@@ -79,15 +88,30 @@ impl ForgottenTakes {
     }
 
     pub fn numbers(&self) -> impl Iterator<Item = u64> {
-        self.audits.values().flat_map(|audit| audit.listed.keys().copied())
+        self.audits.values().flat_map(|audit| audit.listed.keys().map(|&(number, _)| number))
+    }
+
+    /// Each group's part of the takes that have this number.
+    pub fn listed_under(&self, number: OperationNumber) -> impl Iterator<Item = (&(u64, Sender), &HeldUnits)> {
+        let from_it_on = self.audits.values().map(move |audit| audit.listed.range((number.0, FIRST_SENDER)..));
+        from_it_on.flat_map(move |holds| holds.take_while(move |it| it.0.0 == number.0))
+    }
+
+    /// Forgets a take that an operator has settled.
+    pub fn forget(&mut self, take: OperationId) {
+        for Audit { found, found_before, listed, .. } in self.audits.values_mut() {
+            [found, found_before, listed].into_iter().for_each(|holds| _ = holds.remove(&(take.number.0, take.sender)));
+        }
     }
 }
 
 impl WorkflowSummary {
     /// Something that is no workflow, but is listed and cancelled like one.
-    pub(super) fn for_an_operator(number: u64) -> WorkflowSummary {
+    pub(super) fn for_an_operator(number: u64, partition: Partition, group: u8) -> WorkflowSummary {
         WorkflowSummary {
             workflow: number,
+            partition,
+            group,
             version: 0,
             key: String::new(),
             identity: String::new(),
@@ -137,7 +161,7 @@ impl Scheduler {
             found_before,
             listed,
         };
-        self.forgotten_takes.audits.insert(WorkflowId(self.shared.numbers.next()), audit);
+        self.forgotten_takes.audits.insert(OperationNumber(self.shared.numbers.next()), audit);
     }
 
     /// This needs no timer, since Raft's ticks are frequent enough.
@@ -145,59 +169,65 @@ impl Scheduler {
         let now = cx.env.now;
         for (&number, audit) in self.forgotten_takes.audits.iter_mut().filter(|it| it.1.due <= now) {
             (audit.due, audit.has_seen_a_hold) = (Time::MAX, false);
-            ask(cx, self.shared.group, number, audit.group, 0);
+            ask(cx, &self.shared, number, audit.group, 0);
         }
     }
 
-    /// Handles a page of the audit with this number, or the settlement of the take with this number.
-    pub(super) fn audit_answered(&mut self, cx: &mut Context, number: WorkflowId, outcome: Outcome) {
-        let Outcome::Holds { mut holds, next } = outcome else {
-            for Audit { found, found_before, listed, .. } in self.forgotten_takes.audits.values_mut() {
-                [found, found_before, listed].into_iter().for_each(|holds| _ = holds.remove(&number.0));
-            }
-            return;
-        };
+    /// Handles a page of the audit with this number.
+    pub(super) fn audit_answered(&mut self, cx: &mut Context, number: OperationNumber, outcome: Outcome) {
+        let Outcome::Holds { mut holds, next } = outcome else { return };
         let has_seen_a_hold = !holds.is_empty();
-        holds.retain(|hold| !self.has_an_owner(cx, hold));
+        self.keep_orphans(cx, &mut holds);
         let Some(audit) = self.forgotten_takes.audits.get_mut(&number) else { return };
         audit.has_seen_a_hold |= has_seen_a_hold;
         let room = MAX_REPORTED.saturating_sub(audit.found.len());
-        audit.found.extend(holds.into_iter().take(room).map(|hold| (hold.take, hold)));
+        audit.found.extend(holds.into_iter().take(room).map(|(sender, hold)| ((hold.take, sender), hold)));
         match next {
-            Some(from) => ask(cx, self.shared.group, number, audit.group, from),
+            Some(from) => ask(cx, &self.shared, number, audit.group, from),
             None if audit.has_seen_a_hold => audit.end_round(cx.env.now),
             None => _ = self.forgotten_takes.audits.remove(&number),
         }
     }
 
-    fn has_an_owner(&self, cx: &Context, hold: &HeldUnits) -> bool {
-        let id = WorkflowId(hold.workflow);
+    /// Keeps the holds that no workflow will settle.
+    fn keep_orphans(&self, cx: &Context, holds: &mut Vec<(Sender, HeldUnits)>) {
+        let in_memory = LazyCell::new(|| BTreeSet::from_iter(self.running.keys().chain(&self.unreadable).copied()));
+        holds.retain(|(sender, hold)| {
+            let (number, take) = (WorkflowNumber(hold.workflow), OperationNumber(hold.take));
+            match *sender {
+                _ if !sender.is_in(&cx.env.config.layout) => false,
+                Sender::Partition(_, partition) => !self.has_taken(cx, WorkflowId { number, partition }, take),
+                Sender::Group(_) => {
+                    let namesakes = in_memory.range(WorkflowId::all_with(number)).copied();
+                    !namesakes.chain(self.shared.suspended.all_with(cx, number)).any(|id| self.has_taken(cx, id, take))
+                }
+            }
+        });
+    }
+
+    fn has_taken(&self, cx: &Context, id: WorkflowId, take: OperationNumber) -> bool {
         if let Some(workflow) = self.running.get(&id) {
-            return workflow.operation_ids().contains(&OperationNumber(hold.take));
+            return workflow.operation_ids().contains(&take);
         }
-        let is_the_take =
-            |entry| matches!(entry, JournalEntry::Began(_, Intent::Op { number, .. }) if number == hold.take);
+        let is_the_take = |entry| matches!(entry, JournalEntry::Began(_, intent) if intent.numbered_op().is_some_and(|it| it.1 == take.0));
         self.unreadable.contains(&id)
             || self.shared.suspended.journal(cx, id).is_some_and(|journal| decode_all(&journal.bytes).any(is_the_take))
     }
 
-    pub(super) fn release_forgotten_take(&mut self, cx: &mut Context, number: WorkflowId) {
-        self.settle_forgotten_take(cx, number, false);
-    }
-
-    /// Commits or releases the take that is listed under this number, if any.
-    pub fn settle_forgotten_take(&mut self, cx: &mut Context, number: WorkflowId, commit: bool) {
-        let parts =
-            Vec::from_iter(self.forgotten_takes.audits.values().filter_map(|audit| audit.listed.get(&number.0)));
-        let Some(table) = parts.first().map(|hold| hold.table) else { return };
+    /// Commits or releases the take that is listed under this number, if there is exactly one.
+    pub fn settle_forgotten_take(&mut self, cx: &mut Context, number: OperationNumber, commit: bool) {
+        let parts = Vec::from_iter(self.forgotten_takes.listed_under(number));
+        let first = parts.first().filter(|first| parts.iter().all(|part| part.0 == first.0));
+        let Some(&(&(_, sender), &HeldUnits { table, .. })) = first else { return };
         covered(if commit {
             "forgotten take committed by an operator"
         } else {
             "forgotten take released by an operator"
         });
-        let keys = parts.iter().flat_map(|hold| &hold.amounts).map(|(key, _)| key.clone()).collect();
-        let operation_id = OperationId { sender: self.shared.group, number: OperationNumber(number.0) };
-        cx.caller.begin(cx.env, Owner::Audit(number), Work::settle(cx.env, operation_id, table, keys, commit));
+        let keys = parts.iter().flat_map(|(_, hold)| &hold.amounts).map(|(key, _)| key.clone()).collect();
+        let take = OperationId { sender, number };
+        let owner = Owner::ForgottenTake(self.shared.partitions.start, take);
+        cx.caller.begin(cx.env, owner, Work::settle(cx.env, take, table, keys, commit));
     }
 }
 
@@ -212,7 +242,8 @@ impl Audit {
     }
 }
 
-fn ask(cx: &mut Context, sender: GroupId, audit: WorkflowId, group: GroupId, from: u64) {
-    let below = OperationId { sender, number: OperationNumber(audit.0) };
-    cx.caller.begin(cx.env, Owner::Audit(audit), Work::list_holds(cx.env, group, below, from));
+fn ask(cx: &mut Context, own: &SchedulerState, below: OperationNumber, group: GroupId, from: u64) {
+    let senders = vec![Sender::partitions(own.group.shard.tier, &own.partitions), Sender::only(own.group)];
+    let work = Work::list_holds(cx.env, group, senders, below, from);
+    cx.caller.begin(cx.env, Owner::Audit(own.partitions.start, below), work);
 }

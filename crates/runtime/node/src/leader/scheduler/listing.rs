@@ -9,8 +9,8 @@ use crate::leader::Context;
 use crate::leader::numbers::NUMBER_STEP;
 use crate::leader::suspended::MAX_REPORTED;
 use crate::{
-    LastingEffect, Micros, SECOND, Status, StuckCall, Time, WaitsFor, WorkflowId, WorkflowPage, WorkflowSummary,
-    metered,
+    FencingToken, LastingEffect, Micros, SECOND, Status, StuckCall, Time, WaitsFor, WorkflowId, WorkflowNumber,
+    WorkflowPage, WorkflowSummary, metered,
 };
 
 /// How long the status shows a missing version. A caller that needs the version asks again far more often than this.
@@ -26,7 +26,7 @@ impl Scheduler {
         let mut troubled: BTreeMap<_, _> = self.shared.suspended.troubled.clone();
         troubled.extend(in_memory.map(|workflow| (workflow.id, workflow.summary(env, &self.shared, now))));
         let waiting_for = |what| troubled.values().filter(move |it| it.waits_for == what).map(|it| it.workflow);
-        let unreadable = self.unreadable.iter().map(|id| id.0);
+        let unreadable = self.unreadable.iter().map(|id| id.number.0);
         status.awaiting_version.extend(waiting_for(WaitsFor::Program).chain(unreadable));
         status.errored.extend(waiting_for(WaitsFor::Operator).chain(self.thaws.in_doubt.keys().map(|token| token.0)));
         status.forgotten_takes.extend(BTreeSet::from_iter(self.forgotten_takes.numbers()));
@@ -45,8 +45,8 @@ impl Scheduler {
         status.stuck_calls.truncate(MAX_REPORTED);
     }
 
-    /// Lists about `limit` workflows. The position `from` is one in the suspended set or, after those, the id of a
-    /// workflow in memory, which is far greater. Both have the group's index in their low bits.
+    /// Lists about `limit` workflows. The position `from` is one in the suspended set or, after those, the number of a
+    /// workflow in memory, which is far greater. Both have the group's index in place of their low bits.
     pub fn list(&self, cx: &Context, from: u64, limit: usize) -> WorkflowPage {
         let mut page = self.page_from(cx, from, limit);
         self.decisions.describe(&mut page.workflows);
@@ -75,24 +75,37 @@ impl Scheduler {
             let next = next.unwrap_or(1 << BITS_IN_PARTITION);
             return WorkflowPage { workflows, next: Some(next * NUMBER_STEP + from % NUMBER_STEP) };
         }
-        let mut rest: Vec<_> = self.running.values().filter(|it| it.id.0 >= from && !it.journal.suspended).collect();
+        let (from, group) = (from - from % NUMBER_STEP, self.shared.group.index);
+        let mut rest: Vec<_> =
+            self.running.values().filter(|it| it.id.number.0 >= from && !it.journal.suspended).collect();
         rest.sort_unstable_by_key(|workflow| workflow.id);
         let in_memory = rest.iter().take(limit + 1).map(|workflow| workflow.summary(cx.env, &self.shared, now));
-        let decided = self.decisions.uncommitted.range(WorkflowId(from)..).take(limit + 1).map(|it| it.1.clone());
-        let in_doubt = self.thaws.summaries(WorkflowId(from)).take(limit + 1);
-        let takes = self.forgotten_takes.summaries(cx.env, from, limit + 1);
+        let decided = self
+            .decisions
+            .uncommitted
+            .range(WorkflowId { number: WorkflowNumber(from), partition: 0 }..)
+            .take(limit + 1)
+            .map(|it| it.1.clone());
+        let in_doubt = self.thaws.summaries(cx.env, group, FencingToken(from)).take(limit + 1);
+        let takes = self.forgotten_takes.summaries(cx.env, group, from, limit + 1);
         let mut workflows = Vec::from_iter(in_memory.chain(decided).chain(in_doubt).chain(takes));
-        workflows.sort_unstable_by_key(|summary| summary.workflow);
-        workflows.dedup_by_key(|summary| summary.workflow);
+        workflows.sort_unstable_by_key(WorkflowSummary::id);
+        workflows.dedup_by_key(|summary| summary.id());
         let mut bytes = 0;
         let fills_the_page = |summary| {
             bytes += effect_bytes(summary);
             bytes > EFFECT_BYTES_PER_PAGE
         };
         let limit = workflows.iter().position(fills_the_page).map_or(limit, |last| limit.min(last + 1));
-        let next = workflows.get(limit).map(|summary| summary.workflow);
+        let next = workflows.get(limit).map(|it| it.workflow - it.workflow % NUMBER_STEP + u64::from(group));
         workflows.truncate(limit);
         WorkflowPage { workflows, next }
+    }
+}
+
+impl WorkflowSummary {
+    pub(crate) fn id(&self) -> WorkflowId {
+        WorkflowId { number: WorkflowNumber(self.workflow), partition: self.partition }
     }
 }
 

@@ -55,7 +55,7 @@ impl Looks {
     /// as long, and so on. So a shard gets to answer however slow it is, and the mean wait for a dead one is only half as long again.
     pub fn is_patient(&self, now: Time, id: WorkflowId) -> bool {
         self.under_way.get(&id).is_some_and(|look| {
-            let doublings = xxh3_64_with_seed(&id.0.to_le_bytes(), look.began.0).trailing_zeros() / 2;
+            let doublings = xxh3_64_with_seed(&id.number.0.to_le_bytes(), look.began.0).trailing_zeros() / 2;
             now.since(look.began) < TIME_TO_ANSWER << doublings
         })
     }

@@ -5,9 +5,9 @@ use crate::consensus::{Answer, Name};
 use crate::leader::Context;
 use crate::leader::workflow::{bar_of, is_barred, was_sealed};
 use crate::sim_hooks::covered;
-use crate::storage::key::Key;
+use crate::storage::key::{Key, partition_of};
 use crate::wire::{CorrelationId, FromReplica, Message};
-use crate::{Bytes, Finding, NodeId, Outcome, Reply, TableId};
+use crate::{Bytes, Finding, NodeId, Outcome, Reply, TableId, WorkflowId};
 
 /// An operator is shown this much of an answer.
 const MOST_BYTES_SHOWN: usize = 200;
@@ -45,13 +45,13 @@ impl Scheduler {
                 let body = String::from_utf8_lossy(&body[..body.len().min(MOST_BYTES_SHOWN)]).into();
                 return Finding::Answered { status, body };
             }
-            Some(Answer::Suspended(id)) => Some(id),
+            Some(Answer::Suspended(number)) => Some(WorkflowId { number, partition: partition_of(&name) }),
             None => None,
         };
         let (id, mut has_called) = (self.by_name.get(&name).copied().or(suspended), false);
         id.into_iter().for_each(|id| self.with_any(cx, id, |workflow, _, _| has_called = workflow.has_called()));
         match id {
-            Some(id) if has_called => Finding::HasCalled { workflow: id.0 },
+            Some(id) if has_called => Finding::HasCalled { workflow: id.number.0 },
             _ if !self.shared.was_ever_recovered() => Finding::NothingForgotten,
             _ if is_barred(cx, &self.shared, &name) => Finding::AlreadyDone,
             _ => {

@@ -10,7 +10,7 @@ use crate::calls::services::{BYTES_PER_PLACE, Ticket};
 use crate::env::Env;
 use crate::leader::Context;
 use crate::sim_hooks::covered;
-use crate::{CallResponse, Effect, Micros, SECOND, StepId, Time, WorkflowId, metered};
+use crate::{CallResponse, Effect, Micros, SECOND, StepId, Time, WorkflowId, WorkflowNumber, metered};
 
 /// One is delivered this often in any case, since memory may be full of workflows that cannot be suspended.
 const AT_LEAST_EVERY: Micros = SECOND;
@@ -139,7 +139,8 @@ impl Scheduler {
     }
 
     /// Stops the attempts at a call for good, unless a response that has been waiting resolves it.
-    pub fn halt_call(&mut self, cx: &mut Context, id: WorkflowId, key: &str) {
+    pub fn halt_call(&mut self, cx: &mut Context, number: WorkflowNumber, key: &str) {
+        let Some(id) = self.find(cx, number) else { return };
         self.with_any(cx, id, |workflow, cx, shared| workflow.halt_call(cx, shared, key));
     }
 

@@ -14,14 +14,14 @@ use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::leader::workflow::{Lock, abridged, was_sealed};
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::{Bytes, Fence, FencingToken, Outcome, TableId, WorkflowId, WorkflowSummary};
+use crate::{Bytes, Fence, FencingToken, Outcome, TableId, WorkflowSummary};
 
 /// The thaws under way, by token; and their keys.
 pub struct Thaws {
-    by_token: HashMap<WorkflowId, Fence>,
+    by_token: HashMap<FencingToken, Fence>,
     keys: HashMap<(TableId, Bytes), ()>,
     /// The keys in doubt, by the token that froze them. Only the first are stored, because every probe finds that again.
-    pub in_doubt: BTreeMap<WorkflowId, (TableId, Bytes)>,
+    pub in_doubt: BTreeMap<FencingToken, (TableId, Bytes)>,
     /// The settlements that were to reopen a key in doubt. Each is over only when an operator has done so.
     pub awaiting_operator: Vec<((TableId, Bytes), Owner)>,
 }
@@ -33,7 +33,7 @@ impl Thaws {
 
     pub fn note_doubt(&mut self, outcome: &Outcome) {
         if let Outcome::InDoubt { table, key, token } = outcome {
-            self.in_doubt.insert(WorkflowId(*token), (*table, key.clone()));
+            self.in_doubt.insert(FencingToken(*token), (*table, key.clone()));
         }
     }
 
@@ -42,10 +42,10 @@ impl Thaws {
     }
 
     /// The keys in doubt from this token on, as an operator is shown them.
-    pub fn summaries(&self, from: WorkflowId) -> impl Iterator<Item = WorkflowSummary> {
-        self.in_doubt.range(from..).map(|(token, (_, key))| WorkflowSummary {
+    pub fn summaries(&self, env: &Env, group: u8, from: FencingToken) -> impl Iterator<Item = WorkflowSummary> {
+        self.in_doubt.range(from..).map(move |(token, (_, key))| WorkflowSummary {
             key: abridged(key),
-            ..WorkflowSummary::for_an_operator(token.0)
+            ..WorkflowSummary::for_an_operator(token.0, env.config.layout.partition(key), group)
         })
     }
 }
@@ -72,26 +72,29 @@ impl Scheduler {
     }
 
     /// Reopens the key that is in doubt under this token, if any. That token is below those of all later holds.
-    pub(super) fn end_doubt(&mut self, cx: &mut Context, token: WorkflowId) {
+    pub(super) fn end_doubt(&mut self, cx: &mut Context, token: FencingToken) {
         if let Some((table, key)) = self.thaws.in_doubt.get(&token).cloned()
             && !self.thaws.by_token.contains_key(&token)
         {
             covered("key in doubt reopened by an operator");
-            self.begin_reopening(cx, Fence { table, key, token: FencingToken(token.0) }, Purpose::EndDoubt);
+            self.begin_reopening(cx, Fence { table, key, token }, Purpose::EndDoubt);
         }
     }
 
     fn begin_reopening(&mut self, cx: &mut Context, fence: Fence, purpose: Purpose) {
-        let number = WorkflowId(fence.token.0);
         let is_sealed = was_sealed(cx, cx.disk.keys.partition(&fence.key), fence.table, &fence.key);
         let doubted_below = if is_sealed { FencingToken(u64::MAX) } else { self.shared.doubted_below };
         let probe = Probe { purpose, token: fence.token, doubted_below };
-        cx.caller.begin(cx.env, Owner::Thaw(number), Work::probe(cx.env, [(fence.table, fence.key.clone(), probe)]));
-        self.thaws.by_token.insert(number, fence);
+        cx.caller.begin(
+            cx.env,
+            Owner::Thaw(self.shared.partitions.start, fence.token),
+            Work::probe(cx.env, [(fence.table, fence.key.clone(), probe)]),
+        );
+        self.thaws.by_token.insert(fence.token, fence);
     }
 
-    pub(super) fn end_thaw(&mut self, cx: &mut Context, number: WorkflowId, outcome: Outcome) {
-        let Some(lock_key) = self.thaws.by_token.remove(&number).map(|fence| fence.lock_key()) else { return };
+    pub(super) fn end_thaw(&mut self, cx: &mut Context, token: FencingToken, outcome: Outcome) {
+        let Some(lock_key) = self.thaws.by_token.remove(&token).map(|fence| fence.lock_key()) else { return };
         self.thaws.keys.remove(&lock_key);
         if let Outcome::Done | Outcome::Sealed = outcome {
             covered(if outcome == Outcome::Done { "orphan thawed" } else { "sealed key not thawed" });

@@ -11,7 +11,7 @@ use crate::env::Env;
 use crate::leader::{Context, Numbers};
 use crate::sim_hooks::covered;
 use crate::wire::{CorrelationId, KeyRef, Message, ToReplica};
-use crate::{Bytes, LastRead, SECOND, Seen, TableId, Time, WorkflowId};
+use crate::{Bytes, LastRead, Partition, SECOND, Seen, TableId, Time, WorkflowId};
 
 /// Each watch is renewed at its key's replicas once a second, so a node has at most this many.
 const MAX_WATCHES: usize = 2000;
@@ -19,12 +19,12 @@ const MAX_WATCHES: usize = 2000;
 const WATCH_BYTES: usize = 800;
 const WAITER_BYTES: usize = 100;
 /// What a workflow takes up once it is woken.
-const WOKEN_BYTES: usize = 24;
+const WOKEN_BYTES: usize = 32;
 
 /// A key, and the digest of what was seen under it.
 type Sight = (TableId, Bytes, u64);
-/// The number of a watch, which has its group in its low bits as a workflow's id does.
-type Number = WorkflowId;
+/// What tells a watch from all others of its leader.
+type Number = u64;
 
 #[derive(Default)]
 pub struct Watches {
@@ -57,7 +57,7 @@ impl Watches {
                 // Its subscriptions are heeded only if it has no watch at all.
                 return self.remove(cx, id);
             }
-            let number = known.unwrap_or_else(|| self.begin(cx, WorkflowId(numbers.next()), sight));
+            let number = known.unwrap_or_else(|| self.begin(cx, id.partition, numbers.next(), sight));
             if self.watches.get_mut(&number).is_some_and(|watch| watch.workflows.insert(id)) {
                 self.by_workflow.entry(id).or_default().push(number);
                 self.bytes += WAITER_BYTES;
@@ -65,12 +65,12 @@ impl Watches {
         }
     }
 
-    fn begin(&mut self, cx: &mut Context, number: Number, sight: Sight) -> Number {
+    fn begin(&mut self, cx: &mut Context, partition: Partition, number: Number, sight: Sight) -> Number {
         let (table, key, digest) = sight.clone();
         self.bytes += WATCH_BYTES + 3 * key.len();
         // It begins after the longest pause, so a key that changes all the time costs each workflow one look a second.
         let work = Work::watch(cx.env, &LastRead { table, seen: vec![Seen { key, digest }], repeats: u32::MAX });
-        let rpc = cx.caller.begin(cx.env, Owner::Watch(number), work);
+        let rpc = cx.caller.begin(cx.env, Owner::Watch(partition, number), work);
         self.numbers.insert(sight.clone(), number);
         self.watches.insert(number, Watch { sight, rpc, workflows: BTreeSet::new() });
         number

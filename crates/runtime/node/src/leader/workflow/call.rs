@@ -355,7 +355,8 @@ impl Calling {
 
     /// What is left of the call's quiet time, if that has begun.
     fn quiet_time_left(&self, env: &Env, workflow: WorkflowId) -> Option<Micros> {
-        let quiet_times = env.services.quiet_times.get(&workflow.group()).filter(|_| self.is_halted)?;
+        let quiet_times =
+            env.services.quiet_times.get(&env.group_at(workflow.partition).index).filter(|_| self.is_halted)?;
         quiet_times.left(workflow, &env.clocks.sure)
     }
 
@@ -376,7 +377,7 @@ impl Calling {
             (env.clocks.latest(now).agreed_age(&self.since), self.is_left_to_operator || self.is_expired(env, now));
         let (seconds, withheld) = (age / SECOND, self.lacks.is_some());
         let stuck = || StuckCall {
-            workflow: workflow.0,
+            workflow: workflow.number.0,
             idempotency_key: self.key.clone(),
             seconds,
             expired,
@@ -409,6 +410,7 @@ impl SchedulerState {
     /// The id of a step's attempt. A step has one attempt in flight at a time. An attempt from an earlier term may be
     /// too, so the id differs by term.
     fn call_id(&self, workflow: WorkflowId, step: StepId) -> CallId {
-        xxh3_64_with_seed(&(u128::from(workflow.0) << 32 | u128::from(step)).to_le_bytes(), self.term.0)
+        let name = u128::from(workflow.partition) << 96 | u128::from(workflow.number.0) << 32 | u128::from(step);
+        xxh3_64_with_seed(&name.to_le_bytes(), self.term.0)
     }
 }

@@ -67,7 +67,7 @@ impl Done {
     /// What a merge, an increment or a fold has left, unless it has certainly stored nothing. A merge that is `Full` has
     /// sent facts only if it `has_a_grant` of room in some key.
     pub fn of(step: StepId, intent: &Intent, outcome: &Outcome, has_a_grant: bool) -> Option<Done> {
-        let Intent::Op { op, number, .. } = intent else { return None };
+        let (op, number) = intent.numbered_op()?;
         let (kind, keys): (fn(_) -> _, _) = match op {
             Op::Merge { writes, .. } if !may_have_stored(writes.len(), outcome) => return None,
             Op::Merge { .. } if *outcome == Outcome::Full && !has_a_grant => return None,
@@ -83,7 +83,7 @@ impl Done {
             }
             _ => return None,
         };
-        Done::change(kind, step, *number, keys)
+        Done::change(kind, step, number, keys)
     }
 
     /// What tells this effect from any other that the workflow could have had.
@@ -121,7 +121,7 @@ impl Workflow {
         let effects = Vec::from_iter(self.obligations.effects.iter().map(Done::id));
         let holds = Vec::from_iter(self.obligations.hold_ids());
         // Numbers are unique only within a shard, so the request is named too.
-        let named = (&self.name[..], self.id.0, effects, holds, self.may_have_forgotten_effects(shared));
+        let named = (&self.name[..], self.id.number.0, effects, holds, self.may_have_forgotten_effects(shared));
         self.has_effects(shared).then(|| format!("{:016x}", xxh3_64(&encode(&named))))
     }
 

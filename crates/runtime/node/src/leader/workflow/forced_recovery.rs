@@ -44,7 +44,7 @@ impl Workflow {
 
     /// Whether the request may have done more than its journal says, in what a forced recovery forgot.
     pub(super) fn may_have_forgotten_effects(&self, shared: &SchedulerState) -> bool {
-        self.id.0 < shared.doubted_below.0 || self.obligations.is_readmitted || self.obligations.may_be_a_repeat
+        self.id.number.0 < shared.doubted_below.0 || self.obligations.is_readmitted || self.obligations.may_be_a_repeat
     }
 
     /// Notes that the pending seal has found its key in doubt, and waits to probe again.
@@ -134,7 +134,7 @@ impl Workflow {
             op => matches!(op, Op::Call { .. }),
         };
         obligations.has_stepped_with_a_take
-            && obligations.numbered_takes().any(|(number, ..)| number.0 < shared.doubted_below.0)
+            && obligations.named_takes().any(|(id, ..)| id.number.0 < shared.doubted_below.0)
             && !self.has_confirmed_takes
             && obligations.pending.is_none()
             && !obligations.is_led_by_calls()

@@ -21,8 +21,7 @@ use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::sim_hooks::covered;
 use crate::storage::key::{Key, partition_of};
-use crate::wire::OperationId;
-use crate::{GroupId, Next, Op, OpenTake, Reply, StepId, Verdict};
+use crate::{Next, Op, OpenTake, Reply, StepId, Verdict};
 
 /// Whether an operator has barred the request whose answer would be stored under this name.
 pub fn is_barred(cx: &Context, shared: &SchedulerState, name: &Key) -> bool {
@@ -136,14 +135,11 @@ impl Workflow {
     /// The takes that the workflow holds, with one key in each of their groups. That is the last by partition, since a
     /// group that is founded from half a snapshot has only its first partitions.
     pub(super) fn open_takes(&self, env: &Env) -> Vec<OpenTake> {
-        let (shard, _) = env.shard_and_index(env.config.node).expect("a leader is in a shard");
-        let sender = GroupId { shard, index: self.id.group() };
         let mut takes = Vec::new();
-        for (number, table, amounts) in self.obligations.numbered_takes() {
+        for (id, table, amounts) in self.obligations.named_takes() {
             let (mut keys, mut by_group) = (Vec::from_iter(amounts.iter().map(|(key, _)| key)), BTreeMap::new());
             keys.sort_by_cached_key(|key| env.config.layout.partition(key));
             by_group.extend(keys.into_iter().map(|key| (env.group_of(table, key), key)));
-            let id = OperationId { sender, number };
             takes.extend(by_group.into_values().map(|key| OpenTake { id, table, key: key.clone() }));
         }
         takes

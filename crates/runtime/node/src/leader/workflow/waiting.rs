@@ -169,7 +169,7 @@ impl Workflow {
         if let Some(journal) = journal {
             covered("workflow suspended");
             let reminder = Reminder {
-                workflow: self.id,
+                workflow: self.id.number,
                 journal_bytes: journal.len(),
                 work: self.work_estimate(),
                 is_calling: self.is_at_a_call(),
@@ -183,8 +183,8 @@ impl Workflow {
             };
             shared.suspended.put(cx, reminder, &self.name, StoredJournal { bytes: journal.into(), notes }, claims);
             if !self.is_answered() {
-                let withheld = self.untold_answer().map(|reply| Answer::Withheld(self.id, reply));
-                cx.proposer.put(self.name.clone(), &withheld.unwrap_or(Answer::Suspended(self.id)));
+                let withheld = self.untold_answer().map(|reply| Answer::Withheld(self.id.number, reply));
+                cx.proposer.put(self.name.clone(), &withheld.unwrap_or(Answer::Suspended(self.id.number)));
             }
         }
         shared.suspended.note(self.summary(cx.env, shared, cx.env.now));
@@ -197,7 +197,7 @@ impl Workflow {
     pub(super) fn unsuspend(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         if std::mem::take(&mut self.journal.suspended) {
             covered("workflow unsuspended");
-            shared.suspended.take(cx, self.id, &self.name, self.obligations.claims(cx.env));
+            shared.suspended.take(cx, self.id, self.obligations.claims(cx.env));
             if let Some(reply) = self.untold_answer() {
                 self.store_answer(cx, reply);
             }
@@ -267,7 +267,9 @@ impl Workflow {
     ) -> WorkflowSummary {
         let (key, identity) = Name::of_answer(&self.name);
         WorkflowSummary {
-            workflow: self.id.0,
+            workflow: self.id.number.0,
+            partition: self.id.partition,
+            group: shared.group.index,
             version: self.version,
             key: abridged(key),
             identity: abridged(identity),
