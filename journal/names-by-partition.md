@@ -50,3 +50,43 @@ Idempotency keys, step ids, versions, fencing tokens and the bodies of calls are
 | Two merged groups have suspended workflows with equal numbers | Their journals, locks and answers are in different partitions. The directory has an entry for each under the one number, and each reminder says which it is for |
 | The receiver splits or merges under a suspended fold | The count is by the key's partition, so the heir is still told to keep the outcome |
 | A key changes at which a moved workflow waits | The subscription has the tier and the partition, and is routed when it fires |
+
+## The options
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| How is a sender stored? | As a `GroupId` is, with 255 for the group's index. Holds, folds' outcomes and records keep their variants | A new variant of each of five stored names: twice the code for every lookup |
+| What becomes of an old take? | It keeps its name, which `with_its_name` gives it when its journal is read. From there on one path serves both | Looking under the new name and then the old: two reads for every stored hold, for ever. Converting: the two shards would have to agree on a moment |
+| Which watermark passes an old name? | Its own, so a follower applies any entry without knowing the layout | That of the group's first partition: an heir with that partition would pass its sibling's operations |
+| How are records kept by key? | An operation has a list of records, each of which names its keys. The usual take has one, with the bytes that it had. A merge joins the lists | A record for each key: the id and the table again for every item of every cart |
+| How does the directory have the partition? | It stays under the number, with an entry for each partition. Old entries are lists of one | The partition in its key: an operator's number could not find a workflow, and old keys would need a second lookup |
+| How are suspended folds counted? | In the store, in 64 blocks of 256 partitions, each with exact counts | A key for each partition: 16,384 lookups for one watermark. In memory: a founder with half a snapshot has the journals and not the counts |
+| How does the resident state grow? | It is the old struct, followed by changes. Old and new decode by one function, and later formats need only a new `Change` | A second struct, and a mark to tell them apart |
+
+A request for a watermark is urgent in its window, like a settlement, so that overload does not keep records from being dropped. It goes to the leader alone, where it went
+to every replica. Four messages and their relay are gone.
+
+A take costs one byte more in each record and four in its intent, and each change to a journal two more. That is by counting; no benchmark was run.
+
+## Wrong guesses
+- I took "by key" for a matter of recuts alone. Attacking it with half a snapshot found two faults in the code as it was, [450](bugs/450-half-a-hold-passes-for-whole.md) and [451](bugs/451-repeated-take-passes-for-held.md).
+- My first test of equal numbers passed without the partition in reminders, since their keys woke the workflows. Only calls that are retried depend on reminders alone.
+- The position in a listing was a workflow's number, whose low bits chose the group. With a number from another group, the list began again for ever.
+
+## Done
+- All five rules, as format 20. Journals, the directory, the calendar, subscriptions, wakes, calls' tickets and the owners of a leader's requests have the partition.
+- Nothing in a node or a command finds a group by the bits of a number. A node asks its leaders who lists the number, and a listing gives the `partition` and the `group`.
+
+## Tested
+TESTED
+
+## Left for the recut
+1. **The function that builds the heirs.** No test moves data between groups. It must split and join records, watermarks (rule 13 of [the model](resharding.md)), the directory and the
+   counts of folds, move the list of stored holds, and refill the calendar, since an old reminder has no partition.
+2. **Old names need the first layout.** Four places take a `Sender::Group`, or the receiver of an old fold, to be a present group: `with_its_name`, `Sender::{is_in, group}`, `Obligations::claims` with
+   `Scheduler::watermark`, and the audit's `ask`. Either they are given the first layout, or no shard is recut while a journal has an old take or fold that is not over. In both cases validation must go on
+   accepting old watermarks of retired groups, and an heir of the sender must not answer for an old name while a sibling may have it live.
+3. **An operator cannot yet choose between equal numbers**, which only a merge can make. A node then does nothing, `becalm workflows` shows one of them, and keys in doubt with equal tokens are listed one after the
+   other. Commands need a `--partition`, and a page of a listing must not end between two such workflows.
+4. **The search for forgotten takes, and their confirmation, ask about one key in each group.** After a merge, the keys of one take may have fared differently.
+5. **Forced recoveries are still recorded by group**: `forced_in`, `Findings::audited` and `Message::Recovered`. So are the simulator's names for workflows.
+6. **A request in flight stays with its group.** Callers must route it again when the map changes.

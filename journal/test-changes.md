@@ -897,6 +897,13 @@ The checker finds these as strict: no seed or limit is gone, and each test still
 The item had no price. A first mend sent the price again, which would also have hidden a recovery that loses it. Now the test instead waits until the replicas' digests agree before it stops the survivor.
 In 2 of 61 runs they did not yet agree at that point, and all 61 passed. So the survivor had never got the price. No assertion or fault changed, and nothing is sent again.
 
+### A moment that moved
+Nobody but its author has checked this yet.
+
+`a_watermark_that_passes_suspended_folds_does_not_copy_their_large_outcomes` was pinned to a moment at which few workflows were being looked at. It failed its first assertion, which only sets the scene, once
+watermarks were [leader requests](names-by-partition.md): of 60 moments, 7 still had that, and not the pinned one. Its leader now has little memory, so few are looked at whatever the moment. It makes all
+of its assertions, unchanged, at each of six moments, among which is the old one.
+
 ### The checker's own changes
 A second checker has [judged these](#a-second-checkers-verdicts).
 
