@@ -897,12 +897,16 @@ The checker finds these as strict: no seed or limit is gone, and each test still
 The item had no price. A first mend sent the price again, which would also have hidden a recovery that loses it. Now the test instead waits until the replicas' digests agree before it stops the survivor.
 In 2 of 61 runs they did not yet agree at that point, and all 61 passed. So the survivor had never got the price. No assertion or fault changed, and nothing is sent again.
 
-### A moment that moved
-Nobody but its author has checked this yet.
+### Moments that moved with the watermarks
+Nobody but their author has checked these two yet.
 
 `a_watermark_that_passes_suspended_folds_does_not_copy_their_large_outcomes` was pinned to a moment at which few workflows were being looked at. It failed its first assertion, which only sets the scene, once
 watermarks were [leader requests](names-by-partition.md): of 60 moments, 7 still had that, and not the pinned one. Its leader now has little memory, so few are looked at whatever the moment. It makes all
 of its assertions, unchanged, at each of six moments, among which is the old one.
+
+`latency::the_other_programs` counted two hops too many for one request of `oddments`, seed 77. Its leader had last heard of the counters' shard before a handover at the start, so its first take went to
+the former leader. A request for a watermark, to every replica, used to bring the news by chance, 86 ms before that take. The plan's figures are for leaders that are known, so the count now leaves out a request
+during which a node learns that it has asked a former leader. That needs a new term, and these runs have none after their start, so it cannot hide a lasting detour. Every main line must still be counted.
 
 ### The checker's own changes
 A second checker has [judged these](#a-second-checkers-verdicts).

@@ -19,6 +19,8 @@ const LIVENESS_TIMEOUT: Micros = 150 * SECOND;
 const QUIET_PERIOD: Micros = 3 * SECOND;
 /// What nodes do once a second, or once in a term, that takes a sync or a Raft entry, which a request may then have to wait behind.
 const HOUSEKEEPING: [&str; 3] = ["clock saved", "watermark asked for", "term saved"];
+/// What a request does only if its key is nearly full, or if its node has yet to hear of the handovers at the start.
+const DETOURS: [&str; 2] = ["counts left no room", "request had gone to a former leader"];
 
 impl World<'_> {
     pub fn run(&mut self, measure_idling: bool) -> Result<(), Violation> {
@@ -76,7 +78,7 @@ impl World<'_> {
     }
 
     /// Sends the requests one at a time and with no fault, each after any that does not wait has been answered. Returns
-    /// the attempts that met some [`HOUSEKEEPING`].
+    /// the attempts that met some [`HOUSEKEEPING`], or made one of the [`DETOURS`].
     pub fn run_one_by_one(&mut self) -> Result<Vec<RequestId>, Violation> {
         self.nodes().for_each(|node| self.start(node));
         self.converge("a new cluster forms")?;
@@ -89,7 +91,7 @@ impl World<'_> {
             self.wait("a new gateway becomes ready", LIVENESS_TIMEOUT, |world| world.unready(world.nodes()))?;
             self.schedule_request(request, vec![self.now]);
             self.poll_after(10 * MILLISECOND)?;
-            if take_coverage().keys().any(|path| HOUSEKEEPING.contains(path) || *path == "counts left no room") {
+            if take_coverage().keys().any(|path| HOUSEKEEPING.contains(path) || DETOURS.contains(path)) {
                 disturbed.push(self.clients.attempts);
             }
         }
