@@ -65,19 +65,29 @@ Idempotency keys, step ids, versions, fencing tokens and the bodies of calls are
 A request for a watermark is urgent in its window, like a settlement, so that overload does not keep records from being dropped. It goes to the leader alone, where it went
 to every replica. Four messages and their relay are gone.
 
-A take costs one byte more in each record and four in its intent, and each change to a journal two more. That is by counting; no benchmark was run.
+A take costs one byte more in each record and four in its intent, and each change to a journal two more. That is by counting.
+Comparing a settlement's keys as sets took a checkout to 302.3 allocations, past its limit of 300. With a shortcut for equal lists it has 299.3.
 
 ## Wrong guesses
 - I took "by key" for a matter of recuts alone. Attacking it with half a snapshot found two faults in the code as it was, [450](bugs/450-half-a-hold-passes-for-whole.md) and [451](bugs/451-repeated-take-passes-for-held.md).
 - My first test of equal numbers passed without the partition in reminders, since their keys woke the workflows. Only calls that are retried depend on reminders alone.
 - The position in a listing was a workflow's number, whose low bits chose the group. With a number from another group, the list began again for ever.
+- Asking only the leader for a watermark seemed to cost nothing. But the old request also told a shard's other replicas who led the counters. Now a leader whose news is old pays two hops, once.
 
 ## Done
 - All five rules, as format 20. Journals, the directory, the calendar, subscriptions, wakes, calls' tickets and the owners of a leader's requests have the partition.
 - Nothing in a node or a command finds a group by the bits of a number. A node asks its leaders who lists the number, and a listing gives the `partition` and the `group`.
 
 ## Tested
-TESTED
+- `protocols/partitions.rs` makes the changes of layout that need no data to move: an heir with another id, a split whose second heir is empty, and a sender that divides a take's keys otherwise than before.
+  It also has two workflows with equal numbers, and takes and folds that are logged as format 19 did. `stored/dedup/tests.rs` compares runs of senders with a naive table, and reads a resident state of format 18.
+- Twelve mistakes were put in, one at a time, and each makes one of those scripted tests fail: old takes under new names, and new ones under old; a watermark for the whole tier; no count of folds, old or new; one record for a take,
+  for a settlement, or for all of a hold; one entry in the directory; a reminder without its partition; an audit without old names; and a listing's position with the number's own bits.
+- All the other scripted tests pass too, and passed once with every take and fold under an old name.
+- The fixtures of formats 18, 19 and 20 open, with the same answers and one charge each. The tests of `cancel`, `resolve` and the runbook pass on real processes.
+- The simulator found nothing in 4,000 seeds of eight programs, and still catches `NumbersWithoutGroup`, `DedupRecordDroppedEarly`, `HoldsNotCounted` and `ReleaseSkipsAShard`.
+- Two tests had to be [changed](test-changes.md#moments-that-moved-with-the-watermarks).
+- Not run: the simulator's long tests, with their pinned seeds and overloads; the audit, and the upgrade under load; any benchmark. Nobody but its author has attacked the code.
 
 ## Left for the recut
 1. **The function that builds the heirs.** No test moves data between groups. It must split and join records, watermarks (rule 13 of [the model](resharding.md)), the directory and the
