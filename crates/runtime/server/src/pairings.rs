@@ -13,7 +13,7 @@ use becalm_cluster::{Endpoint, Key};
 use becalm_node::Secret;
 use serde::{Deserialize, Serialize};
 
-const FILE: &str = "pairings";
+pub const FILE: &str = "pairings";
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Pairing {
@@ -77,6 +77,16 @@ fn without_addresses(endpoints: &[Endpoint], path: &Path, error: &io::Error) -> 
     );
     let is_bare = |(_, text)| Secret::parse(text).expect("settings are checked at start-up").is_bare();
     endpoints.iter().filter(|it| it.secret.is_some_and(is_bare)).map(|it| (it.service.into(), Vec::new())).collect()
+}
+
+/// The file for a node that takes over from those which had these files, if there are any.
+pub fn union<'a>(files: impl Iterator<Item = &'a [u8]>) -> io::Result<Option<Vec<u8>>> {
+    let mut known = BTreeSet::new();
+    for file in files {
+        let unreadable = |error| io::Error::other(format!("a source's file `{FILE}` cannot be read: {error}"));
+        known.extend(serde_json::from_slice::<Vec<Pairing>>(file).map_err(unreadable)?);
+    }
+    Ok((!known.is_empty()).then(|| serde_json::to_vec(&known).expect("plain data")))
 }
 
 fn read(path: &Path) -> io::Result<BTreeSet<Pairing>> {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::args::Args;
+use crate::disk::image::Share;
 use crate::{calls, net, os, pairings};
 
 const DEFAULT_MEMORY: u64 = 1 << 30;
@@ -112,6 +113,13 @@ impl NodeSetup {
     /// The replicas of this node's shard, if it is in one.
     pub fn shard(&self) -> &[NodeId] {
         self.layout.shard_and_index(self.id).map_or(&[], |(shard, _)| self.layout.replicas(shard))
+    }
+
+    /// What this node, which must be a replica, keeps.
+    pub fn share(&self) -> Share {
+        let (shard, replica_index) = self.layout.shard_and_index(self.id).expect("a node with a disk is in a shard");
+        let partitions = self.layout.groups(shard).map(|(_, partitions)| partitions).reduce(|a, b| a.start..b.end);
+        Share { partitions: partitions.expect("a shard has a group"), replica_index }
     }
 
     /// Gateways and hubs are left out. They may be added while the cluster runs, and no request needs one to be dialed.

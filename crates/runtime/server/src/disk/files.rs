@@ -1,8 +1,8 @@
 //! Folders that survive a power cut, and files that only their owner can read.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use super::errors::failed_sync;
@@ -24,6 +24,20 @@ pub fn read_durably(path: &Path) -> io::Result<Vec<u8>> {
 pub fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {
     os::evict(&File::open(path)?);
     fs::read(path)
+}
+
+/// Creates a file that only its owner can read, in place of any other with that name.
+pub fn create_private(path: &Path) -> io::Result<File> {
+    // The other may have a second name, under which it must not change.
+    unless_missing(fs::remove_file(path))?;
+    File::options().write(true).create_new(true).mode(0o600).open(path)
+}
+
+/// Writes a new private file, and syncs it but not its folder.
+pub fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = create_private(path)?;
+    file.write_all(bytes)?;
+    file.sync_all().map_err(failed_sync)
 }
 
 /// Creates a folder and its parents, durably.

@@ -13,6 +13,7 @@ use super::aside::Aside;
 use super::errors::{damage, is_damage};
 use super::files::{make_private, paths_in, read_durably, sync, sync_parents, unless_missing};
 use super::identity::{self, Identity, Label};
+use super::image;
 use super::manifest::UNLISTED;
 use super::segment::Segment;
 
@@ -33,6 +34,9 @@ impl Folder {
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("the data folder {name} is in use by another process"),
             other => other.with_context(|| format!("cannot lock the data folder {name}"))?,
+        }
+        if image::is_in(path).with_context(|| format!("cannot read the data folder {name}"))? {
+            bail!("{name} holds an image that has not been installed, so it is no data folder. Nothing was changed");
         }
         let mut folder =
             Folder { path: path.into(), label: identity.first_label(), aside: Aside::of(path), _lock: lock };
@@ -60,6 +64,10 @@ impl Folder {
         }
         folder.replace_identity().with_context(|| format!("cannot use the data folder {name}"))?;
         Ok(folder)
+    }
+
+    pub fn label(&self) -> &Label {
+        &self.label
     }
 
     /// See [`Label::owner`].

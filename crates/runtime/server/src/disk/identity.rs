@@ -67,6 +67,10 @@ impl Identity {
 }
 
 impl Label {
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
     pub fn format(&self) -> u32 {
         self.identity.cluster_identity.format
     }
@@ -109,6 +113,6 @@ impl Label {
     }
 }
 
-fn with_checksum(json: &[u8]) -> Vec<u8> {
+pub fn with_checksum(json: &[u8]) -> Vec<u8> {
     [json, format!("\n{:016x}\n", xxh3_64(json)).as_bytes()].concat()
 }

@@ -10,6 +10,8 @@ use std::collections::VecDeque;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use becalm_node::Position;
 
@@ -23,6 +25,18 @@ use super::segment::{HEADER, Patch, Segment};
 const LEAST_FILL: u64 = 64 << 10;
 const MOST_FILL: u64 = 1 << 20;
 const MAX_SPARE_SEGMENTS: usize = 16;
+/// A [`Lease`] lapses once the log is this many segments ahead of it, so that a reader which hangs cannot fill the disk.
+pub const MAX_LEASED_SEGMENTS: usize = 64;
+
+/// Asks the log to keep the batches after a position, although the store covers them, until this is dropped. It may lapse,
+/// so its holder must check each record that it reads.
+pub struct Lease(Arc<AtomicU64>);
+
+impl Lease {
+    pub fn advance_to(&self, position: Position) {
+        self.0.fetch_max(position.0, Relaxed);
+    }
+}
 
 pub struct Log {
     folder: PathBuf,
@@ -38,6 +52,7 @@ pub struct Log {
     checkpoint: Mark,
     /// The store covers every batch up to this position, so the log need not keep them.
     released: Position,
+    leases: Vec<Weak<AtomicU64>>,
     /// The bytes that precede `offset` in its block. Writes are of whole blocks, so the next one repeats these.
     block: Vec<u8>,
     unwritten: Vec<u8>,
@@ -74,6 +89,7 @@ impl Log {
             last: end.position,
             checkpoint,
             released: checkpoint.position,
+            leases: Vec::new(),
             block: Vec::new(),
             unwritten: Vec::new(),
         })
@@ -158,8 +174,20 @@ impl Log {
         Ok(())
     }
 
+    /// Leases every batch that has not been released, and returns all the segments that there are, oldest first.
+    pub fn lease(&mut self) -> (Lease, Vec<Segment>) {
+        let lease = Lease(Arc::new(self.released.0.into()));
+        self.leases.retain(|it| it.strong_count() > 0);
+        self.leases.push(Arc::downgrade(&lease.0));
+        (lease, self.segments.iter().copied().collect())
+    }
+
     fn spare(&self) -> usize {
-        self.segments.iter().skip(1).take_while(|next| next.first <= self.released + 1).count()
+        let up_to = |position: Position| self.segments.iter().skip(1).take_while(|it| it.first <= position + 1).count();
+        let leased = self.leases.iter().filter_map(Weak::upgrade).map(|it| Position(it.load(Relaxed)));
+        // A lease whose first batch has gone stays lapsed, however short the log becomes.
+        let leased = leased.filter(|&position| self.segments[0].first <= position + 1).map(up_to);
+        leased.filter(|spare| self.segments.len() - spare <= MAX_LEASED_SEGMENTS).fold(up_to(self.released), usize::min)
     }
 
     fn roll(&mut self) -> io::Result<()> {

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::contents;
 use super::errors::{damage, of_reading};
-use super::files::{create_folder, free_name, paths_in, read_from_disk, sync, unless_missing};
+use super::files::{create_folder, free_name, paths_in, read_from_disk, sync, unless_missing, write_durably};
 
 /// The folder in the store where files that are not in use wait until they are [settled](super::leftovers). It is
 /// always there, so that moving them needs no space.
@@ -24,7 +24,7 @@ const ENTRY: usize = 8 + 1 + 16 + 8;
 
 pub struct Manifest {
     pub version: u64,
-    bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
 }
 
 /// Returns the manifest in force, unless the store is new.
@@ -68,6 +68,14 @@ pub fn make_safe_to_open(store: &Path) -> io::Result<()> {
 }
 
 impl Manifest {
+    /// Puts this manifest in force in a store that is not open, and syncs all but that folder itself.
+    pub fn write(&self, store: &Path) -> io::Result<()> {
+        // The last byte is the kind of the checksum.
+        let current = [&self.version.to_le_bytes()[..], &xxh3_128(&self.bytes).to_le_bytes(), &[0]].concat();
+        write_durably(&store.join(format!("v{}", self.version)), &self.bytes)?;
+        write_durably(&store.join("current"), &current)
+    }
+
     /// The library lists its tables by level, and in each level by run.
     fn tables(&self) -> Option<BTreeSet<TableId>> {
         let archive = sfa::Reader::from_reader(&mut Cursor::new(&self.bytes)).ok()?;

@@ -21,6 +21,8 @@ pub struct Metrics {
     pub damaged: AtomicU64,
     /// 1 while the data folder holds leftovers that a start has kept.
     pub leftovers: AtomicU64,
+    /// How many images are pinned.
+    pub images: AtomicU64,
 }
 
 impl Metrics {
@@ -40,6 +42,7 @@ impl Metrics {
             ("disk_margin_bytes", &self.margin_bytes),
             ("disk_damaged", &self.damaged),
             ("disk_leftovers", &self.leftovers),
+            ("disk_pinned_images", &self.images),
         ];
         status.counters.extend(counters.map(read));
         status.gauges.extend(gauges.map(read));

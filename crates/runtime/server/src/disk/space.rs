@@ -42,11 +42,11 @@ impl DiskState {
     /// Measures the free space, and tells the node when it becomes low or stops being low, until the sender of `closed`
     /// is dropped.
     pub fn monitor_space(&self, closed: &Receiver<()>) {
-        let (mut low, mut shortage) = (false, Shortage::default());
+        let mut shortage = Shortage::default();
         loop {
             // A quota, or a lack of inodes, shows only in a write that fails.
-            let is_low = self.is_short(&mut shortage) || self.waiting.0.load(Relaxed) > 0;
-            if std::mem::replace(&mut low, is_low) != is_low {
+            let low = self.is_short(&mut shortage) || self.waiting.0.load(Relaxed) > 0;
+            if self.is_low.swap(low, Relaxed) != low {
                 let (free, margin) = (self.metrics.free_bytes.load(Relaxed), self.metrics.margin_bytes.load(Relaxed));
                 let what = if low { "is nearly full; new writes are refused" } else { "has space again" };
                 tracing::warn!(free, margin, "the disk {what}");

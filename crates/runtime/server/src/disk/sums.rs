@@ -14,6 +14,8 @@ use std::sync::Mutex;
 use lsm_tree::{Table, TableId};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
+use super::files::write_durably;
+
 /// An entry is a table's id, its sum, and a checksum of those two.
 const ENTRY: usize = 8 + 16 + 8;
 
@@ -49,6 +51,11 @@ impl Sums {
             tracing::warn!(%error, "cannot save the checksums of the store's tables");
         }
     }
+}
+
+/// Saves the sums of a store that is not open.
+pub fn save(store: &Path, sums: impl Iterator<Item = (TableId, u128)>) -> io::Result<()> {
+    write_durably(&store.join("sums"), &Vec::from_iter(sums.flat_map(|(id, sum)| encode(id, sum))))
 }
 
 pub fn of_file(path: &Path) -> io::Result<u128> {

@@ -10,6 +10,7 @@ use becalm_node::{Anchor, Checkpoint, Position};
 use super::anchor::AnchorFile;
 use super::chain::{MARK_KEY, Mark};
 use super::format::{FORMAT_KEY, TAG};
+use super::image::{self, Leased, Request};
 use super::log::Log;
 use super::{DiskEvent, DiskState};
 
@@ -21,9 +22,14 @@ pub enum LogJob {
     /// A checkpoint passes through the log's thread, which knows the segment that it belongs to.
     Checkpoint(Box<dyn Changes>),
     Release(Position),
+    Image(Request),
 }
 
-type MarkedChanges = (Mark, Box<dyn Changes>);
+pub enum StoreJob {
+    Checkpoint(Mark, Box<dyn Changes>),
+    /// An image takes its tables in turn, so it has each checkpoint that was asked for before it, and no other.
+    Image(Leased),
+}
 
 /// What the store needs of a [`Checkpoint`], which only a node can make.
 pub trait Changes: Send + 'static {
@@ -53,8 +59,14 @@ impl DiskState {
         mut log: Log,
         mut anchors: AnchorFile,
         jobs: &Receiver<LogJob>,
-        checkpoints: &Sender<MarkedChanges>,
+        store: &Sender<StoreJob>,
     ) -> io::Result<()> {
+        let mut commit = |log: &mut Log, latest: Option<Anchor>| {
+            let Some(anchor) = latest else { return Ok(()) };
+            self.retry_while_full(|| anchors.commit(log, anchor))?;
+            self.post(DiskEvent::Synced(anchor.position));
+            io::Result::Ok(())
+        };
         while let Ok(first) = jobs.recv() {
             let mut latest = None;
             for job in std::iter::once(first).chain(jobs.try_iter()) {
@@ -66,21 +78,32 @@ impl DiskState {
                             latest = Some(anchor);
                         }
                     }
-                    LogJob::Checkpoint(changes) => _ = checkpoints.send((log.mark(changes.position()), changes)),
+                    LogJob::Checkpoint(changes) => {
+                        _ = store.send(StoreJob::Checkpoint(log.mark(changes.position()), changes))
+                    }
                     LogJob::Release(position) => self.retry_while_full(|| log.release(position))?,
+                    LogJob::Image(request) => {
+                        // An image must have no batch that a power cut could take from the node itself.
+                        commit(&mut log, latest.take())?;
+                        image::lease(request, &mut log, store);
+                    }
                 }
             }
-            if let Some(anchor) = latest {
-                self.retry_while_full(|| anchors.commit(&mut log, anchor))?;
-                self.post(DiskEvent::Synced(anchor.position));
-            }
+            commit(&mut log, latest)?;
         }
         Ok(())
     }
 
-    pub fn write_checkpoints(&self, checkpoints: Receiver<MarkedChanges>, wake: &SyncSender<()>) -> io::Result<()> {
+    pub fn write_checkpoints(&self, jobs: Receiver<StoreJob>, wake: &SyncSender<()>) -> io::Result<()> {
         let mut last = Instant::now();
-        for (mark, checkpoint) in checkpoints {
+        for job in jobs {
+            let (mark, checkpoint) = match job {
+                StoreJob::Checkpoint(mark, checkpoint) => (mark, checkpoint),
+                StoreJob::Image(leased) => {
+                    image::take_tables(leased, &self.tree, self.folder.owner());
+                    continue;
+                }
+            };
             let span = (std::mem::replace(&mut last, Instant::now()).elapsed() / 3).min(LONGEST_CHECKPOINT);
             let rate = (checkpoint.bytes() as f64 / span.as_secs_f64()) as u64;
             while self.tree.compaction_is_behind() {

@@ -53,6 +53,12 @@ impl Contract {
         self.anchor = None;
     }
 
+    /// What a start must find on a folder that was made from an image with these positions.
+    pub fn of_image(&self, checkpoint: Position, position: Position) -> Contract {
+        let runs = self.runs[..position.0 as usize].to_vec();
+        Contract { runs, checkpoints: vec![checkpoint], synced: position, ..Contract::default() }
+    }
+
     pub fn append(&mut self, run: u64) -> (Anchor, Vec<u8>) {
         self.runs.push(run);
         (self.anchor_at(self.last()), self.batch(self.last()))

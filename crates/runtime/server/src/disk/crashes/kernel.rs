@@ -69,6 +69,7 @@ pub const TRAPPED: &[c_long] = &[
     libc::SYS_fdatasync,
     libc::SYS_mkdirat,
     libc::SYS_unlinkat,
+    libc::SYS_linkat,
     libc::SYS_fcntl,
     libc::SYS_statfs,
     libc::SYS_fstatfs,
@@ -109,6 +110,7 @@ impl Kernel {
             libc::SYS_openat if args[2] as i32 & libc::O_CREAT != 0 => (Kind::Write, at()),
             libc::SYS_openat | libc::SYS_statx => (Kind::Look, at()),
             libc::SYS_mkdirat | RENAMEAT => (Kind::Write, at()),
+            libc::SYS_linkat => (Kind::Write, path_at(args[2], args[3])),
             libc::SYS_unlinkat => (Kind::Delete, at()),
             libc::SYS_read | libc::SYS_pread64 | libc::SYS_getdents64 => (Kind::Read, open()),
             libc::SYS_write | libc::SYS_pwrite64 | libc::SYS_ftruncate => (Kind::Write, open()),
@@ -140,6 +142,7 @@ impl Kernel {
                 }
             }
             libc::SYS_mkdirat => self.create(&path, true),
+            libc::SYS_linkat => self.name(&[(&path, self.inode(&path))]),
             libc::SYS_unlinkat => self.name(&[(&path, None)]),
             RENAMEAT => self.name(&[(&path, None), (&path_at(c, d), existed)]),
             libc::SYS_write | libc::SYS_pwrite64 => {

@@ -7,6 +7,7 @@
 
 mod aside;
 mod contract;
+mod images;
 mod kernel;
 mod run;
 mod tables;

@@ -212,6 +212,11 @@ impl Run {
 }
 
 impl World {
+    /// How many crash points and how many sites have been recorded.
+    pub fn progress(&self) -> (usize, usize) {
+        (self.run.crash_points.len(), self.run.sites.len())
+    }
+
     /// The calls to answer now that `call` has come.
     fn due(&mut self, call: Call) -> Vec<Call> {
         if !self.holds_compaction || self.run.struck.is_some() {

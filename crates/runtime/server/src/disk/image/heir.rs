@@ -1,0 +1,169 @@
+//! Writes the data folder of an *heir*: a new node that takes over some partitions from one replica, or from several.
+//!
+//! Entries are written again and no table is shared, so keys outside the heir's partitions can never come back. Whatever
+//! is not keyed by partition, such as a source's incarnations, is left out. What a record or a value means is for the node
+//! to know, so the caller translates the sources' batches and supplies the heir's own entries.
+//!
+//! An heir that is cut short is begun again. Until it is finished, no node starts on its folder.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::path::Path;
+
+use becalm_node::{PARTITIONS, Partition, Position};
+use lsm_tree::Slice;
+
+use super::super::SEGMENT_BYTES;
+use super::super::chain::{Chain, MARK_KEY, Mark};
+use super::super::files::{sync, unless_missing};
+use super::super::format::{FORMAT_KEY, TAG};
+use super::super::identity::{Identity, Label};
+use super::super::log::Log;
+use super::super::store::Tree;
+use super::draft::Draft;
+use super::entries::Difference;
+use super::manifest::{LOG, Share};
+use super::{Image, MANIFEST_FILE};
+use crate::pairings;
+
+/// The first bytes of the keys that go on with a hash. Before them are the node's own entries, and after them the host's.
+const PARTITIONED_SPACES: Range<u8> = 1..0xff;
+const OPEN_TABLES: usize = 64;
+
+pub struct Heir {
+    tree: Tree,
+    label: Label,
+    share: Share,
+    /// The image of each source whose checkpoint the store has, in the order of their partitions.
+    sources: Vec<Image>,
+    /// The position of the store's last change.
+    position: Position,
+    draft: Draft,
+}
+
+impl Heir {
+    /// Begins in a folder that is missing or empty, or that holds an unfinished heir, and copies the checkpoints of
+    /// `sources`. Those must be in the order of their partitions, and cover the heir's. `memory` is its node's budget.
+    pub fn begin(
+        folder: &Path,
+        identity: &Identity,
+        share: Share,
+        memory: usize,
+        sources: &[&Image],
+    ) -> io::Result<Heir> {
+        check_sources(identity, &share, sources).map_err(invalid)?;
+        let draft = Draft::open(folder)?;
+        if fs::metadata(folder.join(MANIFEST_FILE))?.len() > 0 {
+            let what = format!("{} holds an image. Nothing was changed", folder.display());
+            return Err(io::Error::new(ErrorKind::AlreadyExists, what));
+        }
+        ["store", LOG].iter().try_for_each(|part| unless_missing(fs::remove_dir_all(folder.join(part))).map(drop))?;
+        let tree = Tree::open_within(&folder.join("store"), memory, OPEN_TABLES)?;
+        Heir { tree, label: identity.first_label(), share, sources: Vec::new(), position: Position(0), draft }
+            .copy(sources)
+    }
+
+    /// Applies the checkpoints of later images, one of each source. The images that were given last must still be there.
+    /// This reads only the tables that have changed, and so none for an image that merely extends the last.
+    pub fn advance(self, sources: &[&Image]) -> io::Result<Heir> {
+        let follows = |(earlier, later): (&Image, &&Image)| {
+            let (earlier, later) = (&earlier.manifest, &later.manifest);
+            earlier.run == later.run && earlier.checkpoint <= later.checkpoint && earlier.position <= later.position
+        };
+        if sources.len() != self.sources.len() || !self.sources.iter().zip(sources).all(follows) {
+            return Err(invalid(
+                "each image must be a later one of the same source, which must not have restarted".into(),
+            ));
+        }
+        self.copy(sources)
+    }
+
+    fn copy(mut self, sources: &[&Image]) -> io::Result<Heir> {
+        let difference = |(index, later): (usize, &&Image)| Difference::between(self.sources.get(index), later);
+        let differences = sources.iter().enumerate().map(difference).collect::<io::Result<Vec<_>>>()?;
+        let partitions = |source: &Image| {
+            let (ours, theirs) = (&self.share.partitions, &source.manifest.share.partitions);
+            ours.start.max(theirs.start)..ours.end.min(theirs.end)
+        };
+        let entries = PARTITIONED_SPACES.flat_map(|space| {
+            let of_source = sources.iter().zip(&differences);
+            of_source.flat_map(move |(source, difference)| difference.within(&keys_of(space, partitions(source))))
+        });
+        self.tree.put_stored(self.position + 1, entries, u64::MAX)?;
+        while self.tree.compact_once()? {}
+        (self.sources, self.position) = (sources.iter().map(|&it| it.clone()).collect(), self.position + 1);
+        Ok(self)
+    }
+
+    /// Makes the folder a node's, and makes `anchor`, which must be missing or blank. Returns the end of its log.
+    ///
+    /// `entries` are added to the checkpoint, and must be sorted. `translate` is then given each batch that follows a
+    /// source's checkpoint, in that source's order and with its index. What it returns is logged, unless that is empty.
+    pub fn finish<'a>(
+        self,
+        entries: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+        mut translate: impl FnMut(usize, Vec<u8>) -> Vec<u8>,
+        anchor: &Path,
+    ) -> io::Result<Position> {
+        let Heir { tree, label, sources, position, draft, .. } = self;
+        let mark = Mark { position: position + 1, segment: Mark::origin(label.owner()).segment.successor(Position(0)) };
+        let own = [(FORMAT_KEY, vec![TAG]), (MARK_KEY, mark.encode(label.owner()))];
+        let entries = entries.map(|(key, value)| (key, value.to_vec())).chain(own);
+        tree.put(mark.position, entries, u64::MAX)?;
+        drop(tree);
+        sync(&draft.folder.join("store"))?;
+
+        let folder = draft.folder.join(LOG);
+        let mut log = Log::resume(&folder, Chain::follow(&folder, mark)?, SEGMENT_BYTES)?;
+        for (index, source) in sources.iter().enumerate() {
+            source.replay(|_, batch| match &translate(index, batch)[..] {
+                [] => Ok(()),
+                batch => log.append(log.last() + 1, &[&[TAG], batch].concat()),
+            })?;
+        }
+        log.write()?;
+        log.file().sync()?;
+        let pairings = pairings::union(sources.iter().filter_map(|it| it.manifest.pairings.as_deref()))?;
+        draft.install(&label, pairings.as_deref(), anchor)?;
+        Ok(log.last())
+    }
+}
+
+/// Says why these images cannot be the heir's sources, if they cannot.
+fn check_sources(identity: &Identity, share: &Share, sources: &[&Image]) -> Result<(), String> {
+    let (cluster, Range { start, end }) = (&identity.cluster_identity, share.partitions.clone());
+    let mut next = start;
+    for (index, source) in sources.iter().enumerate() {
+        let (theirs, Share { partitions, replica_index }) = (source.manifest.label.identity(), &source.manifest.share);
+        let (name, of) = (&theirs.node, &theirs.cluster_identity);
+        if (&of.cluster, &of.seed, of.fingerprint) != (&cluster.cluster, &cluster.seed, cluster.fingerprint) {
+            return Err(format!("`{name}` is of another cluster or program"));
+        } else if theirs.id == identity.id {
+            return Err(format!("an heir needs a node id of its own, and `{name}` has {}", identity.id));
+        } else if *replica_index != share.replica_index {
+            return Err(format!("`{name}` has replica index {replica_index}, and the heir {}", share.replica_index));
+        } else if next >= end || !partitions.contains(&next) || index > 0 && partitions.start != next {
+            return Err(format!(
+                "`{name}` has partitions {partitions:?}, and the heir lacks only {:?}",
+                next.min(end)..end
+            ));
+        }
+        next = partitions.end;
+    }
+    if next < end || sources.is_empty() { Err(format!("no image has partitions {:?}", next..end)) } else { Ok(()) }
+}
+
+/// The stored keys of a space that are in these partitions. A key's space is followed by a hash, which begins with its
+/// partition.
+fn keys_of(space: u8, partitions: Range<Partition>) -> Range<Slice> {
+    let bound = |partition: Partition| {
+        let hash = (u64::from(partition) << 32) / PARTITIONS as u64;
+        Slice::from(&((u64::from(space) << 32) + hash).to_be_bytes()[3..])
+    };
+    bound(partitions.start)..bound(partitions.end)
+}
+
+fn invalid(what: String) -> io::Error {
+    io::Error::new(ErrorKind::InvalidInput, format!("cannot write an heir from these images: {what}"))
+}
