@@ -3,6 +3,7 @@
 //! `access` says what is open, and what needs TLS. The metrics are numbers only: no key and no name.
 
 mod access;
+mod export;
 mod guard;
 mod reconcile;
 
@@ -146,6 +147,7 @@ fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'s
     let body = request.body.unwrap_or_default();
     match (request.method, request.target) {
         ("GET", target) if let Some(from) = target.strip_prefix("/workflows?from=") => workflows(now, node, from),
+        ("GET", target) if let Some(query) = target.strip_prefix("/export?page=") => export::slice(now, node, query),
         ("POST", "/cancel") => cancel(now, node, body),
         ("POST", "/halt") => halt(now, node, body),
         ("POST", "/resolve") => resolve(now, node, body),

@@ -8,6 +8,7 @@ mod check;
 mod cluster;
 mod deploy;
 mod explain;
+mod export;
 mod fmt;
 mod force_recover;
 mod fuzz;
@@ -77,6 +78,8 @@ enum Command {
     Cancel(cancel::Args),
     /// Say what a stuck call to an external service came to
     Resolve(resolve::Args),
+    /// Write every key of a state, with its value, as JSON lines
+    Export(export::Args),
     /// Make a shard go on from one replica, after the others have lost their disks
     ForceRecover(force_recover::Args),
     /// Tell a cluster of the payments and sales that a forced recovery may have forgotten
@@ -112,6 +115,7 @@ fn main() -> ExitCode {
         Command::Workflows(args) => workflows::run(args),
         Command::Cancel(args) => cancel::run(args),
         Command::Resolve(args) => resolve::run(args),
+        Command::Export(args) => export::run(args),
         Command::ForceRecover(args) => force_recover::run(args),
         Command::Reconcile(args) => reconcile::run(args),
         Command::Resume(args) => resume::run(args),

@@ -143,7 +143,7 @@ impl<'a> Admin<'a> {
     }
 
     /// Signs the request, and gives the body of a successful response that the node has signed.
-    fn send(&self, node: &Node, method: &str, target: &str, body: &[u8]) -> Result<Vec<u8>> {
+    pub(crate) fn send(&self, node: &Node, method: &str, target: &str, body: &[u8]) -> Result<Vec<u8>> {
         let (deadline, mut refused) = (Instant::now() + CONTENTION_LIMIT, None);
         let mut repeats = 0;
         loop {

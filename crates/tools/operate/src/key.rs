@@ -4,7 +4,7 @@
 use becalm_data::{Text, Value as _};
 use becalm_interpret::Value as Typed;
 use becalm_ir::{Program, Type};
-use serde_json::{Value, json};
+use serde_json::Value;
 
 /// Whose key it is, by name.
 pub enum Of<'a> {
@@ -57,70 +57,82 @@ fn decode(program: &Program, of: Of, hex: &str) -> Option<Value> {
     };
     let bytes = (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok());
     let bytes = bytes.collect::<Option<Vec<_>>>()?;
-    let mut readings = roles.into_iter().filter_map(|role| {
-        let mut input = bytes.clone().into_iter();
-        value(program, &role.key, &mut input).filter(|_| input.next().is_none())
-    });
+    let mut readings =
+        roles.into_iter().filter_map(|role| Some(whole(program, &role.key, &bytes)?.to_json(&role.key, program)));
     // The bytes may be a key of several of a tier's roles. They are shown as a value only if they mean the same to all.
     readings.next().filter(|first| readings.all(|other| other == *first))
 }
 
-type Input = std::vec::IntoIter<u8>;
+/// The value that all of these bytes encode.
+pub(crate) fn whole(program: &Program, ty: &Type, mut bytes: &[u8]) -> Option<Typed> {
+    value(program, ty, &mut bytes).filter(|_| bytes.is_empty())
+}
 
-fn value(program: &Program, ty: &Type, input: &mut Input) -> Option<Value> {
+/// Takes a value from the start of `input`.
+pub(crate) fn value(program: &Program, ty: &Type, input: &mut &[u8]) -> Option<Typed> {
     Some(match ty {
-        Type::Bool => json!(input.next()? == 1),
-        Type::Int(_) => json!(int(input)?),
-        Type::Text(_) => json!(text(input)?),
+        Type::Bool => Typed::Bool(byte(input)? == 1),
+        Type::Int(_) => Typed::Int(int(input)?),
+        Type::Text(_) => Typed::Text(text(input)?),
         Type::Secret => return None,
-        Type::Option(inner) => match input.next()? {
-            0 => Value::Null,
-            _ => value(program, inner, input)?,
-        },
-        Type::List(item) | Type::Set(item) => list(input, |input| value(program, item, input))?,
+        Type::Option(inner) => Typed::option(match byte(input)? {
+            0 => None,
+            _ => Some(value(program, inner, input)?),
+        }),
+        Type::List(item) => Typed::List(items(input, |input| value(program, item, input))?),
+        Type::Set(item) => Typed::Set(items(input, |input| value(program, item, input))?),
         Type::Map(key, item) => {
-            list(input, |input| Some(json!([value(program, key, input)?, value(program, item, input)?])))?
+            Typed::Map(items(input, |input| Some((value(program, key, input)?, value(program, item, input)?)))?)
         }
         Type::Record(fields) => {
-            fields.iter().map(|(name, ty)| Some((name, value(program, ty, input)?))).collect::<Option<_>>()?
+            Typed::Record(fields.iter().map(|(_, ty)| value(program, ty, input)).collect::<Option<_>>()?)
         }
-        Type::Enum(id) => match program.enums[*id].variants.get(usize::try_from(int(input)?).ok()?)? {
-            (name, Some(payload)) => json!({ name: value(program, payload, input)? }),
-            (name, None) => json!(name),
-        },
+        Type::Enum(id) => {
+            let index = usize::try_from(int(input)?).ok()?;
+            match &program.enums[*id].variants.get(index)?.1 {
+                Some(payload) => Typed::Variant(index, Some(Box::new(value(program, payload, input)?))),
+                None => Typed::Variant(index, None),
+            }
+        }
     })
 }
 
-fn int(input: &mut Input) -> Option<i64> {
-    let (sign, length) = match input.next()? {
+fn byte(input: &mut &[u8]) -> Option<u8> {
+    input.split_off_first().copied()
+}
+
+pub(crate) fn int(input: &mut &[u8]) -> Option<i64> {
+    let (sign, length) = match byte(input)? {
         first @ ..0x08 => (-1, 0x08 - first),
         first @ 0xF8.. => (0, first - 0xF7),
         small => return Some(i64::from(small - 0x08)),
     };
-    (0..length).try_fold(sign, |int: i64, _| Some(int << 8 | i64::from(input.next()?)))
+    (0..length).try_fold(sign, |int: i64, _| Some(int << 8 | i64::from(byte(input)?)))
 }
 
-fn text(input: &mut Input) -> Option<String> {
+fn text(input: &mut &[u8]) -> Option<String> {
     let mut bytes = Vec::new();
     loop {
-        match input.next()? {
+        match byte(input)? {
             0 => return String::from_utf8(bytes).ok(),
-            1 => bytes.push(input.next()?.checked_sub(1)?),
-            byte => bytes.push(byte),
+            1 => bytes.push(byte(input)?.checked_sub(1)?),
+            other => bytes.push(other),
         }
     }
 }
 
-fn list(input: &mut Input, item: impl Fn(&mut Input) -> Option<Value>) -> Option<Value> {
+fn items<T, C: FromIterator<T>>(input: &mut &[u8], item: impl Fn(&mut &[u8]) -> Option<T>) -> Option<C> {
     let mut items = Vec::new();
-    while input.next()? == 1 {
+    while byte(input)? == 1 {
         items.push(item(input)?);
     }
-    Some(items.into())
+    Some(items.into_iter().collect())
 }
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
     #[test]
@@ -134,15 +146,15 @@ mod tests {
         let json = json!({ "a": "é\u{0}", "b": [-1, 300], "c": [[7, "x"]], "d": { "with": true } });
         let (raw, mut bytes) = (serde_json::value::to_raw_value(&json).unwrap(), Vec::new());
         encode(&program, &ty, &Typed::from_json(&raw, &ty, &program).unwrap(), &mut bytes);
-        assert_eq!(value(&program, &ty, &mut bytes.into_iter()), Some(json));
+        assert_eq!(whole(&program, &ty, &bytes).map(|it| it.to_json(&ty, &program)), Some(json));
     }
 
     #[test]
     fn it_reads_what_programs_write() {
         for number in [i64::MIN, -257, -1, 0, 239, 240, 300, i64::MAX] {
-            assert_eq!(int(&mut number.to_bytes().to_vec().into_iter()), Some(number));
+            assert_eq!(int(&mut &number.to_bytes()[..]), Some(number));
         }
         let awkward = "a\0\u{1}é";
-        assert_eq!(text(&mut Text::from(awkward).to_bytes().to_vec().into_iter()).unwrap(), awkward);
+        assert_eq!(text(&mut &Text::from(awkward).to_bytes()[..]).unwrap(), awkward);
     }
 }

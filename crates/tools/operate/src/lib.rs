@@ -8,6 +8,7 @@ mod admin_ports;
 pub mod cancel;
 pub mod deploy;
 pub mod effects;
+pub mod export;
 pub mod founding;
 mod halt;
 pub mod key;

@@ -41,7 +41,13 @@ pub struct PendingRead {
     pub from: NodeId,
     pub correlation_id: CorrelationId,
     pub table: TableId,
-    pub key: Bytes,
+    pub wanted: Wanted,
+}
+
+pub enum Wanted {
+    Key(Bytes),
+    /// A page of an export, from this hash on.
+    Page(u64),
 }
 
 impl ReadIndex {
@@ -119,6 +125,6 @@ impl ReadIndex {
 
 impl PendingRead {
     fn size(&self) -> usize {
-        size_of::<PendingRead>() + self.key.len()
+        size_of::<PendingRead>() + if let Wanted::Key(key) = &self.wanted { key.len() } else { 0 }
     }
 }

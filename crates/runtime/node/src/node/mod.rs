@@ -1,5 +1,6 @@
 //! The node: hands each input to the part that it is for, and turns what they have to say into effects.
 
+mod export;
 #[cfg(feature = "sim")]
 mod inspect;
 mod operator;
@@ -30,6 +31,7 @@ pub struct Node {
     storage_node: Option<Box<StorageNode>>,
     isolation: Isolation,
     corrections: reconcile::Batches,
+    exports: export::Exports,
     disk_failed: bool,
     is_draining: bool,
     /// How often [`Node::status`] has been called, which takes time from all other work.
@@ -64,6 +66,7 @@ impl Node {
             storage_node,
             isolation: Isolation::default(),
             corrections: Default::default(),
+            exports: Default::default(),
             disk_failed: false,
             is_draining: false,
             statuses: Cell::new(0),
@@ -163,6 +166,7 @@ impl Node {
             match (owner, &mut self.gateway, &mut self.storage_node) {
                 (Owner::Request(id), Some(gateway), _) => gateway.finish_step(env, caller, id, rpc, outcome),
                 (Owner::Reopening, Some(gateway), _) => gateway.reopenings.finish(env, caller, rpc),
+                (Owner::Export, ..) => self.exports.finish(env, caller, rpc, outcome),
                 (Owner::Operator, ..) => self.corrections.finish(rpc, outcome),
                 (_, _, Some(storage_node)) => storage_node.rpc_done(env, caller, owner, outcome),
                 _ => {}
@@ -179,6 +183,7 @@ impl Node {
         }
         self.isolation.fire_timers(&mut self.env, &mut self.caller);
         self.env.outbox.fire_timers(now);
+        self.exports.forget_unwanted(&mut self.env, &mut self.caller);
         loop {
             self.caller.fire_timers(&mut self.env);
             self.gateway.iter_mut().for_each(|gateway| gateway.flush(&mut self.env, &mut self.caller));

@@ -93,6 +93,9 @@ impl Node {
                 caller.handle_answer(env, from, correlation_id, Answer::NotLeader)
             }
             (Message::Receipt(correlation_id), Some(from), _) => caller.handle_receipt(env, from, correlation_id),
+            (Message::Listed(nonce, listing), Some(from), _) => {
+                self.exports.handle_listing(env, caller, from, nonce, listing)
+            }
             // Peers read the clock in a header, and the batch with which a replica starts must save that first.
             (Message::Recall(nonce), _, Some(storage_node)) if storage_node.is_on_probation() => {
                 env.outbox.send_durably(node, &Message::Recalled(nonce))

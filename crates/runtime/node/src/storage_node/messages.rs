@@ -113,6 +113,12 @@ impl StorageNode {
                 self.replica.serve(env, &mut self.disk, self.catch_up.is_some(), (node, correlation_id), key, request);
                 self.replica.reservations.promote(env, caller);
             }
+            Message::List { nonce, table, from }
+                if self.lifecycle.is_serving() && !self.lifecycle.identity.is_unvetted =>
+            {
+                let listing = self.replica.list(&self.disk, table, from, env.config.tuning.listed_bytes());
+                listing.into_iter().for_each(|listing| env.outbox.send_durably(node, &Message::Listed(nonce, listing)));
+            }
             Message::Forward(_, Forwarded::Quorum(_, request, _))
                 if request.is_outdated(&self.lifecycle.identity.incarnations) => {}
             Message::Forward(correlation_id, Forwarded::Quorum(key, request, allowed)) => {

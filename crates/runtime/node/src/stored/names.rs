@@ -174,6 +174,11 @@ impl Name<'_> {
         RequestName { once, key, identity }
     }
 
+    /// The program's key in a stored key, if that is a key of [`Name::Value`] in this table.
+    pub fn of_value(stored: &[u8], table: TableId) -> Option<Bytes> {
+        split(Space::Group, stored).filter(|it| it.0 == table)?.1.strip_prefix(&[Name::VALUE]).map(decode)
+    }
+
     /// The number that a stored key is for, if it is a key of [`Name::Suspended`].
     pub fn of_suspended(stored: &[u8]) -> Option<WorkflowNumber> {
         split(Space::Group, stored)?.1.strip_prefix(&[Name::SUSPENDED]).map(decode)

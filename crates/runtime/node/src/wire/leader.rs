@@ -44,6 +44,8 @@ pub enum LeaderRequest {
     Confirm(OpenTake),
     /// Asks for the low watermark of a sender, on behalf of a group that has these partitions of this tier. Gives `Watermark`.
     Watermark { of: Sender, tier: TierId, partitions: Range<Partition> },
+    /// Asks for the counters or the ordered values from a hash on. Gives an encoded `ExportPage` as its one value.
+    ListValues { table: TableId, from: u64 },
 }
 
 /// Which effect of which workflow an operation is, and the version of that workflow, which has a fold's update.

@@ -15,10 +15,10 @@ use crate::fleet::{Fleet, MACHINES};
 use crate::operations::{send, wait_for};
 
 /// The cart and the checkout of each charge, by its idempotency key.
-type Charges = Arc<Mutex<BTreeMap<String, String>>>;
+pub type Charges = Arc<Mutex<BTreeMap<String, String>>>;
 
 /// Serves a provider that charges once for each idempotency key. Returns its address.
-fn provider(charges: Charges) -> String {
+pub fn provider(charges: Charges) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || listener.incoming().flatten().for_each(|stream| _ = charge(stream, &charges)));
@@ -37,7 +37,7 @@ fn charge(stream: TcpStream, charges: &Charges) -> Option<()> {
     write!(&stream, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{answer}", answer.len()).ok()
 }
 
-fn checkout(cart: &str, id: &str) -> String {
+pub fn checkout(cart: &str, id: &str) -> String {
     format!(r#"POST /carts/{cart}/checkouts {{"id": "{id}", "payment_method": "card"}}"#)
 }
 

@@ -1,0 +1,88 @@
+//! `becalm export`: writes every key of one state, with its value, as JSON lines.
+
+mod output;
+
+use crate::cluster::Existing;
+use crate::load::load;
+use anyhow::{Context, Result, ensure};
+use becalm_operate::admin::{Admin, TIMEOUT};
+use becalm_operate::export::{END_OF_EXPORT, Export, line};
+use output::{Output, Progress};
+use std::io::{IsTerminal, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The export has all that was acknowledged before it began, but it is no snapshot and no backup. \
+                        See docs/operations/export.md."
+)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: Existing,
+    /// The state, as the program names it
+    state: String,
+    /// A new file to write, in place of standard output. If the command is cut short, run it again to go on
+    #[arg(long, value_name = "FILE")]
+    to: Option<PathBuf>,
+    /// The program that the cluster runs [default: the one in CLUSTER, if that is a folder]
+    #[arg(long, value_name = "PATH")]
+    program: Option<PathBuf>,
+    /// Give up when nothing more could be read for this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    wait: u32,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let given = &args.cluster.given;
+    ensure!(args.program.is_some() || given.is_dir(), "name the program that the cluster runs, with `--program`");
+    let loaded = load(args.program.as_ref().unwrap_or(given))?;
+    let (program, cluster) = (&loaded.program, args.cluster.load()?);
+    let state = program.states.iter().find(|state| state.name == args.state).with_context(|| {
+        let names = Vec::from_iter(program.states.iter().map(|state| format!("`{}`", state.name)));
+        format!("the program has no state `{}`. It has: {}", args.state, names.join(", "))
+    })?;
+    let admin = Admin::new(&cluster, TIMEOUT)?;
+    admin.expect_program(becalm_emit::version(loaded.to_emit()))?;
+
+    // A position is a hash, so it means something only under the same seed.
+    let subject = format!("`{}` of `{}` ({})", state.name, cluster.name, cluster.load_secrets()?.seed_fingerprint());
+    let (mut output, mut progress) = match &args.to {
+        Some(file) => Output::resume(file, subject).map(|(output, progress)| (Some(output), progress))?,
+        None => (None, Progress::default()),
+    };
+    if progress.hash > 0 {
+        eprintln!("Going on after {} keys.", progress.keys);
+    }
+    let (mut export, shows_progress) =
+        (Export::of(&admin, state.table), output.is_some() && std::io::stderr().is_terminal());
+    while progress.hash < END_OF_EXPORT {
+        let page = export.page(progress.hash, Duration::from_secs(args.wait.into()));
+        if let (Err(_), Some(output)) = (&page, &mut output) {
+            output.save(progress)?;
+        }
+        let advice = if output.is_some() { "; run it again to go on" } else { "" };
+        let page = page.with_context(|| format!("the export is unfinished{advice}"))?;
+        let mut lines = String::new();
+        for (key, outcome) in &page.keys {
+            lines += &line(program, state, key, outcome)
+                .context("the cluster has a value that is not of the state's type")?;
+            lines.push('\n');
+        }
+        progress = Progress {
+            hash: page.end,
+            keys: progress.keys + page.keys.len() as u64,
+            bytes: progress.bytes + lines.len() as u64,
+        };
+        match &mut output {
+            Some(output) => output.append(&lines, progress)?,
+            None => std::io::stdout().write_all(lines.as_bytes()).context("cannot write to standard output")?,
+        }
+        if shows_progress {
+            eprint!("{}%, {} keys\r", progress.hash * 100 / END_OF_EXPORT, progress.keys);
+        }
+    }
+    output.map_or(Ok(()), Output::finish)?;
+    eprintln!("Keys of `{}` that were exported: {}.", state.name, progress.keys);
+    Ok(())
+}
