@@ -39,6 +39,10 @@ impl Assembly {
         Assembly { partials: BTreeMap::new(), room: Room::new(&env.config.layout, env.config.tuning.flow_bytes) }
     }
 
+    pub fn follow_layout(&self, env: &Env) {
+        self.room.follow_layout(&env.config.layout);
+    }
+
     /// Returns the encoded message, if this piece completes it.
     pub fn handle_piece(&mut self, env: &mut Env, from: NodeId, piece: Piece) -> Option<Vec<u8>> {
         let Piece { lane, id, length, offset, .. } = piece;

@@ -57,19 +57,27 @@ impl RollbackDetector {
         }
     }
 
+    /// Makes room for so many nodes. The disk may name some that the layout lacks, if the host has started with an old one.
+    pub fn grow(&mut self, nodes: usize) {
+        self.seen.resize(nodes.max(self.seen.len()), LastSeen::default());
+    }
+
     /// Takes what the last checkpoint had. Only replicas are in it, and their ids never change.
     pub fn recover(&mut self, checkpoint: Vec<(NodeId, LastSeen)>) {
         for (node, seen) in checkpoint {
+            self.grow(node as usize + 1);
             self.seen[node as usize] = seen;
         }
     }
 
     pub fn replay(&mut self, node: NodeId, incarnation: Incarnation) {
+        self.grow(node as usize + 1);
         self.learn(node, incarnation);
         self.unlogged.remove(&node);
     }
 
     pub fn replay_seen(&mut self, node: NodeId, seen: LastSeen) {
+        self.grow(node as usize + 1);
         if seen.incarnation >= self.seen[node as usize].incarnation {
             self.seen[node as usize] = seen;
         }

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::RoleId;
 use crate::stored::frozen::hash_key;
+use crate::{Recut, RoleId};
 
 pub type NodeId = u32;
 /// Indexes [`Layout::tiers`].
@@ -23,15 +23,18 @@ pub const MAX_GROUPS: usize = 8;
 /// A *tier* is one role, or several that share their nodes. Its nodes form *shards*: 3 (or 5) nodes that hold the same run of partitions, and share none with any other
 /// node. So a node has two peers however large the cluster is, and everything that it replicates goes in one batch.
 /// A shard's partitions are split among its Raft *groups*, so that each of its nodes can lead a share of them.
+///
+/// A shard's partitions, groups and nodes never change, and no id is used twice. A [`Recut`] *retires* shards, and adds
+/// others. So a node with an old layout loses time, and is never given a wrong answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    /// The layout's version. Every packet names it, and is dropped by a node that has another.
+    /// The layout's version. Every packet names it, so that a node learns when there is a later one.
     pub version: u64,
     /// The seed of the hashes that place keys. It is a secret, so that no client can aim its keys at one shard or
     /// bucket.
     pub seed: u64,
-    /// The replicas of each shard, by tier and then by shard. Every tier has a shard, and a node is in at most one. The
-    /// rest are gateways.
+    /// The replicas of each shard, by tier and then by shard, whether or not that is retired. Every tier has a shard, and
+    /// a node is in at most one. The rest are gateways.
     pub tiers: Vec<Vec<Vec<NodeId>>>,
     /// The tier of each role.
     pub tier_of: Vec<TierId>,
@@ -40,6 +43,20 @@ pub struct Layout {
     pub ranges: Vec<Vec<(Partition, GroupId)>>,
     /// The number of nodes. Their ids run from 0 to one less than this.
     pub nodes: usize,
+    /// The partitions of each shard in `tiers`.
+    pub cuts: Vec<Vec<Cut>>,
+    /// The recuts that have led here from the first layout.
+    pub recuts: Vec<Recut>,
+}
+
+/// The partitions that a shard has, or had.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// Where each of its groups begins, and then where the last ends.
+    pub bounds: Vec<Partition>,
+    pub is_retired: bool,
+    /// The place in [`Layout::recuts`] of the recut that made it, if any did.
+    pub made_by: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -74,7 +91,14 @@ impl Layout {
                 |at: usize| GroupId { shard: Shard { tier, index: (at / groups) as u16 }, index: (at % groups) as u8 };
             (0..all).map(|at| ((at * PARTITIONS).div_ceil(all) as Partition, id(at))).collect()
         });
-        Layout { version, seed, ranges: ranges.collect(), tier_of: (0..).take(tiers.len()).collect(), tiers, nodes }
+        let ranges: Vec<Vec<(Partition, GroupId)>> = ranges.collect();
+        let cuts = ranges.iter().zip(0..).map(|(ranges, tier)| {
+            let bounds = Vec::from_iter(ranges.iter().map(|range| range.0).chain([PARTITIONS as Partition]));
+            let of_shards = bounds.windows(groups(tier) + 1).step_by(groups(tier));
+            of_shards.map(|bounds| Cut { bounds: bounds.into(), is_retired: false, made_by: None }).collect()
+        });
+        let (cuts, tier_of) = (cuts.collect(), (0..).take(tiers.len()).collect());
+        Layout { version, seed, ranges, tier_of, tiers, nodes, cuts, recuts: Vec::new() }
     }
 
     /// Puts each role in the tier that `tier_of` gives for it.
@@ -123,29 +147,64 @@ impl Layout {
 
     /// A shard's groups, in the order of their indexes, each with its partitions.
     pub fn groups(&self, shard: Shard) -> impl Iterator<Item = (GroupId, Range<Partition>)> {
-        let ranges = self.ranges.get(shard.tier as usize).map_or(&[][..], Vec::as_slice);
-        let ranges = &ranges[ranges.partition_point(|range| range.1.shard < shard)..];
-        let ends = ranges.iter().skip(1).map(|range| range.0).chain([PARTITIONS as Partition]);
-        let own = ranges.iter().take_while(move |range| range.1.shard == shard);
-        own.zip(ends).map(|(&(first, group), end)| (group, first..end))
+        let bounds = self.cut(shard).map_or(&[][..], |cut| &cut.bounds);
+        bounds.windows(2).zip(0..).map(move |(pair, index)| (GroupId { shard, index }, pair[0]..pair[1]))
+    }
+
+    /// All of a shard's partitions.
+    pub fn span(&self, shard: Shard) -> Range<Partition> {
+        let bounds = &self.cut(shard).expect("the layout has the shard").bounds;
+        bounds[0]..bounds[bounds.len() - 1]
+    }
+
+    pub(crate) fn cut(&self, shard: Shard) -> Option<&Cut> {
+        self.cuts.get(usize::from(shard.tier))?.get(usize::from(shard.index))
+    }
+
+    pub fn is_retired(&self, shard: Shard) -> bool {
+        self.cut(shard).is_some_and(|cut| cut.is_retired)
+    }
+
+    /// The groups that have any of these partitions now.
+    pub fn groups_over(&self, tier: TierId, partitions: Range<Partition>) -> impl Iterator<Item = GroupId> {
+        let ranges = &self.ranges[usize::from(tier)];
+        let from_first = &ranges[ranges.partition_point(|range| range.0 <= partitions.start) - 1..];
+        from_first.iter().take_while(move |range| range.0 < partitions.end).map(|range| range.1)
+    }
+
+    /// The groups that a tier had before any recut, with their partitions. Formats 18 and 19 named operations by these.
+    pub fn first_groups(&self, tier: TierId) -> impl Iterator<Item = (GroupId, Range<Partition>)> {
+        let first = self.cuts[usize::from(tier)].iter().take_while(|cut| cut.made_by.is_none());
+        first.zip(0..).flat_map(move |(_, index)| self.groups(Shard { tier, index }))
+    }
+
+    pub fn first_group_at(&self, tier: TierId, partition: Partition) -> GroupId {
+        self.first_groups(tier).find(|(_, range)| range.contains(&partition)).expect("every partition had a group").0
     }
 
     pub fn replicas(&self, shard: Shard) -> &[NodeId] {
         &self.tiers[shard.tier as usize][shard.index as usize]
     }
 
+    /// Whether there is such a group, or has ever been.
     pub fn has(&self, group: GroupId) -> bool {
         self.groups(group.shard).any(|(known, _)| known == group)
     }
 
+    /// The shards that are not retired, by tier and then in the order of their partitions.
     pub fn shards(&self) -> impl Iterator<Item = Shard> {
+        self.ranges.iter().flatten().filter(|(_, group)| group.index == 0).map(|(_, group)| group.shard)
+    }
+
+    /// Every shard that there has ever been.
+    pub fn all_shards(&self) -> impl Iterator<Item = Shard> {
         let tiers = self.tiers.iter().zip(0..);
         tiers.flat_map(|(shards, tier)| (0..shards.len() as u16).map(move |index| Shard { tier, index }))
     }
 
     /// A node's shard, and its replica index there; `None` for a gateway.
     pub fn shard_and_index(&self, node: NodeId) -> Option<(Shard, usize)> {
-        self.shards().find_map(|shard| Some((shard, self.replicas(shard).iter().position(|&id| id == node)?)))
+        self.all_shards().find_map(|shard| Some((shard, self.replicas(shard).iter().position(|&id| id == node)?)))
     }
 }
 

@@ -400,6 +400,14 @@ impl Quorum {
         self.send(env, correlation_id, u8::MAX);
     }
 
+    /// Goes on at the shard that has the key now, in a new round if the exchange has been `sent_as` some sub-request.
+    /// `asked` stays, since each replica of the heir has whatever that of the source with its index had stored.
+    pub fn turn_to_heir(&mut self, env: &mut Env, sent_as: Option<CorrelationId>) {
+        self.shard = env.shard_of(self.table, &self.key);
+        (self.incarnations, self.vouched, self.coordinator, self.tally) = Default::default();
+        sent_as.into_iter().for_each(|correlation_id| self.start_again(env, correlation_id));
+    }
+
     fn write_seal_back(&mut self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8) {
         if replica_mask & !self.votes != 0 {
             covered("seal written back");

@@ -20,6 +20,10 @@ impl Watch {
         Watch { table, seen, promised: 0 }
     }
 
+    pub fn shard(&self, env: &Env) -> crate::Shard {
+        env.shard_of(self.table, &self.seen.key)
+    }
+
     pub fn send(&mut self, env: &mut Env, correlation_id: CorrelationId) {
         self.promised = 0;
         let key = KeyRef { table: self.table, key: &self.seen.key };

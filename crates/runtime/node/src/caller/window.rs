@@ -59,15 +59,23 @@ pub struct Window {
 
 impl Windows {
     pub fn new(env: &Env) -> Windows {
+        let mut windows = Windows { all: Vec::new(), backlogged: Vec::new() };
+        windows.follow_layout(env);
+        windows
+    }
+
+    /// Adds the windows of the layout's new shards.
+    pub fn follow_layout(&mut self, env: &Env) {
         let greatest = *env.config.tuning.credits.end();
         let peers = env.shard_and_index(env.config.node).map_or(0, |(shard, _)| env.replicas(shard).len() - 1);
         let window = |at| {
             let twins = if at == index(Need::Rules) { peers } else { 0 };
             Window { size: greatest, greatest, twins, ..Window::default() }
         };
-        let shard = |_| std::array::from_fn(window);
-        let all = env.config.layout.tiers.iter().map(|shards| (0..shards.len()).map(shard).collect()).collect();
-        Windows { all, backlogged: Vec::new() }
+        self.all.resize_with(env.config.layout.tiers.len(), Vec::new);
+        for (windows, shards) in self.all.iter_mut().zip(&env.config.layout.tiers) {
+            windows.resize_with(shards.len(), || std::array::from_fn(window));
+        }
     }
 
     pub fn of(&mut self, (shard, need): Target) -> &mut Window {

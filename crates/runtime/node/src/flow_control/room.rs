@@ -45,6 +45,13 @@ impl Room {
         Room(Rc::new(RefCell::new(Shares { size, by_node, total: 0, tiers, exempt })))
     }
 
+    /// Adds the layout's new nodes. The others keep their tiers, under which they may have charges.
+    pub fn follow_layout(&self, layout: &Layout) {
+        let (shares, new) = (&mut *self.0.borrow_mut(), Room::new(layout, 0));
+        shares.tiers.extend_from_slice(&new.0.borrow().tiers[shares.by_node.len()..]);
+        shares.by_node.resize(layout.nodes, 0);
+    }
+
     pub fn resize(&self, size: usize) {
         self.0.borrow_mut().size = size;
     }

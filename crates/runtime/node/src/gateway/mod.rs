@@ -286,6 +286,15 @@ impl Gateway {
         }
     }
 
+    /// Reroutes the work that requests have yet to begin.
+    pub fn follow_layout(&mut self, env: &mut Env) {
+        for (_, task) in self.tasks.values_mut() {
+            if let TaskWait::Inquiry { work, .. } | TaskWait::Probe { work, .. } = &mut task.waits {
+                work.follow_layout(env);
+            }
+        }
+    }
+
     fn end_probes(&mut self, env: &mut Env, caller: &mut Caller) {
         let mut listed = env.new_map();
         for id in std::mem::take(&mut self.probing).into_iter().filter(|&id| listed.insert(id, ()).is_none()) {

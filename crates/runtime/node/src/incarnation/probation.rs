@@ -46,7 +46,8 @@ pub(super) struct Witnesses {
 
 impl Witnesses {
     pub fn new(env: &Env, nonce: u32) -> Witnesses {
-        let is_witness = |node: &NodeId| *node != env.config.node && !env.config.hubs.contains(node);
+        let is_witness =
+            |node: &NodeId| *node != env.config.node && !env.config.hubs.contains(node) && !env.is_retired(*node);
         let mut silent: Vec<_> = (0..env.config.layout.nodes as NodeId).filter(is_witness).map(|it| (it, 0)).collect();
         // The host dials in this order. Gateways go first, and no run of dead neighbours may look like the list's end.
         let shuffled = |node: NodeId| xxh3_64_with_seed(&node.to_le_bytes(), nonce.into());
@@ -87,6 +88,17 @@ impl Lifecycle {
         }
     }
 
+    /// Follows a new layout. A probation begins again, since heirs remember what their sources did.
+    pub fn renew_witnesses(&mut self, env: &Env) {
+        match self.is_on_probation() {
+            true => self.witnesses = Witnesses::new(env, self.witnesses.nonce.wrapping_add(1)),
+            false if self.silent_witnesses().any(|node| env.is_retired(node)) => {
+                self.witnesses.silent = Witnesses::new(env, self.witnesses.nonce).silent
+            }
+            false => {}
+        }
+    }
+
     pub fn silent_witnesses(&self) -> impl Iterator<Item = NodeId> {
         self.witnesses.silent.iter().map(|it| it.0)
     }
@@ -115,7 +127,8 @@ impl Lifecycle {
     }
 
     fn end_probation_if_due(&mut self, env: &Env, disk: &mut Disk) {
-        if self.is_on_probation() && !self.witnesses.are_awaited() {
+        // A later layout may have retired this replica, or have further witnesses.
+        if self.is_on_probation() && !self.witnesses.are_awaited() && env.newer_layout.is_none() {
             self.become_trusted(env, disk);
             self.note_unheard_peers(disk);
         }

@@ -44,6 +44,9 @@ pub fn awaits_a_fold_in(cx: &Context, home: Partition, tier: TierId, partitions:
     })
 }
 
-pub fn awaits_an_old_fold_at(cx: &Context, home: Partition, group: GroupId) -> bool {
-    cx.proposer.read_once::<u64>(cx.disk, &Name::OldSuspendedFolds(home, group).key(cx.disk, 0)).is_some()
+pub fn awaits_an_old_fold_in(cx: &Context, home: Partition, tier: TierId, partitions: &Range<Partition>) -> bool {
+    let groups = cx.env.config.layout.first_groups(tier);
+    groups.filter(|(_, had)| had.start < partitions.end && partitions.start < had.end).any(|(group, _)| {
+        cx.proposer.read_once::<u64>(cx.disk, &Name::OldSuspendedFolds(home, group).key(cx.disk, 0)).is_some()
+    })
 }

@@ -3,6 +3,7 @@
 mod export;
 #[cfg(feature = "sim")]
 mod inspect;
+mod layouts;
 mod operator;
 mod packets;
 mod reconcile;
@@ -103,6 +104,7 @@ impl Node {
                 self.is_draining = true;
                 self.storage_node.iter_mut().for_each(|storage_node| storage_node.drain(&self.env));
             }
+            Input::Layout(layout) => self.follow_layout(layout),
             _ if self.disk_failed => {}
             Input::Packet { from, bytes } => self.handle_packet(from, bytes, true),
             Input::Fetched { from, bytes } => self.handle_packet(from, bytes, false),

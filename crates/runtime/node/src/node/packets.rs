@@ -11,9 +11,9 @@ use crate::{Effect, FactsRef, GroupId, NodeId};
 
 impl Node {
     pub(super) fn handle_packet(&mut self, node: NodeId, packet: &[u8], may_fetch: bool) {
-        let known = (node as usize) < self.env.config.layout.nodes;
-        let Some((header, messages)) = open_packet(packet).filter(|_| known) else { return };
-        if header.layout_version != self.env.config.layout.version {
+        let Some((header, messages)) = open_packet(packet) else { return };
+        self.note_layout_of(node, header.layout_version);
+        if node as usize >= self.env.config.layout.nodes {
             return;
         }
         if let Some(storage_node) = &mut self.storage_node

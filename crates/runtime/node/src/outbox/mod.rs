@@ -77,6 +77,16 @@ impl Outbox {
         }
     }
 
+    pub fn follow_layout(&mut self, layout: &Layout) {
+        self.is_replica.resize(layout.nodes, false);
+        layout.tiers.iter().flatten().flatten().for_each(|&node| self.is_replica[node as usize] = true);
+        for packets in [&mut self.ready, &mut self.bulk, &mut self.held] {
+            packets.latest.resize(layout.nodes, 0);
+            packets.queued.resize(layout.nodes, 0);
+        }
+        self.room.follow_layout(layout);
+    }
+
     pub fn send(&mut self, to: NodeId, message: &Message) {
         if let Some(receipt) = self.receipt_for(to, message) {
             self.send(to, &receipt);

@@ -79,7 +79,7 @@ impl Sender {
     pub(crate) fn group(self, layout: &Layout) -> GroupId {
         match self {
             Sender::Partition(tier, partition) => layout.group_at(tier, partition),
-            Sender::Group(group) => group,
+            Sender::Group(group) => layout.group_at(group.shard.tier, layout.partitions_of(group).start),
         }
     }
 

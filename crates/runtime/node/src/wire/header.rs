@@ -11,7 +11,7 @@ use crate::{Credits, Incarnation, Term};
 /// What the sender knows of itself and its shard. A gateway sends the default, but for the version and the `last_seen`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Header {
-    /// The version of the layout under which the packet's keys were routed and its groups are numbered.
+    /// The version of the sender's layout. It is only a hint that there is a later one, since a shard never changes.
     pub layout_version: u64,
     pub incarnations: Incarnations,
     /// Whether the sender counts towards majorities.

@@ -27,6 +27,8 @@ fn hand_to_an_heir(cluster: &mut Cluster, tier: TierId) {
     let mut layout = cluster.layout();
     layout.tiers[usize::from(tier)].insert(0, Vec::new());
     layout.ranges[usize::from(tier)][0].1.shard.index = 1;
+    let retired = Cut { is_retired: true, ..layout.cuts[usize::from(tier)][0].clone() };
+    layout.cuts[usize::from(tier)].insert(0, retired);
     restart(cluster, layout, 0..=GATE);
 }
 
@@ -37,6 +39,7 @@ fn divide_counters(cluster: &mut Cluster, is_divided: bool) {
     let first = layout.ranges[2][0];
     layout.ranges[2] =
         [first].into_iter().chain(is_divided.then_some((HALF, GroupId { index: 1, ..first.1 }))).collect();
+    layout.cuts[2][0].bounds = layout.ranges[2].iter().map(|range| range.0).chain([2 * HALF]).collect();
     restart(cluster, layout, FLOWS);
     cluster.recut = None;
 }

@@ -137,6 +137,11 @@ impl RuleEvaluator {
         Meta::RuleBacklog.entry(&(listed, [self.spilled.count(), self.owing.count()], &self.sweep.saved))
     }
 
+    pub fn follow_layout(&mut self, env: &Env) {
+        let rules = Vec::from_iter(self.rules.iter().map(|&(rule, _)| rule));
+        self.sweep = Sweep::recover(env, &rules, std::mem::take(&mut self.sweep.saved));
+    }
+
     fn only_stalled_keys(&self) -> BTreeSet<&Bytes> {
         self.stalled.iter().map(|(key, _)| key).filter(|key| !self.listed.contains_key(*key)).collect()
     }

@@ -166,7 +166,11 @@ impl Scheduler {
 
     /// This needs no timer, since Raft's ticks are frequent enough.
     pub(super) fn begin_due_rounds(&mut self, cx: &mut Context) {
-        let now = cx.env.now;
+        let (now, layout) = (cx.env.now, &cx.env.config.layout);
+        let of_retired = self.forgotten_takes.audits.extract_if(.., |_, audit| layout.is_retired(audit.group.shard));
+        for retired in Vec::from_iter(of_retired.map(|(_, audit)| audit.group)) {
+            layout.groups_over(retired.shard.tier, layout.partitions_of(retired)).for_each(|heir| self.audit(heir));
+        }
         for (&number, audit) in self.forgotten_takes.audits.iter_mut().filter(|it| it.1.due <= now) {
             (audit.due, audit.has_seen_a_hold) = (Time::MAX, false);
             ask(cx, &self.shared, number, audit.group, 0);
