@@ -104,7 +104,7 @@ impl<'a> Checker<'a> {
                 let inputs = self.close(key, parts, identity, manifest.as_ref());
                 self.results([*item, *name], inputs)
             }
-            Op::Once { identity, role, key } => {
+            Op::Once { identity, role, key, .. } => {
                 self.once(step, identity, *role, key, path);
                 Inputs::default()
             }

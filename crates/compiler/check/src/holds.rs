@@ -27,8 +27,8 @@ pub enum Fate {
 /// can seal one key must run in one group: that of the key itself, or one that is the same for every event.
 #[derive(Clone, Copy)]
 pub struct Lock {
-    first: Span,
-    role: RoleId,
+    pub first: Span,
+    pub role: RoleId,
     by_own_key: bool,
     constant: Option<Number>,
 }

@@ -6,6 +6,7 @@
 
 mod answer;
 mod coordination;
+mod expiry;
 mod finiteness;
 mod flow;
 mod growth;
@@ -52,6 +53,7 @@ pub fn check(program: &Program) -> Result<Checked, Vec<Diagnostic>> {
             checker.request(request);
         }
     }
+    checker.expiries();
     let recursive_rules = checker.rules();
     let Checker { mut errors, streams, values, locks, .. } = checker;
     if errors.is_empty() {

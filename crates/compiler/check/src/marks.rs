@@ -5,7 +5,7 @@ use becalm_syntax::Diagnostic;
 
 use crate::{Checker, Duplication, Order, StreamType};
 
-const ADD_MARK: &str = "add `ordered \"why any order will do\"`";
+pub const ADD_MARK: &str = "add `ordered \"why any order will do\"`";
 
 /// The place that makes a race possible, with a label for it.
 type Cause = (Span, &'static str);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{End, Op, Program, Request, Segment, TextRule, Type, VarId};
+use becalm_ir::{End, Op, Outcome, Program, Request, Segment, Step, TextRule, Type, VarId};
 use serde_json::{Map, Value, json};
 
 use crate::Source;
@@ -86,6 +86,13 @@ fn responses(program: &Program, request: &Request) -> Value {
     }
     if has(|op| matches!(op, Op::Merge(_) | Op::Fold { .. } | Op::Commit { .. })) {
         codes.entry(500).or_default().push("partly_done");
+    }
+    let may_meet_what_is_gone = |step: &&Step| {
+        step.op.kept_for().is_some()
+            || program.expiring_state(&step.op).is_some() && step.arm(&Outcome::Expired).is_none()
+    };
+    if request.flow.all_steps().iter().any(may_meet_what_is_gone) {
+        codes.insert(410, vec!["expired"]);
     }
     let mut bodies: BTreeMap<u16, Vec<Value>> = BTreeMap::new();
     for end in ends(&request.flow) {

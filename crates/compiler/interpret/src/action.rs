@@ -53,6 +53,8 @@ pub enum Outcome {
     Busy,
     Short(BTreeSet<Value>),
     Unavailable,
+    /// Some key of the step is gone, or the answer of its `once`. Any step on something that expires can have this outcome.
+    Expired,
     /// The first event's answer.
     Repeat(Answer),
     /// An external service gave the answer of this name.

@@ -64,7 +64,9 @@ impl From<Fault> for Answer {
             Fault::NegativeAmount => "An amount is negative.",
             Fault::BadAddress => "A text in this request cannot be part of the address of an external call.",
             Fault::OverBudget => "This request needs more work or memory than one request may use.",
+            Fault::Expired => "What this request names has expired, and cannot be used again.",
         };
-        Answer { denies_effects: true, ..Answer::problem(422, "out_of_range", detail) }
+        let (status, code) = if fault == Fault::Expired { (410, "expired") } else { (422, "out_of_range") };
+        Answer { denies_effects: true, ..Answer::problem(status, code, detail) }
     }
 }

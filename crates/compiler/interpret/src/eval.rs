@@ -15,6 +15,8 @@ pub enum Fault {
     NegativeAmount,
     OverBudget,
     BadAddress,
+    /// The event has met a key or an answer that is gone, at a step with no `expired` arm.
+    Expired,
 }
 
 /// The values of variables. Every binding in a program has a name of its own and no function is recursive, so one

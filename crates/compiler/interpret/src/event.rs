@@ -173,7 +173,7 @@ impl<'p> Event<'p> {
         match &turn {
             Ok(Turn::Stay(why)) => return *why,
             Ok(Turn::Arm(outcome, _)) if self.steps[0].arm(outcome).is_none() => return Resumed::Impossible,
-            _ => self.has_changed |= is_a_change && turn.is_ok(),
+            _ => self.has_changed |= is_a_change && matches!(turn, Ok(_) | Err(Fault::Expired)),
         }
         self.next = self.follow(turn);
         Resumed::Moved
@@ -243,7 +243,7 @@ impl<'p> Event<'p> {
                 Action::Read { state: *state, keys: keys.into_iter().collect() }
             }
             Op::Close { state, key, .. } => Action::Read { state: *state, keys: [scope.send(&key.value)?].into() },
-            Op::Once { identity, role, key } => {
+            Op::Once { identity, role, key, .. } => {
                 let identity = identity.iter().map(|part| scope.send(part)).collect::<Result<_, _>>()?;
                 let key = scope.send(&key.value)?;
                 self.too_large = scope.send_values_for(&ir::expressions(&self.steps[1..], self.end)).err();
@@ -287,6 +287,16 @@ impl<'p> Event<'p> {
             (Op::Merge(_) | Op::Commit { .. } | Op::Release { .. }, _, Outcome::Done) => return Ok(Turn::Onward),
             (Op::Once { .. }, _, Outcome::Done) => return self.too_large.map_or(Ok(Turn::Onward), Err),
             (Op::Once { .. }, _, Outcome::Repeat(answer)) => return Ok(Turn::Answer(answer)),
+            (op, _, Outcome::Expired) => {
+                if op.kept_for().is_none() && self.scope.context.program.expiring_state(op).is_none() {
+                    return Ok(Turn::Stay(Resumed::Impossible));
+                }
+                self.second_read = None;
+                return step
+                    .arm(&ir::Outcome::Expired)
+                    .map(|_| Turn::Arm(ir::Outcome::Expired, None))
+                    .ok_or(Fault::Expired);
+            }
             (_, Action::Read { keys, .. }, Outcome::Values(values)) if values.keys().eq(&keys) => {
                 return self.finish_read(values);
             }
@@ -387,8 +397,8 @@ fn may_have_changed(action: &Action, outcome: &Outcome) -> bool {
     let is_empty = |held: &Held| matches!(held, Held::Units { amounts, .. } if amounts.is_empty());
     match (action, outcome) {
         (Action::Merge { facts, .. }, Outcome::Done) => !facts.is_empty(),
-        (Action::Merge { facts, .. }, Outcome::Sealed | Outcome::Full) => facts.len() > 1,
-        (Action::Fold { .. }, _) => true,
+        (Action::Merge { facts, .. }, Outcome::Sealed | Outcome::Full | Outcome::Expired) => facts.len() > 1,
+        (Action::Fold { .. }, _) => *outcome != Outcome::Expired,
         (Action::Commit(holds), _) => !holds.iter().all(|(held, _)| is_empty(held)),
         _ => false,
     }

@@ -21,6 +21,8 @@ pub enum Anomaly {
     LateReservation,
     /// A rule runs on only some of a key's facts. It will still run on all of them.
     PartialView,
+    /// A key or an answer stays for now, although its time has passed.
+    LateExpiry,
 }
 
 impl dyn Schedule + '_ {

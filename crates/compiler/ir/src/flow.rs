@@ -9,7 +9,7 @@
 //! Nothing is atomic across keys. A step on several keys is one small step for each, in any order, and other events
 //! may run between them. Before its `once`, an event may also stop permanently between any two.
 
-use crate::{Clause, Expr, Mark, Pattern, RoleId, ServiceId, Span, StateId, VarId};
+use crate::{Clause, Duration, Expr, Mark, Pattern, RoleId, ServiceId, Span, StateId, VarId};
 
 /// Identifies a step or a rule in the whole program. It is a hash of the step's request, its operator and what that acts
 /// on, and so says nothing about where the step is. It is never `StepId::MAX`, which the runtime keeps for itself.
@@ -63,6 +63,9 @@ pub enum Outcome {
     Short,
     Unavailable,
     Conflict,
+    /// A key that the step uses is gone. Only a step after `once` can have this arm. Without it, this is a fault whose
+    /// error is 410 `expired`. It wins over every other outcome of the step's keys but `unavailable`.
+    Expired,
     /// An answer of a service, by its name.
     Answer(String),
 }
@@ -112,7 +115,9 @@ pub enum Op {
     },
     /// `once a, b at Role[key]`: of the events with one key and identity only the first goes on. It runs to its end
     /// whatever fails, and its answer is given to all of them, for ever. At most one on a path.
-    Once { identity: Vec<Expr>, role: RoleId, key: Key },
+    ///
+    /// With `for 90 days` after the key, an answer goes that long after it was given, and repeats then get 410 `expired`.
+    Once { identity: Vec<Expr>, role: RoleId, key: Key, kept_for: Option<Duration> },
     /// `seal state[key] as name`: a hold on the key, and its contents. While it is held, a merge of a new fact
     /// waits, and a read gives those contents, as of a key that is open.
     /// Arms: `busy` (another event holds it), `sealed`, `unavailable`.

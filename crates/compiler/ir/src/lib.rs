@@ -5,12 +5,14 @@
 
 mod address;
 mod budget;
+mod expiry;
 mod expr;
 mod flow;
 mod injective;
 mod types;
 mod walk;
 
+pub use expiry::*;
 pub use expr::*;
 pub use flow::*;
 pub use types::*;
@@ -86,6 +88,8 @@ pub struct State {
     pub table: TableId,
     pub role: RoleId,
     pub kind: StateKind,
+    /// A `Bounded` has none, nor has a state that a rule watches or merges into.
+    pub expiry: Expiry,
     pub span: Span,
 }
 

@@ -87,7 +87,7 @@ impl<'a> Lowering<'a> {
                 let second_read = self.plan.program.second_read(step);
                 Action::Close { read: read(at(state, key)), path, item, identity, manifest, second_read, name }
             }
-            Op::Once { ref identity, role, ref key } => {
+            Op::Once { ref identity, role, ref key, .. } => {
                 Action::Once { role, workflow: self.workflow(role, steps, end, scope), key, identity }
             }
             Op::Seal { state, ref key, name } => Action::Seal { place: at(state, key), name },

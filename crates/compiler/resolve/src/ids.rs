@@ -3,10 +3,11 @@
 //! They are in stored keys, journals, messages and idempotency keys, so they must outlast edits. Each is therefore a
 //! hash of a name, and not a position. A state has its own name. A step's name is made of its request, its operator, the
 //! state, service or role that it acts on, and how many steps before it agree in all three: `invite call mail 0`.
+//! The steps of `expired` arms are named and counted apart, so that adding such an arm changes no other step's id.
 //!
 //! How names are spelt and hashed here is part of the format of stored data.
 
-use becalm_ir::{Flow, Merge, Op, Program, Span, StateId, StepId, TableId};
+use becalm_ir::{Flow, Merge, Op, Outcome, Program, Span, StateId, StepId, TableId};
 use becalm_syntax::Diagnostic;
 use std::collections::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -36,10 +37,7 @@ fn give(flow: &mut Flow, next: &mut impl FnMut() -> StepId) {
 
 /// The name and the place of every step, and then of every rule.
 fn step_names(program: &Program) -> Vec<(String, Span)> {
-    let steps = program.requests.iter().flat_map(|request| {
-        let steps = request.flow.all_steps().into_iter();
-        steps.map(|step| (format!("{} {}", request.name, operation(program, &step.op)), step.span))
-    });
+    let steps = program.requests.iter().flat_map(|request| uncounted_names(program, &request.name, &request.flow));
     let rules = program.rules.iter().map(|rule| {
         let [watched, target] = [rule.state, rule.merge.state].map(|state| &program.states[state].name);
         (format!("watch {watched} merge {target}"), rule.span)
@@ -50,6 +48,19 @@ fn step_names(program: &Program) -> Vec<(String, Span)> {
         (format!("{name} {earlier}"), span)
     };
     steps.chain(rules).map(counted).collect()
+}
+
+/// Goes through the steps in the order of [`Flow::all_steps`].
+fn uncounted_names(program: &Program, prefix: &str, flow: &Flow) -> Vec<(String, Span)> {
+    let mut names = Vec::new();
+    for step in &flow.steps {
+        names.push((format!("{prefix} {}", operation(program, &step.op)), step.span));
+        for arm in &step.arms {
+            let apart = if arm.outcome == Outcome::Expired { " expired" } else { "" };
+            names.extend(uncounted_names(program, &format!("{prefix}{apart}"), &arm.flow));
+        }
+    }
+    names
 }
 
 /// The operator and what it acts on. Expressions and the names of variables are left out, because they may be edited.

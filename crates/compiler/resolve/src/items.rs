@@ -154,10 +154,18 @@ impl Resolver {
         for item in items {
             let declared = self.declare(Kind::State, &item.name);
             if let (Ok(()), Ok(role), Ok(kind)) = (declared, self.lookup(Kind::Role, &item.role), self.state_kind(item))
+                && let Ok(expiry) = self.expiry(item, role, &kind)
             {
                 self.define(Kind::State, &item.name, self.program.states.len());
                 let table = crate::ids::table(&item.name.text);
-                self.program.states.push(State { name: item.name.text.clone(), table, role, kind, span: item.span });
+                self.program.states.push(State {
+                    name: item.name.text.clone(),
+                    table,
+                    role,
+                    kind,
+                    expiry,
+                    span: item.span,
+                });
             }
         }
     }

@@ -7,6 +7,7 @@
 
 mod address;
 mod describe;
+mod expiry;
 mod expr;
 mod flow;
 mod identities;

@@ -339,3 +339,48 @@ fn evidence_must_be_a_header_that_a_response_can_have() {
     assert_eq!(["Replayed: true", "x-a:b: c"].map(resolves), [true; 2]);
     assert_eq!(["Replayed", "Replayed:", ": true", "A b: c", "A: é", "A: b\\n", "A: {1}"].map(resolves), [false; 7]);
 }
+
+#[test]
+fn expiry_syntax() {
+    rejected(
+        "expiry_syntax",
+        r#"
+state a at Room: Flag expires in 30 days
+state b at Room: Flag expires after 30 weeks at Room
+state c at Room: Flag expires after 30 days ordered "why"
+state d at Room: Flag expires after 30 days at Room ordered "why" sealed with Int
+state e at Room: Flag sealed with Int for ever
+state f at Room: Flag for 30 days
+"#,
+    );
+}
+
+#[test]
+fn expiry() {
+    rejected_pipelines(
+        "expiry",
+        3,
+        r#"
+setting any: Int = 5
+setting perhaps_none: Int(0..9) = 5
+setting too_many: Int(1..101) = 5
+role Desk by desk: Int, replicas 3
+role Hall by room: Text, replicas 3
+state never at Room: Flag expires after 0 seconds at Room ordered "why"
+state ages at Room: Flag sealed with Int for 101 years
+state unranged at Room: Flag expires after any days at Room ordered "why"
+state zero at Room: Flag expires after perhaps_none days at Room ordered "why"
+state long at Room: Flag expires after too_many years at Room ordered "why"
+state secret at Room: Flag expires after token days at Room ordered "why"
+state stock at Room: Bounded expires after 1 day at Room ordered "why"
+state turn at Room: Ordered<Int> = 0 expires after 1 day at Hall ordered "why"
+state apart at Room: Flag expires after 1 day at Desk ordered "why"
+state recent at Room: Set<Text> expires after 1 day at Hall ordered "why"
+watch recent[room] as all |> each tag in all |> merge tag into tags[room]
+watch tags[room] as all |> each tag in all |> merge tag into recent[room]
+a |> once room at Room[room] for room days |> reply {}
+b |> read recent[room] as all else expired => reply 0 |> reply so far all
+c |> once room at Room[room] |> read tags[room] as all else expired => reply 0 |> reply so far all
+"#,
+    );
+}

@@ -3,7 +3,7 @@
 //! The tree admits more than the language does (an `else` on any step, a step after `reply`), so that `resolve` can
 //! say why such a thing is wrong, where the parser could only say that it was unexpected.
 
-use becalm_ir::{BinaryOp, Encoding, Mark, Method, Span};
+use becalm_ir::{BinaryOp, Encoding, Mark, Method, Span, Unit};
 
 #[derive(Clone, Debug, Default)]
 pub struct Module {
@@ -94,7 +94,31 @@ pub struct State {
     pub initial: Option<Expr>,
     pub limit: Option<Limit>,
     pub seal_note: Option<Type>,
+    pub sealed_for: Option<Duration>,
+    pub expires: Option<IdleExpiry>,
     pub span: Span,
+}
+
+/// `expires after duration at Role [ordered "reason"]`.
+#[derive(Clone, Debug)]
+pub struct IdleExpiry {
+    pub after: Duration,
+    pub role: Name,
+    pub ordered: Option<Mark>,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug)]
+pub struct Duration {
+    pub count: Count,
+    pub unit: Unit,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug)]
+pub enum Count {
+    Literal(Number),
+    Setting(Name),
 }
 
 #[derive(Clone, Debug)]
@@ -230,6 +254,7 @@ pub enum Op {
     Once {
         identity: Vec<Expr>,
         place: Place,
+        kept_for: Option<Duration>,
     },
     Seal {
         place: Place,

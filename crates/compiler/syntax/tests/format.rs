@@ -96,3 +96,22 @@ fn texts_and_comments_are_copied_as_they_are() {
     let source = "fn f() -> Text = \"a  { g( \"//\" ) }\" //  b\n";
     assert_eq!(format(source).unwrap(), source);
 }
+
+#[test]
+fn the_clauses_of_an_expiry_are_indented_under_their_state() {
+    assert_restored(
+        r#"state s at R: Set<Int>
+  sealed with Int for 7 years
+  expires after idle days at R ordered "why"
+a
+  |> once id at R[k] for 1 hour
+       ordered "why"
+  |> reply 1
+"#,
+    );
+}
+
+#[test]
+fn a_pipeline_called_expires_may_follow_a_state() {
+    assert_eq!(format("state s at R: Flag expires |> reply 1").unwrap(), "state s at R: Flag\nexpires |> reply 1\n");
+}

@@ -157,3 +157,11 @@ fn a_bad_request_is_refused_and_the_session_goes_on() {
     assert!(editor.request("textDocument/hover", json!({ "position": "here" })).error.is_some());
     editor.quit();
 }
+
+#[test]
+fn the_setting_and_the_role_of_an_expiry_lead_to_their_definitions() {
+    let (mut editor, errors) = Editor::open(include_str!("examples/expiry.calm"));
+    assert_eq!(errors, json!([]));
+    assert!(editor.hover(9, 17).contains("setting idle: Int(1..86_400)"));
+    assert!(editor.hover(9, 33).contains("role Desk by pad"));
+}

@@ -220,3 +220,51 @@ fn the_passes_only_add_schedules() {
     };
     assert!(statements(&plain) == statements(&optimised));
 }
+
+const QUILLMART: &str = include_str!("../../../../examples/quillmart/quillmart.calm");
+
+/// The id of each step, and the version of each workflow. An idempotency key follows from the ids of a `once` and a call.
+fn ids_and_versions(text: &str) -> (Vec<u32>, Vec<u64>) {
+    with_source(text, Passes::ALL, |Source { program, .. }| {
+        let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
+        let versions = becalm_emit::workflow_versions(program).into_iter().map(|(_, version)| version);
+        (steps.map(|step| step.id).collect(), versions.collect())
+    })
+}
+
+fn quillmart_with_expiry() -> String {
+    let state = "sealed with Order for 7 years expires after idle days at Checkout ordered \"why\"";
+    let text = QUILLMART.replace("sealed with Order", state).replace("Checkout[cart]", "Checkout[cart] for 90 days");
+    format!("setting idle: Int(1..365) = 30\n{text}")
+}
+
+#[test]
+fn adding_expiry_changes_no_fingerprint_id_or_version() {
+    let text = quillmart_with_expiry();
+    assert!(text.contains("for 7 years") && text.contains("for 90 days"));
+    assert_eq!(fingerprint(&text), fingerprint(QUILLMART));
+    assert_eq!(ids_and_versions(&text), ids_and_versions(QUILLMART));
+}
+
+#[test]
+fn adding_an_expired_arm_changes_only_its_workflows_version() {
+    let arm = "else expired => if id == \"\" => reply 0 |> let n = 1 |> reply n";
+    let text = quillmart_with_expiry().replace(
+        "else sealed => error 409 \"cart_sealed\" \"Another",
+        &format!("{arm} else sealed => error 409 \"cart_sealed\" \"Another"),
+    );
+    assert_eq!(fingerprint(&text), fingerprint(QUILLMART));
+    let ((mut ids, versions), (old_ids, old_versions)) = (ids_and_versions(&text), ids_and_versions(QUILLMART));
+    assert_eq!(ids.len(), old_ids.len() + 2);
+    ids.retain(|id| old_ids.contains(id));
+    assert_eq!(ids, old_ids);
+    let the_arm = |text: &str| {
+        with_source(text, Passes::ALL, |Source { program, .. }| {
+            let arms = program.requests.iter().flat_map(|it| it.flow.all_steps()).flat_map(|step| &step.arms);
+            let expired = arms.filter(|arm| arm.outcome == becalm_ir::Outcome::Expired);
+            Vec::from_iter(expired.flat_map(|arm| arm.flow.all_steps()).map(|step| step.id))
+        })
+    };
+    assert!(the_arm(&text).iter().all(|id| !old_ids.contains(id)), "the arm has taken the id of another step");
+    assert_ne!(versions, old_versions);
+}

@@ -2,6 +2,7 @@
 
 mod accepted;
 mod examples;
+mod expiry;
 mod rejected_coordination;
 mod rejected_disguises;
 mod rejected_growth;

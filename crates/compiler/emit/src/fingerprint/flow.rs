@@ -1,6 +1,6 @@
 //! The digest of a flow. Its steps are always covered, and so are their expressions until a `once` has been passed.
 
-use becalm_ir::{Arm, End, Expr, Flow, Hold, Key, Mark, Merge, Op, PathPart, Pattern, Step, VarId};
+use becalm_ir::{Arm, End, Expr, Flow, Hold, Key, Mark, Merge, Op, Outcome, PathPart, Pattern, Step, VarId};
 
 use super::{Cover, Digester, list, node, text, variant};
 
@@ -48,7 +48,9 @@ impl Digester<'_> {
             self.bound_at.insert(name, position);
             self.variables[name] = list([self.variables[name], operands]);
         }
-        let arms = arms.iter().zip(0..).map(|(Arm { outcome, binds, flow, span: _ }, index)| {
+        let cover = self.cover;
+        let arms = arms.iter().filter(|arm| cover == Cover::Everything || arm.outcome != Outcome::Expired);
+        let arms = arms.zip(0..).map(|(Arm { outcome, binds, flow, span: _ }, index)| {
             let bound = binds.map(|name| self.define(name, node("arm", [position, index])));
             binds.iter().for_each(|&name| self.variables[name] = list([self.variables[name], operands]));
             list([variant(outcome), list(bound), self.flow(flow, in_workflow)])
@@ -85,7 +87,7 @@ impl Digester<'_> {
                 });
                 node("close", [list(close), rest])
             }
-            Op::Once { identity, role, key } => {
+            Op::Once { identity, role, key, kept_for: _ } => {
                 node("once", [text(&self.program.roles[*role].name), self.key(key), self.exprs(identity)])
             }
             Op::Seal { state, key, name } => {

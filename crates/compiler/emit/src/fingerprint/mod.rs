@@ -12,6 +12,7 @@
 //!    it is declared. But a `let` on the way to a `once` is always covered.
 //! 5. The default or the range of a setting that no rule reads.
 //! 6. The `unless` and the `when in doubt` of a service's answer, on which the meaning of no logged response depends.
+//! 7. What expires and when, and the `expired` arms, which only settle holds and answer. Only those arms are in a version.
 //!
 //! Every struct here is taken apart without `..`, and every enum is matched without `_`. So nothing can be added to
 //! `becalm_ir` until someone has decided here whether it may be edited.
@@ -130,7 +131,7 @@ impl<'a> Digester<'a> {
         list(secret.map(|id| text(&self.program.settings[id].name)))
     }
 
-    fn state(&mut self, State { name, table, role, kind, span: _ }: &State) -> u64 {
+    fn state(&mut self, State { name, table, role, kind, expiry: _, span: _ }: &State) -> u64 {
         self.binding = (0, 0);
         let kind = match kind {
             StateKind::Lattice { lattice, limit, seal_note } => {

@@ -46,9 +46,11 @@ impl Units {
 
 impl World<'_> {
     /// Does one thing that no event waits for. Says `false` once there is none: the rules are then at their fixed
-    /// point, and no units are held but by events that are still in flight.
+    /// point, and no units are held but by events that are still in flight. And all that is due has
+    /// expired, unless a seal holds it or the schedule has put it off.
     pub fn work_in_background(&mut self, schedule: &mut dyn Schedule) -> bool {
-        schedule.index(self.tasks.len()).map(|index| self.do_task(index, schedule)).is_some()
+        self.expire_one(schedule)
+            || schedule.index(self.tasks.len()).map(|index| self.do_task(index, schedule)).is_some()
     }
 
     /// Returns a state on which a rule has gone over its budget since it was last returned.
@@ -90,6 +92,7 @@ impl World<'_> {
     pub(super) fn grow(&mut self, address: Address, facts: &Facts, schedule: &mut dyn Schedule) {
         if self.stored_value_mut(&address).grow(facts, schedule) {
             self.changes += 1;
+            self.stamp(&address);
             self.watch(address);
         }
     }

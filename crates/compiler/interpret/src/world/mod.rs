@@ -5,6 +5,7 @@
 //! [`background`].
 
 mod background;
+mod expiry;
 mod parts;
 mod stored_value;
 
@@ -14,6 +15,7 @@ use becalm_ir::{self as ir, StateId, StateKind, StepId};
 
 use crate::{Action, Anomaly, Answer, Context, Event, Facts, Next, Outcome, Resumed, Schedule, Scope, Value};
 use background::Task;
+use expiry::Calendar;
 use parts::InFlight;
 use stored_value::{Phase, StoredValue, UNTOUCHED};
 
@@ -21,10 +23,10 @@ use stored_value::{Phase, StoredValue, UNTOUCHED};
 pub struct World<'p> {
     context: Context<'p>,
     stored_values: BTreeMap<Address, StoredValue>,
-    /// The answer of the first event through a `once`, when it has one.
-    answers: BTreeMap<OnceKey, Option<Answer>>,
-    /// The key of each event that is past its `once` and not yet answered.
-    running: BTreeMap<u64, OnceKey>,
+    answers: BTreeMap<OnceKey, Kept>,
+    /// The key of each event that is past its `once` and not yet answered, and how long its answer will be kept.
+    running: BTreeMap<u64, (OnceKey, Option<ir::Duration>)>,
+    calendar: Calendar,
     /// The step that each event is in the middle of.
     in_flight: BTreeMap<u64, InFlight>,
     tasks: Vec<Task>,
@@ -32,7 +34,7 @@ pub struct World<'p> {
     grown: BTreeSet<Address>,
     /// The states on which a rule has gone over its budget, and that have yet to be reported.
     over_budget: BTreeSet<StateId>,
-    /// How often a key has grown or been unlocked.
+    /// How often a key has grown, been unlocked or gone.
     changes: u64,
     /// Events that read too little to go on, with the count of changes at which they began to. Only another change
     /// makes it worth reading again.
@@ -45,10 +47,31 @@ type Address = (StateId, Value);
 /// The step, key and identity of a `once`.
 type OnceKey = (StepId, Value, Vec<Value>);
 
+/// What a `once` has of the first event that came through it.
+#[derive(Clone, Debug)]
+enum Kept {
+    Running,
+    Answer(Answer),
+    Gone,
+}
+
 impl<'p> World<'p> {
     pub fn new(context: Context<'p>) -> World<'p> {
         let (stored_values, answers, running, in_flight, tasks, grown, over_budget, waiting) = Default::default();
-        World { context, stored_values, answers, running, in_flight, tasks, grown, over_budget, changes: 0, waiting }
+        let (calendar, changes) = Default::default();
+        World {
+            context,
+            stored_values,
+            answers,
+            running,
+            calendar,
+            in_flight,
+            tasks,
+            grown,
+            over_budget,
+            changes,
+            waiting,
+        }
     }
 
     /// Gives the event one turn, and resumes it if that ends its step. `id` tells it from all others that are under
@@ -63,14 +86,16 @@ impl<'p> World<'p> {
             Next::Errored(_) => return self.give_back(id, schedule),
             Next::Answer(_) if self.give_back(id, schedule) => return true,
             Next::Answer(_) => {
-                if let Some(once_key) = self.running.remove(&id) {
-                    self.answers.insert(once_key, event.own_answer().cloned());
+                if let Some((once_key, kept_for)) = self.running.remove(&id) {
+                    let answer = event.own_answer().expect("the event has its answer");
+                    self.answers.insert(once_key.clone(), Kept::Answer(answer.clone()));
+                    self.stamp_answer(once_key, kept_for);
                 }
                 return false;
             }
         };
         let outcome = match action {
-            Action::Once { key, identity, .. } => self.once(id, (step, key.clone(), identity.clone())),
+            Action::Once { key, identity, .. } => self.once(id, event, (step, key.clone(), identity.clone())),
             Action::Seal { .. } if gives_up(event, schedule) => Some(Outcome::Unavailable),
             Action::Seal { state, key } => Some(self.seal((*state, key.clone()))),
             Action::Fold { state, key } => Some(self.fold(event, (*state, key.clone()))),
@@ -99,7 +124,7 @@ impl<'p> World<'p> {
         all.filter(|(_, _, facts)| !facts.is_empty())
     }
 
-    /// What a `read` of the key gives if nothing else is going on.
+    /// What a `read` of the key gives if nothing else is going on. One that is gone has no more than an untouched one.
     pub fn value(&self, state: StateId, key: &Value) -> Value {
         let stored_value = self.stored_value(&(state, key.clone()));
         match &self.context.program.states[state].kind {
@@ -137,12 +162,15 @@ impl<'p> World<'p> {
         true
     }
 
-    fn once(&mut self, id: u64, once_key: OnceKey) -> Option<Outcome> {
-        if let Some(answer) = self.answers.get(&once_key) {
-            return answer.clone().map(Outcome::Repeat);
+    fn once(&mut self, id: u64, event: &Event, once_key: OnceKey) -> Option<Outcome> {
+        match self.answers.get(&once_key) {
+            Some(Kept::Running) => return None,
+            Some(Kept::Answer(answer)) => return Some(Outcome::Repeat(answer.clone())),
+            Some(Kept::Gone) => return Some(Outcome::Expired),
+            None => {}
         }
-        self.answers.insert(once_key.clone(), None);
-        self.running.insert(id, once_key);
+        self.answers.insert(once_key.clone(), Kept::Running);
+        self.running.insert(id, (once_key, event.step().and_then(|step| step.op.kept_for())));
         Some(Outcome::Done)
     }
 
@@ -150,7 +178,9 @@ impl<'p> World<'p> {
         match self.stored_value(&address).phase {
             Phase::Held => Outcome::Busy,
             Phase::Sealed(_) => Outcome::Sealed,
+            Phase::Gone => Outcome::Expired,
             Phase::Open => {
+                self.stamp_if_new(&address);
                 self.stored_value_mut(&address).phase = Phase::Held;
                 Outcome::Value(self.value(address.0, &address.1))
             }
@@ -158,9 +188,13 @@ impl<'p> World<'p> {
     }
 
     fn fold(&mut self, event: &Event, address: Address) -> Outcome {
+        if self.stored_value(&address).phase == Phase::Gone {
+            return Outcome::Expired;
+        }
         let before = self.value(address.0, &address.1);
         if let Ok(after) = event.folded(&before) {
             self.stored_value_mut(&address).folded = Some(after);
+            self.stamp(&address);
         }
         Outcome::Value(before)
     }

@@ -106,10 +106,15 @@ impl World<'_> {
                 step.parts.push(Part::EndRead(address));
             }
             Part::EndRead(address) => step.learn(self.end_read(id, address)),
+            Part::Look(address) if self.stored_value(&address).phase == Phase::Gone => step.learn(Outcome::Expired),
             Part::Look((state, key)) => step.learn(Outcome::Values([(key.clone(), self.value(state, &key))].into())),
             Part::Reserve(units) => self.reserve(step, units),
             Part::Unlock(address, note) => {
+                let is_sealed = note.is_some();
                 self.stored_value_mut(&address).phase = note.map_or(Phase::Open, Phase::Sealed);
+                if is_sealed {
+                    self.stamp(&address);
+                }
                 self.changes += 1;
             }
         }
@@ -136,6 +141,7 @@ impl World<'_> {
         };
         match &self.stored_value(&address).phase {
             Phase::Sealed(note) => Outcome::Final { contents: self.value(*state, key), note: note.clone() },
+            Phase::Gone => Outcome::Expired,
             _ => Outcome::Values([(key.clone(), seen.value(lattice))].into()),
         }
     }
@@ -174,7 +180,7 @@ impl InFlight {
         match (&mut self.outcome, outcome) {
             (Outcome::Values(all), Outcome::Values(one)) => all.extend(one),
             (Outcome::Short(all), Outcome::Short(one)) => all.extend(one),
-            (Outcome::Short(_), Outcome::Busy) | (Outcome::Sealed, Outcome::Full) => {}
+            (Outcome::Short(_), Outcome::Busy) | (Outcome::Sealed, Outcome::Full) | (Outcome::Expired, _) => {}
             (so_far, outcome) => *so_far = outcome,
         }
     }

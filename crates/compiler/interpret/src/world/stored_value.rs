@@ -26,6 +26,8 @@ pub enum Phase {
     Held,
     /// The key is sealed, with this payload.
     Sealed(Value),
+    /// The key has expired. It has no value, and never leaves this phase.
+    Gone,
 }
 
 pub static UNTOUCHED: StoredValue =
@@ -34,6 +36,9 @@ pub static UNTOUCHED: StoredValue =
 impl StoredValue {
     /// Why the key turns these facts away, if it does. One that has them already never does.
     pub fn refusal(&self, facts: &Facts, limit: usize, schedule: &mut dyn Schedule) -> Option<Outcome> {
+        if self.phase == Phase::Gone {
+            return Some(Outcome::Expired);
+        }
         if self.facts.covers(facts) {
             return None;
         }
@@ -54,6 +59,11 @@ impl StoredValue {
             }
         }
         self.facts.merge(facts)
+    }
+
+    pub fn expire(&mut self) {
+        assert!(matches!(self.phase, Phase::Open | Phase::Sealed(_)), "a key goes once, and never while it is held");
+        (self.phase, self.facts, self.folded) = (Phase::Gone, Facts::EMPTY, None);
     }
 
     /// The units that would be free if every hold were released. Unlike a `Counter`, it loses none at the largest

@@ -177,6 +177,8 @@ pub struct Storage {
 pub enum Lifetime {
     FreedBy(&'static str),
     StaysBecause(&'static str),
+    /// The duration as it is written, and from when it counts. A tombstone stays.
+    ExpiresAfter(String),
 }
 
 /// Describes a plan. `source` is the program's text, from which the description quotes lines and keys.
@@ -185,7 +187,7 @@ pub fn explain(plan: &Plan, source: &str) -> Explanation {
     Explanation {
         services: plan.program.services.iter().map(|service| service.name.clone()).collect(),
         roles: roles::describe(plan, &source),
-        storage: storage::describe(plan),
+        storage: storage::describe(plan, &source),
         ..flows::describe(plan, &source)
     }
 }

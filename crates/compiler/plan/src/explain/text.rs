@@ -36,6 +36,7 @@ impl Display for Lifetime {
         match self {
             Lifetime::FreedBy(what) => write!(f, "freed by {what}"),
             Lifetime::StaysBecause(why) => write!(f, "stays, because {why}"),
+            Lifetime::ExpiresAfter(when) => write!(f, "expires after {when}; a tombstone stays"),
         }
     }
 }

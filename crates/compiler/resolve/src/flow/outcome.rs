@@ -36,6 +36,7 @@ impl Possible {
             Outcome::Short => "short",
             Outcome::Unavailable => "unavailable",
             Outcome::Conflict => "conflict",
+            Outcome::Expired => "expired",
             Outcome::Answer(name) => name,
         })
     }
@@ -120,7 +121,15 @@ impl Resolver {
         })
     }
 
+    /// `check` says where an `expired` arm is required, since that depends on the path.
     fn outcomes(&self, op: &Op, after_once: bool) -> Vec<Possible> {
+        let expired = self.program.expiring_state(op).filter(|_| after_once);
+        let expired =
+            expired.map(|_| Possible { required: false, ..Possible::new(Outcome::Expired, "the key is gone") });
+        self.outcomes_of_live_keys(op, after_once).into_iter().chain(expired).collect()
+    }
+
+    fn outcomes_of_live_keys(&self, op: &Op, after_once: bool) -> Vec<Possible> {
         let sealed = || Possible::new(Outcome::Sealed, "the key has been sealed permanently");
         let busy = Possible::new(Outcome::Busy, "other events hold what this one needs");
         let unavailable = Possible::new(Outcome::Unavailable, "most of the key's replicas cannot be reached");
@@ -194,6 +203,9 @@ fn impossible_arm(step: &ast::Step, &Case { arm, word }: &Case, possible: &[Poss
     };
     let error = Diagnostic::new(title, arm.head, label);
     match (&step.op, word) {
+        (op, Some("expired")) if !matches!(op, ast::Op::Call { .. }) => error.explain(
+            "Only a step after `once`, on a state that expires, can have this arm. Elsewhere, what is gone gives 410.",
+        ),
         (ast::Op::Read { .. }, Some("unavailable")) => error
             .explain("Before `once` nothing is held, so a read that cannot be served fails and the client retries."),
         (ast::Op::Read { .. } | ast::Op::Merge(_), Some("sealed")) => {

@@ -41,7 +41,7 @@ impl Resolver {
 
     fn watched(&mut self, state: StateId, name: &Name) -> Resolved<StateId> {
         if let StateKind::Lattice { seal_note: None, .. } = self.program.states[state].kind {
-            return Ok(state);
+            return self.never_expires(state, name, "a rule cannot watch a state that expires").map(|()| state);
         }
         let error = self.unsuited(state, name, "only a lattice that cannot be sealed can be watched");
         self.fail(error.explain("What a rule derives is never taken back, so what it watches must only ever grow."))
@@ -70,10 +70,17 @@ impl Resolver {
         let Op::Merge(written) = &step.op else { return self.fail(not_in_a_rule(step)) };
         let merge = self.merge(written)?;
         if let StateKind::Lattice { limit: None, seal_note: None, .. } = self.program.states[merge.state].kind {
-            return Ok(merge);
+            let title = "a rule cannot merge into a state that expires";
+            return self.never_expires(merge.state, &written.place.name, title).map(|()| merge);
         }
         let error = self.unsuited(merge.state, &written.place.name, "a rule needs a lattice with no limit and no seal");
         self.fail(error.explain("A rule has no client to tell if its merge is turned away."))
+    }
+
+    fn never_expires(&mut self, state: StateId, name: &Name, title: &str) -> Resolved<()> {
+        let Some(expiry) = self.program.states[state].expiry.span() else { return Ok(()) };
+        let error = Diagnostic::new(title, name.span, "").also(expiry, "its keys can go");
+        self.fail(error.explain("What is derived would depend on whether the rule ran before a key went."))
     }
 
     /// A rule's steps have neither arms nor marks.

@@ -56,11 +56,12 @@ impl Resolver {
             ast::Op::Close { place, item, identity, manifest, name } => {
                 self.close(place, item, identity, manifest.as_ref(), name)
             }
-            ast::Op::Once { identity, place } => {
+            ast::Op::Once { identity, place, kept_for } => {
                 let identity = self.all(identity, Self::infer);
+                let kept_for = kept_for.as_ref().map(|duration| self.duration(duration)).transpose();
                 self.no_path(place)?;
                 let role = self.lookup(Kind::Role, &place.name)?;
-                Ok(Op::Once { key: self.key(role, place)?, identity: identity?, role })
+                Ok(Op::Once { key: self.key(role, place)?, identity: identity?, role, kept_for: kept_for? })
             }
             ast::Op::Seal { place, name } => self.seal(place, name),
             ast::Op::Take { amount, place, clauses, name } => self.take(amount, place, clauses, name),

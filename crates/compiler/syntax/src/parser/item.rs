@@ -78,7 +78,9 @@ impl Parser<'_> {
             Ok(Limit { facts, ordered, span: parser.since(limit_start) })
         })?;
         let seal_note = self.after("sealed", |parser| parser.expect("with").and_then(|()| parser.ty()))?;
-        Ok(State { name, role, ty, initial, limit, seal_note, span: self.since(start) })
+        let sealed_for = if seal_note.is_some() { self.after("for", Self::duration)? } else { None };
+        let expires = self.idle_expiry()?;
+        Ok(State { name, role, ty, initial, limit, seal_note, sealed_for, expires, span: self.since(start) })
     }
 
     fn function(&mut self, start: usize) -> Parsed<Function> {

@@ -3,6 +3,7 @@
 //! Indentation has no meaning in a correct program. After an error it is the best guide that there is, so parsing resumes
 //! at the next line that starts with `|>`, or with a word in the first column.
 
+mod expiry;
 mod expr;
 mod item;
 mod step;

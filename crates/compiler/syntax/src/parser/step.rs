@@ -139,7 +139,8 @@ impl Parser<'_> {
             return self
                 .fail(error.hint("write `once id at …`; for one event under each key, let the key be the identity"));
         }
-        Ok(Op::Once { identity: self.separated(Self::expr)?, place: self.place_after("at")? })
+        let (identity, place) = (self.separated(Self::expr)?, self.place_after("at")?);
+        Ok(Op::Once { identity, place, kept_for: self.after("for", Self::duration)? })
     }
 
     fn take(&mut self) -> Parsed<Op> {

@@ -177,7 +177,7 @@ fn constant(program: &Program, expr: &Expr) -> Option<Value> {
 fn onces(flow: &Flow) -> Vec<Once<'_>> {
     let mut found = Vec::new();
     for (index, step) in flow.steps.iter().enumerate() {
-        if let Op::Once { identity, role, key } = &step.op {
+        if let Op::Once { identity, role, key, .. } = &step.op {
             let rest = &flow.steps[index + 1..];
             let in_arms = rest.iter().flat_map(|step| &step.arms).flat_map(|arm| arm.flow.all_steps());
             found.push(Once {

@@ -12,6 +12,8 @@ use super::external::External;
 pub struct Events {
     pub context: Context<'static>,
     world: Mutex<World<'static>>,
+    /// When the world began, by a clock that cannot be set.
+    began: Instant,
     /// Wakes every waiting event, each of which just tries again.
     changed: Notify,
     started: AtomicU64,
@@ -21,7 +23,14 @@ pub struct Events {
 impl Events {
     pub fn new(context: Context<'static>) -> Events {
         let world = Mutex::new(World::new(context));
-        Events { context, world, changed: Notify::new(), started: AtomicU64::new(0), external: External::new() }
+        Events {
+            context,
+            world,
+            began: Instant::now(),
+            changed: Notify::new(),
+            started: AtomicU64::new(0),
+            external: External::new(),
+        }
     }
 
     /// `None` if the event was cut short at the deadline, as it would be at a gateway. Past its `once`, it never is.
@@ -65,7 +74,15 @@ impl Events {
                 eprintln!("a rule is over its budget on a key of `{state}`, so some derived facts are missing");
             }
             let changed = self.changed.notified();
-            if self.world().work_in_background(&mut Chance) { self.pass_the_turn().await } else { changed.await }
+            if self.world().work_in_background(&mut Chance) {
+                self.pass_the_turn().await;
+                continue;
+            }
+            let next_expiry = self.world().next_expiry();
+            match next_expiry {
+                Some(due) => _ = timeout_at(self.began + due, changed).await,
+                None => changed.await,
+            }
         }
     }
 
@@ -75,7 +92,9 @@ impl Events {
     }
 
     fn world(&self) -> MutexGuard<'_, World<'static>> {
-        self.world.lock().expect("the interpreter does not panic")
+        let mut world = self.world.lock().expect("the interpreter does not panic");
+        world.set_time(self.began.elapsed());
+        world
     }
 }
 

@@ -11,6 +11,7 @@ mod cut_responses;
 mod draining;
 #[cfg(target_os = "linux")]
 mod edits;
+mod expiry;
 #[cfg(target_os = "linux")]
 mod exporting;
 mod fleet;

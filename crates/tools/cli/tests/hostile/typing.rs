@@ -129,7 +129,7 @@ impl Scope<'_> {
             }
             Op::If { condition } => self.is(condition, &Type::Bool),
             Op::Merge(merge) => self.merge(merge),
-            Op::Once { identity, role, key } => {
+            Op::Once { identity, role, key, .. } => {
                 self.all(identity);
                 self.is(&key.value, &self.program.roles[*role].key);
             }

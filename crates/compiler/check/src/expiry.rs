@@ -1,0 +1,118 @@
+//! Expiry: it is marked, it shares a key's lock with the seals, and it never leaves a workflow to an operator.
+
+use std::collections::BTreeSet;
+
+use becalm_ir::{Flow, Op, Outcome, Span, Step, VarId};
+use becalm_syntax::Diagnostic;
+
+use crate::Checker;
+use crate::marks::ADD_MARK;
+
+/// What decides, at one point of one path, whether the event can be ended there as by a runtime error.
+#[derive(Clone, Default)]
+struct Path {
+    call: Option<Span>,
+    /// The first step since the `once` that may have changed some state.
+    change: Option<Span>,
+    holds: BTreeSet<VarId>,
+}
+
+impl Checker<'_> {
+    /// Comes after every request has been checked, so that the locks are known.
+    pub(crate) fn expiries(&mut self) {
+        for (id, state) in self.program.states.iter().enumerate() {
+            let Some(span) = state.expiry.span() else { continue };
+            let idle = state.expiry.idle.as_ref();
+            match idle.map(|idle| &idle.ordered) {
+                Some(Some(mark)) => self.reason(mark),
+                Some(None) => self.errors.push(
+                    Diagnostic::new("`expires` depends on arrival order", span, "needs an `ordered` mark")
+                        .explain("A change that comes at the last moment either saves the key, or finds it gone.")
+                        .hint(ADD_MARK),
+                ),
+                None => {}
+            }
+            let Some(lock) = self.locks.get(&id) else { continue };
+            let name = &self.program.roles[lock.role].name;
+            let (label, hint) = match lock.sealed_at() {
+                None => ("under one constant key".to_owned(), "give each seal's `once` the key that is sealed".into()),
+                Some(role) if idle.is_some_and(|idle| idle.role != role) => {
+                    (format!("at `{name}`"), format!("write `at {name}`"))
+                }
+                Some(_) => continue,
+            };
+            let title = format!("the seals and the expiry of `{}` are decided in different places", state.name);
+            let error = Diagnostic::new(title, span, "this is decided by one role's group for each key")
+                .also(lock.first, format!("this seal is decided {label}"))
+                .explain("One group could let a key go while another had sealed it.")
+                .hint(hint);
+            self.errors.push(error);
+        }
+        for request in &self.program.requests {
+            self.expired_arms(&request.flow, Path::default());
+        }
+    }
+
+    fn expired_arms(&mut self, flow: &Flow, mut path: Path) {
+        for step in &flow.steps {
+            // These two have their effect whichever way they are left.
+            match step.op {
+                Op::Call { .. } => _ = path.call.get_or_insert(step.span),
+                Op::Merge(_) if step.op.has_several_keys() => _ = path.change.get_or_insert(step.span),
+                _ => {}
+            }
+            match step.arm(&Outcome::Expired) {
+                Some(arm) => self.only_settles(&arm.flow, arm.span),
+                None => self.may_be_ended(step, &path),
+            }
+            step.arms.iter().for_each(|arm| self.expired_arms(&arm.flow, path.clone()));
+            path.go_on_from(step);
+        }
+    }
+
+    fn may_be_ended(&mut self, step: &Step, path: &Path) {
+        let Some(state) = self.program.expiring_state(&step.op) else { return };
+        let (effect, label) = match (path.call, path.change, path.holds.first()) {
+            (Some(call), ..) => (call, "by then this call has been made".to_owned()),
+            (None, Some(change), Some(&hold)) => {
+                (change, format!("this may have taken effect, and `{}` is still held", self.variable_name(hold)))
+            }
+            _ => return,
+        };
+        let missing = format!("a key of `{}` may have expired", self.state_name(state));
+        let error = Diagnostic::new("this step has no arm for `expired`", step.span, missing)
+            .also(effect, label)
+            .explain("410 would say that nothing was done, so the event would have to wait for an operator.")
+            .hint("add `else expired => …`, which settles what is held and tells the client what was done");
+        self.errors.push(error);
+    }
+
+    /// The fingerprint leaves out an `expired` arm, so nothing in one may concern any other version of the program.
+    fn only_settles(&mut self, flow: &Flow, arm: Span) {
+        let is_allowed = |op: &Op| {
+            matches!(op, Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } | Op::Commit { .. } | Op::Release { .. })
+        };
+        let Some(step) = flow.all_steps().into_iter().find(|step| !is_allowed(&step.op)) else { return };
+        let error = Diagnostic::new("an `expired` arm can only settle holds and answer", step.span, "this does more")
+            .also(Span { end: arm.start + "else".len(), ..arm }, "in this arm")
+            .explain("Such an arm can be added to a program that has data, so it may bring no new use of a state or a service.")
+            .hint("use only `let`, `if`, `commit` and `release` before its answer");
+        self.errors.push(error);
+    }
+}
+
+impl Path {
+    fn go_on_from(&mut self, step: &Step) {
+        match &step.op {
+            Op::Once { .. } => self.change = None,
+            Op::Merge(_) | Op::Fold { .. } => _ = self.change.get_or_insert(step.span),
+            Op::Seal { name, .. } | Op::Take { name, .. } => _ = self.holds.insert(*name),
+            Op::Commit { holds } => {
+                self.change.get_or_insert(step.span);
+                holds.iter().for_each(|(hold, _)| _ = self.holds.remove(&hold.name));
+            }
+            Op::Release { holds } => holds.iter().for_each(|hold| _ = self.holds.remove(&hold.name)),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! How long a program keeps keys and answers.
+//!
+//! Something that has expired is *gone* for good: its key or identity is never used again, and a step that meets it has
+//! the outcome `expired`. Nothing goes before its duration has passed, and anything may go later. A key that nothing has
+//! merged into, folded or sealed does not exist, and so never goes.
+
+use crate::{Mark, Merge, Op, Program, RoleId, SettingId, Span, StateId};
+
+/// What a state says of its keys. With neither part, it keeps them all.
+#[derive(Clone, Debug, Default)]
+pub struct Expiry {
+    pub idle: Option<IdleExpiry>,
+    /// `sealed with Note for 7 years`, counted from the commit of the seal.
+    pub sealed: Option<Duration>,
+}
+
+/// `expires after 30 days at Role ordered "reason"`: a key goes if it is open, and has had no new fact or fold for so long.
+#[derive(Clone, Debug)]
+pub struct IdleExpiry {
+    pub after: Duration,
+    /// The role whose group for the key decides that it goes. It has the state's key type.
+    pub role: RoleId,
+    pub ordered: Option<Mark>,
+    pub span: Span,
+}
+
+/// `30 days` or `setting days`. It is from a second to [`Duration::MAX_SECONDS`], whatever value the setting has.
+#[derive(Clone, Copy, Debug)]
+pub struct Duration {
+    pub count: Count,
+    pub unit: Unit,
+    pub span: Span,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Count {
+    Literal(i64),
+    /// An `Int` with a range.
+    Setting(SettingId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unit {
+    Second,
+    Minute,
+    Hour,
+    Day,
+    /// 366 days, so that no number of years ends before the calendar says so.
+    Year,
+}
+
+impl Duration {
+    pub const MAX_SECONDS: i64 = 100 * Unit::Year.seconds();
+}
+
+impl Unit {
+    pub const ALL: [Unit; 5] = [Unit::Second, Unit::Minute, Unit::Hour, Unit::Day, Unit::Year];
+
+    /// In the singular. A program may add an `s`.
+    pub fn name(self) -> &'static str {
+        match self {
+            Unit::Second => "second",
+            Unit::Minute => "minute",
+            Unit::Hour => "hour",
+            Unit::Day => "day",
+            Unit::Year => "year",
+        }
+    }
+
+    pub const fn seconds(self) -> i64 {
+        match self {
+            Unit::Second => 1,
+            Unit::Minute => 60,
+            Unit::Hour => 3_600,
+            Unit::Day => 86_400,
+            Unit::Year => 366 * 86_400,
+        }
+    }
+}
+
+impl Expiry {
+    /// Where the state says that some of its keys expire, if it does.
+    pub fn span(&self) -> Option<Span> {
+        self.idle.as_ref().map(|idle| idle.span).or(self.sealed.map(|sealed| sealed.span))
+    }
+}
+
+impl Program {
+    /// The state in which this step can meet a key that is gone, if there is one.
+    pub fn expiring_state(&self, op: &Op) -> Option<StateId> {
+        let (Op::Merge(Merge { state, .. })
+        | Op::Read { state, .. }
+        | Op::Close { state, .. }
+        | Op::Seal { state, .. }
+        | Op::Fold { state, .. }) = *op
+        else {
+            return None;
+        };
+        self.states[state].expiry.span().map(|_| state)
+    }
+
+    /// A place where the program says that something expires, if there is any.
+    pub fn first_expiry(&self) -> Option<Span> {
+        let steps = self.requests.iter().flat_map(|request| request.flow.all_steps());
+        let of_answers = steps.filter_map(|step| step.op.kept_for()).map(|duration| duration.span);
+        self.states.iter().filter_map(|state| state.expiry.span()).chain(of_answers).min()
+    }
+}
+
+impl Op {
+    /// How long a `once` keeps each answer, unless that is for ever or this is another step.
+    pub fn kept_for(&self) -> Option<Duration> {
+        if let Op::Once { kept_for, .. } = self { *kept_for } else { None }
+    }
+}

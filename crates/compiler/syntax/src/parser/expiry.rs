@@ -1,0 +1,48 @@
+//! Durations, and the clause by which a state's idle keys expire.
+
+use super::{Parsed, Parser};
+use crate::Diagnostic;
+use crate::ast::{Count, Duration, IdleExpiry};
+use crate::lexer::Kind;
+use becalm_ir::Unit;
+
+impl Parser<'_> {
+    /// The word `expires` is not reserved, so the next item may be the pipeline `expires |> …`.
+    pub(super) fn idle_expiry(&mut self) -> Parsed<Option<IdleExpiry>> {
+        if !self.at("expires") || self.ahead(1).text == "|>" {
+            return Ok(None);
+        }
+        let start = self.advance().span.start;
+        self.expect("after")?;
+        let after = self.duration()?;
+        if !self.eat("at") {
+            let error = self.unexpected("`at`");
+            return self.fail(error.hint("say which role decides that a key goes: `expires after 30 days at Role`"));
+        }
+        let (role, ordered) = (self.name()?, self.mark("ordered")?);
+        if self.peek().kind == Kind::Word
+            && matches!(self.peek().text, "limit" | "sealed")
+            && self.ahead(1).text != "|>"
+        {
+            let error = Diagnostic::new("`expires` comes last in a state", self.peek().span, "move this before it");
+            return self.fail(error);
+        }
+        Ok(Some(IdleExpiry { after, role, ordered, span: self.since(start) }))
+    }
+
+    pub(super) fn duration(&mut self) -> Parsed<Duration> {
+        let start = self.start();
+        let count = match self.peek().kind {
+            Kind::Word => Count::Setting(self.name()?),
+            _ => Count::Literal(self.number("a duration, such as `30 days`")?),
+        };
+        let word = self.peek().text;
+        let Some(unit) = Unit::ALL.into_iter().find(|unit| unit.name() == word.strip_suffix('s').unwrap_or(word))
+        else {
+            let error = self.unexpected("seconds, minutes, hours, days or years");
+            return self.fail(error.hint("a duration is a whole number or the name of a setting, and then its unit"));
+        };
+        self.advance();
+        Ok(Duration { count, unit, span: self.since(start) })
+    }
+}
