@@ -8,7 +8,7 @@ use crate::leader::Leader;
 use crate::storage::Record;
 use crate::stored::record::Rollback;
 use crate::wire::Header;
-use crate::{Status, Time};
+use crate::{MILLISECOND, Status, Time};
 
 impl StorageNode {
     pub fn header(&self, env: &Env) -> Header {
@@ -98,6 +98,7 @@ impl StorageNode {
         status.data_missing = self.is_waiting();
         status.another_history = self.lifecycle.has_another_history(now, &progress);
         status.gauges.push(("founded_at_seconds".into(), self.lifecycle.identity.founding.seconds));
+        status.gauges.push(("sure_time_milliseconds".into(), env.clocks.sure.passed() / MILLISECOND));
         status.held = env.held.filter(|_| !self.is_waiting());
         status.runs_workflows = self.program.has_workflows_at(&env.config.layout, env.config.node);
         status.served_after_rollback = self.lifecycle.rollback == Rollback::Exposed;

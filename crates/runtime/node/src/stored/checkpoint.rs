@@ -32,6 +32,8 @@ pub enum Meta {
     Rollback,
     /// A [`SavedSweep`] of the reservations. It is present only with [`Meta::HasReservations`].
     PromotionSweep,
+    /// Data that lacks this has counted no time.
+    SureTime,
 }
 
 impl Meta {
@@ -46,6 +48,7 @@ impl Meta {
             Meta::Held => 66,
             Meta::Rollback => 70,
             Meta::PromotionSweep => 71,
+            Meta::SureTime => 72,
             Meta::Digests(part) => 128 + part,
         };
         [Space::Meta as u8, tag]

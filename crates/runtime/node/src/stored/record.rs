@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::key::Hashes;
 use super::raft::{LogEnd, RaftEntry, RaftHardState, SnapshotMeta};
 use super::{ClockReadings, ClockState, Entries, Founding, Incarnations, LastSeen, PerGroup, Phase};
-use crate::{Bytes, FactsRef, Incarnation, NodeId, Position, Term};
+use crate::{Bytes, FactsRef, Incarnation, Micros, NodeId, Position, Term};
 
 /// A record of the log. Each says what changed, not what was asked, so that replay needs no judgement.
 #[derive(Serialize, Deserialize)]
@@ -40,6 +40,8 @@ pub enum Record<'a> {
     /// How far a peer's log is known to have got. See [`crate::last_seen`].
     Seen(NodeId, LastSeen),
     Rollback(Rollback),
+    /// The time that has surely passed for this data. See [`crate::clocks::SureTime`].
+    SureTime(Micros),
 }
 
 /// What a replica knows of having served with data that was rolled back.
