@@ -236,4 +236,4 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 437 | [After a forced recovery, a checkout of a sealed cart was told `contended`](437-contended-for-a-sealed-cart.md) | **Partly open** |
 | 450 | [A take of which half a snapshot had kept a part passed for remembered](450-half-a-hold-passes-for-whole.md) | Fixed |
 | 451 | [A repeated take was told that it held counters which half a snapshot had dropped](451-repeated-take-passes-for-held.md) | Fixed |
-| 480 | [Sure time counts late packets](480-sure-time-counts-late-packets.md) | **Open** |
+| 480 | [Sure time counted late packets](480-sure-time-counts-late-packets.md) | Fixed |

@@ -84,17 +84,22 @@ mod tests {
     fn the_quiet_time_of_a_workflows_last_call_does_not_count_for_its_next() {
         let (mut quiet, mut time) = (QuietTimes::new(0), SureTime::default());
         let workflow = WorkflowId { number: crate::WorkflowNumber(1), partition: 0 };
+        let hear = |time: &mut SureTime, step: u64| {
+            let now = Time(step * 300 * MILLISECOND);
+            time.handle_echo(now, 1, now);
+            time.handle_reading(now, 1, now);
+        };
         quiet.note_halt(workflow);
         quiet.note_commit(workflow, 1);
         quiet.advance(&time, SECOND, |_| true);
         quiet.note_halt(workflow);
         quiet.note_commit(workflow, 2);
-        (0..10).map(|step| Time(step * 300 * MILLISECOND)).for_each(|now| time.handle_reading(now, 1, now));
+        (0..10).for_each(|step| hear(&mut time, step));
         quiet.advance(&time, SECOND, |index| index < 2);
         assert_eq!(quiet.left(workflow, &time), None);
         quiet.advance(&time, SECOND, |_| true);
         assert!(quiet.left(workflow, &time) >= Some(SECOND));
-        (10..20).map(|step| Time(step * 300 * MILLISECOND)).for_each(|now| time.handle_reading(now, 1, now));
+        (10..20).for_each(|step| hear(&mut time, step));
         quiet.advance(&time, SECOND, |_| true);
         assert!(quiet.left(workflow, &time) == Some(0) && quiet.halts.is_empty());
     }

@@ -48,7 +48,7 @@ impl Meta {
             Meta::Held => 66,
             Meta::Rollback => 70,
             Meta::PromotionSweep => 71,
-            Meta::SureTime => 72,
+            Meta::SureTime => 73,
             Meta::Digests(part) => 128 + part,
         };
         [Space::Meta as u8, tag]

@@ -1,6 +1,6 @@
 //! A replica's sure time outlasts restarts, and is never fast, whatever one clock says and whichever disk it has.
 
-use becalm_node::{MILLISECOND, Micros, NodeId, SECOND};
+use becalm_node::{Input, MILLISECOND, Micros, NodeId, SECOND};
 
 use crate::cluster::{Cluster, Data, FLOWS, SETS};
 
@@ -150,10 +150,39 @@ fn old_packets_that_come_again_add_no_sure_time_even_to_a_replica_with_a_fast_cl
     let mut cluster = Cluster::new();
     cluster.wait(60 * SECOND);
     let old = Vec::from_iter(cluster.history.iter().filter(|(_, to, _)| *to == SETS[0]).cloned());
-    gains(&mut cluster, SETS, |cluster| {
-        for (from, to, bytes) in &old {
-            *cluster.fast.entry(*to).or_default() += 300 * MILLISECOND;
-            cluster.input(*to, becalm_node::Input::Packet { from: *from, bytes });
-        }
-    });
+    gains(&mut cluster, SETS, |cluster| deliver_to_a_fast_clock(cluster, old));
+}
+
+/// The receiver's clock leaps before each packet, and no true time passes.
+fn deliver_to_a_fast_clock(cluster: &mut Cluster, packets: Vec<(NodeId, NodeId, Vec<u8>)>) {
+    assert!(packets.len() > 100);
+    for (from, to, bytes) in &packets {
+        *cluster.fast.entry(*to).or_default() += 300 * MILLISECOND;
+        cluster.input(*to, Input::Packet { from: *from, bytes });
+    }
+}
+
+#[test]
+fn a_fast_clock_does_not_count_again_by_one_peers_late_packets_what_it_has_counted_by_the_others() {
+    for late in [SETS[1], SETS[2]] {
+        let gains = gains(&mut Cluster::new(), SETS, |cluster| {
+            cluster.disconnect(&[late], &[SETS[0]]);
+            cluster.wait(60 * SECOND);
+            let backlog = std::mem::take(&mut cluster.lost);
+            deliver_to_a_fast_clock(cluster, backlog);
+        });
+        assert_each_gained(gains, 57);
+    }
+}
+
+#[test]
+fn a_fast_clock_counts_only_a_few_steps_from_before_a_wait_began_when_a_backlog_of_packets_comes() {
+    let mut cluster = Cluster::new();
+    cluster.wait(5 * SECOND);
+    cluster.disconnect(&SETS[1..], &[SETS[0]]);
+    cluster.wait(60 * SECOND);
+    let (before, backlog) = (sure(&cluster, SETS[0]), std::mem::take(&mut cluster.lost));
+    deliver_to_a_fast_clock(&mut cluster, backlog);
+    let gain = sure(&cluster, SETS[0]) - before;
+    assert!(gain <= 7 * ONE_STEP, "gained {gain} µs in no time");
 }
