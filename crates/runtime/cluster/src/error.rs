@@ -18,6 +18,10 @@ pub enum Error {
     BadName(String),
     #[error("two {kind}s are named `{name}`")]
     Repeated { kind: &'static str, name: String },
+    #[error("the map is of the cluster `{map}`, and the cluster file of `{file}`")]
+    AnotherMap { map: String, file: String },
+    #[error("the map is of a program with other roles")]
+    MapOfOtherRoles,
     #[error("the cluster file has no node `{0}`")]
     UnknownNode(String),
     #[error("node `{node}` is on the machine `{machine}`, which the file does not list")]

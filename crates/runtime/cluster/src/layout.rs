@@ -15,6 +15,9 @@ impl Cluster {
     pub fn layout_of(&self, schema: &Schema, seed: u64) -> Result<Layout, Error> {
         let roles: Vec<_> = schema.roles.iter().map(|role| (role.name, role.replicas)).collect();
         let layout = self.layout(&roles)?;
+        if self.map.is_some() {
+            return Ok(Layout { seed, ..layout });
+        }
         let groups = |tier| if schema.is_any_coordinated(layout.roles_in(tier)) { self.groups() } else { 1 };
         Ok(Layout::new(layout.version, seed, layout.tiers.clone(), layout.nodes, groups)
             .with_roles_in(layout.tier_of.clone()))
@@ -27,6 +30,12 @@ impl Cluster {
     ///
     /// This says which nodes are in each shard. To place keys, use [`Cluster::layout_of`].
     pub fn layout(&self, roles: &[(&str, usize)]) -> Result<Layout, Error> {
+        if let Some(map) = &self.map {
+            let node_of = |tier: TierId| &self.nodes[map.first.tiers[usize::from(tier)][0][0] as usize];
+            let fits = roles.len() == map.first.tier_of.len()
+                && roles.iter().zip(&map.first.tier_of).all(|((role, _), &tier)| node_of(tier).has_role(role));
+            return if fits { Ok(map.layout()) } else { Err(Error::MapOfOtherRoles) };
+        }
         let tiers = Tier::all(roles, self.nodes.iter().map(|node| node.role.as_str()))?;
         let known = || roles.iter().map(|&(name, _)| name).chain([GATEWAY, HUB]);
         if let Some(node) = self.nodes.iter().find(|node| !known().any(|role| node.has_role(role))) {

@@ -55,6 +55,8 @@ mod folder;
 mod https;
 mod hubs;
 mod layout;
+mod map;
+mod orders;
 mod secrets;
 mod setting;
 mod shape;
@@ -69,6 +71,7 @@ mod validate;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use becalm_node::NodeId;
@@ -81,6 +84,8 @@ pub use fingerprint::differences;
 pub use folder::own_folder;
 pub use https::Https;
 pub use hubs::suggested_hubs;
+pub use map::{Duty, Generation, Goal, MAP_FILE, Map, Member, Move, OpenRecut, Target, Verdict, replace_durably};
+pub use orders::{Handover, Order, Standing};
 pub use secrets::{AdminAnswer, AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
 pub use setting::SettingValue;
 pub use shape::{DEFAULT_FRONTS, DEFAULT_GROUPS, Fronts};
@@ -140,6 +145,9 @@ pub struct Cluster {
     /// tight limit. See `journal/real-machines.md`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub through_hubs: Vec<[String; 2]>,
+    /// The port of each machine's agent, if not 6999.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub agent_port: Option<u16>,
     /// The file of [`Secrets`], if it is not [`SECRETS_FILE`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub secrets: Option<PathBuf>,
@@ -171,6 +179,9 @@ pub struct Cluster {
     /// A node's place in this list is its id, so new gateways and hubs go at the end.
     #[serde(rename = "node")]
     pub nodes: Vec<Node>,
+    /// The map that `machines` and `nodes` were taken from, if they are not the file's.
+    #[serde(skip)]
+    pub map: Option<Arc<Map>>,
 }
 
 /// What fails as one. Machines may share an address, as they do when one computer stands in for many.
@@ -183,7 +194,7 @@ pub struct Machine {
     pub zone: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Node {
     pub name: String,
@@ -204,11 +215,32 @@ pub struct Node {
     /// busy. Set it when some hubs are full while others idle. See `journal/real-machines.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub serves: Option<String>,
+    /// Only a [`Map`] sets this and the next.
+    #[serde(default, skip_serializing_if = "Generation::is_of_the_file")]
+    pub generation: Generation,
+    /// Whether the node has left the cluster. It stays in the list, since no id is used twice.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_retired: bool,
 }
 
 impl Cluster {
-    /// Reads and validates a file. Relative paths in it are taken from its folder.
+    /// Reads a cluster file, and follows the map beside it if there is one.
     pub fn load(path: &Path) -> Result<Cluster, Error> {
+        Cluster::load_with_map(path, &Cluster::map_beside(path))
+    }
+
+    pub fn map_beside(path: &Path) -> PathBuf {
+        path.with_extension("map")
+    }
+
+    /// Reads a cluster file, and follows the map in the file `map` if that exists.
+    pub fn load_with_map(path: &Path, map: &Path) -> Result<Cluster, Error> {
+        let cluster = Cluster::load_file(path)?;
+        Map::load(map)?.map_or(Ok(cluster.clone()), |map| cluster.following(map.into()))
+    }
+
+    /// Reads and validates a file. Relative paths in it are taken from its folder.
+    pub fn load_file(path: &Path) -> Result<Cluster, Error> {
         let text = std::fs::read_to_string(path).map_err(|source| Error::Read { path: path.into(), source })?;
         let mut cluster = Cluster::parse(&text)?;
         let folder = path.parent().unwrap_or(Path::new(""));
@@ -268,15 +300,26 @@ impl Node {
     }
 
     pub fn is_front(&self) -> bool {
-        self.keeps_data() && self.http.is_some()
+        self.has_disk() && self.http.is_some()
     }
 
     pub fn is_hub(&self) -> bool {
         self.has_role(HUB)
     }
 
+    /// Whether the node is a replica of a shard that has not been retired.
     pub fn keeps_data(&self) -> bool {
+        self.has_disk() && !self.is_retired
+    }
+
+    /// Whether the node needs a data folder to start.
+    pub fn has_disk(&self) -> bool {
         !self.is_gateway() && !self.is_hub()
+    }
+
+    /// The name of the certificate that the node shows, and of its files. A node that the map has placed shows its machine's.
+    pub fn certificate(&self) -> String {
+        if self.generation.is_of_the_file() { self.name.clone() } else { machine_certificate(&self.machine) }
     }
 
     /// The name of the binary that it runs.
@@ -296,6 +339,11 @@ impl Node {
 /// has an authority of its own, so the node's name is enough.
 pub fn certificate_name(node: &str) -> String {
     format!("{node}.becalm.internal")
+}
+
+/// The name of a machine's certificate, which its agent shows. No node's name has a dot.
+pub fn machine_certificate(machine: &str) -> String {
+    format!("{machine}.machine")
 }
 
 /// What the binary of a role, or of the gateway, is called by whatever builds, packs or starts it.

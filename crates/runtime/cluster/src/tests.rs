@@ -21,7 +21,7 @@ fn cluster(places: &[(&str, &str)]) -> Cluster {
             peer_port: 7000 + n,
             admin_port: 8000 + n,
             http: None,
-            serves: None,
+            ..Default::default()
         });
     }
     cluster

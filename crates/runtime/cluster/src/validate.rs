@@ -27,7 +27,7 @@ impl Cluster {
             let Some(machine) = self.machines.iter().find(|machine| machine.name == node.machine) else {
                 return Err(Error::UnknownMachine { node: node.name.clone(), machine: node.machine.clone() });
             };
-            for endpoint in endpoints(node, machine)? {
+            for endpoint in endpoints(node, machine)?.into_iter().filter(|_| !node.is_retired) {
                 if let Some(first) = listeners.insert(endpoint.clone(), &node.name) {
                     return Err(Error::PortTaken { first: first.clone(), second: node.name.clone(), endpoint });
                 }

@@ -5,6 +5,7 @@
 mod access;
 mod export;
 mod guard;
+mod orders;
 mod reconcile;
 
 use std::cell::OnceCell;
@@ -24,6 +25,7 @@ use crate::peers::Peers;
 use crate::setup::NodeSetup;
 use access::Access;
 use guard::Guard;
+use orders::Orders;
 
 /// The node does nothing else while it makes a page, and may read each workflow from its store.
 const WORKFLOWS_PER_PAGE: usize = 256;
@@ -34,8 +36,9 @@ pub struct Admin {
     pub server: Server,
     access: Access,
     guard: Guard,
-    /// The digests of the cluster's identity and of its replicas' addresses, for each status.
-    digests: (u64, u64),
+    pub orders: Orders,
+    /// The digest of the cluster's identity, for each status.
+    identity: u64,
 }
 
 /// The body of `POST /resolve`: the answer that the external service would have given.
@@ -92,12 +95,12 @@ impl Admin {
         let server = Server::listen(setup.address(setup.node().admin_port), limits, registry, Source::Admin)?;
         let mut server = server.closed_to_pages(&setup.cluster.machine_of(setup.node()).address);
         if let Some(folder) = &setup.cluster.tls {
-            let file = |extension| folder.join(format!("{}.{extension}", setup.node().name));
+            let file = |extension| folder.join(format!("{}.{extension}", setup.node().certificate()));
             server = server.with_optional_tls(&Https { certificate: file("pem"), key: file("key") })?;
         }
         let access = Access::new(setup.secrets.admin_key.clone());
         let guard = Guard::new(setup.secrets.admin_key.clone(), setup.node().name.clone());
-        Ok(Admin { server, access, guard, digests: (setup.cluster_identity.digest(), setup.digest_of_addresses()) })
+        Ok(Admin { server, access, guard, orders: Orders::new(setup), identity: setup.cluster_identity.digest() })
     }
 
     /// A hub has no node, and is ready as soon as it listens.
@@ -110,10 +113,11 @@ impl Admin {
         shed: u64,
         disk: Option<&Disk>,
     ) {
+        let digests = (self.identity, self.orders.addresses);
         let status = |node: Option<&Node>| {
             let of_hub = || Status { ready: true, quiescent: true, ..Status::default() };
             let mut status = node.map_or_else(of_hub, |node| node.status(now));
-            (status.identity, status.addresses) = self.digests;
+            (status.identity, status.addresses) = digests;
             status.counters.extend(peers.counts().named().map(|(name, count)| (name.into(), count)));
             let (cpu, peak_memory) = os::usage();
             status.counters.extend([("cpu_microseconds".into(), cpu), ("requests_shed".into(), shed)]);
@@ -136,6 +140,9 @@ impl Admin {
                 ("GET", "/status") => {
                     let body = serde_json::to_vec(&status(node.as_deref())).expect("plain data");
                     self.guard.sign(&request, Response::json(200, body))
+                }
+                _ if let Some(answer) = self.orders.answer(now, node.as_deref(), &request) => {
+                    self.guard.sign(&request, answer)
                 }
                 _ => self.guard.sign(&request, command(now, node.as_deref_mut(), &request)),
             })

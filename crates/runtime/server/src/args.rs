@@ -10,6 +10,7 @@ pub const USAGE: &str = "\
 Runs one node of a Becalm cluster.
 
   --cluster FILE   the cluster file
+  --map FILE       the machine's copy of the map, if that is not beside the cluster file
   --name NODE      which of its nodes this is
   --data DIR       where the node keeps its data (not for gateways or hubs)
   --anchor FILE    a small file outside DIR, which exposes old data (not for gateways or hubs)
@@ -22,6 +23,7 @@ Logs go to standard error, as JSON if BECALM_LOG=json.";
 #[derive(Default)]
 pub struct Args {
     pub cluster: PathBuf,
+    pub map: Option<PathBuf>,
     pub name: String,
     pub data: Option<PathBuf>,
     pub anchor: Option<PathBuf>,
@@ -35,6 +37,7 @@ impl Args {
         while let Some(arg) = parser.next()? {
             match arg {
                 Long("cluster") => args.cluster = parser.value()?.into(),
+                Long("map") => args.map = Some(parser.value()?.into()),
                 Long("name") => args.name = parser.value()?.string()?,
                 Long("data") => args.data = Some(parser.value()?.into()),
                 Long("anchor") => args.anchor = Some(parser.value()?.into()),

@@ -6,6 +6,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use anyhow::Result;
+use becalm_cluster::Order;
 use mio::{Events, Poll};
 
 use crate::admin::Admin;
@@ -30,6 +31,13 @@ pub fn run(setup: &NodeSetup) -> Result<Infallible> {
         peers.receive(began, poll.registry(), &mut |_, _| {});
         peers.flush(began, poll.registry());
         admin.serve(began, poll.registry(), None, &peers, 0, None);
+        for order in std::mem::take(&mut admin.orders.queue) {
+            match order {
+                Order::Follow(path) => _ = admin.orders.follow(&path, &mut peers),
+                Order::Stop => os::exit(),
+                _ => {}
+            }
+        }
 
         let mut now = clock.now();
         let mut intake = Intake::default();

@@ -36,6 +36,7 @@ use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::prelude::*;
 
 use crate::args::Args;
+pub use crate::disk::image;
 use crate::driver::Driver;
 use crate::setup::NodeSetup;
 
@@ -63,9 +64,10 @@ pub fn main(program: &'static Program, openapi: &[&'static str]) -> ExitCode {
     tracing::info!("becalm {}", Release::this());
     os::exit_on_signals();
     allocator::reuse_freed_blocks();
-    let Err(error) = NodeSetup::find(program, &args).and_then(|setup| match setup.node().is_hub() {
-        true => hub::run(&setup),
-        false => Driver::start(&setup, &args, openapi.get(setup.served).copied())?.run(),
+    let setup = NodeSetup::find(program, &args).map(|setup| &*Box::leak(Box::new(setup)));
+    let Err(error) = setup.and_then(|setup| match setup.node().is_hub() {
+        true => hub::run(setup),
+        false => Driver::start(setup, &args, openapi.get(setup.served).copied())?.run(),
     });
     tracing::error!(node = %args.name, "{error:#}");
     ExitCode::FAILURE

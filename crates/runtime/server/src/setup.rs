@@ -27,7 +27,7 @@ pub struct NodeSetup {
     pub ip: IpAddr,
     pub memory: usize,
     pub cluster_identity: ClusterIdentity,
-    layout: Arc<Layout>,
+    pub layout: Arc<Layout>,
     settings: Vec<Vec<String>>,
     /// Which of [`Program::versions`] gateways and fronts serve.
     pub served: usize,
@@ -59,7 +59,8 @@ pub struct ClusterIdentity {
 impl NodeSetup {
     pub fn find(program: &'static Program, args: &Args) -> Result<NodeSetup> {
         let schema = program.schema;
-        let cluster = Cluster::load(&args.cluster)?;
+        let map = args.map.clone().unwrap_or(Cluster::map_beside(&args.cluster));
+        let cluster = Cluster::load_with_map(&args.cluster, &map)?;
         let id = cluster.node_id(&args.name)?;
         let node = &cluster.nodes[id as usize];
         let role = match program.part {
@@ -80,12 +81,13 @@ impl NodeSetup {
         let layout = Arc::new(cluster.layout_of(schema, secrets.hash_seed)?);
         let versions: Vec<_> = program.versions().map(|it| it.schema).collect();
         let (served, settings) = (cluster.served(&versions)?, cluster.resolve_settings(&versions)?);
+        let first = cluster.map.as_ref().map_or(&*layout, |map| &map.first);
         let cluster_identity = ClusterIdentity {
             format: WIRE,
             cluster: cluster.name.clone(),
-            layout_version: layout.version,
-            groups: layout.shards().map(|shard| layout.groups(shard).count()).max().unwrap_or(1),
-            shards: digest_of_shards(&layout),
+            layout_version: first.version,
+            groups: first.shards().map(|shard| first.groups(shard).count()).max().unwrap_or(1),
+            shards: digest_of_shards(first),
             seed: secrets.seed_fingerprint(),
             ..ClusterIdentity::of_program(schema, &settings[0])
         };
@@ -110,23 +112,11 @@ impl NodeSetup {
         &self.cluster.nodes[self.id as usize]
     }
 
-    /// The replicas of this node's shard, if it is in one.
-    pub fn shard(&self) -> &[NodeId] {
-        self.layout.shard_and_index(self.id).map_or(&[], |(shard, _)| self.layout.replicas(shard))
-    }
-
     /// What this node, which must be a replica, keeps.
     pub fn share(&self) -> Share {
         let (shard, replica_index) = self.layout.shard_and_index(self.id).expect("a node with a disk is in a shard");
         let partitions = self.layout.groups(shard).map(|(_, partitions)| partitions).reduce(|a, b| a.start..b.end);
         Share { partitions: partitions.expect("a shard has a group"), replica_index }
-    }
-
-    /// Gateways and hubs are left out. They may be added while the cluster runs, and no request needs one to be dialed.
-    pub fn digest_of_addresses(&self) -> u64 {
-        let replicas = self.cluster.nodes.iter().filter(|node| node.keeps_data());
-        let endpoints: Vec<_> = replicas.map(|node| self.cluster.machine_of(node).endpoint(node.peer_port)).collect();
-        xxh3_64(endpoints.join(" ").as_bytes())
     }
 
     pub fn address(&self, port: u16) -> SocketAddr {
@@ -163,7 +153,14 @@ impl NodeSetup {
             node: self.id,
             layout: self.layout.clone(),
             near: self.cluster.near(self.id),
-            hubs: self.cluster.nodes.iter().zip(0..).filter(|(node, _)| node.is_hub()).map(|(_, id)| id).collect(),
+            hubs: self
+                .cluster
+                .nodes
+                .iter()
+                .zip(0..)
+                .filter(|(node, _)| node.is_hub() || node.is_retired)
+                .map(|(_, id)| id)
+                .collect(),
             cluster: self.cluster.name.clone(),
             settings: self.settings.clone(),
             bare_addresses: data.map(|data| self.bare_addresses(data)).unwrap_or_default(),
@@ -234,6 +231,13 @@ impl ClusterIdentity {
             return None;
         })
     }
+}
+
+/// Gateways and hubs are left out. They may be added while the cluster runs, and no request needs one to be dialed.
+pub fn digest_of_addresses(cluster: &Cluster) -> u64 {
+    let replicas = cluster.nodes.iter().filter(|node| node.keeps_data());
+    let endpoints: Vec<_> = replicas.map(|node| cluster.machine_of(node).endpoint(node.peer_port)).collect();
+    xxh3_64(endpoints.join(" ").as_bytes())
 }
 
 /// Data folders have this digest. Roles that have a tier each add nothing to it.

@@ -27,6 +27,12 @@ impl SyncInterval {
         self.batches.push((anchor, batch));
     }
 
+    /// Takes the batches that are held, whether or not they are due.
+    pub fn take_all(&mut self) -> Option<Vec<(Anchor, Vec<u8>)>> {
+        (self.bytes, self.iterations) = (0, 0);
+        Some(std::mem::take(&mut self.batches)).filter(|batches| !batches.is_empty())
+    }
+
     /// When [`SyncInterval::take_due`] will next return batches, if no more are held meanwhile.
     pub fn next_iteration(&self) -> Time {
         if self.batches.is_empty() { Time::MAX } else { self.earliest }

@@ -94,6 +94,8 @@ pub fn run(args: Args) -> Result<()> {
     let list = std::fs::read_to_string(&args.machines);
     let secrets = args.out.with_extension("secrets");
     let mut cluster = Cluster {
+        agent_port: None,
+        map: None,
         name: becalm_launch::new_cluster_name(loaded.to_emit().name)?,
         version: 1,
         groups: args.shape.groups.or(Some(DEFAULT_GROUPS)),

@@ -180,7 +180,7 @@ pub fn place(
                 peer_port,
                 admin_port,
                 http,
-                serves: None,
+                ..Default::default()
             });
         }
     }

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use becalm_cluster::{AdminAnswer, AdminRequest, Cluster, Key, Node, nonce};
-use becalm_node::{Release, ResolveRefusal, Status};
+use becalm_cluster::{AdminAnswer, AdminRequest, Cluster, Key, Node, Order, Standing, nonce};
+use becalm_node::{Layout, Release, ResolveRefusal, Status};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -144,6 +144,25 @@ impl<'a> Admin<'a> {
 
     /// Signs the request, and gives the body of a successful response that the node has signed.
     pub(crate) fn send(&self, node: &Node, method: &str, target: &str, body: &[u8]) -> Result<Vec<u8>> {
+        ensure!(!node.is_retired, "it has left the cluster");
+        self.send_even_if_retired(node, method, target, body)
+    }
+
+    /// Gives a node of this machine an order of its agent's.
+    pub fn order(&self, node: &Node, order: &Order) -> Result<()> {
+        self.send_even_if_retired(node, "POST", "/order", &serde_json::to_vec(order)?).map(drop)
+    }
+
+    pub fn standing(&self, node: &Node) -> Result<Standing> {
+        Ok(serde_json::from_slice(&self.send_even_if_retired(node, "GET", "/standing", b"")?)?)
+    }
+
+    /// The layout that a node runs with, without its seed.
+    pub fn layout(&self, node: &Node) -> Result<Layout> {
+        self.get(node, "/layout")
+    }
+
+    fn send_even_if_retired(&self, node: &Node, method: &str, target: &str, body: &[u8]) -> Result<Vec<u8>> {
         let (deadline, mut refused) = (Instant::now() + CONTENTION_LIMIT, None);
         let mut repeats = 0;
         loop {

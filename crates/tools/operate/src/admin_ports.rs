@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use becalm_cluster::{Cluster, Node, certificate_name};
+use becalm_cluster::{Cluster, Machine, Node, certificate_name};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -24,9 +24,9 @@ pub struct AdminPorts<'a> {
     agent: Agent,
 }
 
-/// The address and port of each admin port, by the name in its node's certificate.
+/// The machine that shows each certificate, by the name in that.
 #[derive(Debug)]
-struct Endpoints(HashMap<String, String>);
+struct Endpoints(HashMap<String, Machine>);
 
 impl<'a> AdminPorts<'a> {
     pub fn new(cluster: &'a Cluster, timeout: Duration) -> Result<AdminPorts<'a>> {
@@ -35,7 +35,8 @@ impl<'a> AdminPorts<'a> {
         if let Some(folder) = &cluster.tls {
             config = config.tls_config(trusting(&folder.join("ca.pem"))?);
         }
-        let endpoints = cluster.nodes.iter().map(|node| (certificate_name(&node.name), endpoint(cluster, node)));
+        let endpoints =
+            cluster.nodes.iter().map(|node| (certificate_name(&node.certificate()), cluster.machine_of(node).clone()));
         let agent = Agent::with_parts(config.build(), DefaultConnector::new(), Endpoints(endpoints.collect()));
         Ok(AdminPorts { cluster, agent })
     }
@@ -49,7 +50,7 @@ impl<'a> AdminPorts<'a> {
         body: &[u8],
     ) -> Result<Response<Body>> {
         let scheme = if self.cluster.tls.is_some() { "https" } else { "http" };
-        let uri = format!("{scheme}://{}{target}", certificate_name(&node.name));
+        let uri = format!("{scheme}://{}:{}{target}", certificate_name(&node.certificate()), node.admin_port);
         let request = Request::builder().method(method).uri(uri).header("Host", endpoint(self.cluster, node));
         let request = authorization.into_iter().fold(request, |request, value| request.header("Authorization", value));
         Ok(self.agent.run(request.body(body)?)?)
@@ -58,7 +59,8 @@ impl<'a> AdminPorts<'a> {
 
 impl Resolver for Endpoints {
     fn resolve(&self, uri: &Uri, config: &Config, timeout: NextTimeout) -> Result<ResolvedSocketAddrs, ureq::Error> {
-        let endpoint = uri.host().and_then(|name| self.0.get(name)).ok_or(ureq::Error::HostNotFound)?;
+        let machine = uri.host().and_then(|name| self.0.get(name)).ok_or(ureq::Error::HostNotFound)?;
+        let endpoint = machine.endpoint(uri.port_u16().unwrap_or_default());
         let uri = format!("http://{endpoint}").parse().map_err(|_| ureq::Error::BadUri(endpoint.clone()))?;
         DefaultResolver::default().resolve(&uri, config, timeout)
     }

@@ -112,7 +112,7 @@ impl Load {
             peer_port: port(ports.first, 2 * self.nodes)?,
             admin_port: port(ports.first, 2 * self.nodes + 1)?,
             http: serves_http.then_some(http),
-            serves: None,
+            ..Default::default()
         };
         self.nodes += 1;
         self.http_ports += usize::from(serves_http);

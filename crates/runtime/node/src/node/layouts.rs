@@ -11,8 +11,8 @@ impl Node {
         self.env.newer_layout.map(|(_, node)| node)
     }
 
-    /// Notes the version in a packet's header. Among nodes with equal versions, the last to speak is the likeliest to be up.
-    pub(super) fn note_layout_of(&mut self, node: NodeId, version: u64) {
+    /// Notes the version in a packet's header, or in a link's handshake. Among nodes with equal versions, the last to speak is the likeliest to be up.
+    pub fn note_layout_of(&mut self, node: NodeId, version: u64) {
         if version > self.env.config.layout.version && self.env.newer_layout.is_none_or(|known| version >= known.0) {
             self.env.newer_layout = Some((version, node));
         }

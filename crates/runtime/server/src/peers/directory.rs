@@ -4,8 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, mpsc};
 
-use becalm_cluster::Key;
-use becalm_node::NodeId;
+use becalm_cluster::{Cluster, Generation, Key};
+use becalm_node::{Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::refusal;
@@ -23,8 +23,13 @@ pub struct PeerDirectory {
     resolver: Option<mpsc::SyncSender<Arc<Member>>>,
 }
 
+#[derive(Default)]
 pub(super) struct Member {
     pub name: String,
+    pub certificate: String,
+    generation: Generation,
+    /// A retired node may still call, and is not called. Another may have its port by now.
+    pub is_retired: bool,
     endpoint: String,
     resolved: Mutex<Option<SocketAddr>>,
 }
@@ -41,6 +46,12 @@ pub(super) struct Hello {
     /// Differs on every connection. Older formats have none, and are read far enough to say so.
     #[serde(default)]
     pub nonce: String,
+    /// The version of the sender's map.
+    #[serde(default)]
+    pub map: u64,
+    /// The generations that this map has for the sender and for the other replicas of its shard.
+    #[serde(default)]
+    pub generations: Vec<(NodeId, Generation)>,
 }
 
 impl PeerDirectory {
@@ -48,9 +59,37 @@ impl PeerDirectory {
         let cluster = &setup.cluster;
         let nodes =
             cluster.nodes.iter().map(|node| (node.name.clone(), cluster.machine_of(node).endpoint(node.peer_port)));
-        let tls = cluster.tls.as_ref().map(|folder| Tls::load(folder, &setup.node().name)).transpose()?;
+        let tls = cluster.tls.as_ref().map(|folder| Tls::load(folder, &setup.node().certificate())).transpose()?;
         let (address, key) = (setup.address(setup.node().peer_port), setup.secrets.peer_key.clone());
-        Ok(PeerDirectory::of(nodes, setup.id, address, setup.cluster_identity.clone(), key, tls))
+        let mut directory = PeerDirectory::of(nodes, setup.id, address, setup.cluster_identity.clone(), key, tls);
+        directory.follow(cluster, &setup.layout);
+        Ok(directory)
+    }
+
+    /// Takes the nodes of a later map. Returns those that it has placed anew, whose links lead to processes of the past.
+    pub(super) fn follow(&mut self, cluster: &Cluster, layout: &Layout) -> Vec<NodeId> {
+        let mut placed_anew = Vec::new();
+        let members = cluster.nodes.iter().zip(0..).map(|(node, id)| {
+            let (endpoint, known) = (cluster.machine_of(node).endpoint(node.peer_port), self.members.get(id as usize));
+            let same = known.filter(|it| it.endpoint == endpoint && it.generation == node.generation);
+            placed_anew.extend(known.filter(|_| same.is_none()).map(|_| id));
+            let resolved = Mutex::new(same.and_then(|it| *it.resolved.lock().expect("no holder panics")));
+            let (generation, is_retired) = (node.generation, node.is_retired);
+            let (name, certificate) = (node.name.clone(), node.certificate());
+            Arc::new(Member { name, certificate, generation, is_retired, endpoint, resolved })
+        });
+        self.members = members.collect();
+        let own = [self.hello.id];
+        let shard = layout.shard_and_index(self.hello.id).map_or(&own[..], |(shard, _)| layout.replicas(shard));
+        self.hello.generations = shard.iter().map(|&id| (id, self.members[id as usize].generation)).collect();
+        self.hello.map = layout.version;
+        placed_anew
+    }
+
+    /// Compares the generation that a hello has for a node with the one that our map has.
+    pub(super) fn compare_generations(&self, hello: &Hello, node: NodeId) -> std::cmp::Ordering {
+        let theirs = hello.generations.iter().find(|(id, _)| *id == node).map(|&(_, generation)| generation);
+        theirs.unwrap_or_default().cmp(&self.members[node as usize].generation)
     }
 
     /// `nodes` are names and endpoints, in the order of their ids.
@@ -62,7 +101,9 @@ impl PeerDirectory {
         key: Key,
         tls: Option<Tls>,
     ) -> PeerDirectory {
-        let member = |(name, endpoint)| Arc::new(Member { name, endpoint, resolved: Mutex::new(None) });
+        let member = |(name, endpoint): (String, _)| {
+            Arc::new(Member { certificate: name.clone(), name, endpoint, ..Member::default() })
+        };
         let members: Vec<_> = nodes.map(member).collect();
         let cluster_identity = ClusterIdentity { declarations: Vec::new(), ..cluster_identity };
         let hello = Hello {
@@ -71,6 +112,8 @@ impl PeerDirectory {
             name: members[id as usize].name.clone(),
             process: os::random(),
             nonce: String::new(),
+            map: 0,
+            generations: Vec::new(),
         };
         PeerDirectory { hello, address, members, key, tls, resolver: None }
     }
@@ -96,6 +139,9 @@ impl PeerDirectory {
         let listed = self.members.get(hello.id as usize).is_some_and(|member| member.name == hello.name);
         let objection = if let Some(objection) = self.hello.cluster_identity.objection_to(&hello.cluster_identity) {
             objection
+        } else if !listed && hello.map > self.hello.map {
+            // It is new, and our next map will have it.
+            return Err(io::ErrorKind::NotFound.into());
         } else if !listed {
             "is not in this node's cluster file, or not at the same place in it".into()
         } else if hello.id == self.hello.id {

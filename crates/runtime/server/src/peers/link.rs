@@ -95,7 +95,7 @@ impl Link {
 
     /// Both sides say hello without waiting for the other, so both can report a mismatch.
     pub fn greet(&mut self, now: Time, directory: &PeerDirectory) -> io::Result<()> {
-        let dialed = self.dialed.map(|id| directory.members[id as usize].name.as_str());
+        let dialed = self.dialed.map(|id| directory.members[id as usize].certificate.as_str());
         self.session = directory.tls.as_ref().map(|tls| tls.session(dialed)).transpose()?;
         // Who was called has no measure of the round trip, and allows for a long one.
         let round_trip = if self.dialed.is_some() { now - self.began } else { SECOND };
@@ -119,7 +119,7 @@ impl Link {
         }
     }
 
-    /// Reads once, and delivers the frames that are complete. Returns the peer's hello if this has opened the link.
+    /// Reads once, and delivers the frames that are complete. Returns the peer's hello if this has ended the handshake.
     pub fn read(
         &mut self,
         now: Time,
@@ -145,7 +145,7 @@ impl Link {
         {
             match handshake.receive(frame, directory)? {
                 Step::Send(proof) => self.write_frame(&proof)?,
-                Step::Open(theirs) => hello = Some(self.open(now, theirs)?),
+                Step::Open(theirs) => hello = Some(self.open(now, theirs, directory)?),
             }
         }
         if let Stage::Open(from) = self.stage {
@@ -158,11 +158,17 @@ impl Link {
         Ok(hello)
     }
 
-    fn open(&mut self, now: Time, hello: Hello) -> io::Result<Hello> {
-        if self.session.as_ref().is_some_and(|session| !session.is_with(&hello.name)) {
+    /// The link stays shut to a process of another generation than our map has.
+    fn open(&mut self, now: Time, hello: Hello, directory: &PeerDirectory) -> io::Result<Hello> {
+        let certificate = &directory.members[hello.id as usize].certificate;
+        if self.session.as_ref().is_some_and(|session| !session.is_with(certificate)) {
             return Err(refusal(format!("calls itself `{}`, but has another node's certificate", hello.name)));
         }
-        (self.stage, self.handshake) = (Stage::Open(hello.id), None);
+        self.handshake = None;
+        if directory.compare_generations(&hello, hello.id).is_ne() {
+            return Ok(hello);
+        }
+        self.stage = Stage::Open(hello.id);
         // The handshake took at least a round trip.
         let limit = Duration::from_micros(SILENCE_LIMIT + (4 * (now - self.began)).min(2 * SECOND));
         #[cfg(target_os = "linux")]

@@ -23,7 +23,8 @@ mod tls;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
-use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Time};
+use becalm_cluster::Cluster;
+use becalm_node::{Layout, MILLISECOND, Micros, NodeId, SECOND, Time};
 use mio::event::Event;
 use mio::net::TcpListener;
 use mio::{Interest, Registry};
@@ -63,6 +64,9 @@ pub struct Peers {
     /// The peers that have closed their last link or refused a new one, which is a hint that their process has died. The
     /// driver empties this.
     pub disconnected: BTreeSet<NodeId>,
+    /// A peer whose handshake has shown a later version of the map, and that version. The driver takes this.
+    pub later_map: Option<(NodeId, u64)>,
+    hub_batch: Micros,
     router: Router,
     directory: PeerDirectory,
     listener: TcpListener,
@@ -105,10 +109,7 @@ fn refusal(reason: impl Into<String>) -> io::Error {
 
 impl Peers {
     pub fn start(setup: &NodeSetup, registry: &Registry) -> anyhow::Result<Peers> {
-        let direct =
-            setup.cluster.nodes.iter().zip(0..).filter(|(node, _)| !setup.cluster.uses_hubs(setup.node(), node));
-        let direct = direct.map(|(_, id)| id).collect();
-        let map = Map { hubs: setup.cluster.hubs(), shard: setup.shard().to_vec(), direct };
+        let map = Map::of(&setup.cluster, &setup.layout, setup.id);
         Peers::listen(
             PeerDirectory::new(setup)?,
             map,
@@ -127,16 +128,14 @@ impl Peers {
         let (own, nodes) = (directory.hello.id, directory.members.len());
         let dial_gap = DIAL_GAP.min(ALL_DIALED_WITHIN / map.direct.len().max(1) as Micros);
         let router = Router::new(own, nodes, map);
-        let peer = |id: NodeId| {
-            let batching = (router.is_hub(id) && !router.is_hub(own)).then(|| TokenBucket::new(hub_batch, HUB_BURST));
-            Peer { links: [None; 2], process: 0, batching, redial: Redial::default(), in_use: false }
-        };
         Ok(Peers {
             disconnected: BTreeSet::new(),
             listener: net::listen(directory.address, registry, Source::Peers)?,
             may_accept: false,
             most_strangers: Peers::most_strangers(nodes, os::raise_file_limit()),
-            peers: (0..nodes as NodeId).map(peer).collect(),
+            peers: (0..nodes as NodeId).map(|id| Peer::new(&router, own, id, hub_batch)).collect(),
+            later_map: None,
+            hub_batch,
             router,
             directory,
             links: Slab::new(),
@@ -150,6 +149,18 @@ impl Peers {
             input: vec![0; BUFFER_BYTES],
             output: Vec::new(),
         })
+    }
+
+    /// Takes the nodes and the addresses of a later map.
+    pub fn follow(&mut self, cluster: &Cluster, layout: &Layout) {
+        let (own, nodes) = (self.directory.hello.id, cluster.nodes.len());
+        self.router.follow(nodes, Map::of(cluster, layout, own));
+        let added = self.peers.len() as NodeId..nodes as NodeId;
+        self.peers.extend(added.map(|id| Peer::new(&self.router, own, id, self.hub_batch)));
+        for id in self.directory.follow(cluster, layout) {
+            self.peers[id as usize].links.into_iter().flatten().for_each(|link_id| self.close(link_id));
+            self.peers[id as usize].redial = Redial::default();
+        }
     }
 
     pub fn counts(&self) -> &Counts {
@@ -205,7 +216,8 @@ impl Peers {
             self.write_if_due(now, to);
             let contact = &mut self.router.contacts[to as usize];
             contact.listed = contact.has_work(now);
-            if contact.listed && self.peers[to as usize].link().is_none() {
+            let is_retired = self.directory.members[to as usize].is_retired;
+            if contact.listed && !is_retired && self.peers[to as usize].link().is_none() {
                 unreached += 1;
                 self.dial(now, to, registry);
             }
@@ -350,9 +362,21 @@ impl Peers {
             link.listed = true;
             self.ready.push(link_id);
         }
-        if let Some(hello) = hello {
-            self.adopt(now, link_id, &hello);
+        hello.map_or(Ok(()), |hello| self.finish_handshake(now, link_id, &hello))
+    }
+
+    /// Acts on the hello of a peer that has proved who it is.
+    fn finish_handshake(&mut self, now: Time, link_id: usize, hello: &Hello) -> io::Result<()> {
+        if self.directory.compare_generations(hello, self.directory.hello.id).is_gt() {
+            tracing::error!(peer = %hello.name, "stops, because a peer's map has this node on another machine");
+            os::exit();
+        } else if hello.map > self.directory.hello.map {
+            self.later_map = Some((hello.id, hello.map));
         }
+        if self.links[link_id].stage != Stage::Open(hello.id) {
+            return Err(io::Error::other("the peer is of another generation"));
+        }
+        self.adopt(now, link_id, hello);
         Ok(())
     }
 
@@ -413,6 +437,11 @@ impl Peers {
 }
 
 impl Peer {
+    fn new(router: &Router, own: NodeId, id: NodeId, hub_batch: Micros) -> Peer {
+        let batching = (router.is_hub(id) && !router.is_hub(own)).then(|| TokenBucket::new(hub_batch, HUB_BURST));
+        Peer { links: [None; 2], process: 0, batching, redial: Redial::default(), in_use: false }
+    }
+
     fn link(&self) -> Option<usize> {
         self.links[0].or(self.links[1])
     }

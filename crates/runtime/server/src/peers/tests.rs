@@ -91,7 +91,7 @@ fn certificates() -> tempfile::TempDir {
         peer_port: 1,
         admin_port: 2,
         http: None,
-        serves: None,
+        ..Default::default()
     };
     let (folder, mut cluster) = (tempfile::tempdir().unwrap(), Cluster::default());
     // One at a time, so that the later ones are signed by an authority that was read back.

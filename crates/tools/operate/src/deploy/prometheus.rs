@@ -14,12 +14,12 @@ pub const TOKEN_FILE: &str = "becalm/token";
 /// `endpoint` gives the address and port at which Prometheus reaches a node's admin port.
 pub fn files(cluster: &Cluster, endpoint: impl Fn(&Node) -> String) -> Result<Vec<File>> {
     let mut jobs = "scrape_configs:\n".to_owned();
-    for node in &cluster.nodes {
+    for node in cluster.nodes.iter().filter(|node| !node.is_retired) {
         let labels = json!({"job": "becalm", "cluster": cluster.name, "node": node.name, "role": node.role});
         jobs += &format!("  - job_name: {}\n", json!(format!("{}-{}", cluster.name, node.name)));
         jobs += &format!("    static_configs: {}\n", json!([{"targets": [endpoint(node)], "labels": labels}]));
         if cluster.tls.is_some() {
-            let tls = json!({"ca_file": "/etc/prometheus/becalm/ca.pem", "server_name": certificate_name(&node.name)});
+            let tls = json!({"ca_file": "/etc/prometheus/becalm/ca.pem", "server_name": certificate_name(&node.certificate())});
             jobs += &format!("    scheme: https\n    tls_config: {tls}\n");
             jobs += &format!("    authorization: {}\n", json!({"credentials_file": "/etc/prometheus/becalm/token"}));
         }

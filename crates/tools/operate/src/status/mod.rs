@@ -55,6 +55,9 @@ pub struct Report {
     pub hot_keys: Vec<HotKey>,
     pub stuck_calls: Vec<Stuck>,
     pub nodes: Vec<Node>,
+    /// The name of each node that is not retired, by id.
+    #[serde(skip)]
+    names: Vec<Option<String>>,
 }
 
 /// Why a cluster is not ready.
@@ -76,6 +79,8 @@ pub enum State {
     /// It answers, but as a release does that this command cannot work with.
     OtherRelease,
     Down,
+    /// It has left the cluster, and is in no report.
+    Retired,
 }
 
 #[derive(Serialize)]
@@ -179,7 +184,7 @@ impl Report {
         let shards: Vec<_> =
             founding::shards(answers).into_iter().map(|ids| Shard::new(ids, &nodes, answers)).collect();
         let mixture = mixtures::find(&nodes, answers);
-        let ready = nodes.iter().all(|node| node.state == State::Ready)
+        let ready = nodes.iter().all(|node| matches!(node.state, State::Ready | State::Retired))
             && shards.iter().all(Shard::is_healthy)
             && mixture.is_none();
         // If another replica were stopped, and lost its disk, it could not catch up from one that cannot be read.
@@ -191,7 +196,10 @@ impl Report {
         let mut problems = problems::find(answered().map(|(node, status)| (node.name.as_str(), status)));
         problems.extend(mixtures::other_releases(&nodes));
         problems.extend(mixture.into_iter().chain(missing_version).chain(mixed_secrets));
+        let names = nodes.iter().map(|node| (node.state != State::Retired).then(|| node.name.clone())).collect();
+        let nodes = Vec::from_iter(nodes.into_iter().filter(|node| node.state != State::Retired));
         Report {
+            names,
             cluster: cluster.name.clone(),
             ready,
             obstacles,
@@ -230,6 +238,7 @@ impl Node {
     fn new(cluster: &Cluster, id: usize, answer: &Answer, before: Option<&Status>) -> Node {
         let (node, silent) = (&cluster.nodes[id], Status::default());
         let state = match answer {
+            _ if node.is_retired => State::Retired,
             Ok(status) if status.disk_failed => State::DiskFailed,
             Ok(status) if status.draining => State::Draining,
             Ok(status) if status.ready => State::Ready,

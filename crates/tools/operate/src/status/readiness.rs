@@ -18,7 +18,7 @@ pub fn await_roll_call(admin: &Admin, patience: Duration) -> Vec<Answer> {
         let answers = Vec::from_iter(
             told.iter().zip(admin.ask_all()).map(|(told, answer)| told.clone().map_err(NoStatus::Down).and(answer)),
         );
-        if cut_links(&answers).next().is_none() || Instant::now() >= deadline {
+        if cut_links(&answers).all(|(_, other)| admin.cluster.nodes[other].is_retired) || Instant::now() >= deadline {
             return answers;
         }
         std::thread::sleep(BETWEEN_LOOKS);
@@ -28,8 +28,10 @@ pub fn await_roll_call(admin: &Admin, patience: Duration) -> Vec<Answer> {
 impl Report {
     /// Takes into account what answers say of a roll call.
     pub fn with_roll_call(mut self, answers: &[Answer]) -> Report {
-        let name = |id: usize| &self.nodes[id].name;
-        let nodes = Vec::from_iter(cut_links(answers).map(|(a, b)| (format!("{} from {}", name(b), name(a)), 1)));
+        let name = |id: usize| self.names[id].as_ref();
+        let nodes = Vec::from_iter(
+            cut_links(answers).filter_map(|(a, b)| Some((format!("{} from {}", name(b)?, name(a)?), 1))),
+        );
         if !nodes.is_empty() {
             (self.ready, self.healthy) = (false, false);
             self.problems.push(Problem {

@@ -13,7 +13,7 @@ use lsm_tree::TableId;
 use serde::{Deserialize, Serialize};
 
 use super::super::errors::damage;
-use super::super::identity::{Label, with_checksum};
+use super::super::identity::{Identity, Label, with_checksum};
 use super::super::segment::Segment;
 
 pub const TABLES: &str = "store/tables";
@@ -92,6 +92,11 @@ impl Manifest {
     /// The name of the node that the image was taken from.
     pub fn node(&self) -> &str {
         &self.label.identity().node
+    }
+
+    /// The identity of another node of the same cluster.
+    pub fn identity_of_heir(&self, node: &str, id: becalm_node::NodeId) -> Identity {
+        Identity { node: node.into(), id, ..self.label.identity().clone() }
     }
 
     /// The tables, and then the log in order.

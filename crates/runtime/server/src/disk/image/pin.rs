@@ -32,6 +32,7 @@ use super::{Image, MANIFEST_FILE};
 use crate::{os, pairings};
 
 const IMAGES: &str = "images";
+const DISK_FAILED: &str = "cannot pin an image: the node's disk has failed";
 /// The most files of a released image whose space is freed in steps. Each of those is open meanwhile.
 const MOST_REAPED: usize = 32;
 
@@ -91,6 +92,10 @@ impl Disk {
         self.request(position, Some(base.id))
     }
 
+    pub fn data_folder(&self) -> &Path {
+        &self.shared.options.storage.data
+    }
+
     fn request(&self, position: Position, base: Option<u64>) -> Pending {
         let (reply, pending) = mpsc::channel();
         _ = self.log.send(LogJob::Image(Request { position, base, reply, jobs: self.images.clone() }));
@@ -99,9 +104,23 @@ impl Disk {
 }
 
 impl Pending {
+    /// The outcome, if there is one yet.
+    pub fn poll(&self) -> Option<io::Result<Pinned>> {
+        match self.0.try_recv() {
+            Err(mpsc::TryRecvError::Disconnected) => Some(Err(io::Error::other(DISK_FAILED))),
+            outcome => outcome.ok(),
+        }
+    }
+
     /// The node's own thread must not call this.
     pub fn wait(self) -> io::Result<Pinned> {
-        self.0.recv().unwrap_or_else(|_| Err(io::Error::other("cannot pin an image: the node's disk has failed")))
+        self.0.recv().unwrap_or_else(|_| Err(io::Error::other(DISK_FAILED)))
+    }
+}
+
+impl Pinned {
+    pub fn folder(&self) -> &Path {
+        &self.image.folder
     }
 }
 

@@ -8,8 +8,13 @@ use std::fs;
 use std::io::{self, BufReader, ErrorKind, Read};
 use std::path::Path;
 
+use becalm_node::{Anchor, Incarnation, Position};
+
+use super::super::anchor::AnchorFile;
 use super::super::errors::is_damage;
 use super::super::files::{create_folder, paths_in, sync, unless_missing, write_durably};
+use super::super::origin::Origin;
+use super::super::segment::Patch;
 use super::super::{manifest, sums};
 use super::draft::Draft;
 use super::files::{self, STEP_BYTES, Summed};
@@ -96,6 +101,22 @@ impl Receiver {
         sums::save(&store, manifest.files().filter_map(|file| Some((file.name.table()?, file.sum))))?;
         sync(&store)?;
         self.draft.install(&manifest.label, manifest.pairings.as_deref(), anchor)
+    }
+
+    /// Installs the image that a replica left when it stopped for a move, with an anchor that vouches for it. No node may
+    /// start on the two until that replica's own anchor can never be used again.
+    pub fn install_for_a_move(self, anchor: &Path, incarnation: Incarnation) -> io::Result<()> {
+        let manifest = self.image()?.manifest;
+        self.install(anchor)?;
+        // An anchor names the segment of its position. An image with no log has none to name, and an anchor from before
+        // its checkpoint needs none.
+        let (position, patch) = match manifest.segments().next_back() {
+            Some((_, segment)) => (manifest.position, Patch { segment, ..Patch::default() }),
+            None => (Position(manifest.checkpoint.0.saturating_sub(1)), Patch::default()),
+        };
+        let (mut file, _) = AnchorFile::open(anchor, manifest.label.owner(), Some(Origin::of(anchor)?))?;
+        file.write(Anchor { incarnation, position }, &patch)?;
+        sync(anchor)
     }
 
     fn verify(&mut self, file: &ImageFile) -> io::Result<()> {

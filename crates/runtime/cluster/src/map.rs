@@ -1,0 +1,212 @@
+//! The map: where a cluster's machines, nodes and shards are, once any of that has changed.
+//!
+//! A cluster has no map until its first change. From then on the map takes the place of the cluster file's lists of
+//! machines and nodes. The agents agree on each version, and every machine keeps a copy. It holds no secret.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use becalm_node::{Layout, NodeId, Partition, Recut};
+use serde::{Deserialize, Serialize};
+
+use crate::{Cluster, Error, Machine, Node};
+
+/// The name of a machine's own copy of the map, in the folder of its nodes' data.
+pub const MAP_FILE: &str = "cluster.map";
+
+/// Tells one placement of a node from every other. Peers talk only to the process of the one that the map has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(pub u64);
+
+impl Generation {
+    /// That of a node which is where the cluster file put it.
+    pub const OF_THE_FILE: Generation = Generation(0);
+    /// That of an heir which is still beside its sources.
+    pub const OF_AN_HEIR: Generation = Generation(1);
+
+    pub fn is_of_the_file(&self) -> bool {
+        *self == Generation::OF_THE_FILE
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Map {
+    pub cluster: String,
+    pub version: u64,
+    /// The layout of the cluster file, without its seed. Data folders name it for ever.
+    pub first: Layout,
+    /// The recuts that have been committed since.
+    pub recuts: Vec<Recut>,
+    /// Every machine and every node that the cluster has had. A node's place in the list is its id.
+    pub members: Vec<Member>,
+    pub nodes: Vec<Node>,
+    /// The highest generation that has been given out.
+    pub generation: Generation,
+    /// The changes that are in progress.
+    pub moves: Vec<Move>,
+    pub recut: Option<OpenRecut>,
+    /// The shape that the cluster is being brought to.
+    pub goal: Option<Goal>,
+    /// For how many seconds a machine must be dead before a spare takes its place.
+    pub replace_after: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub machine: Machine,
+    pub duty: Duty,
+    /// The random number in its agent's ledger. An agent that has lost that has forgotten its promises, and has no vote.
+    pub ledger: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Duty {
+    Serving,
+    Spare,
+    /// It was removed or replaced.
+    Gone,
+}
+
+/// A replica on its way to another machine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Move {
+    pub node: NodeId,
+    /// The node as it will be there. Its generation names the move.
+    pub to: Node,
+    /// Asks the source to call the move off, unless it has decided already.
+    pub is_unwanted: bool,
+    /// The source's agent alone decides this, and it spreads with no new version. So a replica that has stopped for a move
+    /// never waits for the agents to agree.
+    pub verdict: Option<Verdict>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Verdict {
+    CalledOff,
+    Moved,
+}
+
+/// A recut that has not been committed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OpenRecut {
+    /// The version of the map that first had it.
+    pub since: u64,
+    pub recut: Recut,
+    /// The heirs' nodes, in the order of their ids, which follow the map's.
+    pub nodes: Vec<Node>,
+    /// Whether the sources are to vote in `recut.attempt`. Every other attempt up to this map's version is aborted.
+    pub is_closing: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Goal {
+    /// The machines that are to stay.
+    pub machines: Vec<String>,
+    /// The shards of each tier, in the order of their partitions.
+    pub tiers: Vec<Vec<Target>>,
+    pub gateways: usize,
+}
+
+/// A shard of a [`Goal`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Target {
+    pub first: Partition,
+    /// The machine of each replica.
+    pub machines: Vec<String>,
+}
+
+impl Map {
+    /// The map that says what the cluster file does. Its first change founds it.
+    pub fn of_the_file(cluster: &Cluster, layout: Layout) -> Map {
+        let member = |machine: &Machine| Member { machine: machine.clone(), duty: Duty::Serving, ledger: None };
+        Map {
+            cluster: cluster.name.clone(),
+            version: cluster.version,
+            first: Layout { seed: 0, ..layout },
+            recuts: Vec::new(),
+            members: cluster.machines.iter().map(member).collect(),
+            nodes: cluster.nodes.clone(),
+            generation: Generation::OF_AN_HEIR,
+            moves: Vec::new(),
+            recut: None,
+            goal: None,
+            replace_after: 300,
+        }
+    }
+
+    /// Reads the file, if there is one.
+    pub fn load(path: &Path) -> Result<Option<Map>, Error> {
+        match fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            read => read.map(Some).map_err(|source| Error::Read { path: path.into(), source }),
+        }
+    }
+
+    pub fn save(&self, path: &Path) -> io::Result<()> {
+        replace_durably(path, &serde_json::to_vec(self).expect("plain data"))
+    }
+
+    /// The present layout, without its seed.
+    pub fn layout(&self) -> Layout {
+        let after = |layout: Layout, recut| layout.after(recut).expect("a committed recut fits the layout before it");
+        Layout { version: self.version, nodes: self.nodes.len(), ..self.recuts.iter().fold(self.first.clone(), after) }
+    }
+
+    /// The nodes, with each that has moved at its destination.
+    pub fn placed(&self) -> Vec<Node> {
+        let mut nodes = self.nodes.clone();
+        for done in self.moves.iter().filter(|it| it.verdict == Some(Verdict::Moved)) {
+            nodes[done.node as usize] = done.to.clone();
+        }
+        nodes
+    }
+
+    pub fn member(&self, machine: &str) -> Option<&Member> {
+        self.members.iter().find(|member| member.machine.name == machine)
+    }
+
+    pub fn with_duty(&self, duty: Duty) -> impl Iterator<Item = &Machine> {
+        self.members.iter().filter(move |member| member.duty == duty).map(|member| &member.machine)
+    }
+
+    pub fn move_to(&self, generation: Generation) -> Option<&Move> {
+        self.moves.iter().find(|it| it.to.generation == generation)
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.goal.is_some() || self.recut.is_some() || !self.moves.is_empty()
+    }
+
+    /// The later of the two versions, with every verdict that either has on its moves.
+    pub fn joined(&self, other: &Map) -> Map {
+        let (mut later, earlier) =
+            if other.version > self.version { (other.clone(), self) } else { (self.clone(), other) };
+        for open in &mut later.moves {
+            open.verdict = open.verdict.max(earlier.move_to(open.to.generation).and_then(|it| it.verdict));
+        }
+        later
+    }
+}
+
+impl Cluster {
+    /// The cluster with the map's machines and nodes.
+    pub fn following(&self, map: Arc<Map>) -> Result<Cluster, Error> {
+        if map.cluster != self.name {
+            return Err(Error::AnotherMap { map: map.cluster.clone(), file: self.name.clone() });
+        }
+        let machines = map.members.iter().map(|member| member.machine.clone()).collect();
+        let cluster = Cluster { machines, nodes: map.placed(), map: Some(map), ..self.clone() };
+        cluster.validate().map(|()| cluster)
+    }
+}
+
+/// Replaces a file all at once, so that a power cut leaves the old contents or the new.
+pub fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = PathBuf::from(format!("{}.draft-{}", path.display(), std::process::id()));
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes).and_then(|()| file.sync_all())?;
+    fs::rename(&draft, path)?;
+    File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
+}

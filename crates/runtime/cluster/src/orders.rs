@@ -1,0 +1,51 @@
+//! What a machine's agent and its nodes say to each other, as JSON on a node's admin port.
+
+use std::path::{Path, PathBuf};
+
+use becalm_node::{Incarnation, NodeId, Position};
+use serde::{Deserialize, Serialize};
+
+/// The body of `POST /order`. A node carries it out before it reads its next request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Take the map in this file.
+    Follow(PathBuf),
+    /// Pin an image, up to `position` or else the end of the log. The node keeps its last two images.
+    Pin { id: String, extends_the_last: bool, position: Option<Position> },
+    /// Delete the images.
+    Release,
+    /// Drain, and exit.
+    Stop,
+    /// Drain, extend the last image to the end of the log, leave a [`Handover`], and exit.
+    HandOver,
+}
+
+/// The answer to `GET /standing`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    /// The version of the node's map, and how many of its moves have a verdict.
+    pub map: (u64, usize),
+    /// Whether some peer has shown a later version.
+    pub has_seen_a_later_map: bool,
+    pub is_ready: bool,
+    pub is_draining: bool,
+    pub is_held: bool,
+    pub lagging: Vec<NodeId>,
+    /// The id of the last [`Order::Pin`] that has ended, and the image's folder or else what went wrong.
+    pub image: Option<(String, Result<PathBuf, String>)>,
+}
+
+/// What a replica leaves behind when it stops for a move. Its next start deletes this, so while it is there and the data
+/// folder is locked, the image has all that the replica ever wrote.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Handover {
+    pub image: PathBuf,
+    /// That of the replica's anchor.
+    pub incarnation: Incarnation,
+}
+
+impl Handover {
+    pub fn path(data: &Path) -> PathBuf {
+        data.join("images").join("handover")
+    }
+}
