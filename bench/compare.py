@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Finds the highest rate at which Quillmart passes workload.md, on Becalm and on PostgreSQL, on the same cores.
+"""Finds the highest rate at which Quillmart passes workload.md, on Becalm, PostgreSQL and Redis, on the same cores.
 
 Every trial starts an empty service, fills it, sends the traffic and checks the history. With --rate there is one trial
 for each rate given, and no search. Options after `--` go to `quillmart-load run`, such as `-- --traffic flash`.
@@ -40,6 +40,7 @@ def arguments():
     add("--http2", type=int, metavar="CONNECTIONS", help="for Becalm: send the traffic over so many, in all, of HTTP/2")
     add("--faults", help="for Becalm, such as kill:cart.0@40+10; see `quillmart-load run --help`")
     add("--up", action="append", default=[], metavar="OPTION", help="for `becalm up`, such as --up=--nodes=Cart=6")
+    add("--peer", action="append", default=[], metavar="OPTION", help="for redis/up, such as --peer=--shards=1")
     add("--provider", action="append", default=[], metavar="OPTION", help="such as --provider=--instant")
     add("--dir", type=Path, default=Path("/var/tmp"), help="where the data goes: a real disk (default: /var/tmp)")
     add("--name", default=time.strftime("%Y%m%d-%H%M%S"), help="results go to bench/results/NAME-SYSTEM.json")

@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+from argparse import Namespace
 from contextlib import suppress
 from pathlib import Path
 
@@ -90,6 +91,26 @@ class Postgres:
         """`up` stops everything that it started."""
 
 
+class Redis:
+    first_rate_per_core = 17_500
+
+    def __init__(self, folder: Path, provider_url: str, args: Namespace) -> None:
+        port = free_port(2 + 6 * args.cores)
+        self.address = f"127.0.0.1:{port}"
+        self.command = [ROOT / "bench" / "redis" / "up", "--dir", folder, "--listen", self.address]
+        self.command += ["--redis-port", (port + 1) | 1, "--admin-token", ADMIN_TOKEN]
+        self.command += ["--payments", provider_url, "--payments-key", PAYMENTS_KEY, *args.peer]
+        self.environment = {"CARGO_TARGET_DIR": str(TARGET / "redis")}
+        self.target = ["--url", f"http://{self.address}"]
+
+    def roles(self, up: int) -> dict[int, str]:
+        commands = {pid: Path(f"/proc/{pid}/cmdline").read_text() for pid in children(up)}
+        return {pid: "gateway" if "quillmart-redis" in command else "redis" for pid, command in commands.items()}
+
+    def clean_up(self) -> None:
+        """`up` stops everything that it started."""
+
+
 def children(parent):
     return [pid for pid in map(int, filter(str.isdigit, os.listdir("/proc"))) if stat(pid)[1:2] == [str(parent)]]
 
@@ -102,4 +123,4 @@ def stat(pid):
         return []
 
 
-SERVICES = {"becalm": Becalm, "postgres": Postgres}
+SERVICES = {"becalm": Becalm, "postgres": Postgres, "redis": Redis}
