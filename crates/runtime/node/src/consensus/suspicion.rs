@@ -42,7 +42,7 @@ impl Group {
         let is_leader = self.leader().is_some_and(|(_, leader)| usize::from(leader) == replica_index);
         if is_leader && !matches!(self.suspicion, Suspicion::Probing { .. }) {
             self.suspicion = Suspicion::Probing { leader: self.raft.raft.leader_id, until: env.now + GRACE };
-            env.outbox.send(node, &wire::Message::Peer(PeerMessage::Group(self.id.index, GroupMessage::Probe)));
+            env.outbox.send(node, &wire::Message::from(PeerMessage::Group(self.id.index, GroupMessage::Probe)));
         }
     }
 

@@ -119,7 +119,7 @@ impl Group {
             );
             env.outbox.send_durably(
                 env.replicas(self.id.shard)[Incarnation(transfer.leader).replica_index()],
-                &wire::Message::Peer(fetch),
+                &wire::Message::from(fetch),
             );
         }
     }
@@ -162,7 +162,7 @@ impl Group {
         let chunk = Chunk { term, first, writes, keys, dedup_changes, copied, snapshot_meta };
         env.outbox.send(
             node,
-            &wire::Message::Peer(PeerMessage::Group(self.id.index, GroupMessage::Fetched { request, chunk })),
+            &wire::Message::from(PeerMessage::Group(self.id.index, GroupMessage::Fetched { request, chunk })),
         );
     }
 

@@ -62,7 +62,7 @@ impl CatchUp {
                 PeerMessage::Pull { incarnation: lifecycle.own(), number, first: self.bucket, digests }
             }
         };
-        env.outbox.send_durably(to, &Message::Peer(message));
+        env.outbox.send_durably(to, &Message::from(message));
     }
 
     pub fn awaits(&self, lifecycle: &Lifecycle, number: u64) -> bool {

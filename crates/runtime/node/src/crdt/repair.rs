@@ -187,7 +187,7 @@ impl Replica {
     pub fn handle_offer(&self, env: &mut Env, from: NodeId, number: u64, digests: &[(u32, u64)]) {
         let differing = digests.iter().filter(|(bucket, digest)| self.digests.get(*bucket as usize) != Some(digest));
         let buckets = differing.map(|offer| offer.0).collect();
-        env.outbox.send_durably(from, &Message::Peer(PeerMessage::Differ { number, buckets }));
+        env.outbox.send_durably(from, &Message::from(PeerMessage::Differ { number, buckets }));
     }
 
     /// Replies with the fingerprints of the first of `buckets`, as many as the read budget allows.
@@ -202,7 +202,7 @@ impl Replica {
             env.counts.repair_bytes += size_of_val(&mine[..]) as u64;
             fingerprints.push(mine);
         }
-        env.outbox.send(from, &Message::Peer(PeerMessage::Compared { number, fingerprints }));
+        env.outbox.send(from, &Message::from(PeerMessage::Compared { number, fingerprints }));
     }
 
     pub fn handle_fingerprints(
@@ -223,7 +223,7 @@ impl Replica {
 
     pub fn handle_repair(&mut self, env: &mut Env, disk: &mut Disk, from: NodeId, number: u64, entries: &Entries) {
         self.merge_entries(disk, entries, Source::Repair);
-        env.outbox.send_durably(from, &Message::Peer(PeerMessage::Repaired { number }));
+        env.outbox.send_durably(from, &Message::from(PeerMessage::Repaired { number }));
     }
 }
 
@@ -283,14 +283,14 @@ impl PeerBacklog {
             self.filled[1].replace(bucket, false);
         }
         let digests = buckets.iter().map(|&bucket| (bucket, digests[bucket as usize])).collect();
-        env.outbox.send_durably(to, &Message::Peer(PeerMessage::Offer { number, digests }));
+        env.outbox.send_durably(to, &Message::from(PeerMessage::Offer { number, digests }));
         (self.offer, self.offer_at) = (Some((number, buckets)), env.now + GIVE_UP);
     }
 
     fn compare(&mut self, env: &mut Env, to: NodeId, number: u64) {
         let in_turn = self.differing.range(self.next_differing..).chain(self.differing.range(..self.next_differing));
         let buckets: Vec<u32> = in_turn.take(MAX_COMPARE).copied().collect();
-        env.outbox.send(to, &Message::Peer(PeerMessage::Compare { number, buckets: buckets.clone() }));
+        env.outbox.send(to, &Message::from(PeerMessage::Compare { number, buckets: buckets.clone() }));
         (self.push, self.push_at) = (Some(Push::Comparing(number, buckets)), env.now + GIVE_UP);
     }
 
@@ -309,7 +309,7 @@ impl PeerBacklog {
             self.enqueue(bucket);
         }
         env.counts.repair_bytes += size(&entries) as u64;
-        env.outbox.send_durably(to, &Message::Peer(PeerMessage::Repair { number, entries }));
+        env.outbox.send_durably(to, &Message::from(PeerMessage::Repair { number, entries }));
         (self.push, self.push_at) = (Some(Push::Sent(number)), env.now + GIVE_UP);
     }
 }

@@ -79,7 +79,7 @@ impl ReadIndex {
         if self.wanted > self.asked || self.wanted > self.confirmed && env.now >= self.asked_at + ASK_AGAIN {
             (self.asked, self.asked_at) = (self.asked + 1, env.now);
             let message =
-                Message::Peer(PeerMessage::Group(group.index, GroupMessage::Confirm { term, round: self.asked }));
+                Message::from(PeerMessage::Group(group.index, GroupMessage::Confirm { term, round: self.asked }));
             peers.iter().for_each(|&(_, node)| env.outbox.send(node, &message));
         }
     }

@@ -26,8 +26,9 @@ impl Node {
             return self.env.outbox.send(node, &Message::Hello);
         }
         if self.is_waiting() || header.offer.is_some() {
-            let believed =
-                messages.filter(|it| is_recall(it) || matches!(it, Message::Peer(PeerMessage::Heartbeat(_))));
+            let believed = messages.filter(|it| {
+                is_recall(it) || matches!(it, Message::Peer(it) if matches!(**it, PeerMessage::Heartbeat(_)))
+            });
             return believed.for_each(|message| self.handle_message(node, &header, message));
         }
         // A replica that asks what this node remembers says nothing by that of how it would serve it.

@@ -183,7 +183,9 @@ impl Parcel {
             Message::ToReplica(id, ..) | Message::ToLeader(id, _) | Message::Forward(id, _) => {
                 (Lane::Requests, Some(id))
             }
-            Message::Peer(PeerMessage::Group(_, GroupMessage::Raft(_))) => (Lane::Log, None),
+            Message::Peer(ref message) if let PeerMessage::Group(_, GroupMessage::Raft(_)) = **message => {
+                (Lane::Log, None)
+            }
             Message::Peer(_) => (Lane::Copies, None),
             _ => (Lane::Answers, None),
         };

@@ -40,7 +40,7 @@ impl Member {
             // This says only that no vote has been cast in a later term, which no crash can make untrue.
             GroupMessage::Confirm { term, round } if term == group.term() => {
                 let confirmed = PeerMessage::Group(group.id.index, GroupMessage::Confirmed { term, round });
-                env.outbox.send(from.node, &Message::Peer(confirmed));
+                env.outbox.send(from.node, &Message::from(confirmed));
             }
             GroupMessage::Confirm { .. } => {}
             GroupMessage::Confirmed { term, round } => {

@@ -91,7 +91,9 @@ impl StorageNode {
         let peer = sender.filter(|&(shard, replica_index)| {
             shard == self.lifecycle.shard && replica_index != self.lifecycle.replica_index
         });
-        if let (Message::Peer(PeerMessage::Heartbeat(heartbeat)), Some((_, replica_index))) = (&message, peer) {
+        if let (Message::Peer(message), Some((_, replica_index))) = (&message, peer)
+            && let PeerMessage::Heartbeat(heartbeat) = &**message
+        {
             return self.handle_heartbeat(env, caller, replica_index, header, heartbeat);
         }
         if !self.lifecycle.is_trusted() {
@@ -151,7 +153,7 @@ impl StorageNode {
             }
             Message::Peer(message) => {
                 if let Some((_, replica_index)) = peer {
-                    self.handle_peer(env, &Responder { node, replica_index, header }, message);
+                    self.handle_peer(env, &Responder { node, replica_index, header }, *message);
                 }
             }
             _ => {}
@@ -205,7 +207,7 @@ impl StorageNode {
             PeerMessage::Compared { .. } if catch_up.is_some() => {}
             PeerMessage::Pull { incarnation, number, first, digests } if incarnation == their_incarnation => {
                 let pulled = replica.pull(env, disk, lifecycle, first, &digests);
-                env.outbox.send_durably(from.node, &Message::Peer(PeerMessage::Pulled { number, pulled }));
+                env.outbox.send_durably(from.node, &Message::from(PeerMessage::Pulled { number, pulled }));
             }
             PeerMessage::Pulled { number, pulled }
                 if let Some(it) = catch_up.as_mut().filter(|it| it.awaits(lifecycle, number)) =>
@@ -218,7 +220,7 @@ impl StorageNode {
                 if is_last {
                     lifecycle.note_stand_in(disk, their_incarnation);
                 }
-                env.outbox.send_durably(from.node, &Message::Peer(PeerMessage::Handed { number }));
+                env.outbox.send_durably(from.node, &Message::from(PeerMessage::Handed { number }));
             }
             PeerMessage::Handed { number }
                 if let Some(it) = catch_up.as_mut().filter(|it| it.awaits(lifecycle, number)) =>
