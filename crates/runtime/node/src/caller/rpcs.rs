@@ -36,8 +36,7 @@ impl Rpcs {
         self.serial << INDEX_BITS | self.free.last().copied().unwrap_or(self.ids.len()) as u64
     }
 
-    /// An RPC is large, so it is made where it is to stay.
-    pub fn insert(&mut self, make: impl FnOnce() -> Rpc) -> RpcId {
+    pub fn insert(&mut self, rpc: Rpc) -> RpcId {
         let id = self.spend_id();
         let index = self.free.pop().unwrap_or_else(|| {
             assert!(self.ids.len() < 1 << INDEX_BITS, "the budget of memory allows far fewer RPCs");
@@ -45,8 +44,7 @@ impl Rpcs {
             self.entries.push(None);
             self.ids.len() - 1
         });
-        self.ids[index] = Some(id);
-        self.entries[index].get_or_insert_with(make);
+        (self.ids[index], self.entries[index]) = (Some(id), Some(rpc));
         id
     }
 

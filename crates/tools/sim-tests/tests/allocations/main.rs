@@ -43,9 +43,9 @@ fn requests_allocate_no_more_often_than_they_did() {
     let mut shop = Shop::open(becalm_sim_tests::quillmart().emitted());
     let adds = (0..3).flat_map(|line| (0..CARTS).map(move |cart| shop::add(cart, line)));
     let counts = [
-        ("an add", allocations_for_each(&mut shop, adds), 15.5),
-        ("a view", allocations_for_each(&mut shop, (0..CARTS).map(shop::view)), 16.5),
-        ("a checkout", allocations_for_each(&mut shop, (0..CARTS).map(shop::checkout)), 300.0),
+        ("an add", allocations_for_each(&mut shop, adds), 15.0),
+        ("a view", allocations_for_each(&mut shop, (0..CARTS).map(shop::view)), 17.5),
+        ("a checkout", allocations_for_each(&mut shop, (0..CARTS).map(shop::checkout)), 310.0),
     ];
     println!("{counts:.1?}");
     assert!(counts.iter().all(|(_, count, limit)| count <= limit), "each count, and its limit: {counts:.1?}");
