@@ -41,7 +41,56 @@ That shows no gain. Changes 1 and 2 gave back what the others saved.
 Changes 4 to 7 are kept. So is 3, which saves an add 1% of its instructions and costs a view as much: it gives further work on a key one place
 to share. Changes 1 and 2 are on the branch `cheap-inline`.
 
-None of them changes a stored byte, a byte that is sent, or the order of anything. Simulated histories are the same line for line.
+None of these changes a stored byte, a byte that is sent, or the order of anything. Simulated histories are the same line for line.
+
+## The second pass: smaller moves
+The count of instructions by function, in a development build, showed what the first pass had missed. A message was 184 bytes, and was copied about twelve times between its packet and its
+handler. And decoding an RPC's id was the dearest function of an add. These rows do not have changes 1 and 2.
+
+| | Allocations: add, view, checkout | Instructions: add | view | checkout | Time: add | view | checkout |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 18.2, 16.0, 303.5 | 52,584 | 25,627 | 360,968 | 6.48, 6.71 | 3.26, 3.41 | 53.2, 55.9 |
+| 3 | 14.2, 16.0, 297.2 | 51,763 | 25,829 | 360,873 | 6.31, 6.68 | 3.24, 3.41 | 53.5, 57.2 |
+| 4 to 7 | 13.8, 15.8, 295.2 | 49,422 | 24,662 | 350,568 | 6.16, 6.52 | 3.17, 3.31 | 51.5, 54.7 |
+| 8. Peers' messages boxed, so that a message is at most 128 bytes | 13.8, 15.8, 297.6 | 47,100 | 23,724 | 343,405 | 5.63, 5.93 | 2.95, 3.17 | 50.5, 54.1 |
+| 9. An RPC's id sent as eight bytes | the same | 45,765 | 23,178 | 339,261 | 5.58, 5.96 | 2.93, 3.15 | 49.9, 53.7 |
+| 10. An RPC's sub-requests on the heap, even if there is one | 14.8, 16.8, 302.6 | 45,356 | 22,887 | 340,965 | 5.51, 5.73 | 2.90, 3.03 | 49.6, 52.1 |
+| With fat LTO and one codegen unit: before | | 48,640 | 23,348 | 331,661 | 5.77, 6.11 | 2.81, 2.94 | 46.9, 49.9 |
+| The same, with 3 to 10 | | 42,032 | 20,862 | 311,178 | 5.00, 5.18 | 2.50, 2.62 | 45.0, 46.4 |
+| The same, with only 1 and 2 | | 51,564 | 25,240 | 347,777 | 6.50, 6.84 | 3.21, 3.39 | 50.8, 52.5 |
+
+So two of the gains *add* allocations, and LTO does not rescue changes 1 and 2. Change 9 alters what is sent, so it waits on the branch `cheap-wire`
+for a rise of `WIRE`. The simulator's overload scenarios charge for each byte, so it may move their seeds.
+
+The whole service was timed with 3 to 10 against none, as above but with `--rate 150000 --http2 16 --threads 8`. Every run passed.
+
+| | CPU for a request, µs | Median |
+| --- | --- | --- |
+| Before | 38.9, 36.5, 39.0, 39.1, 37.6, 38.6 | 38.7 |
+| 3 to 10 | 37.9, 35.9, 36.4, 36.6, 38.1, 37.1 | 36.8 |
+
+That is 5% less, and less in five pairs of six, but it is within the range of the runs before. The checkout role did not gain: 8.6 µs, and then 8.7.
+
+## What is left
+With warm caches, all that `node` and `data` do for the standard mix now comes to about 5 µs a request. So no further work on instructions here can save more than that.
+
+A profile of the real service, at 100,000/s over HTTP/1.1, shows where more may be. These are shares of the role's user time.
+
+| Role | Where | Share | What to try |
+| --- | --- | --- | --- |
+| Cart | Probably `Cache::warm`, whose closure the profile does not name | 13% to 15% | Fewer dependent misses for a key |
+| Cart | `Disk::is_durable` and `Replica::changed`, which each look in a large table by the key's hash | 10% | Prefetch both in `Cache::warm`'s loop |
+| Gateway, checkout | `memcpy` | 7%, 12% | |
+| Checkout | The allocator | 18% | Its blocks live long, and so are probably cold. Changes 1 and 2 may pay here alone |
+| Gateway | The allocator | 5% | |
+| Gateway | The table of requests | at most 4% | |
+| Gateway | `Rpcs::schedule` | 1.5% | A queue of first resends |
+
+These were planned, and not built. The shares of instructions are those of the development build.
+- **Reused slots at the gateway.** The allocator's stacks already give each request the blocks that the last one freed. A request of one step makes three
+  operations on the table whether or not its task stays there.
+- **A queue of first resends, and pooled packets.** The first is worth at most the last row above. `mimalloc` had 2% of an add's instructions.
+- **One hash for a key.** A replica hashes it twice, to prefetch and to serve. All hashing is 2% of an add's instructions.
 
 ## Wrong guesses
 - **That fewer allocations would be faster.** Changes 1 and 2 removed three in ten, and made every request 8% to 13% slower. The server's
@@ -53,6 +102,6 @@ None of them changes a stored byte, a byte that is sent, or the order of anythin
 - **That a value could be overwritten in place.** An add makes its cart longer, and items have no slack, so only a value of the same length is.
 
 ## A key's position in the log stays outside the cache
-`Disk::is_durable` looks in a table of its own, by the key's hash. To keep the position in the cache's item would save that look. But a key's
+`Disk::is_durable` looks in a table of its own, by the key's hash. To keep the position in the cache's item would save that look, which is 5% of a cart node's user time. But a key's
 reservations are stored under another key with the same hash, and are durable with the key only because the two share an entry of that table.
 An item's own position would let a replica acknowledge a reservation before its sync.
