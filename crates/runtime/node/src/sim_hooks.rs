@@ -96,6 +96,16 @@ bugs! {
     WaitWithoutLease,
     NoEviction,
     ForwarderResends,
+    WritesAfterVote,
+    RestartForgetsCommit,
+    RetiredSourceServes,
+    HeirLacksTheTail,
+    HeirNumbersBeginAgain,
+    HeirForgetsRuleBacklog,
+    HeirHasNoReminders,
+    HeirForgetsDedupRecords,
+    HeirForgetsWatermarks,
+    MergeSpreadsDoubt,
 }
 
 #[cfg(feature = "sim")]

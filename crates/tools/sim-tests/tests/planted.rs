@@ -29,6 +29,20 @@ const GREEDY_CLIENTS: &[u64] = &[19, 37, 67, 73, 85];
 const DEAD_SHARDS: &[u64] = &[3, 21, 39, 63, 69];
 const SLOW_SHARDS: &[u64] = &[2, 20, 32, 44, 68];
 
+/// Bugs that show only when shards are split or merged.
+const RECUTS: [(Bug, Make); 10] = [
+    (Bug::WritesAfterVote, programs::quillmart),
+    (Bug::RestartForgetsCommit, programs::quillmart),
+    (Bug::RetiredSourceServes, programs::quillmart),
+    (Bug::HeirLacksTheTail, programs::quillmart),
+    (Bug::HeirNumbersBeginAgain, programs::quillmart),
+    (Bug::HeirForgetsRuleBacklog, programs::pinned_reach),
+    (Bug::HeirHasNoReminders, programs::quillmart),
+    (Bug::HeirForgetsDedupRecords, programs::quillmart),
+    (Bug::HeirForgetsWatermarks, programs::quillmart),
+    (Bug::MergeSpreadsDoubt, programs::quillmart),
+];
+
 fn first_failure(under_test: &ProgramUnderTest, options: &Options) -> Option<(u64, Violation)> {
     survey(under_test, 0..SEEDS, options, programs::cores()).failures.into_iter().next()
 }
@@ -41,6 +55,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
     for &bug in Bug::ALL {
         let under_test = match bug {
             _ if FLOW_CONTROL.iter().any(|(planted, ..)| *planted == bug) => continue,
+            _ if RECUTS.iter().any(|(planted, _)| *planted == bug) => continue,
             // This only adds to the load of a slow shard, which `overload.rs` measures.
             Bug::ForwarderResends => continue,
             // This shows only when ids are used again, which has a test of its own.
@@ -77,6 +92,17 @@ fn every_bug_planted_in_the_runtime_is_caught() {
         let (seed, violation) = failure.unwrap_or_else(|| panic!("{bug:?} was not caught"));
         println!("{bug:?}: seed {seed}, {}", violation.promise);
         assert_eq!(run(under_test, seed, &Options::default()).violation, None, "seed {seed} fails without {bug:?}");
+    }
+}
+
+#[test]
+fn every_bug_planted_in_recuts_is_caught() {
+    for (bug, make) in RECUTS {
+        let (under_test, options) = (make(), Options { recut: true, ..Options::default() });
+        let failure = first_failure(&under_test, &Options { plant: Some(bug), ..options.clone() });
+        let (seed, violation) = failure.unwrap_or_else(|| panic!("{bug:?} was not caught"));
+        println!("{bug:?}: seed {seed}, {}", violation.promise);
+        assert_eq!(run(&under_test, seed, &options).violation, None, "seed {seed} fails without {bug:?}");
     }
 }
 

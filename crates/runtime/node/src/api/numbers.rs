@@ -56,6 +56,9 @@ pub(crate) struct WorkflowId {
     pub partition: Partition,
 }
 
+/// The numbers that a leader gives out have its term above this many bits.
+pub(crate) const TERM_SHIFT: u32 = 36;
+
 /// A length of time, in microseconds.
 pub type Micros = u64;
 pub const MILLISECOND: Micros = 1_000;

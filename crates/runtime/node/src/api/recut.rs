@@ -4,63 +4,8 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
-use crate::stored::Incarnations;
-use crate::stored::raft::LogEnd;
-use crate::{Cut, GroupId, Layout, MAX_GROUPS, NodeId, Partition, Position, Shard};
-
-/// One change of a [`Layout`]. It holds no secret.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Recut {
-    /// Tells this attempt from all earlier ones, whose numbers are lower. It is never 0.
-    pub attempt: u64,
-    /// These two are in the order of their partitions. The heirs get their tier's next shard ids.
-    pub sources: Vec<Shard>,
-    pub heirs: Vec<Heir>,
-    /// The number of groups in each heir.
-    pub groups: usize,
-    /// The vote of each source, once the recut is decided.
-    pub votes: Vec<Vote>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Heir {
-    /// The heir's first partition. It ends where the next begins, or where the sources end.
-    pub first: Partition,
-    pub replicas: Vec<NodeId>,
-}
-
-/// The state in which a replica has stopped its groups. Replicas that vote alike build equal heirs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vote {
-    pub attempt: u64,
-    pub(crate) shard: Shard,
-    pub(crate) incarnations: Incarnations,
-    /// The nonce of the shard's founding.
-    pub(crate) founding: u64,
-    /// The end of each group's log, all of which is applied.
-    pub(crate) log_ends: Vec<LogEnd>,
-}
-
-/// How far a node is in a recut of its own shard.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RecutState {
-    #[default]
-    Open,
-    /// The replica leads no group, and waits for the logs to come to rest.
-    Closing,
-    /// The replica is open again, and will not vote in this attempt.
-    Refused { attempt: u64, why: String },
-    /// The replica has voted, durably. Its groups stand still until it hears the decision, and its lattices go on.
-    Prepared(Vote),
-    /// The layout has retired the shard, and the replica has yet to log what its heirs need.
-    Retiring,
-    /// The heirs can be finished from an image that has this checkpoint, and the log up to this position.
-    Retired { checkpoint: Position, position: Position },
-    /// The shard is retired, and this replica's data is not what it voted with. Its heirs must start blank.
-    Unfit,
-}
+pub use crate::stored::recut::{Heir, Recut, Vote};
+use crate::{Cut, GroupId, Layout, MAX_GROUPS, NodeId, Partition, Shard};
 
 impl Recut {
     /// Takes the votes of the sources' replicas, and returns whether the recut may be committed: all have voted in this

@@ -14,6 +14,8 @@ pub struct Status {
     pub ready: bool,
     /// Whether the node has been told to stop, and is finishing its work.
     pub draining: bool,
+    #[serde(default)]
+    pub recut: RecutState,
     pub disk_failed: bool,
     /// Whether a part of the node's store cannot be read, so that no peer could catch up from it.
     pub disk_unreadable: bool,
@@ -147,6 +149,8 @@ impl Status {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StuckCall {
     pub workflow: u64,
+    #[serde(default)]
+    pub partition: Partition,
     pub idempotency_key: String,
     pub seconds: u64,
     /// Whether retries have stopped, because no two reachable clocks can say that the call is young. They go on if a
@@ -336,4 +340,23 @@ impl LastingEffect {
             LastingEffect::Call { .. } | LastingEffect::Forgotten => None,
         }
     }
+}
+
+/// How far a node is in a recut of its own shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecutState {
+    #[default]
+    Open,
+    /// The replica leads no group, and waits for the logs to come to rest.
+    Closing,
+    /// The replica is open again, and will not vote in this attempt.
+    Refused { attempt: u64, why: String },
+    /// The replica has voted, durably. Its groups stand still until it hears the decision, and its lattices go on.
+    Prepared(crate::Vote),
+    /// The layout has retired the shard, and the replica has yet to log what its heirs need.
+    Retiring,
+    /// The heirs can be finished from an image that has this checkpoint, and the log up to this position.
+    Retired { checkpoint: crate::Position, position: crate::Position },
+    /// The shard is retired, and this replica's data is not what it voted with. Its heirs must start blank.
+    Unfit,
 }

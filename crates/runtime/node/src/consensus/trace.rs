@@ -10,8 +10,8 @@ use crate::{CLEANUP_STEP, Op, Run, Trace, Verdict, WorkflowId};
 pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
     let Some((shard, _)) = env.shard_and_index(env.config.node).filter(|_| env.config.trace) else { return };
     for change in decode_all(raft_entry) {
-        let Change::Journal(WorkflowId { number, .. }, entries) = change else { continue };
-        let run = Run::Workflow { shard, number: number.0 };
+        let Change::Journal(id @ WorkflowId { number, .. }, entries) = change else { continue };
+        let run = Run::Workflow { shard: crate::lineage::birthplace(&env.config.layout, shard, id), number: number.0 };
         for entry in decode_all(entries) {
             match entry {
                 JournalEntry::Admitted(Admission { step, version, key, identity, event, .. }) => {

@@ -66,6 +66,7 @@ impl Replica {
     /// Begins a sweep if some shard may have been forced to recover since the last began.
     pub fn watch_for_recoveries(&mut self, env: &Env, disk: &Disk, observed: &RollbackDetector) {
         let SavedSweep { baseline, next_hash } = &mut self.promotion_sweep.saved;
+        crate::lineage::extend_baseline(&env.config.layout, baseline);
         for shard in env.config.layout.shards() {
             if observed.take_renewal(env.replicas(shard), baseline) && self.reservations.are_in_use() {
                 *next_hash = Some(disk.keys.hashes().start);

@@ -13,6 +13,7 @@ use super::places::Places;
 use super::{MergeResult, Replica, Source, StoredValue};
 use crate::caller::{Caller, Owner, RpcId, Work};
 use crate::env::Env;
+use crate::lineage;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::{Key, Space, split, under_table};
 use crate::storage::{Disk, Meta};
@@ -30,6 +31,8 @@ pub struct Reservations {
     /// The nonce of the shard's founding, which is part of their stored keys. So a forced recovery voids them all: the
     /// replicas that refused one may be gone.
     pub founding: u64,
+    /// If the shard is an heir, the nonce with which it began, and those that its partitions had in its sources.
+    inherited: (Option<u64>, Vec<(crate::Partition, u64)>),
     /// The key at which a request has just been told to wait, after its hash and before its reservations.
     in_the_way: Option<(u64, Key, Facts)>,
     /// The promotions that are under way, oldest first, each with a hash of its key.
@@ -38,10 +41,12 @@ pub struct Reservations {
 
 impl Reservations {
     pub(super) fn recover(env: &Env, disk: &Disk) -> Reservations {
+        let (layout, (shard, _)) = (&env.config.layout, env.shard_and_index(env.config.node).expect("it is a replica"));
         Reservations {
             table: (0..).find(|&id| env.table(id).is_none()).expect("there are more ids than states"),
             are_in_use: disk.meta(Meta::HasReservations).unwrap_or_default(),
             founding: 0,
+            inherited: (lineage::first_founding(layout, shard), lineage::inherited_foundings(layout, shard)),
             in_the_way: None,
             promotions: VecDeque::new(),
         }
@@ -69,16 +74,23 @@ impl Reservations {
         self.are_in_use.then(|| self.key_of(key))
     }
 
+    /// The nonce under which a stored key has its reservations. A recut does not change it.
+    pub(super) fn founding_at(&self, key: &[u8]) -> u64 {
+        let ((first, runs), partition) = (&self.inherited, crate::storage::key::partition_of(key));
+        let run = runs.iter().rfind(|run| run.0 <= partition).filter(|_| *first == Some(self.founding));
+        run.map_or(self.founding, |run| run.1)
+    }
+
     fn key_of(&self, key: &[u8]) -> Key {
         let mut stored = under_table(self.table, key);
-        stored.extend(self.founding.to_be_bytes());
+        stored.extend(self.founding_at(key).to_be_bytes());
         stored
     }
 
     /// The key whose reservations are stored under this one, unless it has none or they are void.
     pub(super) fn key_reserved_at(&self, disk: &Disk, stored: &[u8]) -> Option<Key> {
         let (_, rest) = split(Space::Lattice, stored).filter(|(table, _)| *table == self.table)?;
-        let (table, name) = rest.strip_suffix(&self.founding.to_be_bytes())?.split_first_chunk()?;
+        let (table, name) = rest.strip_suffix(&self.founding_at(stored).to_be_bytes())?.split_first_chunk()?;
         Some(disk.keys.lattice(TableId::from_be_bytes(*table), name))
     }
 
@@ -115,7 +127,7 @@ impl Replica {
         limit: usize,
         request: ToReplica,
     ) -> FromReplica<'static> {
-        let (phase, founding) = (StoredValue::decode(disk.cache.get(key)).phase, self.reservations.founding);
+        let (phase, founding) = (StoredValue::decode(disk.cache.get(key)).phase, self.reservations.founding_at(key));
         if phase == Phase::SEALED {
             return FromReplica::Reserved { phase, is_full: true, has_values: true, founding };
         }

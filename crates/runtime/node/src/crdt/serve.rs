@@ -35,7 +35,7 @@ impl Replica {
         }
         let (request, is_claim) = match request {
             ToReplica::Claim { founding, .. } | ToReplica::Reserve { forced: Some((_, founding)), .. }
-                if founding != self.reservations.founding =>
+                if founding != self.reservations.founding_at(&key) =>
             {
                 return env.outbox.send_durably(to, &Message::FromReplica(correlation_id, FromReplica::Outdated));
             }

@@ -5,11 +5,10 @@
 //! The low bits only keep the numbers of a shard's groups apart for operators. Nothing finds a group by them.
 
 use crate::sim_hooks::{Bug, planted};
-use crate::{GroupId, MAX_GROUPS, Term};
+use crate::{GroupId, MAX_GROUPS, TERM_SHIFT, Term};
 
 /// The gap between a leader's numbers, which leaves their low bits for the index of its group.
 pub const NUMBER_STEP: u64 = MAX_GROUPS as u64;
-const TERM_SHIFT: u32 = 36;
 
 pub struct Numbers {
     term: Term,

@@ -286,6 +286,6 @@ pub fn ends_at_a_call(journal: &[u8]) -> bool {
 }
 
 /// How many ordinary looks a look of this much work counts as.
-fn weight_of(work: usize) -> u64 {
+pub fn weight_of(work: usize) -> u64 {
     (1 + work / WORK_OF_A_LOOK) as u64
 }

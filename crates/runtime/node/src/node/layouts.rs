@@ -3,12 +3,22 @@
 use std::sync::Arc;
 
 use super::Node;
-use crate::{Layout, NodeId};
+use crate::{Layout, NodeId, RecutState};
 
 impl Node {
     /// A node that has a later layout than this one, if any has shown that. The host should fetch it from there.
     pub fn newer_layout(&self) -> Option<NodeId> {
         self.env.newer_layout.map(|(_, node)| node)
+    }
+
+    pub fn recut_state(&self) -> RecutState {
+        self.storage_node.as_ref().map(|storage_node| storage_node.recut_state(&self.env)).unwrap_or_default()
+    }
+
+    /// Whether a checkpoint has been asked for or begun, and is not in the store yet.
+    pub fn is_checkpointing(&self) -> bool {
+        let is_due = |it: &crate::storage_node::StorageNode| it.disk.wants_checkpoint && it.may_checkpoint();
+        self.storage_node.as_ref().is_some_and(|it| is_due(it) || it.disk.is_checkpointing())
     }
 
     /// Notes the version in a packet's header, or in a link's handshake. Among nodes with equal versions, the last to speak is the likeliest to be up.

@@ -130,6 +130,9 @@ impl Node {
         match input {
             Input::Synced(position) => node.disk.on_synced(env, position),
             Input::Checkpointed => node.disk.on_checkpointed(),
+            Input::Checkpoint => node.disk.wants_checkpoint = true,
+            Input::Close { attempt } => node.close(env, caller, attempt),
+            Input::Reopen { attempt } => node.reopen(env, attempt),
             Input::DiskSpace { low } => node.disk.is_low = low,
             Input::DiskUnreadable(is_unreadable) => node.disk.is_unreadable = is_unreadable,
             Input::Found { after_term, is_new } => node.intend_to_found(env, after_term, is_new),
@@ -189,7 +192,9 @@ impl Node {
         loop {
             self.caller.fire_timers(&mut self.env);
             self.gateway.iter_mut().for_each(|gateway| gateway.flush(&mut self.env, &mut self.caller));
-            self.storage_node.iter_mut().for_each(|it| it.advance(&mut self.env, &mut self.caller));
+            self.storage_node
+                .iter_mut()
+                .for_each(|it| it.advance(&mut self.env, &mut self.caller, &self.rollback_detector));
             self.finish_rpcs();
             // What this node asks of itself goes into the same log batch as the rest.
             while self.deliver_to_self() {}

@@ -16,6 +16,10 @@ impl Node {
         if node as usize >= self.env.config.layout.nodes {
             return;
         }
+        // A retired replica answers nothing else, and the sender must find out that it has to ask the heirs.
+        if header.layout_version < self.env.config.layout.version && self.env.is_retired(self.env.config.node) {
+            self.env.outbox.send(node, &Message::Hello);
+        }
         if let Some(storage_node) = &mut self.storage_node
             && !storage_node.handle_header(&mut self.env, &mut self.caller, node, &header)
         {

@@ -13,16 +13,30 @@ use crate::wire::{GroupMessage, Message, PeerMessage};
 pub struct Member {
     pub group: Group,
     pub leader: Option<Leader>,
+    pub gate: Gate,
+    /// The term whose leader state a recut has dropped. It must never have another, which would use the same numbers.
+    closed_term: Option<crate::Term>,
+}
+
+/// What a recut lets a member do.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Gate {
+    Open,
+    /// Raft runs, but nothing is proposed.
+    Closed,
+    Stopped,
 }
 
 impl Member {
     pub fn new(group: Group) -> Member {
-        Member { group, leader: None }
+        Member { group, leader: None, gate: Gate::Open, closed_term: None }
     }
 
     /// Whether Raft runs. If not, the member only keeps its log, from which the group may yet be founded.
     pub fn is_running(&self, lifecycle: &Lifecycle) -> bool {
-        lifecycle.is_trusted() && lifecycle.identity.delegated[usize::from(self.group.id.index)].is_none()
+        self.gate != Gate::Stopped
+            && lifecycle.is_trusted()
+            && lifecycle.identity.delegated[usize::from(self.group.id.index)].is_none()
     }
 
     pub fn handle_message(
@@ -65,10 +79,19 @@ impl Member {
         // disks. A leader also needs a second clock to time its calls by.
         let quorum = self.group.voters().len() / 2 + 1;
         let may_lead = self.is_running(lifecycle) && lifecycle.is_majority(quorum) && parts.env.clocks.knows_a_peer();
-        let leading_term = |group: &Group| group.leading_term().filter(|&term| may_lead && Numbers::exist_for(term));
+        let is_open = self.gate == Gate::Open;
+        if let Some(term) = self.closed_term.take_if(|_| is_open) {
+            self.group.resign(term, may_lead);
+        }
+        let leading_term =
+            |group: &Group| group.leading_term().filter(|&term| may_lead && is_open && Numbers::exist_for(term));
         let (term, index) = (leading_term(&self.group), self.group.id.index);
         if let Some(leader) = self.leader.take_if(|leader| Some(leader.term) != term || leader.must_resign()) {
-            self.group.resign(leader.term, may_lead);
+            match is_open {
+                true => self.group.resign(leader.term, may_lead),
+                // Raft's leader stays, so that what has been proposed is committed.
+                false => self.closed_term = Some(leader.term),
+            }
             parts.env.notice(format!("no longer leads group {index}"));
             parts.caller.cancel_for_leader(parts.env, &self.group.partitions);
             parts.env.end_calls(&self.group.partitions);

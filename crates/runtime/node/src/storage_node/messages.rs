@@ -1,6 +1,7 @@
 //! Hands each message that a node with a disk receives to its lattices, or to one of its groups.
 
 use super::StorageNode;
+use super::member::Gate;
 use crate::caller::{Caller, Owner, Responder, Work};
 use crate::clocks::Reading;
 use crate::env::Env;
@@ -21,6 +22,10 @@ impl StorageNode {
                 "another node knows more of this node than its data does; it will catch up, if its peers have theirs",
             );
             self.fall_silent(env, caller);
+        }
+        if peer.is_some() && self.is_barred_by_vote(header) {
+            covered("incarnation kept out by a vote");
+            return false;
         }
         if header.offer.is_some() {
             return peer.is_some();
@@ -87,6 +92,9 @@ impl StorageNode {
         header: &Header,
         message: Message,
     ) {
+        if self.recut.is_retired() && !planted(Bug::RetiredSourceServes) {
+            return;
+        }
         let sender = env.shard_and_index(node);
         let peer = sender.filter(|&(shard, replica_index)| {
             shard == self.lifecycle.shard && replica_index != self.lifecycle.replica_index
@@ -151,6 +159,9 @@ impl StorageNode {
                 let group = GroupId { shard, index: route.from };
                 self.lead(env, caller, route.to, |leader, parts| leader.handle_recovered(parts.env, group, term));
             }
+            Message::Recut { aborted, offer } if let Some((_, replica_index)) = peer => {
+                self.handle_recut(env, (replica_index, node), aborted, offer)
+            }
             Message::Peer(message) => {
                 if let Some((_, replica_index)) = peer {
                     self.handle_peer(env, &Responder { node, replica_index, header }, *message);
@@ -187,7 +198,7 @@ impl StorageNode {
     }
 
     fn handle_group_message(&mut self, env: &mut Env, from: &Responder, index: u8, message: GroupMessage) {
-        let Some(member) = self.members.get(usize::from(index)) else { return };
+        let Some(member) = self.members.get(usize::from(index)).filter(|it| it.gate != Gate::Stopped) else { return };
         if !member.is_running(&self.lifecycle) {
             // Every peer has begun a new incarnation since this group was delegated, so it speaks for the new group.
             self.join_delegated_group(env, index);

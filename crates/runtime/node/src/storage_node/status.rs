@@ -16,7 +16,7 @@ impl StorageNode {
         let absent_peers = absent.fold(0, |mask, &(replica_index, _)| mask | 1 << replica_index);
         let mut header = Header {
             incarnations: self.lifecycle.identity.incarnations,
-            serving: self.lifecycle.is_serving(),
+            serving: self.lifecycle.is_serving() && !self.recut.is_retired(),
             is_held: env.held.is_some(),
             absent_peers,
             last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow(),
@@ -27,7 +27,7 @@ impl StorageNode {
             clock: env.clocks.state(env.now),
             ..Header::default()
         };
-        for (index, Member { group, leader }) in self.members.iter().enumerate().filter(|_| !self.is_waiting()) {
+        for (index, Member { group, leader, .. }) in self.members.iter().enumerate().filter(|_| !self.is_waiting()) {
             header.leaders[index] = group.leader();
             let Some(leader) = leader else { continue };
             header.workflow_backpressure |= u8::from(leader.has_workflow_backpressure(env)) << index;
@@ -40,7 +40,7 @@ impl StorageNode {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.has_rejoined && self.lifecycle.is_caught_up(&self.group_progress())
+        self.has_rejoined && self.lifecycle.is_caught_up(&self.group_progress()) && !self.recut.is_retired()
     }
 
     /// The questions wait for a sync, since nothing else shows that an idle disk can still write.
@@ -104,6 +104,7 @@ impl StorageNode {
         status.served_after_rollback = self.lifecycle.rollback == Rollback::Exposed;
         status.unpromoted_reservations = replica.promotion_sweep.outstanding();
         status.digest = replica.digest();
+        status.recut = self.recut_state(env);
         status.quiescent &= self.is_ready()
             && self.disk.is_idle()
             && gauges[1..5].iter().all(|(_, size)| *size == 0)

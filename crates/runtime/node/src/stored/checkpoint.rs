@@ -34,6 +34,7 @@ pub enum Meta {
     PromotionSweep,
     /// Data that lacks this has counted no time.
     SureTime,
+    Recut,
 }
 
 impl Meta {
@@ -49,6 +50,7 @@ impl Meta {
             Meta::Rollback => 70,
             Meta::PromotionSweep => 71,
             Meta::SureTime => 73,
+            Meta::Recut => 72,
             Meta::Digests(part) => 128 + part,
         };
         [Space::Meta as u8, tag]

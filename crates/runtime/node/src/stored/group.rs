@@ -12,7 +12,7 @@ use super::journal::JournalEntry;
 use super::key::Keys;
 use super::{DedupTable, OperationId, Sender, Senders, Watermark};
 use crate::bytes::{decode_all, encode, put, undecodable};
-use crate::{Bytes, GroupId, OperationNumber, Term, WorkflowId, WorkflowNumber};
+use crate::{Bytes, GroupId, OperationNumber, Partition, Term, WorkflowId, WorkflowNumber};
 
 /// The variants whose names begin with `Old` are those of formats 18 and 19, which named no partition. Logs may still have
 /// them, and each is applied as the variant that has the rest of its name.
@@ -40,6 +40,8 @@ pub enum Change<'a> {
     Watermark(Senders, Watermark),
     /// A forced recovery has committed a part of this workflow's journal which may not have been committed before.
     ForcedJournal(WorkflowId),
+    /// A recut has joined groups with different forced recoveries. These are those of the partitions from this one on.
+    ForcedRun(Partition, Recoveries),
 }
 
 /// The short-lived part of the group's state. It is bounded by the work in progress, and lives in memory, so that only
@@ -59,6 +61,15 @@ pub struct Resident {
     pub forced_from_old_data_in: Term,
     /// The workflows whose last intents may be a deposed leader's, which its successors have contradicted.
     pub forced_journals: BTreeSet<WorkflowId>,
+    /// If `forced_in` and `forced_from_old_data_in` are not those of every partition, each run's own, by where it begins.
+    pub forced_runs: BTreeMap<Partition, Recoveries>,
+}
+
+/// See [`Resident::forced_in`] and [`Resident::forced_from_old_data_in`].
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recoveries {
+    pub last: Term,
+    pub from_old_data: Term,
 }
 
 /// How an encoded [`Resident`] begins. The changes follow that make the rest of it.
@@ -117,9 +128,14 @@ impl Resident {
             Change::Suspended(size, weight) => (self.suspended, self.suspended_weight) = (size, weight),
             Change::Calendar(state) => self.calendar = state,
             Change::Forced(term) => {
+                self.forced_runs.values_mut().for_each(|run| run.last = term);
                 (self.forced_in, self.calendar) = (term, CalendarState::after_forced_recovery(term))
             }
-            Change::ForcedFromOldData(term) => self.forced_from_old_data_in = term,
+            // Its entry also says that this is the last recovery of every partition.
+            Change::ForcedFromOldData(term) => {
+                (self.forced_from_old_data_in, self.forced_runs) = (term, BTreeMap::new())
+            }
+            Change::ForcedRun(first, recoveries) => _ = self.forced_runs.insert(first, recoveries),
             Change::ForcedJournal(workflow) => {
                 self.forced_journals.extend(self.journals.contains_key(&workflow).then_some(workflow))
             }
@@ -144,6 +160,12 @@ impl Resident {
         })
     }
 
+    /// The forced recoveries of each run of the group's partitions, by where it begins. The first begins at 0.
+    pub fn recoveries(&self) -> BTreeMap<Partition, Recoveries> {
+        let of_all = Recoveries { last: self.forced_in, from_old_data: self.forced_from_old_data_in };
+        if self.forced_runs.is_empty() { [(0, of_all)].into() } else { self.forced_runs.clone() }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let Resident { suspended, suspended_weight, calendar, forced_in, forced_from_old_data_in, .. } = *self;
         let empty = ResidentHead::default();
@@ -157,6 +179,7 @@ impl Resident {
         });
         self.journals.iter().for_each(|(&workflow, entries)| put(&mut out, &Change::Journal(workflow, entries)));
         self.forced_journals.iter().for_each(|&workflow| put(&mut out, &Change::ForcedJournal(workflow)));
+        self.forced_runs.iter().for_each(|(&first, &run)| put(&mut out, &Change::ForcedRun(first, run)));
         out.extend(self.dedup_records.as_changes());
         out
     }

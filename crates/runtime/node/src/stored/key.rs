@@ -51,10 +51,12 @@ pub struct Keys {
 
 impl Keys {
     pub fn new(config: &Config, shard: Shard) -> Keys {
-        let ranges = config.layout.groups(shard).map(|(_, partitions)| partitions);
-        let Range { start: first, end } = hashes(&ranges.reduce(|a, b| a.start..b.end).expect("a shard has a group"));
-        let (seed, bucket_bits) = (config.layout.seed, config.tuning.bucket_bits);
-        Keys { seed, bucket_bits, first, end, stretch: (1 << 32) / (end - first) }
+        Keys::of(&config.layout, shard, config.tuning.bucket_bits)
+    }
+
+    pub fn of(layout: &crate::Layout, shard: Shard, bucket_bits: u32) -> Keys {
+        let Range { start: first, end } = hashes(&layout.span(shard));
+        Keys { seed: layout.seed, bucket_bits, first, end, stretch: (1 << 32) / (end - first) }
     }
 
     #[cfg(test)]

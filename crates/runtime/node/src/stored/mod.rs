@@ -19,13 +19,14 @@ pub mod parts;
 mod phase;
 pub mod raft;
 pub mod record;
+pub mod recut;
 mod replica;
 pub mod suspended;
 mod value;
 
 pub use checkpoint::{DIGEST_PARTS, Entries, Meta, SavedSweep};
 pub use dedup::DedupTable;
-pub use group::{CalendarState, Change, Resident, ResidentHead};
+pub use group::{CalendarState, Change, Recoveries, Resident, ResidentHead};
 pub use names::{Answer, Counter, DedupRecord, Findings, Name, Pairing, TakeRecords};
 pub use operation::{OperationId, Sender, Senders, Watermark};
 pub use phase::{Phase, SealPayload};

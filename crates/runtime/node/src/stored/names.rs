@@ -113,6 +113,7 @@ pub enum Answer {
 impl Name<'_> {
     /// The first byte of each of these variants when it is encoded.
     pub const VALUE: u8 = 0;
+    pub const INCREMENT: u8 = 1;
     pub const ANSWER: u8 = 2;
     pub const HOLD: u8 = 3;
     pub const JOURNAL: u8 = 4;

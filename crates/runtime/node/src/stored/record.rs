@@ -42,6 +42,9 @@ pub enum Record<'a> {
     Rollback(Rollback),
     /// The time that has surely passed for this data. See [`crate::clocks::SureTime`].
     SureTime(Micros),
+    Recut(Box<super::recut::RecutRecord>),
+    /// This is for the replica's heirs, and is not replayed.
+    Tail(Box<super::recut::TailChunk>),
 }
 
 /// What a replica knows of having served with data that was rolled back.

@@ -60,7 +60,7 @@ impl<'s> World<'s> {
 
     pub(super) fn attempt(&mut self, client: usize) {
         let number = self.clients.all[client].request.number;
-        let gateway = self.random(Purpose::Client, number as u64).pick(&self.scenario.http_nodes);
+        let gateway = self.present_node(self.random(Purpose::Client, number as u64).pick(&self.scenario.http_nodes));
         if !self.machines[gateway as usize].is_up() {
             return self.conclude(client, false);
         }
@@ -143,11 +143,11 @@ impl<'s> World<'s> {
     }
 
     fn needs_an_isolated_replica(&self, attempt: RequestId) -> Option<&'static str> {
-        let (limits, scenario, isolated) = (&self.flows.limits, self.scenario, &self.isolated);
+        let limits = &self.flows.limits;
         match () {
             () if self.in_fault_phase => None,
-            () if limits.is_exempt(attempt, scenario, isolated) => Some("requests"),
-            () => limits.is_behind_doubt(attempt, scenario, isolated).then_some("requests for a key in doubt"),
+            () if limits.is_exempt(attempt, self) => Some("requests"),
+            () => limits.is_behind_doubt(attempt, self).then_some("requests for a key in doubt"),
         }
     }
 

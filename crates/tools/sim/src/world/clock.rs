@@ -66,7 +66,7 @@ impl Machine {
 impl World<'_> {
     /// The runtime allows for one wrong clock in a shard, so the fault goes to that one if there is one.
     pub(super) fn clock_that_may_be_wrong(&self, victim: NodeId) -> NodeId {
-        let layout = &self.scenario.layout;
+        let layout = &self.layout;
         let replicas = layout.shard_and_index(victim).map_or(&[][..], |(shard, _)| layout.replicas(shard));
         let is_wrong = |&node: &NodeId| self.machines[node as usize].clock_wrong_until > self.now;
         replicas.iter().copied().find(is_wrong).unwrap_or(victim)

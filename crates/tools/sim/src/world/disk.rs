@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::rc::Rc;
 
-use becalm_node::{Anchor, Checkpoint, Position, Recovered, Store};
+use becalm_node::{
+    Anchor, Bytes, Checkpoint, HeirBuilder, HeirSource, HeirStore, Layout, NodeId, Position, Recovered, Store, Tail,
+    Tuning,
+};
 
 use crate::random::Random;
 
@@ -73,13 +76,7 @@ impl Disk {
 
     pub fn finish_checkpoint(&mut self) {
         let Some(checkpoint) = self.unfinished.take() else { return };
-        let mut store = self.store.borrow_mut();
-        for (key, value) in checkpoint.entries() {
-            match value {
-                [] => store.remove(key),
-                _ => store.insert(key.to_vec(), value.to_vec()),
-            };
-        }
+        write(&mut self.store.borrow_mut(), checkpoint.entries());
         self.log.drain(..(checkpoint.position.0 - self.checkpoint.0) as usize);
         self.checkpoint = checkpoint.position;
     }
@@ -107,6 +104,40 @@ impl Disk {
         (self.store, self.checkpoint, self.log) = (Rc::new(backup.store.into()), backup.checkpoint, backup.log);
     }
 
+    /// Builds an heir as the server does: from an early copy of each source, then from its last checkpoint, then its tail.
+    pub fn of_heir(layout: &Layout, node: NodeId, tuning: &Tuning, sources: &[(&Backup, &Disk)]) -> Disk {
+        let span = layout.span(layout.shard_and_index(node).expect("an heir is in a shard").0);
+        let is_own = |key: &[u8]| key[0] > 0 && span.contains(&(u16::from_be_bytes([key[1], key[2]]) >> 2));
+        let own = |all: &Map| Map::from_iter(all.clone().into_iter().filter(|(key, _)| is_own(key)));
+        let early = Map::from_iter(sources.iter().flat_map(|(copy, _)| own(&copy.store)));
+        let last = Map::from_iter(sources.iter().flat_map(|(_, disk)| own(&disk.store.borrow())));
+
+        // A real store knows which keys were written. The head of a long value may be, and yet be the same.
+        let is_head = |value: &[u8]| value.starts_with(&[0x80, 0]);
+        let mut builder = HeirBuilder::new(layout, node, tuning).expect("the node is an heir");
+        let mut store = Shared(Rc::new(early.clone().into()));
+        builder.count_all(&store);
+        early
+            .iter()
+            .filter(|&(key, value)| last.get(key) != Some(value) || is_head(value))
+            .for_each(|(key, _)| builder.uncount(&store, key));
+        store.0.replace(last.clone());
+        let written = last.iter().filter(|&(key, value)| early.get(key) != Some(value) || is_head(value));
+        written.for_each(|(key, value)| builder.count(&store, key, value));
+
+        let read = |(_, disk): &(&Backup, &Disk)| {
+            let mut tail = Tail::default();
+            disk.log.iter().for_each(|batch| tail.read(batch));
+            assert_eq!(tail.checkpoint(), Some(disk.checkpoint), "a tail follows its source's last checkpoint");
+            (Shared(disk.store.clone()), tail)
+        };
+        let sources = Vec::from_iter(sources.iter().map(read));
+        let sources = Vec::from_iter(sources.iter().map(|(store, tail)| HeirSource { store, tail }));
+        let incarnation = builder.finish(layout, &mut store, &sources).expect("its sources have retired");
+        let anchor = Anchor { incarnation, position: Position(1) };
+        Disk { store: store.0, checkpoint: anchor.position, anchor: Some(anchor), ..Disk::default() }
+    }
+
     pub fn truncate(&mut self, batches: usize) {
         self.log.truncate(self.log.len().saturating_sub(batches));
     }
@@ -128,5 +159,20 @@ impl Store for Shared {
         let store = self.0.borrow();
         let entries = store.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
         entries.take_while(|(key, _)| key.as_slice() < to).all(|(key, value)| visit(key, value));
+    }
+}
+
+impl HeirStore for Shared {
+    fn put(&mut self, entries: &[(Bytes, Bytes)]) {
+        write(&mut self.0.borrow_mut(), entries.iter().map(|(key, value)| (&key[..], &value[..])));
+    }
+}
+
+fn write<'a>(store: &mut Map, entries: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
+    for (key, value) in entries {
+        match value {
+            [] => store.remove(key),
+            _ => store.insert(key.to_vec(), value.to_vec()),
+        };
     }
 }

@@ -16,6 +16,8 @@ const TIME_TO_MEET: Micros = 500 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Doubts {
+    /// The shards that have had each workflow after recuts.
+    moved: BTreeMap<Run, BTreeSet<Shard>>,
     /// The greatest number of a workflow that has begun a step, in each shard.
     latest: BTreeMap<Shard, u64>,
     /// What that was at the shard's last founding. Every later workflow has a greater number.
@@ -48,11 +50,26 @@ struct Command {
     has_intact_replica: bool,
 }
 
-fn is_up_to(numbers: &BTreeMap<Shard, u64>, run: Run) -> bool {
-    matches!(run, Run::Workflow { shard, number } if numbers.get(&shard).is_some_and(|&it| number <= it))
-}
-
 impl Doubts {
+    /// Whether this holds of the workflow at any shard that has had it.
+    fn is_up_to(&self, numbers: &BTreeMap<Shard, u64>, run: Run) -> bool {
+        let Run::Workflow { number, .. } = run else { return false };
+        self.shards_of(run).any(|shard| numbers.get(&shard).is_some_and(|&it| number <= it))
+    }
+
+    fn shards_of(&self, run: Run) -> impl Iterator<Item = Shard> {
+        let first = if let Run::Workflow { shard, .. } = run { Some(shard) } else { None };
+        first.into_iter().chain(self.moved.get(&run).into_iter().flatten().copied())
+    }
+
+    pub fn note_move(&mut self, run: Run, to: Shard) {
+        self.moved.entry(run).or_default().insert(to);
+    }
+
+    pub fn inherit(&mut self, heir: Shard, sources: &[Shard]) {
+        self.latest.extend(sources.iter().filter_map(|it| self.latest.get(it).copied()).max().map(|it| (heir, it)));
+    }
+
     pub fn note_founding(&mut self, shard: Shard) {
         let (command, latest) = (self.commands.remove(&shard), self.latest.get(&shard).map(|&number| (shard, number)));
         self.survivors.remove(&shard);
@@ -72,12 +89,12 @@ impl Doubts {
     }
 
     pub fn is_from_before_a_recovery(&self, run: Run) -> bool {
-        is_up_to(&self.at_founding, run)
+        self.is_up_to(&self.at_founding, run)
     }
 
     /// Whether the workflow is from before a recovery at which no replica was intact.
     pub fn may_have_been_decided(&self, run: Run) -> bool {
-        is_up_to(&self.at_founding_from_old_data, run)
+        self.is_up_to(&self.at_founding_from_old_data, run)
     }
 
     pub fn follow(&mut self, trace: &Trace) -> Result<(), Violation> {
@@ -90,7 +107,7 @@ impl Doubts {
                     self.acted.insert(run);
                 }
                 if let Op::Seal { table, key } = op
-                    && self.at_founding.contains_key(&shard)
+                    && (self.at_founding.contains_key(&shard) || !self.moved.is_empty())
                 {
                     self.sealing.insert((run, step), (*table, key.clone()));
                 }
@@ -119,8 +136,8 @@ impl Doubts {
 impl World<'_> {
     /// Notes which replicas are intact, now that these are losing their anchors.
     pub(super) fn note_survivors(&mut self, losers: &[NodeId]) {
-        let Some((shard, _)) = self.scenario.layout.shard_and_index(losers[0]) else { return };
-        let (replicas, machine) = (self.scenario.layout.replicas(shard), |node: NodeId| &self.machines[node as usize]);
+        let Some((shard, _)) = self.layout.shard_and_index(losers[0]) else { return };
+        let (replicas, machine) = (self.layout.replicas(shard), |node: NodeId| &self.machines[node as usize]);
         let has_met = |node: NodeId, peer: NodeId| {
             let both_started = machine(node).started_at.max(machine(peer).started_at);
             machine(node).heard.get(&peer).is_some_and(|&(sent, _)| sent >= both_started + TIME_TO_MEET)
@@ -136,7 +153,7 @@ impl World<'_> {
 
     /// A survivor is intact until it restarts, or until an earlier founder has stopped it.
     pub(super) fn note_command_to_found(&mut self, node: NodeId, after_term: Term) {
-        let Some((shard, _)) = self.scenario.layout.shard_and_index(node) else { return };
+        let Some((shard, _)) = self.layout.shard_and_index(node) else { return };
         let (founder, doubts) = (self.machines[node as usize].process, &mut self.doubts);
         let is_running = |process: &Process| self.machines[process.node as usize].process == *process;
         let has_intact_replica = doubts.survivors.get(&shard).is_some_and(|them| them.iter().any(is_running))
@@ -148,10 +165,16 @@ impl World<'_> {
     /// Notes the pending seals that would find their keys in doubt, if this node were to answer them now.
     pub(super) fn look_for_doubt(&mut self, id: NodeId) {
         let (Some(node), doubts) = (&self.machines[id as usize].node, &mut self.doubts) else { return };
+        let layout = &self.layout;
+        // The last founding of any shard that has decided for the key.
+        let old_term = |sealer: Shard, key: &Bytes| {
+            let has_had = |it: &Shard| it.tier == sealer.tier && layout.span(*it).contains(&layout.partition(key));
+            doubts.old_terms.iter().filter(|(shard, _)| has_had(shard)).map(|(_, &term)| term).max()
+        };
         for (&(run, _), (table, key)) in &doubts.sealing {
             if let Run::Workflow { shard, .. } = run
                 && let Some(term) = node.term_of_freeze(*table, key)
-                && doubts.old_terms.get(&shard).is_some_and(|&old| term <= old)
+                && old_term(shard, key).is_some_and(|old| term <= old)
                 && doubts.met_doubt.insert(run)
             {
                 self.counts.add("world: seals that met a key in doubt", 1);

@@ -7,7 +7,7 @@ use becalm_node::{Call, GroupId, Micros, NodeId, Op, Run, SECOND, Trace};
 
 use super::World;
 use super::clock::DRIFT;
-use super::flows::{BegunCall, group_of};
+use super::flows::BegunCall;
 use super::inject::Recovery;
 use super::service::LATEST_ARRIVAL;
 use crate::Violation;
@@ -19,7 +19,7 @@ const FAIR_CHANCE: Micros = 10 * SECOND;
 /// A replica whose clock a call's leader had read, at some time before the call began.
 #[derive(Clone, Copy)]
 pub struct Timekeeper {
-    node: NodeId,
+    pub node: NodeId,
     incarnation: u64,
     read_at: Micros,
     /// Whether that was in the last second before.
@@ -42,11 +42,11 @@ fn lacks_voters(replicas: &[Replica]) -> bool {
     voters <= replicas.len() / 2 && !awake().any(|replica| replica.leads)
 }
 
-fn caller_of(call: &BegunCall) -> GroupId {
-    group_of(call.run).expect("only workflows call")
-}
-
 impl World<'_> {
+    fn caller_of(&self, call: &BegunCall) -> GroupId {
+        self.present_group(call.run).expect("only workflows call")
+    }
+
     /// Whether the service no longer knows the key under which this call first `arrived`.
     pub(super) fn is_forgotten(&self, call: &Call, arrived: Micros) -> bool {
         // Two workflows may make equal calls, and then the key could be that of either.
@@ -65,7 +65,7 @@ impl World<'_> {
         if self.now < young_until {
             return Err(Violation::new("no call is abandoned", evidence("is given up while it is young")));
         }
-        let lacked_voters_at = self.lacked_voters_at.get(&caller_of(call)).copied().unwrap_or(0);
+        let lacked_voters_at = self.lacked_voters_at.get(&self.caller_of(call)).copied().unwrap_or(0);
         if self.fair_from.max(lacked_voters_at).max(call.at) + FAIR_CHANCE < young_until {
             return Err(Violation::new("no call is abandoned", evidence("had time to succeed, and was not retried")));
         }
@@ -75,7 +75,7 @@ impl World<'_> {
     /// Hibernation is a fault of a clock, so it leaves `fair_from` alone: the other replicas must go on without the
     /// sleeper. But one with a bad disk cannot vote until the sleeper has helped it to catch up.
     pub(super) fn watch_voters(&mut self) {
-        let layout = &self.scenario.layout;
+        let layout = &self.layout;
         for (group, _) in self.recovery.keys().flat_map(|&shard| layout.groups(shard)) {
             let replica = |&node: &NodeId| Replica {
                 asleep: self.machines[node as usize].paused_until > self.now,
@@ -92,13 +92,14 @@ impl World<'_> {
     /// Notes when a leader had last heard from each replica, as it began a call. Until the call is sent, its start may yet
     /// be lost with that leader, and be noted again by another, so the earlier of their two readings counts.
     pub(super) fn note_timekeepers(&mut self, leader: NodeId, trace: &Trace) {
-        let Trace::Began { run: run @ Run::Workflow { shard, .. }, step, op: Op::Call { .. } } = trace else { return };
+        let Trace::Began { run: run @ Run::Workflow { .. }, step, op: Op::Call { .. } } = trace else { return };
+        let (shard, _) = self.layout.shard_and_index(leader).expect("a leader is a replica");
         let timekeeper = |&node: &NodeId| {
             let heard = self.machines[leader as usize].heard.get(&node).copied();
             let (read_at, incarnation) = if node == leader { (self.now, self.incarnation_of(node)) } else { heard? };
             Some(Timekeeper { node, incarnation: incarnation?, read_at, is_fresh: self.now < read_at + SECOND })
         };
-        let present: Vec<_> = self.scenario.layout.replicas(*shard).iter().filter_map(timekeeper).collect();
+        let present: Vec<_> = self.layout.replicas(shard).iter().filter_map(timekeeper).collect();
         for call in self.flows.calls.iter_mut().filter(|it| (it.run, it.step) == (*run, *step) && !it.is_sent) {
             call.timekeepers.get_or_insert_with(|| present.clone()).retain_mut(|old| {
                 let Some(new) = present.iter().find(|it| (it.node, it.incarnation) == (old.node, old.incarnation))
@@ -151,7 +152,7 @@ impl World<'_> {
     }
 
     fn replicas_of(&self, call: &BegunCall) -> impl Iterator<Item = NodeId> {
-        self.scenario.layout.replicas(caller_of(call).shard).iter().copied()
+        self.layout.replicas(self.caller_of(call).shard).iter().copied()
     }
 
     fn was_wrong(&self, node: NodeId, during: &BegunCall) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_node::{
-    Bytes, Call, GroupId, MAX_GROUPS, Micros, NodeId, Op, Outcome, RequestId, Run, SECOND, Shard, StepId, Trace,
+    Bytes, Call, GroupId, MAX_GROUPS, Micros, NodeId, Op, Outcome, RequestId, Run, SECOND, StepId, Trace,
 };
 
 use super::expiry::Timekeeper;
@@ -39,7 +39,7 @@ pub struct BegunCall {
     pub timekeepers: Option<Vec<Timekeeper>>,
 }
 
-/// The group that runs a workflow, which the low bits of its number name.
+/// The group that began a workflow, which the low bits of its number name.
 pub fn group_of(run: Run) -> Option<GroupId> {
     let Run::Workflow { shard, number } = run else { return None };
     Some(GroupId { shard, index: (number % MAX_GROUPS as u64) as u8 })
@@ -130,8 +130,18 @@ impl Flows {
         self.waiting.contains_key(&self.limits.workflow_of(attempt).unwrap_or(Run::Request(attempt)))
     }
 
-    pub fn waiting_at(&self, shard: Shard) -> u64 {
-        self.waiting.keys().filter(|run| matches!(run, Run::Workflow { shard: at, .. } if *at == shard)).count() as u64
+    pub fn waiting(&self) -> impl Iterator<Item = Run> {
+        self.waiting.keys().copied()
+    }
+
+    pub fn workflows(&self) -> Vec<Run> {
+        self.logged.keys().copied().collect()
+    }
+
+    /// The key at a workflow's `once`, if it has been admitted.
+    pub fn key_of(&self, run: Run) -> Option<&Bytes> {
+        let (found, _, [key, ..]) = self.admitted.range((run, 0, Default::default())..).next()?;
+        (*found == run).then_some(key)
     }
 
     pub fn some_workflow_waits(&self) -> bool {

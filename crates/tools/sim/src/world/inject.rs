@@ -46,7 +46,10 @@ impl World<'_> {
             _ => return,
         };
         for index in std::mem::take(&mut self.armed) {
-            match self.fault_phase.faults[index].trigger.filter(|it| (it.shard, it.step) == (shard, step)) {
+            match self.fault_phase.faults[index]
+                .trigger
+                .filter(|it| it.step == step && self.ancestry(shard).contains(&it.shard))
+            {
                 None => self.armed.push(index),
                 Some(Trigger { delay, .. }) if self.now + delay >= self.fault_phase_ends => {}
                 // This comes before any packet of the step is sent.
@@ -58,12 +61,15 @@ impl World<'_> {
 
     pub(super) fn back_up(&mut self, index: usize) {
         let candidates = match &self.fault_phase.faults[index].kind {
-            FaultKind::BadDisk { victim: Victim::Leader(shard), .. } => self.scenario.layout.replicas(*shard),
+            FaultKind::BadDisk { victim: Victim::Leader(shard), .. } => self.layout.replicas(*shard),
             FaultKind::BadDisk { victim: Victim::Node(node), .. } => std::slice::from_ref(node),
-            FaultKind::RollBack { node, .. } => return self.take_vm_image(*node),
+            FaultKind::RollBack { node, .. } => return self.take_vm_image(self.present_node(*node)),
             _ => &[],
         };
-        let copies = candidates.iter().map(|&node| (node, self.machines[node as usize].disk.backup()));
+        let copies = candidates
+            .iter()
+            .map(|&node| self.present_node(node))
+            .map(|node| (node, self.machines[node as usize].disk.backup()));
         self.backups.insert(index, copies.collect());
     }
 
@@ -90,7 +96,7 @@ impl World<'_> {
             FaultKind::Deploy(node, _)
             | FaultKind::RollBack { node, .. }
             | FaultKind::Replace(node)
-            | FaultKind::DiskRunsLow(node) => Some(node),
+            | FaultKind::DiskRunsLow(node) => Some(self.present_node(node)),
             _ => None,
         };
         if !matches!(fault.kind, FaultKind::WrongClock(..)) {
@@ -113,8 +119,8 @@ impl World<'_> {
         let fault = &self.fault_phase.faults[index];
         let random = &mut self.random(Purpose::Fault, fault.number as u64);
         match &fault.kind {
-            FaultKind::Unmount(nodes, volume) => self.mount(random, nodes, *volume),
-            FaultKind::RollBack { witnesses, .. } => self.roll_back(random, node, witnesses),
+            FaultKind::Unmount(nodes, volume) => self.mount(random, &self.present_nodes(nodes), *volume),
+            FaultKind::RollBack { witnesses, .. } => self.roll_back(random, node, &self.present_nodes(witnesses)),
             FaultKind::DiskRunsLow(_) => self.handle(node, Input::DiskSpace { low: false }),
             _ => self.fix_clock(random, node),
         }
@@ -131,8 +137,8 @@ impl World<'_> {
                 machine.paused_until = machine.paused_until.max(until);
                 "fault: pause"
             }
-            FaultKind::Isolate { from, outward, inward, treatment, .. } => {
-                let (one, others) = (BTreeSet::from([node]), from.iter().copied().collect());
+            FaultKind::Isolate { victim, from, outward, inward, treatment } => {
+                let (one, others) = (BTreeSet::from([node]), self.cut_off_from(*victim, node, from));
                 let (from, to) = if *outward { (one, others) } else { (others, one) };
                 self.divide(from, to, *outward != *inward, *treatment, until)
             }
@@ -147,9 +153,11 @@ impl World<'_> {
                 self.schedule(until, Event::Lift(index, node));
                 self.upset_clock(random, node, *error, until)
             }
-            FaultKind::Deploy(_, release) => {
-                machine.release = *release;
-                self.crash_until(random, node, until);
+            FaultKind::Deploy(first, release) => {
+                for node in BTreeSet::from_iter(self.descendants(&[*first]).into_iter().chain([node])) {
+                    self.machines[node as usize].release = *release;
+                    self.crash_until(random, node, until);
+                }
                 match release.build {
                     Build::First => "fault: restart with a release",
                     Build::Both if release.serves_edited => "fault: restart with both versions, serving the edited one",
@@ -161,7 +169,7 @@ impl World<'_> {
             FaultKind::Replace(_) => {
                 self.crash_until(random, node, until);
                 self.damage(index, node, Damage::Empty, true);
-                self.replacement = Replacement::of(&self.scenario.layout, node);
+                self.replacement = Replacement::of(&self.layout, node);
                 "fault: replica replaced under load"
             }
             FaultKind::DiskRunsLow(_) => {
@@ -204,10 +212,12 @@ impl World<'_> {
     }
 
     fn inject_at_all(&mut self, random: &mut Random, index: usize, until: Micros) -> &'static str {
-        let everyone = 0..self.machines.len() as NodeId;
+        let everyone = self.nodes();
         match &self.fault_phase.faults[index].kind {
-            FaultKind::Unmount(nodes, volume) => self.unmount(random, index, nodes, *volume, until),
-            FaultKind::LoseAnchors(nodes) => self.lose_anchors(random, nodes, until),
+            FaultKind::Unmount(nodes, volume) => {
+                self.unmount(random, index, &self.present_nodes(nodes), *volume, until)
+            }
+            FaultKind::LoseAnchors(nodes) => self.lose_anchors(random, &self.present_nodes(nodes), until),
             FaultKind::PowerCut { isolates } => {
                 if *isolates {
                     self.isolate_one_per_shard(random);
@@ -225,6 +235,7 @@ impl World<'_> {
                 "fault: one replica of each shard cut off permanently"
             }
             FaultKind::Split { side, one_way, treatment } => {
+                let side = self.descendants(side);
                 let (from, to) = everyone.partition(|node| side.contains(node));
                 self.divide(from, to, *one_way, *treatment, until)
             }
@@ -237,10 +248,10 @@ impl World<'_> {
 
     fn find(&self, random: &mut Random, victim: Victim) -> NodeId {
         match victim {
-            Victim::Node(node) => node,
+            Victim::Node(node) => self.present_node(node),
             Victim::Leader(shard) => {
-                let replicas = self.scenario.layout.replicas(shard);
-                let group = self.random(Purpose::Group, 0).below(self.scenario.layout.groups(shard).count()) as u8;
+                let (replicas, shard) = (&self.present_nodes(self.layout.replicas(shard)), self.present_shard(shard));
+                let group = self.random(Purpose::Group, 0).below(self.layout.groups(shard).count()) as u8;
                 let leads = |node: &NodeId| self.status(*node).is_some_and(|status| status.leads.contains(&group));
                 replicas.iter().copied().find(leads).unwrap_or_else(|| random.pick(replicas))
             }
@@ -253,14 +264,19 @@ impl World<'_> {
     }
 
     fn damage(&mut self, index: usize, node: NodeId, damage: Damage, restored: bool) -> &'static str {
-        let Some((shard, _)) = self.scenario.layout.shard_and_index(node) else { return "fault: crash" };
-        let replicas = self.scenario.layout.replicas(shard);
-        let another_is_bad = self.recovery.get(&shard).is_some_and(|recovery| *recovery != Recovery::BadDisk(node));
-        if another_is_bad || replicas.iter().any(|peer| *peer != node && self.isolated.contains(peer)) {
+        let Some((shard, replica_index)) = self.layout.shard_and_index(node) else { return "fault: crash" };
+        let (layout, family) = (self.layout.clone(), self.family_of(shard).unwrap_or(vec![shard]));
+        let bad = |shard: Shard| layout.replicas(shard)[replica_index];
+        let another_is_bad = |&shard: &Shard| {
+            self.recovery.get(&shard).is_some_and(|recovery| *recovery != Recovery::BadDisk(bad(shard)))
+                || layout.replicas(shard).iter().any(|peer| *peer != bad(shard) && self.isolated.contains(peer))
+        };
+        if family.iter().any(another_is_bad) {
             self.remark("the shard cannot afford a bad disk, so this is a plain crash".to_owned());
             return "fault: crash";
         }
-        self.recovery.insert(shard, Recovery::BadDisk(node));
+        let live = family.into_iter().filter(|&shard| !layout.is_retired(shard));
+        self.recovery.extend(live.map(|shard| (shard, Recovery::BadDisk(bad(shard)))));
         let disk = &mut self.machines[node as usize].disk;
         disk.has_gone_back |= !matches!(damage, Damage::Empty);
         if restored {
@@ -274,7 +290,8 @@ impl World<'_> {
             }
             Damage::Old(_) => {
                 let backup = self.backups.get_mut(&index).and_then(|copies| copies.remove(&node));
-                disk.restore(backup.expect("the copy was made before the fault"));
+                // An heir may be younger than the copy.
+                disk.restore(backup.unwrap_or_default());
                 "fault: old disk"
             }
             Damage::Truncated(batches) => {
@@ -323,9 +340,19 @@ impl World<'_> {
         let victim = |shard: Shard| match self.recovery.get(&shard) {
             Some(Recovery::Forming | Recovery::Unmounted | Recovery::AnchorsLost) => None,
             Some(Recovery::BadDisk(node)) => Some(*node),
-            None => Some(random.pick(self.scenario.layout.replicas(shard))),
+            None => Some(random.pick(self.layout.replicas(shard))),
         };
-        self.isolated = self.scenario.layout.shards().filter_map(victim).collect();
+        let victims = Vec::from_iter(self.layout.shards().filter_map(victim));
+        for (shard, index) in victims.into_iter().filter_map(|node| self.layout.shard_and_index(node)) {
+            let family = self.family_of(shard).unwrap_or(vec![shard]);
+            if !self.layout.replicas(shard).iter().any(|node| self.isolated.contains(node)) {
+                let bad = family.iter().find_map(|shard| match self.recovery.get(shard)? {
+                    Recovery::BadDisk(node) => Some(self.layout.shard_and_index(*node)?.1),
+                    _ => None,
+                });
+                self.isolated.extend(family.iter().map(|&shard| self.layout.replicas(shard)[bad.unwrap_or(index)]));
+            }
+        }
         self.remark(format!("nodes {:?} are isolated", self.isolated));
     }
 }

@@ -29,8 +29,10 @@ pub fn inspection_route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
 
 impl World<'_> {
     fn add_machine(&mut self) -> NodeId {
-        let node = self.nodes().end;
-        self.machines.push(Machine::new(node));
+        let node = self.scenario.machines as NodeId;
+        let mut machine = Machine::new(node, self.scenario);
+        machine.layout = self.layout.clone();
+        self.machines.splice(node as usize..self.machines.len().min(node as usize + 1), [machine]);
         node
     }
 

@@ -12,7 +12,7 @@ use becalm_node::{
     Bytes, Facts, NodeId, Op, Outcome, RequestId, Run, Shard, StepId, TableId, TableKind, Trace, Verdict,
 };
 
-use crate::scenario::Scenario;
+use super::World;
 
 type StateKey = (TableId, Bytes);
 /// A `once`, a key and an identity.
@@ -122,9 +122,8 @@ impl Limits {
         self.workflows.get(&(*step, key.clone(), identity.clone())).copied()
     }
 
-    pub fn is_exempt(&self, attempt: RequestId, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
-        let needs_all =
-            |run: Run| self.is_at_limit(run, scenario, isolated) || self.awaits_a_decision(run, scenario, isolated);
+    pub fn is_exempt(&self, attempt: RequestId, world: &World) -> bool {
+        let needs_all = |run: Run| self.is_at_limit(run, world) || self.awaits_a_decision(run, world);
         let frozen = |state_key: StateKey| {
             self.sealing.iter().any(|((sealer, _), held)| *held == state_key && needs_all(*sealer))
         };
@@ -136,28 +135,28 @@ impl Limits {
     }
 
     /// Whether the attempt or its workflow needs a key that may be in doubt, and that has an isolated replica.
-    pub fn is_behind_doubt(&self, attempt: RequestId, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
+    pub fn is_behind_doubt(&self, attempt: RequestId, world: &World) -> bool {
         let run = self.workflow_of(attempt).unwrap_or(Run::Request(attempt));
         let sealing = self.sealing.iter().filter(|((sealer, _), _)| *sealer == run).map(|(_, key)| key.clone());
         sealing.chain(self.state_keys(run)).filter(|state_key| self.in_doubt.contains(state_key)).any(|(table, key)| {
-            let role = scenario.variant.schema.table(table).expect("a table is a state").role;
-            scenario.layout.replicas(scenario.layout.shard_of(role, &key)).iter().any(|node| isolated.contains(node))
+            let role = world.scenario.variant.schema.table(table).expect("a table is a state").role;
+            world.layout.replicas(world.layout.shard_of(role, &key)).iter().any(|node| world.isolated.contains(node))
         })
     }
 
-    fn awaits_a_decision(&self, run: Run, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
-        let Run::Workflow { shard, .. } = run else { return false };
-        self.decided.contains(&run) && scenario.layout.replicas(shard).iter().any(|node| isolated.contains(node))
+    fn awaits_a_decision(&self, run: Run, world: &World) -> bool {
+        let Some(shard) = world.present_group(run).map(|group| group.shard) else { return false };
+        self.decided.contains(&run) && world.layout.replicas(shard).iter().any(|node| world.isolated.contains(node))
     }
 
     /// Whether a reachable node has sent this workflow's reservation for several facts, one of them new, to an
     /// unsealed key that may be full, and that has an isolated replica.
-    fn is_at_limit(&self, run: Run, scenario: &Scenario, isolated: &BTreeSet<NodeId>) -> bool {
+    fn is_at_limit(&self, run: Run, world: &World) -> bool {
         let Some((step, Op::Merge { table, writes })) = self.doing.get(&run) else { return false };
-        if isolated.contains(&self.runners[&run]) || !self.intended.contains(&(run, *step)) {
+        if world.isolated.contains(&self.runners[&run]) || !self.intended.contains(&(run, *step)) {
             return false;
         }
-        let declared = scenario.variant.schema.table(*table).expect("a table is a state");
+        let declared = world.scenario.variant.schema.table(*table).expect("a table is a state");
         let TableKind::Lattice { limit: Some(limit) } = declared.kind else { return false };
         writes.iter().any(|(key, facts)| {
             let state_key = (*table, key.clone());
@@ -165,11 +164,11 @@ impl Limits {
             let others = |new: &[u8]| {
                 paths.iter().filter(|(name, it)| *name != new && (it.merges > 0 || it.is_on_majority)).count()
             };
-            let replicas = scenario.layout.replicas(scenario.layout.shard_of(declared.role, key));
+            let replicas = world.layout.replicas(world.layout.shard_of(declared.role, key));
             facts.len() > 1
                 && !self.sealed.contains(&state_key)
                 && facts.iter().any(|(path, _)| !paths[path].is_on_majority && others(path) >= limit)
-                && replicas.iter().any(|node| isolated.contains(node))
+                && replicas.iter().any(|node| world.isolated.contains(node))
         })
     }
 

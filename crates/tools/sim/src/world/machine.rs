@@ -1,10 +1,11 @@
 //! The host of one node: it does for the node what the server does, with a simulated disk and clock.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use becalm_node::{
-    CallId, Config, Effect, Input, MILLISECOND, Micros, Node, NodeId, Position, Program, RequestId, Run, SECOND,
-    Status, Time,
+    CallId, Config, Effect, Input, Layout, MILLISECOND, Micros, Node, NodeId, Position, Program, RequestId, Run,
+    SECOND, Status, Time,
 };
 
 use super::clock::Clock;
@@ -17,12 +18,19 @@ use crate::Violation;
 use crate::history::{Entry, Process};
 use crate::random::Random;
 use crate::release::Release;
-use crate::scenario::FaultKind;
+use crate::scenario::{FaultKind, Scenario};
 
 /// How long a node goes on being told the same delay.
 const SPELL: Micros = 500 * MILLISECOND;
 
 pub struct Machine {
+    /// False for an heir that is yet to be built, and for a source that has been erased.
+    pub exists: bool,
+    /// The node of the first layout on whose machine this one is.
+    pub ancestor: NodeId,
+    takes_requests: bool,
+    /// The latest layout that it has been given.
+    pub layout: Arc<Layout>,
     /// What it runs, or will run when it is started.
     pub release: Release,
     /// Whether its latest process runs the optimised build.
@@ -75,8 +83,38 @@ pub enum Local {
 }
 
 impl Machine {
-    pub fn new(node: NodeId) -> Machine {
+    pub fn new(node: NodeId, scenario: &Scenario) -> Machine {
         Machine {
+            exists: true,
+            takes_requests: scenario.http_nodes.contains(&node),
+            ..Machine::absent(node, &scenario.layout)
+        }
+    }
+
+    /// An heir's clock is sound. But it goes on from its sources', so their faults count as its own.
+    pub fn heir<'a>(
+        node: NodeId,
+        layout: &Arc<Layout>,
+        now: Micros,
+        sources: impl DoubleEndedIterator<Item = &'a Machine>,
+    ) -> Machine {
+        sources.rfold(Machine::absent(node, layout), |heir, source| Machine {
+            exists: true,
+            ancestor: source.ancestor,
+            release: source.release,
+            takes_requests: heir.takes_requests || source.takes_requests,
+            clock_wrong_until: heir.clock_wrong_until.max(source.clock_wrong_until.min(now)),
+            clock_jumped: heir.clock_jumped + source.clock_jumped,
+            ..heir
+        })
+    }
+
+    pub fn absent(node: NodeId, layout: &Arc<Layout>) -> Machine {
+        Machine {
+            exists: false,
+            ancestor: node,
+            takes_requests: false,
+            layout: layout.clone(),
             release: Release::FIRST,
             is_optimised: true,
             node: None,
@@ -122,7 +160,7 @@ impl World<'_> {
         let is_optimised = self.choose_build(id);
         let version = self.scenario.variant.build(self.machines[id as usize].release);
         let code = if is_optimised { version.optimised } else { version.unoptimised };
-        let layout = &self.scenario.layout;
+        let layout = &self.layout;
         let roles = layout.shard_and_index(id).into_iter().flat_map(|(shard, _)| layout.roles_in(shard.tier));
         let program = match Vec::from_iter(roles)[..] {
             [] => code.gateway,
@@ -135,14 +173,14 @@ impl World<'_> {
     pub(super) fn start_with(&mut self, id: NodeId, program: &'static Program) {
         let (scenario, random) = (self.scenario, &mut self.random(Purpose::Start, id.into()));
         let release = self.machines[id as usize].release;
-        let is_replica = scenario.layout.shard_and_index(id).is_some();
+        let is_replica = self.layout.shard_and_index(id).is_some();
         let config = Config {
-            front: is_replica && scenario.http_nodes.contains(&id),
+            front: is_replica && self.machines[id as usize].takes_requests,
             near: Vec::new(),
             // The id that is kept for reading the final state runs no node until then, as a hub does not.
             hubs: (scenario.machines as NodeId..scenario.layout.nodes as NodeId).collect(),
             node: id,
-            layout: scenario.layout.clone(),
+            layout: self.machines[id as usize].layout.clone(),
             cluster: "sim".to_owned(),
             settings: scenario.variant.settings_of_build(release),
             version: Some(scenario.variant.served(release).schema.version),
@@ -151,6 +189,8 @@ impl World<'_> {
             bare_addresses: Default::default(),
             trace: true,
         };
+        let mut faults = scenario.targeted.iter().flat_map(|targeted| &targeted.faults);
+        let is_recorded = faults.any(|fault| matches!(fault.kind, FaultKind::RollBack { node, with_memory: true, .. } if self.present_node(node) == id));
         let machine = &mut self.machines[id as usize];
         machine.heard.clear();
         let profile = &self.fault_phase.profile;
@@ -162,10 +202,7 @@ impl World<'_> {
         }
         machine.started_at = self.now.max(machine.paused_until);
         let now = machine.clock.read(self.now);
-        let mut faults = scenario.targeted.iter().flat_map(|targeted| &targeted.faults);
-        machine.recording = faults
-            .any(|fault| matches!(fault.kind, FaultKind::RollBack { node, with_memory: true, .. } if node == id))
-            .then(|| Recording::begin(now, program, config.clone(), &machine.disk));
+        machine.recording = is_recorded.then(|| Recording::begin(now, program, config.clone(), &machine.disk));
         let disk = is_replica.then(|| machine.disk.recover());
         machine.node = Some(Node::start(Time(now), program, config, disk));
         self.perform_effects(id);
@@ -346,10 +383,12 @@ impl World<'_> {
                 self.violation = Some(Violation::new("a committed seal is made", format!("node {id} says: {notice}")))
             }
             Effect::Notice(notice) => {
-                let founded = self.scenario.layout.shard_and_index(id).filter(|_| notice.starts_with("founds"));
-                founded.into_iter().for_each(|(shard, _)| self.flows.limits.note_founding(shard));
+                let founded = self.layout.shard_and_index(id).filter(|_| notice.starts_with("founds"));
                 founded.into_iter().for_each(|(shard, _)| self.doubts.note_founding(shard));
-                founded.into_iter().for_each(|(shard, _)| self.record(Entry::Founded(shard)));
+                for shard in founded.map(|(shard, _)| self.ancestry(shard)).unwrap_or_default() {
+                    self.flows.limits.note_founding(shard);
+                    self.record(Entry::Founded(shard));
+                }
                 self.remark(format!("node {id} says: {notice}"))
             }
             Effect::Trace(trace) if let Err(violation) = self.doubts.follow(&trace) => self.violation = Some(violation),

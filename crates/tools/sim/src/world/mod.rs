@@ -13,6 +13,7 @@ mod flows;
 mod inject;
 mod inspect;
 mod limits;
+mod lineage;
 mod machine;
 mod network;
 mod numbers;
@@ -20,6 +21,7 @@ mod operator;
 mod orphans;
 mod overload;
 mod phases;
+mod recuts;
 mod replacement;
 mod request_ids;
 mod rollback;
@@ -60,6 +62,9 @@ pub struct World<'s> {
     queue: BinaryHeap<Reverse<(Micros, u64, usize)>>,
     events: slab::Slab<Event>,
     scheduled: u64,
+    /// The latest layout. A machine may have an earlier one.
+    layout: std::sync::Arc<becalm_node::Layout>,
+    recuts: recuts::Recuts,
     machines: Vec<Machine>,
     clients: Clients<'s>,
     crowd: Crowd<'s>,
@@ -95,6 +100,8 @@ pub struct World<'s> {
     pub reuses_ids: bool,
     /// Whether leaders are put near the end of their numbers. See `numbers`.
     pub spends_numbers: bool,
+    /// Whether shards are split and merged. See `recuts`.
+    pub has_recuts: bool,
     pub history: History<'s>,
     pub counts: Counts,
     pub traffic: Traffic,
@@ -124,6 +131,7 @@ enum Event {
     /// The client with this index sends its request, or sends it again.
     Attempt(usize),
     Crowd(Move),
+    Recut,
     Call(Box<Delivery>),
 }
 
@@ -140,7 +148,10 @@ impl<'s> World<'s> {
             queue: BinaryHeap::new(),
             events: slab::Slab::new(),
             scheduled: 0,
-            machines: (0..scenario.machines as NodeId).map(Machine::new).collect(),
+            machines: (0..scenario.machines as NodeId).map(|node| Machine::new(node, scenario)).collect(),
+            layout: scenario.layout.clone(),
+            recuts: Default::default(),
+            has_recuts: false,
             clients: Clients::default(),
             crowd: Crowd::default(),
             flows: Flows::default(),
@@ -225,6 +236,7 @@ impl<'s> World<'s> {
             Event::Lift(index, node) => self.lift(index, node),
             Event::StopIfDrained(process, until) => self.stop_if_drained(process, until),
             Event::Attempt(client) => self.attempt(client),
+            Event::Recut => self.step_recuts(),
             Event::Crowd(action) => self.handle_move(action),
             Event::Call(delivery) => self.deliver(*delivery),
         }
@@ -259,4 +271,5 @@ enum Purpose {
     Delay,
     RequestId,
     Numbers,
+    Recut,
 }

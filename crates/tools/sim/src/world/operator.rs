@@ -2,7 +2,7 @@
 
 use std::iter::successors;
 
-use becalm_node::{Abandonment, Input, LastingEffect, NodeId, Run, Status, StuckCall, Time, WorkflowSummary};
+use becalm_node::{Abandonment, Input, LastingEffect, NodeId, Status, StuckCall, Time, WorkflowSummary};
 
 use super::inject::Recovery;
 use super::{Purpose, World};
@@ -41,9 +41,7 @@ impl World<'_> {
     }
 
     fn cancel(&mut self, leader: NodeId, number: u64) {
-        if let Some((shard, _)) = self.scenario.layout.shard_and_index(leader) {
-            self.doubts.note_cancel(Run::Workflow { shard, number }, false);
-        }
+        self.runs_at(leader, number).into_iter().for_each(|run| self.doubts.note_cancel(run, false));
         self.handle(leader, Input::Cancel { workflow: number });
     }
 
@@ -51,10 +49,9 @@ impl World<'_> {
     /// allowed. Beside a change, the digest decides which takes are committed, so that no random number is drawn.
     fn end_workflow(&mut self, leader: NodeId, listed: WorkflowSummary) {
         let WorkflowSummary { workflow, effects, takes, effects_digest, .. } = listed;
-        if let (Some(effects_digest), Some((shard, _))) = (effects_digest, self.scenario.layout.shard_and_index(leader))
-        {
+        if let Some(effects_digest) = effects_digest {
             let is_in_doubt = effects.contains(&LastingEffect::Forgotten);
-            self.doubts.note_cancel(Run::Workflow { shard, number: workflow }, is_in_doubt);
+            self.runs_at(leader, workflow).into_iter().for_each(|run| self.doubts.note_cancel(run, is_in_doubt));
             let has_changed = effects.iter().any(|effect| effect.keys().is_some());
             let commits =
                 effects_digest.bytes().cycle().take(takes.len()).map(|it| has_changed && it % 2 == 1).collect();
@@ -73,9 +70,7 @@ impl World<'_> {
     }
 
     fn note_decision(&mut self, leader: NodeId, number: u64) {
-        if let Some((shard, _)) = self.scenario.layout.shard_and_index(leader) {
-            self.flows.note_decision(Run::Workflow { shard, number });
-        }
+        self.runs_at(leader, number).into_iter().for_each(|run| self.flows.note_decision(run));
     }
 
     /// Founds each shard that is new, or whose anchors are lost permanently, as soon as one of its replicas asks for
@@ -83,7 +78,7 @@ impl World<'_> {
     pub(super) fn found_shards(&mut self) {
         let is_wanted = |recovery| matches!(recovery, Recovery::Forming | Recovery::AnchorsLost);
         let shards: Vec<_> = self.recovery.iter().filter(|it| is_wanted(*it.1)).map(|it| *it.0).collect();
-        for &node in shards.into_iter().flat_map(|shard| self.scenario.layout.replicas(shard)) {
+        for node in self.replicas_of_all(&shards) {
             let is_awake = self.machines[node as usize].paused_until <= self.now;
             if let Some(status) = self.status(node).filter(|status| status.needs_founding && is_awake) {
                 let after_term = self.nodes().filter_map(|node| Some(self.status(node)?.highest_term)).max();
@@ -156,9 +151,10 @@ impl World<'_> {
 
     /// Asks the service what became of a call that is no longer retried.
     fn resolve_by_hand(&mut self, node: NodeId, stuck: StuckCall) -> Result<(), Violation> {
-        let Some((shard, _)) = self.scenario.layout.shard_and_index(node) else { return Ok(()) };
-        let run = Run::Workflow { shard, number: stuck.workflow };
-        let Some(last) = self.flows.calls.iter().rfind(|begun| begun.run == run) else { return Ok(()) };
+        let mut runs = self.runs_at(node, stuck.workflow);
+        runs.retain(|&run| self.flows.key_of(run).is_none_or(|key| self.layout.partition(key) == stuck.partition));
+        let Some(last) = self.flows.calls.iter().rfind(|begun| runs.contains(&begun.run)) else { return Ok(()) };
+        let run = last.run;
         if stuck.may_have_been_decided && !self.doubts.may_have_been_decided(run) {
             let detail = format!("{run:?} is halted at a call, though no recovery can have forgotten a decision");
             return Err(Violation::new("only a recovery with no intact replica stops every call", detail));

@@ -79,7 +79,7 @@ impl World<'_> {
     }
 
     fn replicas_of_key(&self, table: TableId, key: &Bytes) -> &[NodeId] {
-        let (layout, declared) = (&self.scenario.layout, self.scenario.variant.schema.table(table));
+        let (layout, declared) = (&self.layout, self.scenario.variant.schema.table(table));
         layout.replicas(layout.group_of(declared.expect("a table is a state").role, key).shard)
     }
 

@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 
 use becalm_node::sim_hooks::take_coverage;
-use becalm_node::{GroupId, MILLISECOND, Micros, NodeId, RequestId, SECOND, Shard, Status};
+use becalm_node::{GroupId, MILLISECOND, Micros, NodeId, RequestId, Run, SECOND, Shard, Status};
 
 use super::{Event, Purpose, World};
 use crate::Violation;
@@ -37,7 +37,7 @@ impl World<'_> {
             (self.clients.attempts, (self.traffic.packets - packets, self.now - began));
         if self.isolated.is_empty() {
             self.converge("replicas converge")?;
-            if let Some((node, backup, anchor)) = copy {
+            if let Some((node, backup, anchor)) = copy.filter(|it| self.machines[it.0 as usize].exists) {
                 self.rewind(node, backup, anchor)?;
                 self.converge("replicas converge")?;
             }
@@ -50,7 +50,7 @@ impl World<'_> {
         self.finish_requests()?;
         for node in std::mem::take(&mut self.isolated) {
             self.remark(format!("node {node} is back"));
-            if !self.machines[node as usize].is_up() {
+            if !self.machines[node as usize].is_up() && self.machines[node as usize].exists {
                 self.start(node);
             }
         }
@@ -105,6 +105,7 @@ impl World<'_> {
         self.remark("the fault phase begins".to_owned());
         self.schedule_requests(&self.fault_phase.requests);
         self.schedule_faults();
+        self.begin_recuts();
         while self.now < self.fault_phase_ends {
             self.poll_after(POLL_INTERVAL.min(self.fault_phase_ends - self.now))?;
             self.watch_replacement()?;
@@ -113,11 +114,12 @@ impl World<'_> {
         self.in_fault_phase = false;
         self.armed.clear();
         self.remark("the fault phase is over".to_owned());
+        self.wait("a recut ends", LIVENESS_TIMEOUT, |world| world.unfinished_recut())?;
         self.finish_requests()
     }
 
-    pub(super) fn nodes(&self) -> std::ops::Range<NodeId> {
-        0..self.machines.len() as NodeId
+    pub(super) fn nodes(&self) -> std::vec::IntoIter<NodeId> {
+        Vec::from_iter(self.machines.iter().filter(|it| it.exists).map(|it| it.process.node)).into_iter()
     }
 
     pub(super) fn status(&self, node: NodeId) -> Option<Status> {
@@ -166,8 +168,8 @@ impl World<'_> {
 
     pub(super) fn converge(&mut self, promise: &'static str) -> Result<(), Violation> {
         let lacking = |world: &World| {
-            let not_quiescent = || world.scenario.layout.shards().find_map(|shard| world.not_quiescent(shard));
-            not_quiescent().or_else(|| world.unready(world.scenario.gateways()))
+            let not_quiescent = || world.layout.shards().find_map(|shard| world.not_quiescent(shard));
+            world.unfinished_recut().or_else(not_quiescent).or_else(|| world.unready(world.scenario.gateways()))
         };
         self.wait(promise, LIVENESS_TIMEOUT, lacking)?;
         // Shards never say that they are quiescent while a workflow is at a threshold, so they are given time instead.
@@ -205,15 +207,16 @@ impl World<'_> {
     }
 
     fn not_quiescent(&self, shard: Shard) -> Option<String> {
+        let is_here = |&run: &Run| self.present_group(run).is_some_and(|group| group.shard == shard);
         let only_waits = |(gauge, size): &(String, u64)| match gauge.as_str() {
-            "workflows_in_flight" => *size == self.flows.waiting_at(shard),
+            "workflows_in_flight" => *size == self.flows.waiting().filter(is_here).count() as u64,
             "unconfirmed_buckets" | "rule_backlog" => *size == 0,
             _ => true,
         };
         let may_be_exempt = !self.in_fault_phase && self.isolated.is_empty() && self.flows.some_workflow_waits();
         let exempt = |status: &Status| may_be_exempt && status.gauges.iter().all(only_waits);
         let mut digest = None;
-        let replicas = self.scenario.layout.replicas(shard);
+        let replicas = self.layout.replicas(shard);
         let lacking = replicas.iter().find_map(|&node| match self.status(node) {
             _ if self.unmounted.contains_key(&node) => Some(format!("node {node} lacks its volume")),
             None => Some(format!("node {node} is down")),
@@ -229,12 +232,12 @@ impl World<'_> {
             }
             Some(_) => None,
         });
-        lacking.or_else(|| self.scenario.layout.groups(shard).find_map(|(group, _)| self.differs(group)))
+        lacking.or_else(|| self.layout.groups(shard).find_map(|(group, _)| self.differs(group)))
     }
 
     fn differs(&self, group: GroupId) -> Option<String> {
         let digest = |node: NodeId| self.machines[node as usize].node.as_ref()?.group_digest(group.index);
-        let (&first, others) = self.scenario.layout.replicas(group.shard).split_first()?;
+        let (&first, others) = self.layout.replicas(group.shard).split_first()?;
         let expected = digest(first);
         let node = others.iter().find(|&&node| digest(node) != expected)?;
         Some(format!("node {node}'s state of group {} differs", group.index))

@@ -3,10 +3,11 @@
 //! A node cannot be copied, but it is deterministic. So its memory is got back by giving a new one the same inputs.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use becalm_node::{
-    Anchor, CallId, Config, Effect, Incarnation, Input, MILLISECOND, Micros, Node, NodeId, Position, Program, Request,
-    RequestId, Run, Term, Time, Trace,
+    Anchor, CallId, Config, Effect, Incarnation, Input, Layout, MILLISECOND, Micros, Node, NodeId, Position, Program,
+    Request, RequestId, Run, Term, Time, Trace,
 };
 
 use super::disk::{Backup, Disk};
@@ -19,6 +20,8 @@ use crate::random::Random;
 const NEXT_HEARTBEAT: Micros = 400 * MILLISECOND;
 
 pub struct VmImage {
+    node: NodeId,
+    layout: Arc<Layout>,
     data: Backup,
     anchor: Option<Anchor>,
     memory: Option<Recording>,
@@ -54,6 +57,10 @@ pub enum Step {
     Resume(u64),
     Abandon(u64, becalm_node::Abandonment),
     LeaveNumbers(u64),
+    Layout(Arc<Layout>),
+    Checkpoint,
+    Close(u64),
+    Reopen(u64),
 }
 
 /// A process as it was after the last step of its recording.
@@ -156,6 +163,10 @@ impl Step {
             Input::Cancel { workflow } => Step::Cancel(*workflow),
             Input::Resume { founding } => Step::Resume(*founding),
             Input::Abandon { workflow, abandonment } => Step::Abandon(*workflow, abandonment.clone()),
+            Input::Layout(layout) => Step::Layout(layout.clone()),
+            Input::Checkpoint => Step::Checkpoint,
+            Input::Close { attempt } => Step::Close(*attempt),
+            Input::Reopen { attempt } => Step::Reopen(*attempt),
             _ => unreachable!("the world gives a replica no other input"),
         }
     }
@@ -189,6 +200,10 @@ impl Step {
             Step::Cancel(workflow) => node.handle(now, Input::Cancel { workflow }),
             Step::Resume(founding) => node.handle(now, Input::Resume { founding }),
             Step::Abandon(workflow, abandonment) => node.handle(now, Input::Abandon { workflow, abandonment }),
+            Step::Layout(layout) => node.handle(now, Input::Layout(layout)),
+            Step::Checkpoint => node.handle(now, Input::Checkpoint),
+            Step::Close(attempt) => node.handle(now, Input::Close { attempt }),
+            Step::Reopen(attempt) => node.handle(now, Input::Reopen { attempt }),
             Step::LeaveNumbers(left) => node.leave_numbers(left),
         }
     }
@@ -251,14 +266,17 @@ impl World<'_> {
         let (data, anchor, memory) = (machine.disk.backup(), machine.disk.anchor, machine.recording.clone());
         // The oracle has each attempt do each step once, so a front's memory is kept only while it has no request.
         let memory = memory.filter(|_| !self.clients.wait_for(node));
-        self.vm_image = Some(VmImage { data, anchor, memory, taken: self.history.len() });
+        self.vm_image =
+            Some(VmImage { node, layout: machine.layout.clone(), data, anchor, memory, taken: self.history.len() });
     }
 
     /// The runtime promises nothing unless a peer knows better. So the node must have written something since the
     /// VM image by now, and it goes back only when the fault is over, by when it has had time to tell its peers.
     pub(super) fn begin_rollback(&mut self, index: usize, node: NodeId, until: Micros) -> &'static str {
         let anchor = self.machines[node as usize].disk.anchor;
-        let Some(snapshot) = self.vm_image.as_ref().filter(|snapshot| snapshot.anchor != anchor) else {
+        let Some(snapshot) =
+            self.vm_image.as_ref().filter(|snapshot| snapshot.node == node && snapshot.anchor != anchor)
+        else {
             return "fault: none, since no peer would know of it";
         };
         let with_memory = snapshot.memory.is_some();
@@ -267,7 +285,13 @@ impl World<'_> {
     }
 
     pub(super) fn roll_back(&mut self, random: &mut Random, id: NodeId, witnesses: &[NodeId]) {
-        let VmImage { data, anchor, memory, taken } = self.vm_image.take().expect("the snapshot was taken");
+        let VmImage { layout, data, anchor, memory, taken, .. } = self.vm_image.take().expect("the snapshot was taken");
+        // A memory goes back only where a witness's heartbeat comes next, and a retired peer sends none.
+        let is_in_a_recut = self.layout.shard_and_index(id).is_some_and(|(shard, _)| self.family_of(shard).is_some());
+        if !self.machines[id as usize].exists || is_in_a_recut && memory.is_some() {
+            return;
+        }
+        self.machines[id as usize].layout = layout;
         self.remark(format!("node {id} goes back to {anchor:?}"));
         self.crash(random, id);
         let machine = &mut self.machines[id as usize];

@@ -67,8 +67,8 @@ impl World<'_> {
     /// Stops the nodes for a part of the time until then, if their shard has no other trouble with its disks. Gives the
     /// number of its replicas that are spared.
     fn stop_replicas(&mut self, random: &mut Random, nodes: &[NodeId], why: Recovery, until: Micros) -> Option<usize> {
-        let (shard, _) = self.scenario.layout.shard_and_index(nodes[0]).expect("a replica has a shard");
-        if self.recovery.contains_key(&shard) {
+        let (shard, _) = self.layout.shard_and_index(nodes[0]).expect("a replica has a shard");
+        if self.recovery.contains_key(&shard) || self.family_of(shard).is_some() {
             return None;
         }
         self.recovery.insert(shard, why);
@@ -76,7 +76,7 @@ impl World<'_> {
             let back = random.between(self.now, self.now.midpoint(until));
             self.crash_until(random, node, back);
         }
-        Some(self.scenario.layout.replicas(shard).len() - nodes.len())
+        Some(self.layout.replicas(shard).len() - nodes.len())
     }
 }
 

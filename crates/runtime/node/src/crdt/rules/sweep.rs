@@ -30,7 +30,8 @@ pub struct Sweep {
 }
 
 impl Sweep {
-    pub fn recover(env: &Env, rules: &[&Rule], saved: SavedSweep) -> Sweep {
+    pub fn recover(env: &Env, rules: &[&Rule], mut saved: SavedSweep) -> Sweep {
+        crate::lineage::extend_baseline(&env.config.layout, &mut saved.baseline);
         let is_target =
             |&shard: &Shard| rules.iter().any(|it| env.config.layout.hosts(shard, env.known_table(it.target).role));
         let targets = Vec::from_iter(env.config.layout.shards().filter(is_target));

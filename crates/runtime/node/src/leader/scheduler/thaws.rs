@@ -83,7 +83,11 @@ impl Scheduler {
 
     fn begin_reopening(&mut self, cx: &mut Context, fence: Fence, purpose: Purpose) {
         let is_sealed = was_sealed(cx, cx.disk.keys.partition(&fence.key), fence.table, &fence.key);
-        let doubted_below = if is_sealed { FencingToken(u64::MAX) } else { self.shared.doubted_below };
+        let doubted_below = if is_sealed {
+            FencingToken(u64::MAX)
+        } else {
+            self.shared.doubted_below(cx.disk.keys.partition(&fence.key))
+        };
         let probe = Probe { purpose, token: fence.token, doubted_below };
         cx.caller.begin(
             cx.env,

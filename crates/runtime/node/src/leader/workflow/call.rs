@@ -378,6 +378,7 @@ impl Calling {
         let (seconds, withheld) = (age / SECOND, self.lacks.is_some());
         let stuck = || StuckCall {
             workflow: workflow.number.0,
+            partition: workflow.partition,
             idempotency_key: self.key.clone(),
             seconds,
             expired,

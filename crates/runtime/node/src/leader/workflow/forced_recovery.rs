@@ -44,7 +44,9 @@ impl Workflow {
 
     /// Whether the request may have done more than its journal says, in what a forced recovery forgot.
     pub(super) fn may_have_forgotten_effects(&self, shared: &SchedulerState) -> bool {
-        self.id.number.0 < shared.doubted_below.0 || self.obligations.is_readmitted || self.obligations.may_be_a_repeat
+        self.id.number.0 < shared.doubted_below(self.id.partition).0
+            || self.obligations.is_readmitted
+            || self.obligations.may_be_a_repeat
     }
 
     /// Notes that the pending seal has found its key in doubt, and waits to probe again.
@@ -60,7 +62,7 @@ impl Workflow {
     /// client that nothing was paid.
     pub(super) fn is_sealing_in_doubt(&self, shared: &SchedulerState) -> bool {
         matches!(self.obligations.pending, Some((_, Intent::Op { op: Op::Seal { .. }, number, .. }))
-            if number < shared.doubted_below.0 || self.obligations.has_found_doubt)
+            if number < shared.doubted_below(self.id.partition).0 || self.obligations.has_found_doubt)
     }
 
     /// A lock that is held says `busy`, but its holder may have committed in what was forgotten. So the key is read, and
@@ -94,7 +96,13 @@ impl Workflow {
                 if was_sealed(cx, partition_of(&self.name), *table, key) =>
             {
                 covered("seal that its key had forgotten");
-                let work = Work::reopen(cx.env, *table, key.clone(), FencingToken(*number), shared.doubted_below);
+                let work = Work::reopen(
+                    cx.env,
+                    *table,
+                    key.clone(),
+                    FencingToken(*number),
+                    shared.doubted_below(self.id.partition),
+                );
                 cx.caller.begin(cx.env, Owner::Reopening, work);
                 Outcome::Sealed
             }
@@ -103,7 +111,7 @@ impl Workflow {
     }
 
     fn doubted_holds<'a>(&'a self, shared: &SchedulerState) -> impl Iterator<Item = &'a Fence> + use<'a> {
-        let below = shared.doubted_below;
+        let below = shared.doubted_below(self.id.partition);
         let is_forced = self.has_forced_intent && !self.obligations.is_cancelled;
         let deciding = self.obligations.deciding().map(|(fence, _)| fence).filter(move |_| is_forced);
         self.obligations.frozen().chain(deciding).filter(move |fence| fence.token < below)
@@ -134,7 +142,7 @@ impl Workflow {
             op => matches!(op, Op::Call { .. }),
         };
         obligations.has_stepped_with_a_take
-            && obligations.named_takes().any(|(id, ..)| id.number.0 < shared.doubted_below.0)
+            && obligations.named_takes().any(|(id, ..)| id.number.0 < shared.doubted_below(self.id.partition).0)
             && !self.has_confirmed_takes
             && obligations.pending.is_none()
             && !obligations.is_led_by_calls()
@@ -166,7 +174,7 @@ impl Workflow {
     fn probe_holds(&self, cx: &mut Context, shared: &SchedulerState, op: Option<&Op>) -> RpcId {
         let probe = |fence: &Fence| {
             let purpose = Purpose::Confirm { decision: op.and_then(|op| self.obligations.commit_of(fence, op)) };
-            let probe = Probe { purpose, token: fence.token, doubted_below: shared.doubted_below };
+            let probe = Probe { purpose, token: fence.token, doubted_below: shared.doubted_below(self.id.partition) };
             (fence.table, fence.key.clone(), probe)
         };
         let mut work = Work::probe(cx.env, self.doubted_holds(shared).map(probe));

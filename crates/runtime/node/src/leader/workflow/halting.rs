@@ -121,13 +121,13 @@ impl Workflow {
         let OtherCalls { rivals, later } = self.body.other_calls();
         match () {
             () if self.may_have_forgotten_decisions(shared) => [rivals, later].concat(),
-            () if self.id.number.0 < shared.doubted_below.0 => rivals.into(),
+            () if self.id.number.0 < shared.doubted_below(self.id.partition).0 => rivals.into(),
             () => Vec::new(),
         }
     }
 
     pub(super) fn may_have_forgotten_decisions(&self, shared: &SchedulerState) -> bool {
-        self.id.number < shared.decisions_doubted_below || self.obligations.is_readmitted
+        self.id.number < shared.decisions_doubted_below(self.id.partition) || self.obligations.is_readmitted
     }
 
     pub(super) fn log_halt(&mut self, cx: &mut Context, shared: &mut SchedulerState) {

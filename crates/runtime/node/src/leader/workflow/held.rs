@@ -18,10 +18,12 @@ use crate::consensus::Name;
 use crate::consensus::journal::JournalEntry;
 use crate::env::Env;
 use crate::leader::Context;
+use crate::leader::Numbers;
 use crate::leader::proposer::Then;
 use crate::sim_hooks::covered;
 use crate::storage::key::{Key, partition_of};
-use crate::{Next, Op, OpenTake, Reply, StepId, Verdict};
+use crate::stored::Recoveries;
+use crate::{FencingToken, Next, Op, OpenTake, Partition, Reply, StepId, Verdict, WorkflowNumber};
 
 /// Whether an operator has barred the request whose answer would be stored under this name.
 pub fn is_barred(cx: &Context, shared: &SchedulerState, name: &Key) -> bool {
@@ -34,7 +36,21 @@ pub fn bar_of(cx: &Context, name: &Key) -> Key {
 
 impl SchedulerState {
     pub fn was_ever_recovered(&self) -> bool {
-        self.doubted_below.0 > 0
+        self.recoveries.values().any(|run| run.last.0 > 0)
+    }
+
+    /// The fencing tokens below this are from before the group's last forced recovery.
+    pub fn doubted_below(&self, partition: Partition) -> FencingToken {
+        FencingToken(Numbers::start_of(self.recoveries_at(partition).last))
+    }
+
+    /// The workflows below this are from before a forced recovery that may have forgotten operators' decisions too.
+    pub fn decisions_doubted_below(&self, partition: Partition) -> WorkflowNumber {
+        WorkflowNumber(Numbers::start_of(self.recoveries_at(partition).from_old_data))
+    }
+
+    fn recoveries_at(&self, partition: Partition) -> Recoveries {
+        self.recoveries.range(..=partition).next_back().map(|(_, &run)| run).unwrap_or_default()
     }
 }
 

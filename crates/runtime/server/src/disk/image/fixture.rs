@@ -236,9 +236,17 @@ pub fn send(image: &Image, receiver: &mut Receiver) -> std::io::Result<Fetched> 
 }
 
 /// Finishes an heir with an entry of its own, and with the writes of its partitions from the sources' logs.
-pub fn finish(heir: Heir, partitions: &Range<Partition>, anchor: &Path) -> std::io::Result<Position> {
+pub fn finish(mut heir: Heir, partitions: &Range<Partition>, anchor: &Path) -> std::io::Result<Position> {
     let own = [(META, &b"the heir's"[..])];
-    heir.finish(own.into_iter(), |_, batch| encode(&within(partitions, decode(&batch))), anchor)
+    heir.put(own.into_iter())?;
+    let mut batches = Vec::new();
+    for source in &heir.sources {
+        source.replay(|_, batch| {
+            batches.extend(Some(encode(&within(partitions, decode(&batch)))).filter(|it| !it.is_empty()));
+            Ok(())
+        })?;
+    }
+    heir.finish(&batches, anchor, None)
 }
 
 /// Starts a node on its folder, which must be sound, and stops it again.

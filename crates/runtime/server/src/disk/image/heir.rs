@@ -2,7 +2,7 @@
 //!
 //! Entries are written again and no table is shared, so keys outside the heir's partitions can never come back. Whatever
 //! is not keyed by partition, such as a source's incarnations, is left out. What a record or a value means is for the node
-//! to know, so the caller translates the sources' batches and supplies the heir's own entries.
+//! to know, so [`Heirs`](super::Heirs) has that add the rest.
 //!
 //! An heir that is cut short is begun again. Until it is finished, no node starts on its folder.
 
@@ -11,15 +11,17 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::Path;
 
-use becalm_node::{PARTITIONS, Partition, Position};
+use becalm_node::{Anchor, Incarnation, PARTITIONS, Partition, Position};
 use lsm_tree::Slice;
 
 use super::super::SEGMENT_BYTES;
+use super::super::anchor::AnchorFile;
 use super::super::chain::{Chain, MARK_KEY, Mark};
 use super::super::files::{sync, unless_missing};
 use super::super::format::{FORMAT_KEY, TAG};
 use super::super::identity::{Identity, Label};
 use super::super::log::Log;
+use super::super::origin::Origin;
 use super::super::store::Tree;
 use super::draft::Draft;
 use super::entries::Difference;
@@ -32,11 +34,11 @@ const PARTITIONED_SPACES: Range<u8> = 1..0xff;
 const OPEN_TABLES: usize = 64;
 
 pub struct Heir {
-    tree: Tree,
+    pub(super) tree: Tree,
     label: Label,
-    share: Share,
+    pub(super) share: Share,
     /// The image of each source whose checkpoint the store has, in the order of their partitions.
-    sources: Vec<Image>,
+    pub(super) sources: Vec<Image>,
     /// The position of the store's last change.
     position: Position,
     draft: Draft,
@@ -96,36 +98,34 @@ impl Heir {
         Ok(self)
     }
 
-    /// Makes the folder a node's, and makes `anchor`, which must be missing or blank. Returns the end of its log.
-    ///
-    /// `entries` are added to the checkpoint, and must be sorted. `translate` is then given each batch that follows a
-    /// source's checkpoint, in that source's order and with its index. What it returns is logged, unless that is empty.
-    pub fn finish<'a>(
-        self,
-        entries: impl Iterator<Item = (&'a [u8], &'a [u8])>,
-        mut translate: impl FnMut(usize, Vec<u8>) -> Vec<u8>,
-        anchor: &Path,
-    ) -> io::Result<Position> {
+    /// Adds entries to the checkpoint. They must be sorted.
+    pub fn put<'a>(&mut self, entries: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> io::Result<()> {
+        self.position += 1;
+        self.tree.put(self.position, entries, u64::MAX)
+    }
+
+    /// Makes the folder a node's, with a log of these batches, and returns the end of that. `anchor` must be missing or
+    /// blank. It is left blank unless there is an `incarnation` for it to vouch for.
+    pub fn finish(self, batches: &[Vec<u8>], anchor: &Path, incarnation: Option<Incarnation>) -> io::Result<Position> {
         let Heir { tree, label, sources, position, draft, .. } = self;
         let mark = Mark { position: position + 1, segment: Mark::origin(label.owner()).segment.successor(Position(0)) };
         let own = [(FORMAT_KEY, vec![TAG]), (MARK_KEY, mark.encode(label.owner()))];
-        let entries = entries.map(|(key, value)| (key, value.to_vec())).chain(own);
-        tree.put(mark.position, entries, u64::MAX)?;
+        tree.put(mark.position, own.into_iter(), u64::MAX)?;
         drop(tree);
         sync(&draft.folder.join("store"))?;
 
         let folder = draft.folder.join(LOG);
         let mut log = Log::resume(&folder, Chain::follow(&folder, mark)?, SEGMENT_BYTES)?;
-        for (index, source) in sources.iter().enumerate() {
-            source.replay(|_, batch| match &translate(index, batch)[..] {
-                [] => Ok(()),
-                batch => log.append(log.last() + 1, &[&[TAG], batch].concat()),
-            })?;
-        }
+        batches.iter().try_for_each(|batch| log.append(log.last() + 1, &[&[TAG], &batch[..]].concat()))?;
         log.write()?;
         log.file().sync()?;
         let pairings = pairings::union(sources.iter().filter_map(|it| it.manifest.pairings.as_deref()))?;
         draft.install(&label, pairings.as_deref(), anchor)?;
+        if let Some(incarnation) = incarnation {
+            let ((mut file, _), position) =
+                (AnchorFile::open(anchor, label.owner(), Some(Origin::of(anchor)?))?, log.last());
+            file.commit(&mut log, Anchor { incarnation, position })?;
+        }
         Ok(log.last())
     }
 }
@@ -156,7 +156,7 @@ fn check_sources(identity: &Identity, share: &Share, sources: &[&Image]) -> Resu
 
 /// The stored keys of a space that are in these partitions. A key's space is followed by a hash, which begins with its
 /// partition.
-fn keys_of(space: u8, partitions: Range<Partition>) -> Range<Slice> {
+pub(super) fn keys_of(space: u8, partitions: Range<Partition>) -> Range<Slice> {
     let bound = |partition: Partition| {
         let hash = (u64::from(partition) << 32) / PARTITIONS as u64;
         Slice::from(&((u64::from(space) << 32) + hash).to_be_bytes()[3..])
@@ -164,6 +164,6 @@ fn keys_of(space: u8, partitions: Range<Partition>) -> Range<Slice> {
     bound(partitions.start)..bound(partitions.end)
 }
 
-fn invalid(what: String) -> io::Error {
+pub(super) fn invalid(what: String) -> io::Error {
     io::Error::new(ErrorKind::InvalidInput, format!("cannot write an heir from these images: {what}"))
 }

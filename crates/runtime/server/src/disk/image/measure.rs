@@ -125,7 +125,7 @@ fn each_step_with_an_image_is_timed() {
     let tail = step("extend by 1 MiB of log", || node.disk.extend(&second, last).wait().unwrap());
     println!("{:?}", step("send the tail", || send(&tail, &mut receiver).unwrap()));
     step("install", || receiver.install(&copy.storage.anchor).unwrap());
-    let finish = || heir.advance(&[&tail])?.finish(std::iter::empty(), |_, batch| batch, &heirs.storage.anchor);
+    let finish = || heir.advance(&[&tail])?.finish(&[vec![0; 1 << 20]], &heirs.storage.anchor, None);
     step("finish the heir with the tail", finish).unwrap();
 
     let mut keys = Vec::new();

@@ -11,8 +11,9 @@
 //! | A running node pins an image, which lasts no longer than its process | `pin` |
 //! | A [`Receiver`] fetches the files that it lacks, and may turn its folder into a node's | `receive` |
 //! | An [`Heir`] is a new node's folder, written from some partitions of one image or several | `heir` |
+//! | [`Heirs`] are all that one machine writes for a recut | `heirs` |
 //!
-//! **An image has no anchor, and nothing here writes one.** So a node that starts on a folder which was made from images
+//! **An image has no anchor, and only the heirs of retired sources are given one.** Any other folder made from images
 //! counts towards no majority: it waits, and then catches up in a new incarnation. `journal/images.md` has the reasons.
 
 mod draft;
@@ -23,6 +24,7 @@ pub(super) mod fixture;
 mod heir;
 #[cfg(test)]
 mod heir_tests;
+mod heirs;
 mod log_copy;
 mod manifest;
 #[cfg(all(test, target_os = "linux"))]
@@ -42,6 +44,7 @@ use super::errors::damage;
 use super::files::{read_from_disk, unless_missing};
 use super::format;
 pub use heir::Heir;
+pub use heirs::{HeirFolder, Heirs};
 pub use manifest::{ImageFile, Manifest, Share};
 pub(super) use pin::{Job, Leased, Request, delete_all, lease, take_tables};
 pub use pin::{Pending, Pinned};

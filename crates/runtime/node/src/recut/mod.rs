@@ -1,0 +1,163 @@
+//! Splitting and merging shards. A *recut* retires some adjacent shards, and builds *heirs* from their data.
+//!
+//! 1. **Copy.** On each machine, the host copies the stored keys of its sources' checkpoints to its heirs' stores.
+//! 2. **Close.** Each replica stops leading. Once all of a source's logs are at rest in one place, it logs that as its *vote*.
+//!    From then on its groups stand still, and it admits no new incarnation. Its lattices go on serving.
+//! 3. **Decide.** The host commits the recut if every replica has voted, and those of each source alike. Otherwise they reopen.
+//! 4. **Switch.** Given the new layout, a source stops serving for good, and logs its [`Tail`]. A [`HeirBuilder`] finishes each
+//!    heir from that. The host erases the sources' anchors, and only then starts the heirs.
+//!
+//! Replica *i* of an heir has all that replica *i* of its sources ever acknowledged, so old and new majorities intersect.
+//! `storage_node/recut.rs` has a source's part, and `journal/recuts.md` the reasons.
+
+mod groups;
+mod homes;
+mod meta;
+mod stores;
+
+pub use stores::{HeirStore, Source, Tail};
+
+use crate::bytes::Bytes;
+use crate::crdt::digest_of_value;
+use crate::sim_hooks::{Bug, planted};
+use crate::stored::key::{Keys, Space, bound};
+use crate::stored::parts::Head;
+use crate::stored::recut::RecutRecord;
+use crate::stored::{Entries, Meta};
+use crate::{Incarnation, Layout, NodeId, Shard, Store, Tuning, lineage};
+use stores::Writer;
+
+/// Builds one replica of an heir. It is a pure function of its sources' data, and needs no program.
+///
+/// The host first copies every key of the heir's partitions, in every space but the first, and has the builder count them.
+pub struct HeirBuilder {
+    node: NodeId,
+    keys: Keys,
+    large_bytes: usize,
+    /// The digest of each of the heir's buckets.
+    digests: Vec<u64>,
+}
+
+/// What an heir is made from.
+struct Estate<'a> {
+    layout: &'a Layout,
+    heir: Shard,
+    keys: Keys,
+    /// The sources that had any of the heir's partitions.
+    sources: Vec<(Shard, Source<'a>)>,
+}
+
+impl HeirBuilder {
+    /// `layout` is the one after the recut, which need not be decided yet.
+    pub fn new(layout: &Layout, node: NodeId, tuning: &Tuning) -> Result<HeirBuilder, String> {
+        let keys = Keys::of(layout, heir_of(layout, node)?.0, tuning.bucket_bits);
+        Ok(HeirBuilder { node, keys, large_bytes: tuning.large_bytes, digests: vec![0; keys.buckets() as usize] })
+    }
+
+    /// Counts all that the first copy has put in the heir's store.
+    pub fn count_all(&mut self, store: &dyn Store) {
+        store.scan(&bound(Space::Lattice, 0), &bound(Space::Lattice, 1 << 32), &mut |key, stored| {
+            self.count(store, key, stored);
+            true
+        });
+    }
+
+    /// Must be called before a later copy deletes this key or writes it, even with the same bytes: its parts may differ.
+    pub fn uncount(&mut self, store: &dyn Store, key: &[u8]) {
+        if let Some(stored) = Some(key).filter(|key| key[0] == Space::Lattice as u8).and_then(|key| store.get(key)) {
+            self.add(key, self.digest(store, key, &stored).wrapping_neg());
+        }
+    }
+
+    /// Must be called once a later copy is whole, with each key that it has written.
+    pub fn count(&mut self, store: &dyn Store, key: &[u8], stored: &[u8]) {
+        if key[0] == Space::Lattice as u8 && !stored.is_empty() {
+            self.add(key, self.digest(store, key, stored));
+        }
+    }
+
+    fn add(&mut self, key: &[u8], digest: u64) {
+        let sum = &mut self.digests[self.keys.bucket(key) as usize];
+        *sum = sum.wrapping_add(digest);
+    }
+
+    fn digest(&self, store: &dyn Store, key: &[u8], stored: &[u8]) -> u64 {
+        let mut whole = Vec::new();
+        let head = Head::decode(key, stored).inspect(|head| head.read(store, key, &mut whole));
+        digest_of_value(self.keys, key, if head.is_some() { &whole } else { stored }, self.large_bytes)
+    }
+
+    /// Makes the store a whole checkpoint, and returns the incarnation for the heir's anchor. The store must have the
+    /// checkpoints that the tails follow. `sources` are all of the recut's, in its order, and `layout` must have its votes.
+    pub fn finish(
+        mut self,
+        layout: &Layout,
+        store: &mut dyn HeirStore,
+        sources: &[Source],
+    ) -> Result<Incarnation, String> {
+        let (heir, replica_index) = heir_of(layout, self.node)?;
+        let recut = layout.recut_that_made(heir).expect("it is an heir");
+        let has_voted = |(source, vote): (&Source, _)| {
+            source.meta::<RecutRecord>(Meta::Recut).is_some_and(|it| it.is_retired && it.vote.as_ref() == Some(vote))
+        };
+        if recut.votes.is_empty()
+            || sources.len() != recut.votes.len()
+            || !sources.iter().zip(&recut.votes).all(has_voted)
+        {
+            return Err("each source needs a whole tail, from the very vote by which the recut was decided".into());
+        } else if Keys::of(layout, heir, self.keys.bucket_bits()).hashes() != self.keys.hashes() {
+            return Err("the heir was begun for other partitions".into());
+        }
+        let mut sources = Vec::from_iter(recut.sources.iter().copied().zip(sources.iter().copied()));
+        sources.retain(|&(shard, _)| lineage::overlap(&layout.span(shard), &layout.span(heir)));
+        let estate = Estate { layout, heir, keys: self.keys, sources };
+        self.apply_tails(&estate, store);
+        let mut writer = Writer::new(store);
+        let incarnation = meta::build(&estate, replica_index, &self.digests, &mut writer);
+        writer.flush();
+        Ok(incarnation)
+    }
+
+    fn apply_tails(&mut self, estate: &Estate, store: &mut dyn HeirStore) {
+        let mut entries = Entries::new();
+        for space in SPACES.into_iter().filter(|&space| follows_its_partition(space)) {
+            let is_lost = space == Space::Lattice && planted(Bug::HeirLacksTheTail);
+            let changes = estate.sources.iter().flat_map(|(_, source)| source.tail.within(space, self.keys.hashes()));
+            entries.extend(changes.filter(|_| !is_lost).cloned());
+        }
+        entries.iter().for_each(|(key, _)| self.uncount(store, key));
+        store.put(&entries);
+        entries.iter().for_each(|(key, stored): &(Bytes, Bytes)| self.count(store, key, stored));
+    }
+}
+
+fn heir_of(layout: &Layout, node: NodeId) -> Result<(Shard, usize), String> {
+    let place = layout.shard_and_index(node).filter(|&(shard, _)| layout.recut_that_made(shard).is_some());
+    place.ok_or_else(|| format!("node {node} is no heir"))
+}
+
+macro_rules! spaces {
+    ($($space:ident => $follows:expr,)*) => {
+        const SPACES: [Space; [$(Space::$space),*].len()] = [$(Space::$space),*];
+
+        fn follows_its_partition(space: Space) -> bool {
+            match space { $(Space::$space => $follows,)* }
+        }
+    };
+}
+
+// Every space, in its order. Hosts copy all but the first by partition, so a new one must begin its keys with a hash. If
+// some `Meta` entry counts its keys, `meta.rs` must count them again.
+spaces! {
+    Meta => false,
+    Lattice => true,
+    // Those in each group's first partition are then put right, by `homes.rs`.
+    Group => true,
+    // Its entries are of another process, so these keys are mute, as after a restart.
+    Frozen => true,
+    RuleBacklog => true,
+    RulesOwed => true,
+    Parts => true,
+    // A source votes only when none of these counts. The heir has a later generation, and deletes them.
+    Undo => true,
+}

@@ -1,0 +1,201 @@
+//! One machine's part in a recut: the folders of its heirs, written from images of its sources.
+//!
+//! Nearly all is copied while the sources serve. Once they have retired, only their tails are left. Each heir has a thread,
+//! and its memory is that of a store and of the tails.
+//!
+//! **A finished heir has an anchor.** None may start until all are finished, and every source's anchor has been erased.
+//! Until then they may be deleted, and written again.
+
+use std::cell::Cell;
+use std::io;
+use std::ops::Range;
+
+use becalm_cluster::Storage;
+use becalm_node::{Bytes, HeirBuilder, HeirSource, HeirStore, Layout, Partition, Store, Tail, Tuning};
+use lsm_tree::Slice;
+
+use super::super::identity::Identity;
+use super::super::long_keys;
+use super::entries::Difference;
+use super::heir::{Heir, invalid, keys_of};
+use super::{Image, Share};
+
+pub struct HeirFolder {
+    pub storage: Storage,
+    pub identity: Identity,
+}
+
+pub struct Heirs(Vec<Unfinished>);
+
+struct Unfinished {
+    heir: Heir,
+    builder: HeirBuilder,
+    storage: Storage,
+}
+
+impl Heirs {
+    /// Copies the sources' checkpoints. `layout` is the one after the recut, and `images` are always in the order of its
+    /// sources. `memory` is each heir's budget.
+    pub fn begin(layout: &Layout, folders: Vec<HeirFolder>, memory: usize, images: &[&Image]) -> io::Result<Heirs> {
+        let begin = |HeirFolder { storage, identity }| {
+            let mut builder = HeirBuilder::new(layout, identity.id, &Tuning::default()).map_err(invalid)?;
+            let (shard, replica_index) = layout.shard_and_index(identity.id).expect("it is an heir");
+            let share = Share { partitions: layout.span(shard), replica_index };
+            let images = overlapping(images, &share.partitions);
+            let heir = Heir::begin(&storage.data, &identity, share, memory, &images)?;
+            let heir = Checked::run(heir, |store| builder.count_all(store))?.0;
+            Ok(Unfinished { heir, builder, storage })
+        };
+        side_by_side(folders, begin).map(Heirs)
+    }
+
+    /// Applies the checkpoints of later images. The images that were given last must still be there.
+    pub fn advance(self, images: &[&Image]) -> io::Result<Heirs> {
+        side_by_side(self.0, |heir| heir.advance(images)).map(Heirs)
+    }
+
+    /// Makes each folder a node's, with an anchor. The images must have the tails of the retired sources, and `layout` the
+    /// votes by which the recut was decided.
+    pub fn finish(self, layout: &Layout, images: &[&Image]) -> io::Result<()> {
+        let tails = side_by_side(images.to_vec(), tail_of)?;
+        let finish = |unfinished: Unfinished| {
+            let Unfinished { heir, builder, storage } = unfinished.advance(images)?;
+            let open =
+                |image: &&Image| Ok(Checked { inner: Difference::between(None, image)?, error: Cell::new(None) });
+            let stores = images.iter().map(open).collect::<io::Result<Vec<_>>>()?;
+            let sources = Vec::from_iter(stores.iter().zip(&tails).map(|(store, tail)| HeirSource { store, tail }));
+            let (heir, built) = Checked::run(heir, |store| builder.finish(layout, store, &sources))?;
+            stores.into_iter().try_for_each(|store| store.into_inner().map(drop))?;
+            // An anchor names a batch.
+            heir.finish(&[Vec::new()], &storage.anchor, Some(built.map_err(invalid)?))
+        };
+        side_by_side(self.0, finish).map(drop)
+    }
+}
+
+impl Unfinished {
+    fn advance(self, images: &[&Image]) -> io::Result<Unfinished> {
+        let Unfinished { heir, mut builder, storage } = self;
+        let (images, lattices) =
+            (overlapping(images, &heir.share.partitions), keys_of(1, heir.share.partitions.clone()));
+        // Compaction may have replaced many tables, although no key has changed.
+        let is_same = |(old, new): (&Image, &&Image)| {
+            (old.manifest.run, old.manifest.checkpoint) == (new.manifest.run, new.manifest.checkpoint)
+        };
+        if heir.sources.len() == images.len() && heir.sources.iter().zip(&images).all(is_same) {
+            return Ok(Unfinished { heir, builder, storage });
+        }
+        let differences = heir.sources.iter().zip(&images).map(|(old, new)| Difference::between(Some(old), new));
+        let differences = differences.collect::<io::Result<Vec<_>>>()?;
+        let each_change = |visit: &mut dyn FnMut(&[u8], &[u8])| {
+            let mut changes = differences.iter().flat_map(|difference| difference.within(&lattices));
+            changes.try_for_each(|change| {
+                change.map(|(key, value)| {
+                    let (key, value) = long_keys::unfold(&key, &value);
+                    visit(key, value)
+                })
+            })
+        };
+        let (heir, read) =
+            Checked::run(heir, |store| each_change(&mut |key, _| builder.uncount(store, &store.whole(key))))?;
+        let heir = read.and_then(|()| heir.advance(&images))?;
+        let (heir, read) = Checked::run(heir, |store| each_change(&mut |key, value| builder.count(store, key, value)))?;
+        read.map(|()| Unfinished { heir, builder, storage })
+    }
+}
+
+fn overlapping<'a>(images: &[&'a Image], heir: &Range<Partition>) -> Vec<&'a Image> {
+    let overlaps = |source: &Range<Partition>| source.start < heir.end && heir.start < source.end;
+    images.iter().copied().filter(|image| overlaps(&image.manifest.share.partitions)).collect()
+}
+
+fn tail_of(image: &Image) -> io::Result<Tail> {
+    let mut tail = Tail::default();
+    image.replay(|_, batch| {
+        tail.read(&batch);
+        Ok(())
+    })?;
+    match tail.checkpoint() == Some(image.manifest.checkpoint) {
+        true => Ok(tail),
+        false => Err(invalid(format!("that of `{}` lacks its last checkpoint or its tail", image.manifest.node()))),
+    }
+}
+
+/// Does the work for each item on a thread of its own.
+fn side_by_side<T: Send, U: Send>(items: Vec<T>, work: impl Fn(T) -> io::Result<U> + Sync) -> io::Result<Vec<U>> {
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(items.into_iter().map(|item| scope.spawn(|| work(item))));
+        let results = Vec::from_iter(threads.into_iter().map(|thread| thread.join()));
+        let panicked = |_| Err(invalid("their data cannot be read".into()));
+        results.into_iter().map(|result| result.unwrap_or_else(panicked)).collect()
+    })
+}
+
+/// A store as the builder takes it, which is one that cannot fail. The first error is kept, and fails the whole step.
+struct Checked<T> {
+    inner: T,
+    error: Cell<Option<io::Error>>,
+}
+
+impl<T> Checked<T> {
+    fn run<U>(inner: T, step: impl FnOnce(&mut Checked<T>) -> U) -> io::Result<(T, U)> {
+        let mut checked = Checked { inner, error: Cell::new(None) };
+        let result = step(&mut checked);
+        Ok((checked.into_inner()?, result))
+    }
+
+    fn into_inner(self) -> io::Result<T> {
+        self.error.into_inner().map_or(Ok(self.inner), Err)
+    }
+
+    fn check<U: Default>(&self, result: io::Result<U>) -> U {
+        result.map_err(|error| self.error.set(self.error.take().or(Some(error)))).unwrap_or_default()
+    }
+}
+
+impl Checked<Heir> {
+    /// The node's key, given that or the form in which it is stored. The tombstone of a long key has only the second.
+    fn whole(&self, key: &[u8]) -> Vec<u8> {
+        let mut whole = key.to_vec();
+        if long_keys::stored(key) != key {
+            self.scan(key, &[key, &[0]].concat(), &mut |found, _| {
+                whole = found.into();
+                false
+            });
+        }
+        whole
+    }
+}
+
+impl Store for Checked<Heir> {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.check(self.inner.tree.get(key))
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.check(self.inner.tree.scan(from, to, visit))
+    }
+}
+
+impl HeirStore for Checked<Heir> {
+    fn put(&mut self, entries: &[(Bytes, Bytes)]) {
+        let result = self.inner.put(entries.iter().map(|(key, value)| (&key[..], &value[..])));
+        self.check(result)
+    }
+}
+
+impl Store for Checked<Difference> {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let (stored, mut found) = (long_keys::stored(key), None);
+        self.scan(&stored, &[&stored, &[0][..]].concat(), &mut |_, value| found.replace(value.into()).is_some());
+        found
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        let entries = self.inner.within(&(Slice::from(from)..Slice::from(to)));
+        entries.map_while(|entry| self.check(entry.map(Some))).all(|(key, value)| {
+            let (key, value) = long_keys::unfold(&key, &value);
+            visit(key, value)
+        });
+    }
+}
