@@ -30,6 +30,8 @@ Each of these is reasoned, and only the chosen one was built.
 - A bar at first stopped only a workflow's next effect, so one whose pending take fell short told a payer that nothing was in stock ([420](bugs/420-barred-request-is-refused.md)).
 - Takes that the counter remembers were thought harmless, since `lower` counts held units as unsold. But one can be committed between the count and the command ([421](bugs/421-sale-between-count-and-lower.md)).
 - Only seals were confirmed, so a workflow could commit a take that it had released ([424](bugs/424-released-take-is-committed.md)).
+- A commit that only a deposed leader had logged counted as begun, like a call, and went on while held ([428](bugs/428-forced-commit-goes-on.md)).
+- Only steps waited, and not answers, so a workflow could refuse its own forgotten order ([429](bugs/429-own-seal-is-a-refusal.md)).
 - Waiting for reservations can be a deadlock too, and `--keys-stay-frozen` is the way out ([423](bugs/423-frozen-key-keeps-a-shard-held.md)).
 - The model first let the operator pass over a request that had an answer. It then found a second charge: an inherited workflow that had paid in what was forgotten released its key, and answered that it had not. So `bar` shows each answer, and the manual says to refund those.
 - With an operator who reconciles everything, the model no longer needed a workflow to confirm its seal before a call. That rule stays for what the operator misses, so the cases that keep the key's replicas let the operator resume at any time.
@@ -41,8 +43,6 @@ Each of these is reasoned, and only the chosen one was built.
 
 ## What is left
 - Whatever the operator leaves out can happen again. No node can know.
-- A commit with no call before it, which only a deposed leader had logged, is confirmed with the key's replicas as before, and goes on while held. If those have forgotten its release too, two requests can be told that they sealed one key. No money moves.
 - No command corrects an `Ordered` value, or seals a marked key with a note, so such a key reads as open.
 - A take that is still pending is not among the open takes. It matters only if a workflow from before one recovery waits at one held shard, while another shard that has granted its part is recovered too.
 - A counter to which requests keep adding cannot be lowered until they stop ([426](bugs/426-recount-races-with-requests.md)).
-- A commit of a take that only a deposed leader had logged is not confirmed, since its counter cannot tell an earlier copy of that commit from a release. If the real leader had released the take, its units are sold twice. This was read, and not run.

@@ -226,6 +226,8 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 425 | [The manual had an operator add units that a workflow held](425-held-units-are-added-again.md) | Fixed |
 | 426 | [A recount is wrong if requests change its counter meanwhile](426-recount-races-with-requests.md) | Fixed |
 | 427 | [A shard could be resumed although a counter had not been lowered](427-resume-after-a-refused-count.md) | Fixed |
+| 428 | [A commit that only a deposed leader had logged sold units twice](428-forced-commit-goes-on.md) | Fixed |
+| 429 | [A workflow found its own forgotten seal, and refused a request that had paid](429-own-seal-is-a-refusal.md) | Fixed |
 | 430 | [A plain `cancel` put units that may have been sold on sale again](430-cancel-releases-a-forgotten-take.md) | Fixed |
 | 431 | [The manual's way to migrate paid for every order again](431-manual-replays-payments.md) | Fixed |
 | 432 | [Abandoning a workflow reopens a key whose payment is kept](432-abandon-reopens-a-paid-key.md) | Fixed |

@@ -156,7 +156,7 @@ fn own_part(home: &Home, mut record: DedupRecord) -> Option<DedupRecord> {
             hold.amounts.retain(|(key, _)| home.has(key));
             !hold.amounts.is_empty()
         }
-        DedupRecord::Settled(_, keys) => {
+        DedupRecord::Settled(_, keys) | DedupRecord::Committed(_, keys) => {
             keys.retain(|key| home.has(key));
             !keys.is_empty()
         }
@@ -174,6 +174,6 @@ fn store(home: &mut Home, id: OperationId, record: DedupRecord) {
             home.list_hold(id, hold);
         }
         DedupRecord::Folded(table, key, outcome) => home.put(Name::Folded(id, &key), table, &outcome),
-        DedupRecord::FoldedLarge(..) | DedupRecord::Settled(..) => {}
+        DedupRecord::FoldedLarge(..) | DedupRecord::Settled(..) | DedupRecord::Committed(..) => {}
     }
 }

@@ -203,11 +203,12 @@ pub struct Counter {
 #[derive(Serialize, Deserialize)]
 pub enum DedupRecord {
     Held(HeldUnits),
-    /// The hold was committed or released. A release that overtook its take leaves this record too.
+    /// The hold was released, or committed by a release that had no `Committed`. A settlement that found no hold leaves this too.
     Settled(TableId, Vec<Bytes>),
     Folded(TableId, Bytes, Outcome),
     /// The fold's outcome is in the store, since every replica would keep a second's worth of them in memory.
     FoldedLarge(TableId, Bytes),
+    Committed(TableId, Vec<Bytes>),
 }
 
 /// What has been done for each key of a take.
@@ -215,8 +216,10 @@ pub enum DedupRecord {
 pub struct TakeRecords {
     /// The keys that are held, if any are.
     pub hold: Option<HeldUnits>,
-    /// The keys that are settled, with their table, if any are.
+    /// The keys that are settled and not known to be committed, with their table, if any are.
     pub settled: Option<(TableId, Vec<Bytes>)>,
+    /// The keys whose holds were committed, with their table, if any were.
+    pub committed: Option<(TableId, Vec<Bytes>)>,
 }
 
 impl TakeRecords {
@@ -227,6 +230,7 @@ impl TakeRecords {
             match record {
                 DedupRecord::Held(hold) => all.add_hold(hold),
                 DedupRecord::Settled(table, keys) => all.add_settled(table, keys),
+                DedupRecord::Committed(table, keys) => all.add_committed(table, keys),
                 DedupRecord::Folded(..) | DedupRecord::FoldedLarge(..) => return None,
             }
         }
@@ -237,6 +241,7 @@ impl TakeRecords {
         let held = self.hold.filter(|hold| !hold.amounts.is_empty()).map(DedupRecord::Held);
         let mut out = held.map_or(Vec::new(), |record| encode(&record));
         self.settled.into_iter().for_each(|(table, keys)| put(&mut out, &DedupRecord::Settled(table, keys)));
+        self.committed.into_iter().for_each(|(table, keys)| put(&mut out, &DedupRecord::Committed(table, keys)));
         out
     }
 
@@ -248,18 +253,27 @@ impl TakeRecords {
     }
 
     pub fn add_settled(&mut self, table: TableId, more: Vec<Bytes>) {
-        match &mut self.settled {
-            Some((_, keys)) => keys.extend(more),
-            None => self.settled = Some((table, more)),
-        }
+        add_keys(&mut self.settled, table, more)
+    }
+
+    pub fn add_committed(&mut self, table: TableId, more: Vec<Bytes>) {
+        add_keys(&mut self.committed, table, more)
     }
 
     pub fn held_keys(&self) -> BTreeSet<&Bytes> {
         self.hold.iter().flat_map(|hold| &hold.amounts).map(|(key, _)| key).collect()
     }
 
+    /// The keys that are settled either way.
     pub fn settled_keys(&self) -> BTreeSet<&Bytes> {
-        self.settled.iter().flat_map(|(_, keys)| keys).collect()
+        self.settled.iter().chain(&self.committed).flat_map(|(_, keys)| keys).collect()
+    }
+}
+
+fn add_keys(all: &mut Option<(TableId, Vec<Bytes>)>, table: TableId, more: Vec<Bytes>) {
+    match all {
+        Some((_, keys)) => keys.extend(more),
+        None => *all = Some((table, more)),
     }
 }
 

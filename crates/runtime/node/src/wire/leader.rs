@@ -40,7 +40,8 @@ pub enum LeaderRequest {
     Inquire { step: StepId, key: Bytes, identity: Bytes },
     /// An operator's correction, with the founding by which the operator takes the shard to be held.
     Reconcile { correction: Correction, founding: Option<u64> },
-    /// Asks whether a take still holds its units. Gives `Done`, or else `HoldLost`.
+    /// Asks whether a take still holds its units. Gives `Done`, or `Sealed` if it is known to have been committed, or else
+    /// `HoldLost`.
     Confirm(OpenTake),
     /// Asks for the low watermark of a sender, on behalf of a group that has these partitions of this tier. Gives `Watermark`.
     Watermark { of: Sender, tier: TierId, partitions: Range<Partition> },

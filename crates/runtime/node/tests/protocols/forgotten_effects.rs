@@ -2,7 +2,7 @@
 
 use becalm_node::*;
 
-use crate::cluster::{FLOWS, UNITS};
+use crate::cluster::{FLOWS, SETS, UNITS};
 use crate::program::{role, ship, show};
 use crate::reconciling::{bar, lower, recover_and_hold, reopen_the_key_in_doubt, resume, seen};
 use crate::steps_after_a_call::running;
@@ -82,4 +82,29 @@ fn a_barred_workflow_gives_back_a_pending_take_while_its_counter_is_held() {
     assert_eq!(lower(&mut cluster, 1, 0), Finding::Lowered { from: 1 });
     resume(&mut cluster);
     assert!(cluster.ask("buy other 1").starts_with("Short"), "a unit is sold twice");
+}
+
+#[test]
+fn a_workflow_that_finds_its_own_forgotten_seal_can_be_barred_before_it_answers() {
+    for (wait, is_barred) in [(SECOND, true), (60 * SECOND, true), (SECOND, false), (60 * SECOND, false)] {
+        let mut cluster = stocked(1);
+        while cluster.leader(FLOWS) == FLOWS[2] {
+            cluster.start(FLOWS[2]);
+            cluster.wait(5 * SECOND);
+        }
+        cluster.disconnect(&FLOWS, &SETS);
+        cluster.send("buy k 1");
+        cluster.wait(SECOND / 2);
+        cluster.cut_off.insert(FLOWS[2]);
+        cluster.cut_links.clear();
+        assert_eq!(cluster.ask("buy k 1"), "sealed ");
+        recover_and_hold(&mut cluster, &[FLOWS]);
+        cluster.wait(wait);
+        assert_eq!(cluster.ask("buy k 1"), "504", "a request that has paid is told that another has sealed its key");
+        if is_barred {
+            assert_eq!((bar(&mut cluster, 0, "k", "1"), cluster.ask("buy k 1")), (Finding::Done, "500".into()));
+        }
+        resume(&mut cluster);
+        assert_eq!(cluster.ask("buy k 1"), if is_barred { "500" } else { "Sealed" });
+    }
 }

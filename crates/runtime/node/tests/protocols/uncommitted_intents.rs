@@ -8,7 +8,7 @@ use crate::program::show;
 use crate::rewrites::{optimised, role};
 use crate::stocked;
 
-const DEPOSED: NodeId = FLOWS[0];
+pub const DEPOSED: NodeId = FLOWS[0];
 static ABRUPT: Program = role(1, &[(0, 1, seal_for_good)]);
 static BACKORDERS: Program = role(1, &[(0, 1, order_or_backorder)]);
 
@@ -26,13 +26,13 @@ fn seal_for_good(cx: Cx, event: &[u8]) -> Flow {
     })
 }
 
-fn cut_off_from_its_peers(cluster: &mut Cluster) {
+pub fn cut_off_from_its_peers(cluster: &mut Cluster) {
     assert_eq!(cluster.leader(FLOWS), DEPOSED);
     cluster.disconnect(&[DEPOSED], &FLOWS[1..]);
     cluster.disconnect(&FLOWS[1..], &[DEPOSED]);
 }
 
-fn recover_from_the_deposed_leader(cluster: &mut Cluster) {
+pub fn recover_from_the_deposed_leader(cluster: &mut Cluster) {
     FLOWS[1..].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
     cluster.cut_links.clear();
     cluster.start(DEPOSED);
@@ -84,7 +84,7 @@ fn a_call_that_was_never_committed_does_not_pay_for_a_key_that_another_has_bough
 }
 
 /// The deposed leader admits a request, fences, and logs its decision, and its peers hear nothing of it.
-fn with_an_uncommitted_decision() -> Cluster {
+pub fn with_an_uncommitted_decision() -> Cluster {
     let mut cluster = optimised(|_| {});
     cluster.edited = Some(&ABRUPT);
     FLOWS.into_iter().for_each(|node| cluster.start(node));

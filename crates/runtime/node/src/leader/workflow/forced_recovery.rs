@@ -14,7 +14,7 @@
 //!
 //! The recovery may itself have committed the intent to call or to commit, which a deposed leader had logged in vain.
 //! Such a *forced intent* is confirmed too. If a hold is lost, a call is left for an operator to resolve, since only the
-//! service knows whether it was made; and a commit is withdrawn.
+//! service knows whether it was made; and a commit is withdrawn. See [`super::forced_commit`].
 //!
 //! A forced recovery of the key's own shard may forget a seal. So the group that committed it remembers that too.
 
@@ -219,6 +219,13 @@ impl Workflow {
             unreachable!("only a workflow that has asked is answered")
         };
         let is_pending = self.obligations.pending.is_some();
+        // A seal that is this very commit shows that it was made, and one that is lost withdraws it, like any other.
+        if self.has_forced_commit(shared) && (self.has_asked_counters || outcome == Outcome::Done) {
+            return match outcome {
+                Outcome::HoldLost => self.leave_to_operator(cx, shared),
+                _ => self.confirm_committed_takes(cx, shared, step, *op),
+            };
+        }
         self.has_confirmed_takes |= outcome == Outcome::Done && self.must_confirm_takes_before(shared, &op);
         let only_releases = matches!(*op, Op::Settle { .. }) && !self.relies_on_holds(&op);
         if only_releases && outcome != Outcome::Sealed {

@@ -4,12 +4,15 @@
 //! may repeat or contradict something that was forgotten, so it waits until the shard is resumed. By then an operator may
 //! have barred the request, or marked its key as sealed, and it is then left for an operator to cancel.
 //!
+//! Its answer waits too, unless it has made a call. What it has found may be its own forgotten work, such as its own seal.
+//!
 //! A held shard also gives no workflow a seal, a take, a fold or a read. A step that may give up does so at once, so that
 //! its own holds are not kept for hours. But one whose request may have paid already must not say that it has not, so
 //! it waits until it is barred, or the shard is resumed.
 
 use std::collections::BTreeMap;
 
+use super::obligations::NamedTake;
 use super::steps::GIVE_UP;
 use super::{SchedulerState, State, Workflow, was_sealed};
 use crate::bytes::encode;
@@ -23,7 +26,7 @@ use crate::leader::proposer::Then;
 use crate::sim_hooks::covered;
 use crate::storage::key::{Key, partition_of};
 use crate::stored::Recoveries;
-use crate::{FencingToken, Next, Op, OpenTake, Partition, Reply, StepId, Verdict, WorkflowNumber};
+use crate::{Fence, FencingToken, Next, Op, OpenTake, Partition, Reply, StepId, Verdict, WorkflowNumber};
 
 /// Whether an operator has barred the request whose answer would be stored under this name.
 pub fn is_barred(cx: &Context, shared: &SchedulerState, name: &Key) -> bool {
@@ -73,10 +76,19 @@ impl Workflow {
             Op::Call { .. } => true,
             _ => !self.has_called() && !self.only_settles(op),
         };
-        let is_marked = |table, key| was_sealed(cx, partition_of(&self.name), table, key);
-        is_subject
-            && shared.was_ever_recovered()
-            && (is_barred(cx, shared, &self.name) || self.obligations.frozen().any(|it| is_marked(it.table, &it.key)))
+        is_subject && self.is_barred_or_marked(cx, shared)
+    }
+
+    pub(super) fn is_barred_or_marked(&self, cx: &Context, shared: &SchedulerState) -> bool {
+        let mut keys = self.obligations.frozen().chain(self.obligations.deciding().map(|it| it.0));
+        let is_marked = |it: &Fence| was_sealed(cx, partition_of(&self.name), it.table, &it.key);
+        shared.was_ever_recovered() && (is_barred(cx, shared, &self.name) || keys.any(is_marked))
+    }
+
+    /// Whether the answer must wait until an operator has had the chance to bar the request.
+    pub(super) fn must_hold_answer(&self, cx: &Context, shared: &SchedulerState) -> bool {
+        let is_settled = self.is_answer_stored || self.has_called() || self.obligations.is_cancelled;
+        cx.env.held.is_some() && !is_settled && !is_barred(cx, shared, &self.name)
     }
 
     /// Whether the workflow may not begin this operation now, and must [stand still](Workflow::stand_still).
@@ -98,12 +110,16 @@ impl Workflow {
 
     /// Tries the step again that waits for the shard to be resumed. It may await only one commit at a time.
     pub(super) fn try_held_step(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
-        let State::Held { step, op, .. } = std::mem::replace(&mut self.state, State::Running) else {
-            unreachable!("only a held workflow has this timer")
-        };
-        match self.obligations.unsent.is_empty() {
-            true => self.perform(cx, shared, Some(Next::Perform(step, *op))),
-            false => self.state = State::Held { step, op, until: cx.env.now + WAIT_LEASE },
+        let (until, may_go_on) = (cx.env.now + WAIT_LEASE, self.obligations.unsent.is_empty());
+        match std::mem::replace(&mut self.state, State::Running) {
+            State::Held { step, op, .. } if self.has_forced_commit(shared) => {
+                self.commit_once_resumed(cx, shared, step, *op)
+            }
+            State::Held { step, op, .. } if may_go_on => self.perform(cx, shared, Some(Next::Perform(step, *op))),
+            State::Held { step, op, .. } => self.state = State::Held { step, op, until },
+            State::HeldAnswer { reply, .. } if may_go_on => self.perform(cx, shared, Some(Next::Reply(reply))),
+            State::HeldAnswer { reply, .. } => self.state = State::HeldAnswer { reply, until },
+            _ => unreachable!("only a held workflow has this timer"),
         }
     }
 
@@ -148,11 +164,16 @@ impl Workflow {
         }
     }
 
-    /// The takes that the workflow holds, with one key in each of their groups. That is the last by partition, since a
-    /// group that is founded from half a snapshot has only its first partitions.
+    /// The takes that the workflow holds.
     pub(super) fn open_takes(&self, env: &Env) -> Vec<OpenTake> {
+        self.parts_of(env, self.obligations.named_takes())
+    }
+
+    /// Each group's part of these takes, with one of its keys. That is the last by partition, since a group that is founded
+    /// from half a snapshot has only its first partitions.
+    pub(super) fn parts_of<'a>(&self, env: &Env, named: impl Iterator<Item = NamedTake<'a>>) -> Vec<OpenTake> {
         let mut takes = Vec::new();
-        for (id, table, amounts) in self.obligations.named_takes() {
+        for (id, table, amounts) in named {
             let (mut keys, mut by_group) = (Vec::from_iter(amounts.iter().map(|(key, _)| key)), BTreeMap::new());
             keys.sort_by_cached_key(|key| env.config.layout.partition(key));
             by_group.extend(keys.into_iter().map(|key| (env.group_of(table, key), key)));

@@ -55,6 +55,11 @@ pub(super) enum State {
         op: Box<Op>,
         until: Time,
     },
+    /// Waiting for the same, before this answer is stored.
+    HeldAnswer {
+        reply: Reply,
+        until: Time,
+    },
     /// Waiting for a key that another workflow has locked.
     Queued {
         step: StepId,

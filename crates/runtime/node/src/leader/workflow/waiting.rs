@@ -58,6 +58,7 @@ impl Workflow {
             | State::Confirming { .. }
             | State::Doubting { .. }
             | State::Held { .. }
+            | State::HeldAnswer { .. }
             | State::Watching { .. }
             | State::Blocked
             | State::Answering(_)
@@ -151,7 +152,14 @@ impl Workflow {
         let between_attempts = match &self.state {
             State::Calling(_, calling) => matches!(calling.attempt, Attempt::BackingOff { .. }),
             state => {
-                matches!(state, State::Watching { .. } | State::Doubting { .. } | State::Held { .. } | State::Blocked)
+                matches!(
+                    state,
+                    State::Watching { .. }
+                        | State::Doubting { .. }
+                        | State::Held { .. }
+                        | State::HeldAnswer { .. }
+                        | State::Blocked
+                )
             }
         };
         between_attempts && self.waiters.is_empty() && self.has_no_settlements()
