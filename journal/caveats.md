@@ -13,7 +13,7 @@ The verdicts come from reading the documents and the code. Of these faults, only
 | "Move the data through the program's own routes" pays for every order again | `upgrades.md` | The advice is withdrawn: [431](bugs/431-manual-replays-payments.md) |
 | Abandoning a workflow always releases its seal, so a key whose payment is kept can be paid for again | `workflows.md` | Fixed: [432](bugs/432-abandon-reopens-a-paid-key.md) |
 | A replica with a new disk does not know which address a bare secret is for | `secrets.md` | Fixed: [433](bugs/433-new-disk-forgets-a-bare-secrets-address.md) |
-| `becalm up` believes the anchors in a copy of its folder | `disks.md` | Open: [434](bugs/434-up-believes-an-old-copy.md) |
+| `becalm up` believes the anchors in a copy of its folder | `disks.md` | Fixed: [434](bugs/434-up-believes-an-old-copy.md) |
 | A setting that is used before `once` can store a second fact at a retry, or refuse a retry that has taken effect | `language.md` | Open: [435](bugs/435-setting-before-once.md) |
 | `reconcile lower` takes away what is added between the count and the command | `recovery.md` | Fixed: [426](bugs/426-recount-races-with-requests.md) |
 | Any user of a node's machine can read its metrics | `security.md` | Open: [436](bugs/436-local-users-read-metrics.md) |

@@ -7,8 +7,16 @@ If the copy was made while the nodes ran, its shards may not fit together either
 ## Cause
 The folder has every replica and every anchor, so no witness is left. `up` adopts copied anchors, so that a stopped folder can be moved.
 
-## Why it is open
-No fix has been tried. The loss cannot be undone, but it could be loud: `up` can see that the anchors are copies, and could refuse until it is told whether the folder was moved or restored, and then hold every shard of a restored one.
+## Fix
+`up` counts a cluster's starts and clean stops, in the folder and in the user's cache. A folder whose count is behind is refused, even if it was restored in place. A copy is believed only if its count is that of the last stop.
+Any other copy needs `--moved`, or `--restored`, which erases every anchor and forces the recovery of every shard. Those are then held, as after any other loss.
+
+To refuse every copy would have needed no witness, but every copy of a stopped folder would then need `--moved`. That would become a habit, and be given for backups too.
+To hold every copy would make a move to another disk end in a reconciliation.
 
 ## Test
-None yet.
+`the_latest_copy_of_a_stopped_folder_is_served_…`, in `cli/tests/examples/launcher.rs`, on real processes; and the tests of `launch/src/latest.rs`.
+
+## Cost
+Two options, and a small file in the cache for each cluster. Once a copy has run, its original needs `--moved`.
+A machine that is reverted with its cache has no witness, which is [337](337-machine-from-a-snapshot.md). Nor has an original whose copy runs on another machine.

@@ -4,6 +4,7 @@ use crate::load::load;
 use crate::{build, https, settings, shape};
 use anyhow::{Context, Result};
 use becalm_cluster::Size;
+use becalm_launch::Provenance;
 use std::net::{SocketAddr, ToSocketAddrs};
 
 #[derive(clap::Args)]
@@ -29,9 +30,19 @@ pub struct Args {
     /// How long a call must have been halted before `becalm resolve` takes an answer for it [default: 300]
     #[arg(long, value_name = "SECONDS")]
     quiet_seconds: Option<std::num::NonZeroU32>,
+    /// Believe this copy of the folder, since it has all that its cluster has acknowledged
+    // This lets a folder move to another machine with no hold. It is off because a backup looks just the same, and would
+    // sell again what it lacks. There is no gain to measure. See `journal/bugs/434-up-believes-an-old-copy.md`.
+    #[arg(long, conflicts_with = "restored")]
+    moved: bool,
+    /// Go on from this backup of the folder, and hold every shard until you have reconciled it
+    #[arg(long)]
+    restored: bool,
 }
 
-pub fn run(Args { build, listen, https, settings, nodes, shape, memory, quiet_seconds }: Args) -> Result<()> {
+pub fn run(
+    Args { build, listen, https, settings, nodes, shape, memory, quiet_seconds, moved, restored }: Args,
+) -> Result<()> {
     let loaded = load(&build.path)?;
     let settings = settings.values(&loaded.program)?;
     let folder = loaded.source.path.with_file_name(".");
@@ -49,6 +60,7 @@ pub fn run(Args { build, listen, https, settings, nodes, shape, memory, quiet_se
         combine,
         memory,
         quiet_seconds,
+        provenance: moved.then_some(Provenance::Moved).or(restored.then_some(Provenance::Restored)),
     };
     let earlier = build.earlier(&loaded)?;
     let source = |loaded| build.optimise.apply(loaded);

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! lock                    held for the whole of a build
+//! clusters/DIGEST         how often a cluster of `up` has been started and stopped
 //! target/                 shared by all, so that each dependency is compiled once
 //! COMPILER/runtime/       the sources embedded in one compiler
 //! COMPILER/programs/NAME/
@@ -65,6 +66,10 @@ impl Cache {
         let key =
             format!("{}-{:08x}", env!("CARGO_PKG_VERSION"), xxh3_64(env!("CARGO_MANIFEST_DIR").as_bytes()) as u32);
         Ok(Cache { own: root.join(key), root })
+    }
+
+    pub(crate) fn count_of(&self, cluster: &str) -> PathBuf {
+        self.root.join(format!("clusters/{:016x}", xxh3_64(cluster.as_bytes())))
     }
 
     /// Compiles a package for release, with cargo's progress on standard error, and copies its binaries into `out`.

@@ -7,6 +7,7 @@ mod cores;
 mod demo;
 mod files;
 mod group;
+mod latest;
 mod layout;
 mod machine;
 mod nodes;
@@ -24,6 +25,7 @@ use becalm_emit::{Pass, Passes, Source};
 
 pub use cache::{Cache, Package};
 pub use files::private_folder;
+pub use latest::Provenance;
 pub use nodes::CLUSTER_FILE;
 pub use settings::new_cluster_name;
 pub use up::{Options, up};

@@ -11,25 +11,28 @@ use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, DEFAULT_GROUPS, Fronts, Https, Node, SECRETS_FILE, Secrets, Size, Storage};
 use becalm_emit::Source;
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_operate::founding::Init;
+use becalm_operate::founding::{Init, Stall, force_recovery, shards};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::cores::{Cores, Tenant};
 use crate::demo::{Demo, Request};
 use crate::group::{Group, Process};
+use crate::latest::{Provenance, Witness};
 use crate::layout::{self, Addresses, Sizes};
 use crate::nodes::{self, CLUSTER_FILE, LISTING_FILE};
 use crate::past::{Backup, Past, Record};
 use crate::settings::{Settings, new_cluster_name, secret_file};
 use crate::stub::Placed;
 use crate::usable::Values;
-use crate::{files, sample};
+use crate::{Cache, files, sample};
 
 const POLL: Duration = Duration::from_millis(50);
 /// The time between asking the processes to stop and killing them.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// A start that takes longer than this may be waiting for an operator, so `up` says where to look.
 const SLOW_START: Duration = Duration::from_secs(10);
+/// How long the forced recovery of one shard may take.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Written when the folder's first start is complete. Only until then does `up` prepare, found and seed: afterwards, a
 /// data folder that is missing may be on a volume that is not mounted.
 const SEEDED_FILE: &str = "seeded";
@@ -49,6 +52,8 @@ pub struct Options {
     pub combine: bool,
     pub memory: Option<Size>,
     pub quiet_seconds: Option<std::num::NonZeroU32>,
+    /// What the user says of a folder that may be a copy.
+    pub provenance: Option<Provenance>,
 }
 
 pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
@@ -62,6 +67,13 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let mut cluster = without_nodes(source.name, before, options)?;
 
     // Whatever can be found wrong is, before the wait for the build.
+    let (is_new, witness) =
+        (!dir.join(SEEDED_FILE).try_exists()?, Witness::new(dir, Cache::open()?.count_of(&cluster.name)));
+    let provenance = match options.provenance {
+        Some(Provenance::Restored) if is_new => bail!("{} has no cluster to restore", dir.display()),
+        None => witness.judge()?,
+        said => said,
+    };
     let (mut settings, listen) = (Settings::new(program, &options.settings, &past), options.listen.or(past.listen()));
     let mut addresses = Addresses::of(&cluster.name);
     listen.map(|address| addresses.exactly(address)).transpose()?;
@@ -84,12 +96,17 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     eprintln!("Starting {} nodes", cluster.nodes.len());
     let stop = Arc::new(AtomicBool::new(false));
     [SIGINT, SIGTERM].into_iter().try_for_each(|signal| signal_hook::flag::register(signal, stop.clone()).map(drop))?;
-    let is_new = !dir.join(SEEDED_FILE).try_exists()?;
     for node in cluster.nodes.iter().filter(|node| is_new && node.keeps_data()) {
         Storage::under(dir, &node.name).prepare()?;
     }
-    // The whole cluster is in this folder, so a copy of it has no replica that is older than the others.
-    cluster.nodes.iter().try_for_each(|node| Storage::under(dir, &node.name).adopt_anchor())?;
+    let mut storages =
+        cluster.nodes.iter().filter(|node| node.keeps_data()).map(|node| Storage::under(dir, &node.name));
+    match provenance {
+        Some(Provenance::Moved) => storages.try_for_each(|it| it.adopt_anchor())?,
+        Some(Provenance::Restored) => storages.try_for_each(|it| it.prepare().and_then(|_| it.erase_anchor()))?,
+        None => {}
+    }
+    witness.count(false)?;
     let backup = (!is_new).then(|| Backup::of(dir, program)).transpose()?;
     let start = || {
         cluster.settings = settings.store(program, dir)?;
@@ -98,7 +115,10 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         let mut running = Running { group, cluster, settings, nodes, stubs, stop };
         let seeds = if is_new && running.settings.are_all_offered() { demo.seeds.as_slice() } else { &[] };
         let base = running.cluster.nodes.iter().find_map(nodes::base_url).expect("there is a gateway or a front");
-        let is_up = (!is_new || running.found_shards(dir)?) && running.get_ready(&base, seeds, dir)?;
+        let is_restored = provenance == Some(Provenance::Restored);
+        let is_up = (!is_new || running.found_shards(dir)?)
+            && (!is_restored || running.recover_shards(dir)?)
+            && running.get_ready(&base, seeds, dir)?;
         anyhow::Ok(is_up.then_some((running, base)))
     };
     let started = start();
@@ -112,6 +132,8 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         let sample = [sample::request(program)];
         running.announce(source.name, &base, dir, if demo.tries.is_empty() { &sample } else { &demo.tries })?;
         running.serve();
+        drop(running);
+        witness.count(true)?;
     }
     Ok(())
 }
@@ -213,6 +235,26 @@ impl Running {
             ensure!(awaited.is_none() || is_whole, "the cluster cannot start: its first start needs every replica");
             Ok(awaited.is_none())
         })
+    }
+
+    /// Does what `becalm force-recover` does, for every shard. False if a signal came first.
+    fn recover_shards(&mut self, dir: &Path) -> Result<bool> {
+        let cluster = Cluster::load(&dir.join(CLUSTER_FILE))?;
+        let admin = Admin::new(&cluster, TIMEOUT)?;
+        let is_recovered = self.wait(dir, |_| {
+            let answers = admin.ask_all();
+            for stall in shards(&answers).into_iter().filter_map(|shard| Stall::of(shard, &answers)) {
+                force_recovery(&admin, stall.founder, RECOVERY_TIMEOUT)?;
+            }
+            let mut replicas = cluster.nodes.iter().zip(&answers).filter(|(node, _)| node.keeps_data());
+            Ok(replicas.all(|(_, answer)| answer.as_ref().is_ok_and(|it| it.ready && it.held.is_some())))
+        })?;
+        if is_recovered {
+            eprintln!(
+                "Every shard is held until you run `becalm resume`. Reconcile them by docs/operations/recovery.md, from step 5."
+            );
+        }
+        Ok(is_recovered)
     }
 
     /// Waits for the first gateway or front, and sends it the seeds. False if a signal came first.

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -202,4 +203,36 @@ fn a_folder_keeps_its_groups_and_its_fronts_until_told_otherwise() {
         let said = up_command(&program, dir.path(), &[]).arg(option).output().unwrap().stderr;
         assert!(String::from_utf8_lossy(&said).contains(words), "{option}");
     }
+}
+
+#[test]
+fn the_latest_copy_of_a_stopped_folder_is_served_and_an_old_one_is_held_until_it_is_reconciled() {
+    let (root, settings) = (tempdir().unwrap(), [format!("admin_token={TOKEN}")]);
+    let dir = |name: &str| root.path().join(name);
+    let up = |name: &str, options: &[&str]| Cluster::up_with(&example("seats"), &dir(name), &settings, options);
+    let copy = |from, to| assert!(Command::new("cp").arg("-a").args([dir(from), dir(to)]).status().unwrap().success());
+    let book = |name: &str| format!(r#"PUT /bookings/{name} {{"seats": {{"box": 1}}}}"#);
+    let mut cluster = up("first", &[]);
+    Client(cluster.address).ok(r#"POST /sections/box/seats {"id": "a", "seats": 1}"#);
+    assert!(cluster.stop("TERM").success());
+    for name in ["moved", "backup", "believed"] {
+        copy("first", name);
+    }
+    let mut cluster = up("moved", &[]);
+    let booked = Client(cluster.address).ok(&book("ada"));
+    assert!(cluster.stop("TERM").success());
+
+    for name in ["first", "backup"] {
+        // An `up` that serves never ends, so its output is not awaited.
+        let mut old = up_command(&example("seats"), &dir(name), &settings).stderr(Stdio::piped()).spawn().unwrap();
+        let said = BufReader::new(old.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+        old.kill().and_then(|()| old.wait()).unwrap();
+        assert!(said.contains("is old"), "{said}");
+    }
+    for options in [&["--restored"][..], &[]] {
+        let cluster = up("backup", options);
+        assert_eq!(Client(cluster.address).attempt(&book("bob")).0, 503, "the only seat is sold twice");
+    }
+    let cluster = up("believed", &["--moved"]);
+    assert_eq!(Client(cluster.address).ok(&book("ada")), booked);
 }

@@ -1,0 +1,147 @@
+//! Whether a folder of `up` is the latest state of its cluster.
+//!
+//! The folder has every replica and every anchor, so nothing in it can show that it is an old copy. The witness is outside
+//! it, in this user's cache: both count the cluster's starts and clean stops. A folder whose count is behind is old. A copy
+//! is believed only if its count is that of the last stop. Of any other copy `up` knows nothing, so it asks.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, bail};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+
+const STAMP_FILE: &str = "stamp.json";
+
+/// What the user says of a folder.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Provenance {
+    /// It has all that its cluster has acknowledged.
+    Moved,
+    /// It may lack some of that.
+    Restored,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stamp {
+    count: u64,
+    is_stopped: bool,
+    /// The inode of the folder of anchors, and when that was created. No tool that copies files can set these.
+    place: (u64, Option<SystemTime>),
+}
+
+pub struct Witness {
+    dir: PathBuf,
+    /// The file that has the count.
+    path: PathBuf,
+}
+
+impl Witness {
+    pub fn new(dir: &Path, path: PathBuf) -> Witness {
+        Witness { dir: dir.into(), path }
+    }
+
+    /// Gives `Moved` for a copy that is known to be the latest, and `None` for a folder that is no copy. Fails for any other.
+    pub fn judge(&self) -> Result<Option<Provenance>> {
+        let (stamp, latest, here) = (self.stamp()?, read::<u64>(&self.path)?, self.place()?);
+        let doubt = match stamp {
+            _ if stamp.as_ref().map(|it| it.count) < latest => {
+                "is old: its cluster has since run from another copy of it"
+            }
+            None => return Ok(None),
+            Some(stamp) if stamp.place == here => return Ok(None),
+            Some(stamp) if !stamp.is_stopped => "is a copy of a cluster that had not been stopped",
+            Some(stamp) if Some(stamp.count) == latest => return Ok(Some(Provenance::Moved)),
+            Some(_) => "is a copy, and this machine has no record of when its cluster last ran",
+        };
+        bail!(
+            "{} {doubt}. Whatever it lacks could be sold or paid for again, so nothing was started. Add one of these options, once:\n  \
+             --moved     if it has all that the cluster has acknowledged, or nothing else counts\n  \
+             --restored  if it is a backup. Every shard is then held until you have reconciled it",
+            self.dir.display()
+        )
+    }
+
+    /// Counts a start, before any node runs, or a stop, once none does. The folder is written first, so that a crash
+    /// cannot leave it behind.
+    pub fn count(&self, is_stopped: bool) -> Result<()> {
+        let count = self.stamp()?.map(|it| it.count).max(read(&self.path)?).map_or(0, |it| it.saturating_add(1));
+        let stamp = Stamp { count, is_stopped, place: self.place()? };
+        files::write_durably(&self.dir.join(STAMP_FILE), &serde_json::to_vec(&stamp)?, files::ORDINARY)?;
+        files::write_durably(&self.path, count.to_string().as_bytes(), files::ORDINARY)
+    }
+
+    fn stamp(&self) -> Result<Option<Stamp>> {
+        read(&self.dir.join(STAMP_FILE))
+    }
+
+    fn place(&self) -> Result<(u64, Option<SystemTime>)> {
+        let anchors = fs::metadata(self.dir.join("anchors"))?;
+        Ok((anchors.ino(), anchors.created().ok()))
+    }
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let found = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        found => found.map_err(anyhow::Error::from).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+    };
+    found.map(Some).with_context(|| format!("cannot read {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A new folder, with the stamp of the one that it is a `copy_of`.
+    fn folder(root: &Path, name: &str, copy_of: Option<&Witness>) -> Witness {
+        let dir = root.join(name);
+        fs::create_dir_all(dir.join("anchors")).unwrap();
+        copy_of.into_iter().for_each(|it| _ = fs::copy(it.dir.join(STAMP_FILE), dir.join(STAMP_FILE)).unwrap());
+        Witness::new(&dir, root.join("cache/count"))
+    }
+
+    fn verdict(witness: &Witness) -> &'static str {
+        match witness.judge() {
+            Ok(None) => "original",
+            Ok(Some(_)) => "latest copy",
+            Err(error) => ["is old", "not been stopped", "no record"]
+                .into_iter()
+                .find(|it| error.to_string().contains(it))
+                .unwrap(),
+        }
+    }
+
+    #[test]
+    fn only_the_original_and_a_copy_from_the_last_stop_are_believed() {
+        let root = tempfile::tempdir().unwrap();
+        let (original, unstamped) = (folder(root.path(), "original", None), folder(root.path(), "unstamped", None));
+        assert_eq!(verdict(&original), "original");
+        original.count(false).unwrap();
+        let live = folder(root.path(), "live", Some(&original));
+        assert_eq!([&original, &live, &unstamped].map(verdict), ["original", "not been stopped", "is old"]);
+        original.count(true).unwrap();
+        let stopped = folder(root.path(), "stopped", Some(&original));
+        assert_eq!([&original, &live, &stopped].map(verdict), ["original", "is old", "latest copy"]);
+        stopped.count(false).unwrap();
+        assert_eq!([&original, &stopped].map(verdict), ["is old", "original"]);
+        live.count(false).unwrap();
+        assert_eq!([&live, &stopped].map(verdict), ["original", "is old"]);
+    }
+
+    #[test]
+    fn without_its_cache_a_renamed_folder_is_believed_and_a_copy_is_not() {
+        let root = tempfile::tempdir().unwrap();
+        let original = folder(root.path(), "original", None);
+        original.count(true).unwrap();
+        let copy = folder(root.path(), "copy", Some(&original));
+        fs::remove_file(&original.path).unwrap();
+        fs::rename(&original.dir, root.path().join("renamed")).unwrap();
+        assert_eq!([&folder(root.path(), "renamed", None), &copy].map(verdict), ["original", "no record"]);
+    }
+}
