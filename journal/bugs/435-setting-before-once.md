@@ -11,8 +11,18 @@ Neither needs a mark. No shipped example uses a setting in these ways.
 ## Cause
 The checker keeps settings out of identities, counters and the choice between two `once`s, and allows every other use.
 
-## Why it is open
-No fix has been tried. To reject these programs would strand those that have data, since nothing before a `once` can be edited. A setting that is used after `once` is safe.
+## Why no fix at run time is whole
+Before `once` a request has no identity, and nothing of it is logged. A retry under a new setting is therefore the same, byte for byte, as a new request, and the two must be treated alike. The new request must see the new value, or the setting could never change. These were reasoned, and not built:
+
+| Option | Why not |
+| --- | --- |
+| Ask for a stored answer before a switch refuses | The first try may still be on its way, and take effect after the refusal. A request with no `once` has no answer to ask for. And a switch that checks a password would give the answer to someone who fails it. |
+| Change the setting at every gateway at one moment | A retry can still come after that moment. |
+| Refuse to start with a new value, as for a setting that a rule reads | That is whole, but a switch could then never be turned, and a program that has changed its settings would not start. |
+| Reject these programs | That is whole too, but strands those that have data, since nothing before a `once` can be edited. |
+
+## What was done
+`becalm check` and the language server warn of a merge before `once` that depends on a setting, and of a test of a setting on a path that merges before `once`, or comes to one. A `once` that is put first removes both. No shipped example is warned of.
 
 ## Test
-`a_setting_is_not_merged_into_a_set_before_once_without_a_mark` is expected to fail.
+`a_setting_that_a_retry_may_find_changed_…`, in `check/tests/programs/warnings.rs`, for the warnings. `a_setting_is_not_merged_into_a_set_before_once_without_a_mark` is still expected to fail.

@@ -25,6 +25,8 @@ pub struct Path {
     pub forks: Vec<Fork>,
     /// The merge that turned the event's facts away, unless something was stored since.
     pub refused: Option<Span>,
+    /// The first merge on the way.
+    pub merged: Option<Span>,
 }
 
 impl Path {
@@ -52,6 +54,7 @@ impl<'a> Checker<'a> {
             control: BTreeMap::new(),
             forks: Vec::new(),
             refused: None,
+            merged: None,
         };
         self.flow(&request.flow, path);
     }
@@ -72,6 +75,10 @@ impl<'a> Checker<'a> {
                 self.arm(step, arm, &inputs, path);
             }
             path.forks.extend(racy.then(|| fork(Branch::Main, None)));
+            if let Some(merged) = path.merged.filter(|_| racy) {
+                self.warn_of_switches(merged, &path);
+            }
+            path.merged = path.merged.or(matches!(step.op, Op::Merge(_)).then_some(step.span));
             path.go_on_from(step);
             self.streams.insert(step.id, path.stream.clone());
         }

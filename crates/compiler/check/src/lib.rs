@@ -80,6 +80,7 @@ struct Checker<'a> {
     effects: BTreeMap<StepId, Vec<retry::Effect>>,
     streams: BTreeMap<StepId, StreamType>,
     errors: Vec<Diagnostic>,
+    warnings: Vec<Diagnostic>,
 }
 
 impl<'a> Checker<'a> {
@@ -93,6 +94,7 @@ impl<'a> Checker<'a> {
             effects: BTreeMap::new(),
             streams: BTreeMap::new(),
             errors: Vec::new(),
+            warnings: Vec::new(),
         }
     }
 

@@ -74,6 +74,39 @@ impl<'a> Checker<'a> {
             self.errors.push(error.explain(RUNS_TWICE));
         }
         self.on_one_branch(step.span, None, path);
+        self.warn_of_switches(step.span, path);
+    }
+
+    /// Warns of each setting that could make a retry of this merge store other facts, or none.
+    pub(crate) fn warn_of_settings(&mut self, step: &Step, merge: &Merge, setting: Option<Span>, path: &Path) {
+        self.warn_of_switches(step.span, path);
+        if let Some(setting) = setting.filter(|_| *target(self.program, merge) != Lattice::Counter) {
+            let warning = Diagnostic::new(
+                "a changed setting would make a retry store a second fact",
+                step.span,
+                "each try merges its own",
+            )
+            .also(setting, NEW_SETTING)
+            .explain("Nothing that was merged is taken back, so whatever counts these facts would count both.")
+            .hint("put `once` before this merge; or store the fact without the setting, and apply that on reading");
+            self.warnings.push(warning);
+        }
+    }
+
+    /// Warns of each setting that could turn a retry away from `here`, where its first try has taken effect.
+    pub(crate) fn warn_of_switches(&mut self, here: Span, path: &Path) {
+        for (fork, setting) in path.forks.iter().filter_map(|fork| Some((fork, fork.setting?))) {
+            let warning = Diagnostic::new(
+                "a changed setting could refuse a request that has taken effect",
+                fork.span,
+                "a retry can go another way here",
+            )
+            .also(setting, NEW_SETTING)
+            .also(here, "although its first try has come here")
+            .explain("Its client would be told that nothing was done, and might send the request again as a new one.")
+            .hint("put `once` before this test, so that a retry is given the first answer");
+            self.warnings.push(warning);
+        }
     }
 
     /// Checks that a retry would make the same increment. This applies to a merge into a counter that no `once`
