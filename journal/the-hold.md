@@ -39,6 +39,8 @@ Each of these is reasoned, and only the chosen one was built.
 ## What was run
 - The model holds in 3.1 million states when the key's replicas survive, and in 5.1 million when one shard loses everything. It finds a second charge with no hold, with calls that begin while held, with a mark that spares holders, and with no mark; and an order with no money if a refund comes with no bar.
 - On real processes with three groups, eight clients bought from 120 units while Stock lost two disks, with eight payments open whose takes it forgot. `lower` refused until those had ended. The counter was then lowered from 120 to 88, and after `resume` exactly 120 were sold in all. That is one run.
+- In `seats`, on real processes with three groups, 40 clients booked 400 of 600 seats while two replicas of both shards lost their disks. Seven seats were added between the count and `lower`, which refused, as did `resume`. After a second count exactly 607 were sold in all. That is one run.
+- The simulator made 1,335 forced recoveries in 8,800 seeds of four examples, and never came to a forced commit or to an answer that waits. Only scripted tests are known to reach those.
 - Of 44 ways to save one file of payments, 33 gave the same rows and none other rows. Semicolons and tabs were refused, and are now read. The other nine, such as a title above the columns, are refused with their cause.
 
 ## What is left
