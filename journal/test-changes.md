@@ -898,7 +898,7 @@ The item had no price. A first mend sent the price again, which would also have 
 In 2 of 61 runs they did not yet agree at that point, and all 61 passed. So the survivor had never got the price. No assertion or fault changed, and nothing is sent again.
 
 ### Moments that moved with the watermarks
-Nobody but their author has checked these two yet.
+A third checker has [judged these two](#a-third-checkers-verdicts).
 
 `a_watermark_that_passes_suspended_folds_does_not_copy_their_large_outcomes` was pinned to a moment at which few workflows were being looked at. It failed its first assertion, which only sets the scene, once
 watermarks were [leader requests](names-by-partition.md): of 60 moments, 7 still had that, and not the pinned one. Its leader now has little memory, so few are looked at whatever the moment. It makes all
@@ -931,3 +931,13 @@ This checker wrote none of these changes, and judged them by reading. It ran not
 | The seed 38,034,597, in `a_survivor_is_still_intact_…` | Obsolete: it had been restored as an expected failure, and failed a full run by passing, since [296](bugs/296-founder-forgets-an-intact-survivor.md) is fixed. | Stricter. The seed must now show no violation. |
 | `lower` is given what was `seen` ([426](bugs/426-recount-races-with-requests.md)), in `reconciling.rs`, `forgotten_effects.rs`, the test of the runbook and the audit | Obsolete: the command needs that column. | Yes. Each finding and count is asserted as before. The runbook's test also demands that a stale line is refused, and `resume` after it. |
 | `--abandon` says what becomes of a key ([432](bugs/432-abandon-reopens-a-paid-key.md)), in the scripted cluster, the simulator, the fixtures and the audit | Obsolete: the command needs a verdict. | Yes. All reopen the key as before, except that the audit marks one whose payment it keeps, as the manual says. The simulator never marks a key in this way. |
+
+### A third checker's verdicts
+This checker wrote none of these changes, and judged them by reading. It ran none of the four.
+
+| Change | Was the old one wrong or obsolete? | Is the new one as strict? |
+| --- | --- | --- |
+| The runbook's test waits for the digests | Wrong. It relied on a write that the survivor need not have had. | Yes. The wait comes before the survivor stops, so the later writes are still lost. No assertion changed, and nothing is sent again. |
+| `ask` in `half_done.calm` | Wrong. No request took both merges. | Yes. Flaws 0 to 3 do what they did, and 4 adds the path with both merges. Each old case is drawn a little less often, and a seed's requests may differ. |
+| `a_watermark_that_passes_suspended_folds_…` | Wrong. It depended on one moment. | Yes in its assertions, which are made at six moments. But the scene differs: the nodes are run again with little memory, so default tuning is no longer tried. |
+| The count of hops leaves out a request that went to a former leader | Wrong. The plan's figures are for leaders that are known. | **No, it is a little looser.** The mark is of the whole world, so any node's resend excuses the request that is being timed, and nothing limits how many are excused. That no term begins after the start is argued, and not asserted. To be as strict, the run should wait until every node knows every leader, and then excuse nothing. |

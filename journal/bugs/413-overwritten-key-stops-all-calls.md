@@ -15,6 +15,9 @@ A bare key that changes without its address is [withheld](../pinned-accounts.md)
 | --- | --- |
 | Answer 503 | That promises that nothing will be stored, but another leader may have the key, and a copy of the request. A held shard's gateways ask first, but for a whole shard, which would stop workflows that make no call. |
 | Fail `--ready` on any withheld call | A rotation with a single restart withholds calls until it ends, and could never end. |
+| Send new calls under the new key, and withhold only those that may have been sent | A rotated key and another provider's key, written before its address, give a node the very same files. The second must not be sent to the old address, so neither can be. |
+| Go on with the old key | A node keeps only its digest. To keep the key would put it in the data folder and in backups, and it may have been revoked. |
+| Let `--ready` pass, and still withhold | That is this bug. |
 | Let the node step down | It may be the only one with the key of some calls in flight. |
 
 ## What it cost
