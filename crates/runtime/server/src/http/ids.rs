@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 
 use becalm_node::RequestId;
+use foldhash::fast::RandomState;
 
 use super::http2::StreamId;
 
@@ -30,7 +31,7 @@ pub struct Origin {
 #[derive(Default)]
 pub struct Requests {
     last: RequestId,
-    unanswered: HashMap<RequestId, Origin>,
+    unanswered: HashMap<RequestId, Origin, RandomState>,
 }
 
 impl Requests {

@@ -101,10 +101,12 @@ impl Output {
     }
 
     pub fn headers<'a>(&mut self, stream: StreamId, flags: u8, fields: impl IntoIterator<Item = (&'a str, &'a str)>) {
-        let mut block = Vec::with_capacity(64);
-        block.extend(std::mem::take(&mut self.owes_table_size).then_some(hpack::NO_TABLE));
-        fields.into_iter().for_each(|(name, value)| hpack::encode(name, value, &mut block));
-        self.frame(HEADERS, flags | END_HEADERS, stream, &block);
+        let start = self.bytes.len();
+        self.frame(HEADERS, flags | END_HEADERS, stream, &[]);
+        self.bytes.extend(std::mem::take(&mut self.owes_table_size).then_some(hpack::NO_TABLE));
+        fields.into_iter().for_each(|(name, value)| hpack::encode(name, value, &mut self.bytes));
+        let length = (self.bytes.len() - start - HEADER_LENGTH) as u32;
+        self.bytes[start..][..3].copy_from_slice(&length.to_be_bytes()[1..]);
     }
 
     pub fn reset(&mut self, stream: StreamId, code: ErrorCode) {

@@ -99,7 +99,7 @@ impl Decoder {
     /// Gives `take` the name and value of each field of a whole block, and returns their total size. After `None` the
     /// table is unusable, and the connection must end.
     pub fn decode(&mut self, mut block: &[u8], mut take: impl FnMut(&[u8], &[u8])) -> Option<usize> {
-        let (mut decoded, mut literal) = (0, Vec::new());
+        let (mut decoded, mut literal) = (0, Vec::with_capacity(256));
         while let Some(&first) = block.first() {
             let (name, value) = match first {
                 0x80.. => self.look_up(integer(&mut block, 7)?)?,

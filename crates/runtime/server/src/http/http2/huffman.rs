@@ -43,16 +43,44 @@ static CODE: Code = {
     code
 };
 
+/// The symbol whose code each byte begins with, and that code's length, which is 0 if it is longer than the byte. The codes
+/// of all letters and digits fit.
+static SHORT_CODES: [(u8, u8); 256] = {
+    let (mut table, mut byte) = ([(0, 0); 256], 0);
+    while byte < table.len() {
+        let mut length = SHORTEST_CODE;
+        while length <= 8 {
+            if let Some((symbol, _)) = symbol_of((byte as u64) << 56, length) {
+                table[byte] = (symbol as u8, length as u8);
+            }
+            length += 1;
+        }
+        byte += 1;
+    }
+    table
+};
+
 /// Appends what `wire` stands for to `out`. Returns `None` if it is not a valid string.
 pub fn decode(wire: &[u8], out: &mut Vec<u8>) -> Option<()> {
     // The next `count` bits are at the top of `bits`.
     let (mut wire, mut bits, mut count) = (wire.iter(), 0u64, 0);
+    out.reserve(wire.len() * 8 / SHORTEST_CODE);
     loop {
         while count <= 56
             && let Some(&byte) = wire.next()
         {
             bits |= u64::from(byte) << (56 - count);
             count += 8;
+        }
+        let before = count;
+        while let (symbol, length @ 1..) = SHORT_CODES[(bits >> 56) as usize]
+            && usize::from(length) <= count
+        {
+            out.push(symbol);
+            (bits, count) = (bits << length, count - usize::from(length));
+        }
+        if count < before {
+            continue;
         }
         let Some((symbol, length)) =
             (SHORTEST_CODE..=count.min(LONGEST_CODE)).find_map(|length| symbol_of(bits, length))
@@ -66,8 +94,37 @@ pub fn decode(wire: &[u8], out: &mut Vec<u8>) -> Option<()> {
 }
 
 /// The symbol whose code is the top `length` bits, if there is one, with that length.
-fn symbol_of(bits: u64, length: usize) -> Option<(u16, usize)> {
+const fn symbol_of(bits: u64, length: usize) -> Option<(u16, usize)> {
     let (first, start, count) = CODE.runs[length];
     let offset = ((bits >> (64 - length)) as u32).wrapping_sub(first);
-    (offset < count).then(|| (CODE.symbols[start + offset as usize], length))
+    if offset < count { Some((CODE.symbols[start + offset as usize], length)) } else { None }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn encode(text: &[u8]) -> Vec<u8> {
+        let mut bits = Vec::new();
+        for &byte in text {
+            let length = usize::from(LENGTHS[usize::from(byte)]);
+            let (first, start, _) = CODE.runs[length];
+            let code = first + CODE.symbols[start..].iter().position(|&it| it == u16::from(byte)).unwrap() as u32;
+            bits.extend((0..length).rev().map(|at| (code >> at & 1) as u8));
+        }
+        bits.resize(bits.len().next_multiple_of(8), 1);
+        bits.chunks(8).map(|bits| bits.iter().fold(0, |byte, bit| byte << 1 | bit)).collect()
+    }
+
+    #[test]
+    fn every_byte_is_decoded_wherever_its_code_begins() {
+        for (byte, before) in (0..=u8::MAX).flat_map(|byte| (0..32).map(move |before| (byte, before))) {
+            for after in [&b""[..], b"/\xff0"] {
+                let text = [&vec![b'a'; before], &[byte][..], after].concat();
+                let mut decoded = Vec::new();
+                assert_eq!(decode(&encode(&text), &mut decoded), Some(()));
+                assert_eq!(decoded, text);
+            }
+        }
+    }
 }

@@ -150,7 +150,8 @@ impl Streams {
     pub fn reset_transfers(&mut self, is_doomed: impl Fn(Time, usize) -> bool) -> bool {
         let doomed =
             self.table.iter().filter(|(_, stream)| stream.held() > 0 && is_doomed(stream.since, stream.held()));
-        let ids = Vec::from_iter(doomed.map(|(id, _)| id));
+        let mut ids = Vec::from_iter(doomed.map(|(id, _)| id));
+        ids.sort_unstable();
         ids.iter().for_each(|&id| self.reset_transfer(id));
         !ids.is_empty()
     }

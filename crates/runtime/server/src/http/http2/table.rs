@@ -1,14 +1,15 @@
 //! The streams of one connection, and the memory that they take. Nothing of a stream is kept once it has ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use becalm_node::{RequestId, Time};
+use foldhash::fast::RandomState;
 
 use super::frame::StreamId;
 use super::request::Incoming;
 use crate::http::response::UnsentBody;
 
-/// What a stream takes in the two maps, whose nodes may be half empty.
+/// What a stream takes in the maps, which may be mostly empty.
 const BYTES_PER_STREAM: usize = 3 * size_of::<(u64, Stream)>() + 64;
 
 pub struct Stream {
@@ -39,8 +40,12 @@ pub enum Stage {
 /// A stream is changed by taking it out and putting it back, so that the totals are kept in these two places only.
 #[derive(Default)]
 pub struct Table {
-    /// Each stream has a ticket, which is the greater the later it was last put in the table.
-    open: BTreeMap<StreamId, (u64, Stream)>,
+    /// The streams that wait for the server. Nearly all do, and they need no order.
+    owed: HashMap<StreamId, Stream, RandomState>,
+    /// The most that there have been since that map last shrank.
+    most_owed: usize,
+    /// The streams that wait for the client. Each has a ticket, which is the greater the later it was last put here.
+    transferring: BTreeMap<StreamId, (u64, Stream)>,
     last_ticket: u64,
     /// The streams that have something to send, and room for it in their own windows, by their tickets.
     sendable: BTreeMap<u64, StreamId>,
@@ -50,7 +55,6 @@ pub struct Table {
     /// The sum over the streams of each one's bytes times its start, so that their blame can be had without a visit.
     weighted_starts: u128,
     queued: usize,
-    handling: usize,
 }
 
 impl Stream {
@@ -76,32 +80,41 @@ impl Table {
         self.last_ticket += 1;
         match stream.stage {
             Stage::Queued(_) => self.queued += 1,
-            Stage::Handling { .. } => self.handling += 1,
             Stage::Sending { .. } if self.window_of(&stream) > 0 => _ = self.sendable.insert(self.last_ticket, id),
             _ => {}
         }
-        assert!(self.open.insert(id, (self.last_ticket, stream)).is_none(), "a stream is in the table once");
+        let is_new = match stream.stage {
+            Stage::Queued(_) | Stage::Handling { .. } => self.owed.insert(id, stream).is_none(),
+            _ => self.transferring.insert(id, (self.last_ticket, stream)).is_none(),
+        };
+        self.most_owed = self.most_owed.max(self.owed.len());
+        assert!(is_new, "a stream is in the table once");
     }
 
     pub fn take(&mut self, id: StreamId) -> Option<Stream> {
-        let (ticket, stream) = self.open.remove(&id)?;
+        let stream = self.owed.remove(&id).or_else(|| {
+            let (ticket, stream) = self.transferring.remove(&id)?;
+            self.sendable.remove(&ticket);
+            Some(stream)
+        })?;
+        if self.owed.len() < self.most_owed / 4 {
+            self.owed.shrink_to_fit();
+            self.most_owed = self.owed.len();
+        }
         self.held -= stream.held();
         self.weighted_starts -= stream.weighted_start();
-        match stream.stage {
-            Stage::Queued(_) => self.queued -= 1,
-            Stage::Handling { .. } => self.handling -= 1,
-            Stage::Sending { .. } => _ = self.sendable.remove(&ticket),
-            Stage::Receiving(_) => {}
-        }
+        self.queued -= usize::from(matches!(stream.stage, Stage::Queued(_)));
         Some(stream)
     }
 
+    /// Takes a stream that waits for the server, if its stage `is_wanted`.
     pub fn take_if(&mut self, id: StreamId, is_wanted: impl FnOnce(&Stage) -> bool) -> Option<Stream> {
-        is_wanted(&self.open.get(&id)?.1.stage).then(|| self.take(id))?
+        is_wanted(&self.owed.get(&id)?.stage).then(|| self.take(id))?
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (StreamId, &Stream)> {
-        self.open.iter().map(|(&id, (_, stream))| (id, stream))
+        let owed = self.owed.iter().map(|(&id, stream)| (id, stream));
+        self.transferring.iter().map(|(&id, (_, stream))| (id, stream)).chain(owed)
     }
 
     pub fn initial_window(&self) -> i64 {
@@ -116,7 +129,7 @@ impl Table {
     pub fn set_initial_window(&mut self, size: u32) {
         self.initial_window = size.into();
         let can_send = |stream: &Stream| matches!(stream.stage, Stage::Sending { .. }) && self.window_of(stream) > 0;
-        let sendable = self.open.iter().filter(|(_, (_, stream))| can_send(stream));
+        let sendable = self.transferring.iter().filter(|(_, (_, stream))| can_send(stream));
         self.sendable = sendable.map(|(&id, &(ticket, _))| (ticket, id)).collect();
     }
 
@@ -126,7 +139,7 @@ impl Table {
     }
 
     pub fn len(&self) -> usize {
-        self.open.len()
+        self.owed.len() + self.transferring.len()
     }
 
     pub fn held(&self) -> usize {
@@ -141,7 +154,7 @@ impl Table {
 
     /// The body that this stream is sending, if it is spared.
     pub fn spared_body(&self, id: StreamId) -> Option<&UnsentBody> {
-        match &self.open.get(&id)?.1.stage {
+        match &self.transferring.get(&id)?.1.stage {
             Stage::Sending { body, is_spared: true } => Some(body),
             _ => None,
         }
@@ -152,9 +165,9 @@ impl Table {
         self.weighted_starts.checked_div(self.held as u128).map(|mean| Time(mean as u64))
     }
 
-    /// When the stage of the earliest open stream began.
+    /// When the stage of the earliest stream that waits for the client began.
     pub fn first_start(&self) -> Option<Time> {
-        self.iter().next().map(|(_, stream)| stream.since)
+        self.transferring.values().next().map(|(_, stream)| stream.since)
     }
 
     /// How many of the streams wait in the server's queue.
@@ -164,6 +177,6 @@ impl Table {
 
     /// Whether any complete request has yet to be answered.
     pub fn owes_an_answer(&self) -> bool {
-        self.queued + self.handling > 0
+        !self.owed.is_empty()
     }
 }
