@@ -59,7 +59,7 @@ handler. And decoding an RPC's id was the dearest function of an add. These rows
 | The same, with 3 to 10 | | 42,032 | 20,862 | 311,178 | 5.00, 5.18 | 2.50, 2.62 | 45.0, 46.4 |
 | The same, with only 1 and 2 | | 51,564 | 25,240 | 347,777 | 6.50, 6.84 | 3.21, 3.39 | 50.8, 52.5 |
 
-So two of the gains *add* allocations, and LTO does not rescue changes 1 and 2. Change 9 alters what is sent, so it waits on the branch `cheap-wire`
+So two of the gains *add* allocations, and LTO does not rescue changes 1 and 2. Change 9 alters what is sent, so it waited
 for a rise of `WIRE`. The simulator's overload scenarios charge for each byte, so it may move their seeds.
 
 The whole service was timed with 3 to 10 against none, as above but with `--rate 150000 --http2 16 --threads 8`. Every run passed.
