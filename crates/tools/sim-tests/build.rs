@@ -8,7 +8,7 @@ use std::{env, fs};
 use becalm_emit::{Passes, Source};
 use becalm_ir::{Op, Program, Step};
 
-const PROGRAMS: [(&str, &str); 17] = [
+const PROGRAMS: [(&str, &str); 18] = [
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
     ("poll", "../../../examples/poll/poll.calm"),
     ("seats", "../../../examples/seats/seats.calm"),
@@ -24,6 +24,7 @@ const PROGRAMS: [(&str, &str); 17] = [
     ("several_keys", "several_keys.calm"),
     ("rules", "rules.calm"),
     ("limits", "limits.calm"),
+    ("expiring", "expiring.calm"),
     ("shop", "shop.calm"),
     ("stateless", "stateless.calm"),
 ];

@@ -12,7 +12,8 @@ use crate::scope::{Input, Kind};
 impl Emitter<'_> {
     pub fn read(&mut self, operation: &Operation, read: Read, name: VarId, until: Option<&Expr>) -> TokenStream {
         let outcome = self.fetch(self.constants.step(operation.step), read);
-        let cases = vec![self.sealed(operation, read.place.state, name), self.unavailable(operation)];
+        let expired = self.expired(operation, read.place.state, quote!(Read::Expired));
+        let cases = vec![self.sealed(operation, read.place.state, name), self.unavailable(operation), expired];
         let read = self.branch(outcome, quote!(Read::Value), Some(name), cases);
         let Some(threshold) = until else { return read };
         let (threshold, name, step) =
@@ -76,6 +77,7 @@ impl Emitter<'_> {
             .map(|second| quote!(Closing::Closed(_) if #step == #first => { #step = #second; continue; }));
         let body = self.block_scope(|this| {
             let (outcome, unavailable) = (this.fetch(quote!(#step), read), this.unavailable(operation));
+            let expired = this.expired(operation, read.place.state, quote!(Read::Expired));
             let (so_far, identified) = (this.temporary("so_far"), this.temporary("identified"));
             let (set, keys) = this.set_at(quote!(#so_far), lattice, path);
             let each = this.block_scope(|this| {
@@ -87,7 +89,7 @@ impl Emitter<'_> {
             let conflict = this.case(operation, Outcome::Conflict, quote!(Closing::Conflict), false);
             let conflict = conflict.unwrap_or(quote!(Closing::Conflict => unreachable!(),));
             quote! {
-                let #so_far = match #outcome { Read::Value(it) => it, #unavailable _ => unreachable!() };
+                let #so_far = match #outcome { Read::Value(it) => it, #unavailable #expired _ => unreachable!() };
                 let mut #identified = Vec::new();
                 #keys
                 #each
@@ -125,6 +127,7 @@ impl Emitter<'_> {
     }
 
     pub fn seal(&mut self, operation: &Operation, Place { state, key, .. }: Place, name: VarId) -> TokenStream {
+        let expired = self.expired(operation, state, quote!(Sealing::Expired));
         let (key, step, state) =
             (self.sent(&key.value), self.constants.step(operation.step), &self.globals.states[state]);
         let outcome = quote!(#state.seal(&cx, #step, #key).await);
@@ -132,6 +135,7 @@ impl Emitter<'_> {
             self.case(operation, Outcome::Sealed, quote!(Sealing::Sealed), false),
             self.case(operation, Outcome::Busy, quote!(Sealing::Busy), false),
             self.case(operation, Outcome::Unavailable, quote!(Sealing::Unavailable), false),
+            expired,
         ];
         self.branch(outcome, quote!(Sealing::Held), Some(name), cases)
     }
@@ -184,9 +188,11 @@ impl Emitter<'_> {
         after: VarId,
     ) -> TokenStream {
         let (key, event) = (self.sent(&place.key.value), self.event(event));
+        let arm = operation.arm(&Outcome::Expired);
+        let expired = arm.map_or(quote!(return Err(Fault::Expired)), |arm| self.arm(arm));
         let (before, after) = (self.bind(before, Kind::Place), self.bind(after, Kind::Place));
         let (state, step) = (&self.globals.states[place.state], self.constants.step(operation.step));
-        quote!(let (#before, #after) = #state.fold(&cx, #step, #key, #event).await?;)
+        quote!(let Some((#before, #after)) = #state.fold(&cx, #step, #key, #event).await? else { #expired };)
     }
 
     /// An expression that encodes these values for another machine.

@@ -10,6 +10,7 @@ mod effect;
 mod expr;
 mod fingerprint;
 mod flow;
+mod lifetimes;
 mod merge;
 mod names;
 mod openapi;
@@ -159,7 +160,6 @@ struct Emitter<'a> {
 impl<'a> Emitter<'a> {
     fn new(source: Source<'a>, plan: &'a Plan<'a>) -> Emitter<'a> {
         let program = plan.program;
-        assert!(program.first_expiry().is_none(), "the runtime has no expiry, so no code can be emitted for it");
         let mut types = Types::new(program);
         let (globals, constants) = (Globals::new(program, &mut types.names), Constants::new(plan));
         let (printer, scope, earlier) = Default::default();

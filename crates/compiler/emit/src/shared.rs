@@ -32,6 +32,7 @@ impl<'a> Emitter<'a> {
         let (version, of_rules) = (hexadecimal(crate::version(self.source)), self.uses.settings_of_rules());
         let settings: Vec<_> = (0..program.settings.len()).map(|id| self.declared_setting(id, &of_rules)).collect();
         let services: Vec<_> = (0..program.services.len()).map(|id| self.external_service(id)).collect();
+        let lifetimes = self.lifetimes();
         let roles = program.roles.iter().enumerate().map(|(id, role)| {
             let (name, coordinated, replicas) = (&role.name, self.plan.needs_consensus(id), number(role.replicas));
             quote!(Role { name: #name, coordinated: #coordinated, replicas: #replicas })
@@ -58,6 +59,7 @@ impl<'a> Emitter<'a> {
                 services: &[#(#services),*],
                 roles: &[#(#roles),*],
                 tables: &[#(#tables),*],
+                lifetimes: &[#(#lifetimes),*],
             };
         }
     }

@@ -99,11 +99,12 @@ impl Program {
         self.states[state].expiry.span().map(|_| state)
     }
 
-    /// A place where the program says that something expires, if there is any.
-    pub fn first_expiry(&self) -> Option<Span> {
+    /// Each duration that the program keeps something for.
+    pub fn lifetimes(&self) -> impl Iterator<Item = Duration> {
+        let of_keys =
+            self.states.iter().flat_map(|it| [it.expiry.idle.as_ref().map(|idle| idle.after), it.expiry.sealed]);
         let steps = self.requests.iter().flat_map(|request| request.flow.all_steps());
-        let of_answers = steps.filter_map(|step| step.op.kept_for()).map(|duration| duration.span);
-        self.states.iter().filter_map(|state| state.expiry.span()).chain(of_answers).min()
+        of_keys.chain(steps.map(|step| step.op.kept_for())).flatten()
     }
 }
 

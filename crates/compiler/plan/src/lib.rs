@@ -42,7 +42,8 @@ pub struct Plan<'a> {
 
 pub struct Table<'a> {
     pub state: &'a State,
-    /// The role that decides the state's seals, if each is decided by the group of the very key that is sealed.
+    /// The role that decides the state's seals, if each is decided by the group of the very key that is sealed. A
+    /// lattice's idle keys expire by a kind of seal.
     pub sealed_at: Option<RoleId>,
 }
 
@@ -104,10 +105,12 @@ pub fn plan<'a>(program: &'a Program, checked: &'a Checked, passes: Passes) -> P
 }
 
 impl Plan<'_> {
-    /// Whether the role's shards run consensus groups. A role that only holds lattices has none.
+    /// Whether the role's shards run consensus groups. A role that only holds lattices has none, unless it decides on idle keys.
     pub fn needs_consensus(&self, role: RoleId) -> bool {
         let Role { states, workflows, .. } = &self.roles[role];
-        !workflows.is_empty() || states.iter().any(|&state| !self.tables[state].is_lattice())
+        !workflows.is_empty()
+            || self.tables.iter().any(|table| table.sealed_at == Some(role))
+            || states.iter().any(|&state| !self.tables[state].is_lattice())
     }
 }
 

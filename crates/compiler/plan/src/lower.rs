@@ -15,7 +15,8 @@ pub fn lower<'a>(program: &'a Program, checked: &'a Checked) -> Plan<'a> {
     let mut tables = Vec::new();
     for (id, state) in program.states.iter().enumerate() {
         roles[state.role].states.push(id);
-        tables.push(Table { state, sealed_at: checked.sealed_at.get(&id).copied() });
+        let idle = state.expiry.idle.as_ref().filter(|_| matches!(state.kind, becalm_ir::StateKind::Lattice { .. }));
+        tables.push(Table { state, sealed_at: checked.sealed_at.get(&id).copied().or(idle.map(|idle| idle.role)) });
     }
     for rule in &program.rules {
         let whole_value = RuleInput { fields: Vec::new(), distributes: false };

@@ -87,8 +87,16 @@ const LIMIT: Setting = Setting {
     reader: Reader::Gateway,
 };
 const KEY: Setting = Setting { name: "key", check: |_| Ok(()), default: None, reader: Reader::Call };
-const OLD: Schema =
-    Schema { name: "", fingerprint: &[], version: 1, settings: &[LIMIT, KEY], services: &[], roles: &[], tables: &[] };
+const OLD: Schema = Schema {
+    name: "",
+    fingerprint: &[],
+    version: 1,
+    settings: &[LIMIT, KEY],
+    services: &[],
+    roles: &[],
+    tables: &[],
+    lifetimes: &[],
+};
 
 #[test]
 fn only_a_role_that_runs_raft_is_split_into_groups() {

@@ -13,6 +13,7 @@ pub enum Merged {
     Done,
     Sealed,
     Full,
+    Expired,
 }
 
 pub enum Read<V> {
@@ -20,6 +21,7 @@ pub enum Read<V> {
     /// The final value, and the payload that the seal was committed with.
     Sealed(V, Bytes),
     Unavailable,
+    Expired,
 }
 
 type ReadEach<K, V> = Result<Read<Map<K, V>>, Fault>;
@@ -29,6 +31,7 @@ pub enum Sealing<V> {
     Busy,
     Sealed,
     Unavailable,
+    Expired,
 }
 
 pub enum Taking<K> {
@@ -60,6 +63,7 @@ impl<K: Value, V: Value> Lattice<K, V> {
             Outcome::Done => Merged::Done,
             Outcome::Sealed => Merged::Sealed,
             Outcome::Full => Merged::Full,
+            Outcome::Expired => Merged::Expired,
             other => unexpected(other),
         }
     }
@@ -74,7 +78,7 @@ impl<K: Value, V: Value> Lattice<K, V> {
         match outcome.await {
             Outcome::Facts(facts) => Read::Value(self.value(&facts[0])),
             Outcome::Final { facts, payload } => Read::Sealed(self.value(&facts), payload),
-            other => unavailable(other),
+            other => unread(other),
         }
     }
 
@@ -97,6 +101,7 @@ impl<K: Value, V: Value> Lattice<K, V> {
             Outcome::Busy => Sealing::Busy,
             Outcome::Sealed => Sealing::Sealed,
             Outcome::Unavailable => Sealing::Unavailable,
+            Outcome::Expired => Sealing::Expired,
             other => unexpected(other),
         }
     }
@@ -127,7 +132,7 @@ impl<K: Value> Bounded<K> {
     pub async fn read(&self, cx: &Cx, step: StepId, key: &K, may_give_up: bool) -> Read<i64> {
         match perform(cx, step, Op::LeaderRead { table: self.table, keys: vec![key.to_bytes()], may_give_up }).await {
             Outcome::Units(units) => Read::Value(units[0]),
-            other => unavailable(other),
+            other => unread(other),
         }
     }
 
@@ -177,7 +182,7 @@ impl<K: Value, V: Value> Ordered<K, V> {
             match perform(cx, step, Op::LeaderRead { table: self.table, keys: vec![key.to_bytes()], may_give_up }).await
             {
                 Outcome::Values(values) => Read::Value(self.outcome(&values[0])?),
-                other => unavailable(other),
+                other => unread(other),
             },
         )
     }
@@ -194,10 +199,11 @@ impl<K: Value, V: Value> Ordered<K, V> {
         }
     }
 
-    /// The value before and after. `event` holds the variables and settings that the update uses.
-    pub async fn fold(&self, cx: &Cx, step: StepId, key: &K, event: Encoder) -> Result<(V, V), Fault> {
+    /// The value before and after, unless the key is gone. `event` holds the variables and settings that the update uses.
+    pub async fn fold(&self, cx: &Cx, step: StepId, key: &K, event: Encoder) -> Result<Option<(V, V)>, Fault> {
         match perform(cx, step, Op::Fold { table: self.table, key: key.to_bytes(), event: event.finish() }).await {
-            Outcome::Folded { before, after } => Ok((self.outcome(&before)?, V::from_bytes(&after))),
+            Outcome::Folded { before, after } => Ok(Some((self.outcome(&before)?, V::from_bytes(&after)))),
+            Outcome::Expired => Ok(None),
             Outcome::RuntimeError => Err(Fault::InUpdate),
             other => unexpected(other),
         }
@@ -226,11 +232,15 @@ fn zip<K: Value, V: Value>(keys: &Set<K>, values: impl IntoIterator<Item = V>) -
 }
 
 fn ungathered<K, V>(outcome: Outcome) -> ReadEach<K, V> {
-    if outcome == Outcome::RuntimeError { Err(Fault::OverBudget) } else { Ok(unavailable(outcome)) }
+    if outcome == Outcome::RuntimeError { Err(Fault::OverBudget) } else { Ok(unread(outcome)) }
 }
 
-fn unavailable<V>(outcome: Outcome) -> Read<V> {
-    if outcome == Outcome::Unavailable { Read::Unavailable } else { unexpected(outcome) }
+fn unread<V>(outcome: Outcome) -> Read<V> {
+    match outcome {
+        Outcome::Unavailable => Read::Unavailable,
+        Outcome::Expired => Read::Expired,
+        other => unexpected(other),
+    }
 }
 
 pub(crate) fn unexpected(outcome: Outcome) -> ! {

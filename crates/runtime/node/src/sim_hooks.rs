@@ -106,6 +106,14 @@ bugs! {
     HeirForgetsDedupRecords,
     HeirForgetsWatermarks,
     MergeSpreadsDoubt,
+    ExpiresAtOnce,
+    ExpiryIgnoresDigest,
+    ExpiryIgnoresLocks,
+    ExpiryLeavesNoMarker,
+    CondemnationForgotten,
+    TombstonesAreNotCopied,
+    NewFactKeepsOldStamp,
+    OneTombstoneSuffices,
 }
 
 #[cfg(feature = "sim")]

@@ -293,6 +293,7 @@ mod tests {
             services: &[],
             roles: &[],
             tables: &[],
+            lifetimes: &[],
         };
         let cluster_identity = |values: [&str; 2]| ClusterIdentity::of_program(&schema, &values.map(String::from));
         assert_eq!(cluster_identity(["hello", "10"]).objection_to(&cluster_identity(["goodbye", "10"])), None);

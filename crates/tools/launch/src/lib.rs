@@ -33,7 +33,6 @@ pub use usable::{Values, usable};
 
 /// Emits and compiles a program into `dir`, and gives the binary of each role, the gateway's, and then the one for all roles.
 pub fn build(source: Source, earlier: &[Source], dir: &Path) -> Result<Vec<PathBuf>> {
-    earlier.iter().chain([&source]).try_for_each(refuse_expiry)?;
     let becalm_emit::Package { files, mains, all_roles } = becalm_emit::package(source, earlier);
     let roles = source.program.roles.iter().map(|role| role.name.as_str()).chain([becalm_cluster::GATEWAY]);
     let binaries = roles.map(becalm_cluster::binary_name).zip(mains);
@@ -48,17 +47,6 @@ pub fn build(source: Source, earlier: &[Source], dir: &Path) -> Result<Vec<PathB
     cache.build(&package, &dir.join("bin"))
 }
 
-/// Nodes would keep for ever what such a program says must go, and so give answers that it does not allow.
-fn refuse_expiry(source: &Source) -> Result<()> {
-    let Some(span) = source.program.first_expiry() else { return Ok(()) };
-    let line = 1 + source.text[..span.start].matches('\n').count();
-    anyhow::bail!(
-        "`{}` lets data expire (line {line}), which a cluster and its simulator cannot do yet. \
-         Run it with `becalm run`, or remove each `expires after` and each `for` that gives a duration",
-        source.name
-    )
-}
-
 /// A program to simulate, and perhaps an edited version of it with the same fingerprint.
 #[derive(Clone, Copy)]
 pub struct Simulated<'a> {
@@ -69,8 +57,7 @@ pub struct Simulated<'a> {
 impl Simulated<'_> {
     /// Adds two builds of each version to `files`, as modules in `folder`: one with the passes that its source asks for,
     /// and one with none. Gives their declarations, and the call that simulates them.
-    fn emit(self, folder: &str, name: &str, files: &mut Vec<(String, String)>) -> Result<(String, String)> {
-        self.edit.iter().chain([&self.source]).try_for_each(refuse_expiry)?;
+    fn emit(self, folder: &str, name: &str, files: &mut Vec<(String, String)>) -> (String, String) {
         let mut modules = String::new();
         let mut under_test = |module: &str, source: Source| {
             files.push((format!("{folder}/{module}.calm"), source.text.to_owned()));
@@ -90,14 +77,14 @@ impl Simulated<'_> {
         let first = under_test(name, self.source);
         let edit =
             self.edit.map_or("None".into(), |edit| format!("Some({})", under_test(&format!("{name}_edited"), edit)));
-        Ok((modules, format!("becalm_sim::main({first}, {edit})")))
+        (modules, format!("becalm_sim::main({first}, {edit})"))
     }
 }
 
 /// Compiles a program's simulator into `dir`, and gives its binary. It has every role in it, and no server.
 pub fn build_simulator(simulated: Simulated, dir: &Path) -> Result<PathBuf> {
     let mut files = Vec::new();
-    let (modules, call) = simulated.emit("src", "program", &mut files)?;
+    let (modules, call) = simulated.emit("src", "program", &mut files);
     files.push(("src/main.rs".into(), format!("{modules}\nfn main() -> std::process::ExitCode {{\n    {call}\n}}\n")));
     let package = Package {
         name: &format!("{}-sim", simulated.source.name),
@@ -119,7 +106,7 @@ pub fn build_simulators(sources: &[Simulated], dir: &Path) -> Result<Vec<PathBuf
     for (number, group) in sources.chunks(PER_BINARY).enumerate() {
         let (folder, mut modules, mut arms) = (format!("src/group{number}"), String::new(), String::new());
         for (index, simulated) in group.iter().enumerate() {
-            let (declarations, call) = simulated.emit(&folder, &format!("program{index}"), &mut files)?;
+            let (declarations, call) = simulated.emit(&folder, &format!("program{index}"), &mut files);
             modules += &declarations;
             arms += &format!("        Some({:?}) => {call},\n", simulated.source.name);
         }

@@ -66,6 +66,7 @@ fn changed_setting(program: &ir::Program, id: ir::SettingId) -> String {
     let first = setting(&program.settings[id]);
     match &program.settings[id].ty {
         _ if outside_events.contains(&format!("{:?}", ir::ExprKind::Setting(id))) => first,
+        _ if program.lifetimes().any(|it| matches!(it.count, ir::Count::Setting(used) if used == id)) => first,
         Type::Int(range) => {
             let range = range.unwrap_or((i64::MIN, i64::MAX));
             let mut others = [1, 0].into_iter().map(|index| nth_int(index, range).to_string());

@@ -2,19 +2,26 @@
 
 use std::collections::BTreeMap;
 
+use crate::Options;
+use crate::random::Random;
 use becalm_interpret::{Context, Value};
 use becalm_ir::{self as ir, StateKind, Step, StepId};
-use becalm_node::{Part, Program, Schema, Table, TableKind};
+use becalm_node::{Lifetime, Micros, Part, Program, SECOND, Schema, Table, TableKind};
 
 use crate::release::{Build, Release, settings};
 use crate::values::Literals;
 use crate::world::inspection_route;
+
+/// What every lifetime is in a variant that [is short-lived](Variant::is_short_lived).
+pub const SHORT_LIFETIME: Micros = 3 * SECOND;
 
 /// A program's source, and the code that was emitted from it.
 pub struct ProgramUnderTest {
     pub source: String,
     /// The first is the program as it was written.
     pub(crate) variants: Vec<Variant>,
+    /// The same variants with short lifetimes, if the program has any lifetime.
+    short_lived: Vec<Variant>,
     pub(crate) literals: Literals,
     steps: BTreeMap<StepId, Step>,
 }
@@ -40,6 +47,8 @@ pub struct Variant {
     /// The first settings and the changed ones, each as text and as values.
     settings: [(Vec<String>, Vec<Value>); 2],
     pub edit: Option<Box<Edit>>,
+    /// A run is too short for a realistic lifetime too, so some seeds make each last [`SHORT_LIFETIME`].
+    pub is_short_lived: bool,
 }
 
 /// A second version of a program, by itself and in binaries that carry the first version too.
@@ -63,12 +72,16 @@ impl ProgramUnderTest {
         let limits: &[usize] = if program.states.iter().any(has_limit) { &[usize::MAX, 8, 3] } else { &[usize::MAX] };
         let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
         let ids = |step: &Step| [step.id].into_iter().chain(program.second_read(step));
+        let variants = |is_short_lived| {
+            limits
+                .iter()
+                .map(|&limit| Variant::new(program.clone(), optimised, unoptimised, limit, is_short_lived))
+                .collect()
+        };
         ProgramUnderTest {
             source: source.to_owned(),
-            variants: limits
-                .iter()
-                .map(|&limit| Variant::new(program.clone(), optimised, unoptimised, limit))
-                .collect(),
+            variants: variants(false),
+            short_lived: if program.lifetimes().next().is_some() { variants(true) } else { Vec::new() },
             literals: Literals::of(source),
             steps: steps.flat_map(|step| ids(step).map(|id| (id, step.clone()))).collect(),
         }
@@ -82,7 +95,16 @@ impl ProgramUnderTest {
     pub fn with_edits(mut self, edits: &[ProgramUnderTest]) -> ProgramUnderTest {
         let pairs = edits.iter().flat_map(|edited| self.variants.iter().zip(&edited.variants));
         self.variants = pairs.map(|(first, edited)| first.with_edit(edited.clone())).collect();
+        let pairs = edits.iter().flat_map(|edited| self.short_lived.iter().zip(&edited.short_lived));
+        self.short_lived = pairs.map(|(first, edited)| first.with_edit(edited.clone())).collect();
         self
+    }
+
+    /// The variants of which a seed draws one. Which these are has a random stream of its own.
+    pub(crate) fn variants_for(&self, seed: u64, options: &Options) -> &[Variant] {
+        let is_drawn = Random::of(&[seed, u64::from_be_bytes(*b"lifetime")]).chance(0.1);
+        let is_short_lived = !options.calm && !self.short_lived.is_empty() && options.expire.unwrap_or(is_drawn);
+        if is_short_lived { &self.short_lived } else { &self.variants }
     }
 
     /// The optimised build, for a test that runs nodes without the simulator.
@@ -120,7 +142,7 @@ impl ProgramUnderTest {
 }
 
 impl Emitted<'_> {
-    fn with_limit(self, most: usize) -> Emitted<'static> {
+    fn scaled_down(self, most: usize, is_short_lived: bool) -> Emitted<'static> {
         let lowered = |table: &Table| match table.kind {
             TableKind::Lattice { limit: Some(limit) } => {
                 Table { kind: TableKind::Lattice { limit: Some(limit.min(most)) }, ..*table }
@@ -128,7 +150,12 @@ impl Emitted<'_> {
             _ => Table { ..*table },
         };
         let tables = self.gateway.schema.tables.iter().map(lowered).collect::<Vec<_>>().leak();
-        let schema = leak(Schema { tables, ..*self.gateway.schema });
+        let shortened = |it: &Lifetime| match is_short_lived {
+            true => Lifetime { seconds: |_| SHORT_LIFETIME / SECOND, ..*it },
+            false => Lifetime { ..*it },
+        };
+        let lifetimes = Vec::from_iter(self.gateway.schema.lifetimes.iter().map(shortened)).leak();
+        let schema = leak(Schema { tables, lifetimes, ..*self.gateway.schema });
         let copy = |original: &Program| leak(Program { schema, part: original.part, earlier: &[] });
         Emitted { gateway: copy(self.gateway), roles: Vec::from_iter(self.roles.iter().map(|role| copy(role))).leak() }
     }
@@ -151,17 +178,35 @@ fn leak<T>(value: T) -> &'static T {
 }
 
 impl Variant {
-    fn new(mut program: ir::Program, optimised: Emitted, unoptimised: Emitted, most: usize) -> Variant {
+    fn new(
+        mut program: ir::Program,
+        optimised: Emitted,
+        unoptimised: Emitted,
+        most: usize,
+        is_short_lived: bool,
+    ) -> Variant {
         for state in &mut program.states {
             if let StateKind::Lattice { limit: Some(limit), .. } = &mut state.kind {
                 limit.facts = limit.facts.min(most);
             }
         }
-        let (optimised, unoptimised) = (optimised.with_limit(most), unoptimised.with_limit(most));
+        let [optimised, unoptimised] = [optimised, unoptimised].map(|it| it.scaled_down(most, is_short_lived));
         let (settings, schema) = (settings(&program, &program), optimised.gateway.schema);
         let inspector = leak(Program { schema, part: Part::Gateway { route: inspection_route }, earlier: &[] });
         let all_roles = [unoptimised, optimised].map(|build| build.all_roles(&[]));
-        Variant { program, schema, optimised, unoptimised, all_roles, inspector, settings, edit: None }
+        Variant { program, schema, optimised, unoptimised, all_roles, inspector, settings, edit: None, is_short_lived }
+    }
+
+    pub fn length_of(&self, lifetime: ir::Duration) -> Micros {
+        let count = match lifetime.count {
+            ir::Count::Literal(count) => count,
+            ir::Count::Setting(id) => self.settings[0].0[id].parse().expect("a duration's setting is a number"),
+        };
+        if self.is_short_lived { SHORT_LIFETIME } else { (count * lifetime.unit.seconds()) as Micros * SECOND }
+    }
+
+    pub fn expires_within_a_run(&self) -> bool {
+        self.program.lifetimes().any(|it| self.length_of(it) < 3600 * SECOND)
     }
 
     fn with_edit(&self, mut alone: Variant) -> Variant {

@@ -26,6 +26,7 @@ pub struct Schema {
     pub services: &'static [ExternalService],
     pub roles: &'static [Role],
     pub tables: &'static [Table],
+    pub lifetimes: &'static [crate::Lifetime],
 }
 
 impl Schema {
@@ -289,10 +290,12 @@ pub enum Fault {
     BadAddress,
     /// The role that ran a fold's update does not say which of the others it met.
     InUpdate,
+    /// The event has met a key or an answer that is gone, at a step with no `expired` arm.
+    Expired,
 }
 
 impl Fault {
-    const ALL: [Fault; 4] = [Fault::OutOfRange, Fault::OverBudget, Fault::BadAddress, Fault::InUpdate];
+    const OUT_OF_RANGE: [Fault; 4] = [Fault::OutOfRange, Fault::OverBudget, Fault::BadAddress, Fault::InUpdate];
 
     /// The answer of an event that has met this before it had stored anything.
     pub fn reply(self) -> Reply {
@@ -301,6 +304,10 @@ impl Fault {
             Fault::OverBudget => "This request needs more work or memory than one request may use.",
             Fault::BadAddress => "A text in this request cannot be part of the address of an external call.",
             Fault::InUpdate => "This request would put a number out of range, or make a stored value too large.",
+            Fault::Expired => {
+                let detail = "What this request names has expired, and cannot be used again.";
+                return Reply::plain_problem(410, "expired", detail);
+            }
         };
         Reply::plain_problem(422, "out_of_range", detail)
     }
@@ -345,8 +352,9 @@ impl Reply {
     /// be reworded, and no [program's error](Reply::into_programs_own) has them.
     pub fn denies_effects(&self) -> bool {
         match self.status {
-            422 => Fault::ALL.iter().any(|fault| *self == fault.reply()),
+            422 => Fault::OUT_OF_RANGE.iter().any(|fault| *self == fault.reply()),
             409 => *self == Reply::cancelled(),
+            410 => *self == Fault::Expired.reply(),
             _ => false,
         }
     }

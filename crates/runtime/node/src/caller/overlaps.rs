@@ -3,7 +3,8 @@
 //! The sum of a majority's counts has each fact several times, so it shows room only in a key that is under half full, or a
 //! third with five replicas. A read finds by how much the sum exceeds the union. That excess never shrinks, since a read
 //! shows only durable facts, and **a replica loses none of a key's paths while it keeps its incarnation**, unless the key
-//! is sealed. So later checks subtract it, and read again only when about half of the remaining room has gone.
+//! is sealed or gone, and then it never gives a count again. So later checks subtract the excess, and read again only when about
+//! half of the remaining room has gone.
 
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 

@@ -21,7 +21,9 @@ use super::peers::Peers;
 use super::{Merger, Probe, Responder};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::wire::{CorrelationId, Decider, Forwarded, Incarnations, KeyRef, Message, Phase, Suppliers, ToReplica};
+use crate::wire::{
+    CorrelationId, Decider, Forwarded, Incarnations, KeyRef, Message, Phase, SealPayload, Suppliers, ToReplica,
+};
 use crate::{Bytes, Facts, FactsRef, FencingToken, Incarnation, NodeId, Outcome, Shard, TableId, Time};
 
 pub struct Quorum {
@@ -101,7 +103,7 @@ pub enum Stage {
         payload: Bytes,
     },
     Probe(Probe),
-    /// Some replica has said that the key is sealed. That is told only once a majority knows it, or a later read could
+    /// Some replica has said that the key is sealed, or gone. That is told only once a majority knows it, or a later read could
     /// find the key open. `outcome` is `None` for a read, which gives the sealed value.
     Sealed {
         payload: Bytes,
@@ -358,6 +360,7 @@ impl Quorum {
 
     fn handle_sealed(&mut self, voter: u8, facts: FactsRef, payload: &[u8]) {
         let outcome = match self.stage {
+            _ if SealPayload::is_gone(payload) => Some(Outcome::Expired),
             Stage::Merge { .. } | Stage::Check { .. } if facts.covers(self.facts.view()) => Some(Outcome::Done),
             Stage::Merge { .. } | Stage::Check { .. } | Stage::Fence { .. } | Stage::Probe(_) => Some(Outcome::Sealed),
             _ => None,

@@ -24,6 +24,8 @@ const SHORTEST_STEP: Micros = 200 * MILLISECOND;
 const LONGEST_STEP: Micros = 500 * MILLISECOND;
 /// An echo takes up to three heartbeats and a round trip. The count is slow if that is longer than so many steps.
 const STEPS_AHEAD: usize = 6;
+/// The most that the count can gain after some moment for time that had passed before it.
+pub const MOST_OVERCOUNTED: Micros = (STEPS_AHEAD as Micros + 1) * LONGEST_STEP;
 /// How much of the count may be unsaved when a batch is being written anyway.
 const SAVE_EVERY: Micros = SECOND;
 /// How much may be unsaved before it is worth a sync of its own.

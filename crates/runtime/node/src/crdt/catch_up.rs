@@ -83,6 +83,7 @@ impl CatchUp {
         }
         lifecycle.note_pull(disk);
         replica.merge_entries(disk, &pulled.entries, Source::CatchUp);
+        replica.adopt_ages(disk, &pulled.entries, &pulled.ages);
         let so_far = self.inherited.unwrap_or(pulled.stand_ins);
         self.inherited = Some(std::array::from_fn(|index| so_far[index].min(pulled.stand_ins[index])));
         self.bucket = pulled.end;
@@ -182,6 +183,7 @@ impl Replica {
         }
         let empty = (0..at).filter(|&at| mine[at] == 0 && !agreed(at)).map(|at| first + at as u32).collect();
         let stand_ins = if lifecycle.identity.is_unvetted { Default::default() } else { lifecycle.identity.stand_ins };
-        Pulled { end: first + at as u32, entries, empty, is_complete: lifecycle.is_serving(), stand_ins }
+        let ages = self.ages_of(disk, &entries);
+        Pulled { end: first + at as u32, entries, ages, empty, is_complete: lifecycle.is_serving(), stand_ins }
     }
 }

@@ -87,6 +87,14 @@ impl Reservations {
         stored
     }
 
+    /// The key whose reservations are stored under this one, under any founding, if this is such a place.
+    pub fn owner_of(&self, stored: &[u8]) -> Option<Key> {
+        let (_, rest) = split(Space::Lattice, stored).filter(|(table, _)| *table == self.table)?;
+        let (table_and_name, _founding) = rest.split_last_chunk::<8>()?;
+        let space_and_hash = &stored[..stored.len() - rest.len() - size_of::<TableId>()];
+        (table_and_name.len() >= size_of::<TableId>()).then(|| Key::from_vec([space_and_hash, table_and_name].concat()))
+    }
+
     /// The key whose reservations are stored under this one, unless it has none or they are void.
     pub(super) fn key_reserved_at(&self, disk: &Disk, stored: &[u8]) -> Option<Key> {
         let (_, rest) = split(Space::Lattice, stored).filter(|(table, _)| *table == self.table)?;

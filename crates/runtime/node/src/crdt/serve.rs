@@ -122,19 +122,19 @@ impl Replica {
         let durable = disk.is_durable(env.now, &key) || is_read && planted(Bug::ReadShowsUnsynced);
         let phase = StoredValue::decode(disk.cache.get_at(slot)).phase;
         let (is_mute, is_stalled) = (self.frozen.is_mute(disk, &key, phase), disk.is_stalled(env.now));
-        let StoredValue { payload, facts, .. } = StoredValue::decode(disk.cache.get_at(slot));
+        let stored @ StoredValue { payload, facts, .. } = StoredValue::decode(disk.cache.get_at(slot));
+        let is_as_seen = |digest| digest == Seen::digest(facts, phase == Phase::SEALED) && !stored.is_gone();
         let reply = match request {
+            // This must not pass for a copy of the seal that the key once had.
+            ToReplica::WriteSealBack { .. } if stored.is_gone() => FromReplica::Final(facts, payload),
             ToReplica::SealDecision { .. } | ToReplica::WriteBack { .. } | ToReplica::WriteSealBack { .. } => {
                 FromReplica::Stored(phase)
             }
-            ToReplica::Watch { digest } if digest == Seen::digest(facts, phase == Phase::SEALED) => {
-                FromReplica::Waiting
-            }
+            ToReplica::Watch { digest } if is_as_seen(digest) => FromReplica::Waiting,
             ToReplica::Watch { .. } => FromReplica::Changed,
             ToReplica::Subscribe { digest, workflow } => {
                 let Some((shard, _)) = env.shard_and_index(to) else { return };
-                let has_changed = digest != Seen::digest(facts, phase == Phase::SEALED);
-                return self.waiters.subscriptions.add(env, &key, shard.tier, workflow, has_changed);
+                return self.waiters.subscriptions.add(env, &key, shard.tier, workflow, !is_as_seen(digest));
             }
             _ if phase == Phase::SEALED => FromReplica::Final(facts, payload),
             // The facts under a later fencing token are not the sealed value for this one.

@@ -224,9 +224,12 @@ impl Export {
         }
     }
 
-    /// An open key with no facts is left out. It is what a released seal leaves of a key that was never written.
+    /// An open key with no facts is left out. It is what a released seal leaves of a key that was never written. So is
+    /// one that is gone.
     fn add(&mut self, key: Bytes, outcome: Outcome) {
-        if !matches!(&outcome, Outcome::Facts(facts) if facts.iter().all(|it| it.is_empty())) {
+        if outcome != Outcome::Expired
+            && !matches!(&outcome, Outcome::Facts(facts) if facts.iter().all(|it| it.is_empty()))
+        {
             self.bytes += key.len() + outcome.bytes_read();
             self.page.keys.push((key, outcome));
         }

@@ -1,7 +1,10 @@
 //! What only the simulator and the tests may ask of a node.
 
 use super::Node;
-use crate::{TableId, Term};
+use crate::storage::Disk;
+use crate::storage::key::{Space, split};
+use crate::stored::{Answer, Name, Phase, StoredValue};
+use crate::{Bytes, Expiring, TableId, Term};
 
 impl Node {
     /// Tells the simulator how far this node has applied a group's log, and a digest of the group's whole state
@@ -47,7 +50,7 @@ impl Node {
     pub fn term_of_freeze(&self, table: TableId, key: &[u8]) -> Option<Term> {
         let disk = &self.storage_node.as_ref().filter(|_| self.is_frozen(table, key))?.disk;
         let stored = disk.cache.get_uncached(&disk.keys.lattice(table, key));
-        let token = crate::crdt::StoredValue::decode(&stored).phase.freezing_token()?;
+        let token = StoredValue::decode(&stored).phase.freezing_token()?;
         Some(Term(token.0 / crate::leader::Numbers::start_of(Term(1))))
     }
 
@@ -55,5 +58,31 @@ impl Node {
     pub fn has_applied_an_entry(&self, group: u8) -> bool {
         let member = self.storage_node.as_ref().and_then(|it| it.members.get(usize::from(group)));
         member.is_some_and(|member| member.group.has_applied_an_entry)
+    }
+
+    /// Shows the simulator a stored key that is to expire, or that should have gone with one that has, if this node has any.
+    pub fn first_expiring_key(&self) -> Option<Bytes> {
+        let (storage_node, lifetimes) = (self.storage_node.as_ref()?, &self.env.lifetimes);
+        let Disk { cache, keys, .. } = &storage_node.disk;
+        let lattices =
+            cache.scan_hashes(Space::Lattice, keys.hashes(), usize::MAX).0.into_iter().filter(|(key, value)| {
+                let owner = storage_node.replica.reservations.owner_of(key);
+                let is_sealed = StoredValue::decode(value).phase == Phase::SEALED;
+                let things = if is_sealed { Expiring::SealedKeys } else { Expiring::IdleKeys };
+                split(Space::Lattice, key).is_some_and(|(table, _)| lifetimes.of(things(table)).is_some())
+                    || owner.is_some_and(|it| !cache.get_uncached(&keys.tombstone(&it)).is_empty())
+            });
+        let others = cache.scan_groups(keys.hashes(), usize::MAX).0.into_iter().filter(|(key, value)| {
+            let things = match split(Space::Group, key) {
+                Some((table, [Name::VALUE, ..])) => Expiring::IdleKeys(table),
+                Some((table, [Name::SEALED, ..])) => Expiring::SealedKeys(table),
+                Some((_, [Name::ANSWER, ..])) if Answer::stamp_if_given(value).is_some() => {
+                    Expiring::Answers(Name::request_of(&key[..].into()).once)
+                }
+                _ => return false,
+            };
+            lifetimes.of(things).is_some()
+        });
+        lattices.chain(others).map(|(key, _)| key).next()
     }
 }

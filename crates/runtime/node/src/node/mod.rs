@@ -46,6 +46,7 @@ impl Node {
         let mut env = Env::new(now, program.schema, config);
         env.credentials = Credentials::new(&env.config, program);
         env.settings = env.credentials.settings_of_flows(&env.config, program);
+        env.lifetimes = crate::Lifetimes::new(program, env.config.version, &env.config.settings);
         let placed = env.shard_and_index(env.config.node).map(|(shard, _)| shard.tier);
         let mut rollback_detector = RollbackDetector::new(env.config.node, env.config.layout.nodes);
         let storage_node = match (&program.part, placed, disk) {

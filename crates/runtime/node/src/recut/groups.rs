@@ -89,6 +89,7 @@ fn resident(home: &mut Home, sources: &[&SourceGroup]) -> Resident {
             forced_from_old_data_in,
             forced_journals,
             forced_runs: _,
+            elapsed: _,
         } = &source.resident;
         let journals = journals.iter().filter(|(id, _)| home.partitions.contains(&id.partition));
         heir.journals.extend(journals.map(|(&id, journal)| (id, journal.clone())));
@@ -97,6 +98,8 @@ fn resident(home: &mut Home, sources: &[&SourceGroup]) -> Resident {
         heir.forced_from_old_data_in = heir.forced_from_old_data_in.max(*forced_from_old_data_in);
         tables.push(dedup_records.as_changes());
     }
+    // By the least count, nothing seems older than it is. A group that has not begun to count has no stamps.
+    heir.elapsed = sources.iter().map(|it| it.resident.elapsed).filter(|&it| it > 0).min().unwrap_or(0);
     heir.forced_runs = forced_runs(&home.partitions, sources);
     heir.dedup_records = dedup_table(home, &tables);
     (heir.suspended, heir.suspended_weight) = (home.suspended, home.suspended_weight);

@@ -56,6 +56,7 @@ fates! {
     LargeOutcome LARGE_OUTCOME => FollowsItsPartition,
     Sealed SEALED => FollowsItsPartition,
     Barred BARRED => FollowsItsPartition,
+    Marker MARKER => FollowsItsPartition,
     Lowered LOWERED => FollowsItsPartition,
     RefusedLine REFUSED_LINE => FollowsItsPartition,
     // The heir's first leader refills the calendar from the directory.

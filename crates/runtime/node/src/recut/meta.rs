@@ -39,7 +39,10 @@ pub fn build(estate: &Estate, replica_index: usize, digests: &[u64], writer: &mu
             }
             Meta::Recut => (Vec::new(), Some(Meta::SureTime)),
             // By the least count, nothing seems older than it is.
-            Meta::SureTime => (vec![meta.entry(&estate.all::<u64>(meta).min().unwrap_or(0))], None),
+            Meta::SureTime => {
+                (vec![meta.entry(&estate.all::<u64>(meta).min().unwrap_or(0))], Some(Meta::HasTombstones))
+            }
+            Meta::HasTombstones => (Vec::from_iter(estate.all::<bool>(meta).next().map(|it| meta.entry(&it))), None),
         };
         entries.into_iter().for_each(|(key, value)| writer.put(&key, value.0));
     }

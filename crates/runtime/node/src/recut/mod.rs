@@ -23,7 +23,7 @@ use crate::sim_hooks::{Bug, planted};
 use crate::stored::key::{Keys, Space, bound};
 use crate::stored::parts::Head;
 use crate::stored::recut::RecutRecord;
-use crate::stored::{Entries, Meta};
+use crate::stored::{Entries, Meta, Stamp};
 use crate::{Incarnation, Layout, NodeId, Shard, Store, Tuning, lineage};
 use stores::Writer;
 
@@ -82,7 +82,7 @@ impl HeirBuilder {
     }
 
     fn digest(&self, store: &dyn Store, key: &[u8], stored: &[u8]) -> u64 {
-        let mut whole = Vec::new();
+        let (mut whole, (_, stored)) = (Vec::new(), Stamp::split(key, stored));
         let head = Head::decode(key, stored).inspect(|head| head.read(store, key, &mut whole));
         digest_of_value(self.keys, key, if head.is_some() { &whole } else { stored }, self.large_bytes)
     }

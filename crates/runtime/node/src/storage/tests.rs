@@ -163,7 +163,7 @@ fn a_slot_finds_its_key_whatever_has_been_done_since_it_was_last_used() {
             match model.below(8) {
                 0..2 => {
                     let bytes = model.bytes();
-                    model.cache.put_at(slot, &bytes);
+                    model.cache.put_at(slot, None, &bytes);
                     model.values.insert(slot.key().into(), bytes);
                     model.values.retain(|_, value| !value.is_empty());
                 }

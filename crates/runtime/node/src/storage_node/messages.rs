@@ -44,6 +44,7 @@ impl StorageNode {
                     header.progress.boot_id,
                     Reading::of(incarnation, header.clock),
                 );
+                self.disk.sure_time = env.clocks.sure.passed();
             }
         }
         let terms = header.leaders.iter().flatten().map(|&(term, _)| term);
@@ -72,7 +73,11 @@ impl StorageNode {
                         | ToReplica::Claim { .. }
                         | ToReplica::HasReserved { .. }
                 );
-                self.replica.reservations.key_if_in_use(&key).filter(|_| needs_room).into_iter().chain([key]).collect()
+                let reserved = self.replica.reservations.key_if_in_use(&key).filter(|_| needs_room);
+                let tombstone = Some(&key)
+                    .filter(|key| !self.disk.cache.has(key))
+                    .and_then(|key| self.disk.cache.tombstone_if_any(key));
+                reserved.into_iter().chain(tombstone).chain([key]).collect()
             }
             Message::ToLeader(_, ToLeader { group, request }) if self.leads(*group) => {
                 keys_read_by(&self.disk, &postcard::from_bytes(request).ok()?)
@@ -149,6 +154,9 @@ impl StorageNode {
             }
             Message::StillFrozen(group, key) => {
                 _ = self.lead(env, caller, group, |leader, parts| leader.handle_still_frozen(parts, key))
+            }
+            Message::Idle(group, keys) => {
+                _ = self.lead(env, caller, group, |leader, parts| leader.handle_idle(parts.env, keys))
             }
             Message::Wake(workflows) => {
                 for workflow in workflows {

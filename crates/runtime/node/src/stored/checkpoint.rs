@@ -35,6 +35,8 @@ pub enum Meta {
     /// Data that lacks this has counted no time.
     SureTime,
     Recut,
+    /// Present once any lattice's key has gone.
+    HasTombstones,
 }
 
 impl Meta {
@@ -51,6 +53,7 @@ impl Meta {
             Meta::PromotionSweep => 71,
             Meta::SureTime => 73,
             Meta::Recut => 72,
+            Meta::HasTombstones => 74,
             Meta::Digests(part) => 128 + part,
         };
         [Space::Meta as u8, tag]

@@ -67,6 +67,16 @@ pub fn secret_digest(seed: u64, service: &str, secret: &str) -> SecretDigest {
     *Sha256::digest(bytes).first_chunk().expect("a hash is longer than a digest")
 }
 
+/// Stands for a name that has expired. Another function would bring back every such key, and run its requests again. It is
+/// keyed, so it says nothing of the name, and no client can make two collide.
+pub fn name_digest(seed: u64, table: u16, name: &[u8]) -> [u8; 32] {
+    [&seed.to_le_bytes(), &table.to_be_bytes()[..], name]
+        .iter()
+        .fold(Sha256::new(), Sha256::chain_update)
+        .finalize()
+        .into()
+}
+
 fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     put_varint(out, bytes.len() as u64);
     out.extend_from_slice(bytes);

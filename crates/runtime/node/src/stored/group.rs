@@ -42,6 +42,8 @@ pub enum Change<'a> {
     ForcedJournal(WorkflowId),
     /// A recut has joined groups with different forced recoveries. These are those of the partitions from this one on.
     ForcedRun(Partition, Recoveries),
+    /// See [`Resident::elapsed`].
+    Elapsed(crate::Micros),
 }
 
 /// The short-lived part of the group's state. It is bounded by the work in progress, and lives in memory, so that only
@@ -63,6 +65,8 @@ pub struct Resident {
     pub forced_journals: BTreeSet<WorkflowId>,
     /// If `forced_in` and `forced_from_old_data_in` are not those of every partition, each run's own, by where it begins.
     pub forced_runs: BTreeMap<Partition, Recoveries>,
+    /// The time that has surely passed while the group had a leader and a lifetime. It is 0 if it has never had both.
+    pub elapsed: crate::Micros,
 }
 
 /// See [`Resident::forced_in`] and [`Resident::forced_from_old_data_in`].
@@ -127,6 +131,7 @@ impl Resident {
             Change::Watermark(senders, watermark) => self.dedup_records.raise(&senders, &watermark),
             Change::Suspended(size, weight) => (self.suspended, self.suspended_weight) = (size, weight),
             Change::Calendar(state) => self.calendar = state,
+            Change::Elapsed(elapsed) => self.elapsed = elapsed,
             Change::Forced(term) => {
                 self.forced_runs.values_mut().for_each(|run| run.last = term);
                 (self.forced_in, self.calendar) = (term, CalendarState::after_forced_recovery(term))
@@ -180,6 +185,9 @@ impl Resident {
         self.journals.iter().for_each(|(&workflow, entries)| put(&mut out, &Change::Journal(workflow, entries)));
         self.forced_journals.iter().for_each(|&workflow| put(&mut out, &Change::ForcedJournal(workflow)));
         self.forced_runs.iter().for_each(|(&first, &run)| put(&mut out, &Change::ForcedRun(first, run)));
+        if self.elapsed > 0 {
+            put(&mut out, &Change::Elapsed(self.elapsed));
+        }
         out.extend(self.dedup_records.as_changes());
         out
     }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::frozen::hash_key;
+use super::frozen::{hash_key, name_digest};
 use crate::{BITS_IN_PARTITION, Config, Partition, Shard, TableId, partition_of_hash};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,6 +35,8 @@ pub type Key = SmallVec<[u8; 96]>;
 pub type Hashes = Range<u64>;
 
 const PREFIX: usize = 7;
+/// With the hash, this makes 96 bits. Reservations share the tombstones' table, and have longer names.
+const TOMBSTONE_NAME: usize = 8;
 
 /// Makes one shard's keys, and tells their buckets.
 #[derive(Clone, Copy)]
@@ -67,6 +69,16 @@ impl Keys {
     /// The stored key of a lattice's key.
     pub fn lattice(self, table: TableId, key: &[u8]) -> Key {
         assemble(Space::Lattice, self.hash(key), table, key)
+    }
+
+    /// The stored key that is left of a lattice's stored key once that is gone. It has the same hash, and no state's table.
+    pub fn tombstone(self, stored: &[u8]) -> Key {
+        assemble(Space::Lattice, hash_of(stored), 0, &self.name_digest(stored)[..TOMBSTONE_NAME])
+    }
+
+    /// A digest of a stored key's table and name.
+    pub fn name_digest(self, stored: &[u8]) -> [u8; 32] {
+        name_digest(self.seed, TableId::from_be_bytes([stored[5], stored[6]]), &stored[PREFIX..])
     }
 
     /// The stored key of something that a Raft group keeps in this partition.
@@ -131,6 +143,10 @@ fn assemble(space: Space, hash: u32, table: TableId, name: &[u8]) -> Key {
     key.extend_from_slice(&table.to_be_bytes());
     key.extend_from_slice(name);
     key
+}
+
+pub fn is_tombstone(stored: &[u8]) -> bool {
+    split(Space::Lattice, stored).is_some_and(|(table, name)| table == 0 && name.len() == TOMBSTONE_NAME)
 }
 
 /// The key of another space that has the same hash, table and name.

@@ -8,6 +8,7 @@
 
 mod checkpoint;
 mod dedup;
+mod expiry;
 pub mod frozen;
 mod group;
 pub mod journal;
@@ -26,6 +27,7 @@ mod value;
 
 pub use checkpoint::{DIGEST_PARTS, Entries, Meta, SavedSweep};
 pub use dedup::DedupTable;
+pub use expiry::{GONE, Marker, OrderedValue, Stamp};
 pub use group::{CalendarState, Change, Recoveries, Resident, ResidentHead};
 pub use names::{Answer, Counter, DedupRecord, Findings, Name, Pairing, TakeRecords};
 pub use operation::{OperationId, Sender, Senders, Watermark};

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::OperationId;
 use super::frozen::RequestName;
 use super::journal::SecretDigest;
 use super::key::{Key, Keys, Space, split};
+use super::{OperationId, Stamp};
 use crate::bytes::{decode, decode_all, encode, put};
 use crate::{
     Bytes, Fence, FencingToken, GroupId, HeldUnits, Increment, Outcome, Partition, Reply, StepId, TableId, TierId,
@@ -74,6 +74,8 @@ pub enum Name<'a> {
     RefusedLines(#[serde(skip)] Partition, u64),
     /// The [`FoldCounts`](super::suspended::FoldCounts) for this block of a tier's partitions, in the group's first.
     SuspendedFolds(#[serde(skip)] Partition, TierId, u16),
+    /// The [`Marker`](super::Marker) for another stored key of this partition, by a digest of that.
+    Marker(#[serde(skip)] Partition, [u8; 10]),
 }
 
 /// A service's key and the base of its address, as a node has had them together. Each is a digest.
@@ -108,6 +110,26 @@ pub enum Answer {
     Suspended(WorkflowNumber),
     /// The answer was stored with a decision, and its workflow was suspended before it could tell it.
     Withheld(WorkflowNumber, Reply),
+    /// Like `Given`, for an answer that expires.
+    Stamped(Stamp, Reply, Vec<Fence>),
+}
+
+impl Answer {
+    /// The stamp of an encoded answer that has been given, if it has one. This does not decode its body.
+    pub fn stamp_if_given(encoded: &[u8]) -> Option<Option<Stamp>> {
+        #[derive(Deserialize)]
+        enum Beginning {
+            Given,
+            Suspended,
+            Withheld,
+            Stamped(Stamp),
+        }
+        match postcard::take_from_bytes(encoded).ok()?.0 {
+            Beginning::Given => Some(None),
+            Beginning::Stamped(stamp) => Some(Some(stamp)),
+            Beginning::Suspended | Beginning::Withheld => None,
+        }
+    }
 }
 
 impl Name<'_> {
@@ -133,6 +155,7 @@ impl Name<'_> {
     pub const REFUSED_LINE: u8 = 18;
     pub const REFUSED_LINES: u8 = 19;
     pub const SUSPENDED_FOLDS: u8 = 20;
+    pub const MARKER: u8 = 21;
 
     pub fn key(&self, keys: &impl AsRef<Keys>, table: TableId) -> Key {
         let keys = keys.as_ref();
@@ -150,6 +173,7 @@ impl Name<'_> {
             | Name::Sealed(partition, _)
             | Name::StoredHold(partition, _)
             | Name::Barred(partition, _)
+            | Name::Marker(partition, _)
             | Name::Findings(partition)
             | Name::Pairings(partition)
             | Name::RefusedLines(partition, _)
@@ -160,6 +184,15 @@ impl Name<'_> {
             | Name::SuspendedFolds(partition, ..) => partition,
         };
         keys.of_group(partition, table, &encode(self))
+    }
+
+    /// The stored key of the marker for another stored key.
+    pub fn marker_of(keys: Keys, stored: &[u8]) -> Key {
+        let (partition, digest) = (super::key::partition_of(stored), keys.name_digest(stored));
+        let mut name = [Name::MARKER; 11];
+        name[1..].copy_from_slice(&digest[..10]);
+        debug_assert_eq!(encode(&Name::Marker(partition, std::array::from_fn(|at| digest[at]))), name);
+        keys.of_group(partition, 0, &name)
     }
 
     /// The key and the identity in the stored key of an answer.

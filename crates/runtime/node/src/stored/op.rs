@@ -173,6 +173,8 @@ pub enum Outcome {
     Reserved(Vec<(Bytes, Reserved)>),
     /// The low watermark of these senders. No flow is given this.
     Watermark(Box<(Senders, Watermark)>),
+    /// A key of the operation is gone. A merge has still reached its other keys.
+    Expired,
 }
 
 /// What has become of the reservation in one key.

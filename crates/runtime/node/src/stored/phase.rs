@@ -39,6 +39,11 @@ pub struct SealPayload<'a> {
 }
 
 impl SealPayload<'_> {
+    /// Whether a seal with this payload says that its key is gone. Such a one has at most a token.
+    pub fn is_gone(bytes: &[u8]) -> bool {
+        bytes.len() <= size_of::<FencingToken>()
+    }
+
     pub fn encode(&self) -> Bytes {
         [&self.token.0.to_be_bytes(), &self.decision.to_be_bytes(), self.note].concat().into()
     }

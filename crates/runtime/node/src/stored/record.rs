@@ -45,6 +45,12 @@ pub enum Record<'a> {
     Recut(Box<super::recut::RecutRecord>),
     /// This is for the replica's heirs, and is not replayed.
     Tail(Box<super::recut::TailChunk>),
+    /// A lattice's key has this stamp now. Any other record stamps its key by the last `SureTime` before it.
+    Stamped {
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        stamp: super::Stamp,
+    },
 }
 
 /// What a replica knows of having served with data that was rolled back.

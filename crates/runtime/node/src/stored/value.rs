@@ -1,6 +1,6 @@
 //! What a replica stores under one key.
 
-use super::Phase;
+use super::{Phase, SealPayload};
 use crate::FactsRef;
 use crate::bytes::{put_varint, take_varint, undecodable};
 
@@ -25,6 +25,10 @@ impl<'a> StoredValue<'a> {
     pub fn received(bytes: &'a [u8]) -> Option<StoredValue<'a>> {
         let (phase, payload, facts) = StoredValue::split(bytes)?;
         Some(StoredValue { phase, payload, facts: FactsRef::checked(facts)? })
+    }
+
+    pub fn is_gone(self) -> bool {
+        self.phase == Phase::SEALED && SealPayload::is_gone(self.payload)
     }
 
     fn split(mut bytes: &[u8]) -> Option<(Phase, &[u8], &[u8])> {

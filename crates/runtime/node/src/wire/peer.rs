@@ -99,6 +99,8 @@ pub struct Pulled {
     pub end: u32,
     /// All that the sender has in the buckets that differ.
     pub entries: Entries,
+    /// The age of each entry in seconds, if any state expires.
+    pub ages: Vec<u32>,
     /// The buckets that differ, and in which it has nothing.
     pub empty: Vec<u32>,
     /// Whether it had caught up itself.

@@ -3,13 +3,28 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Incarnations, Phase};
-use crate::{FactsRef, FencingToken, Incarnation, Shard, TableId, WorkflowId};
+use crate::{Bytes, FactsRef, FencingToken, Incarnation, Shard, TableId, WorkflowId};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct KeyRef<'a> {
     pub table: TableId,
     #[serde(with = "serde_bytes")]
     pub key: &'a [u8],
+}
+
+/// A replica's word that it has held the facts with this digest, and no others, for the whole of an open key's lifetime.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Nomination {
+    pub table: TableId,
+    pub key: Bytes,
+    pub digest: u128,
+}
+
+impl Nomination {
+    /// Clients choose facts, so this takes the layout's secret seed.
+    pub fn digest(seed: u64, facts: FactsRef) -> u128 {
+        xxhash_rust::xxh3::xxh3_128_with_seed(facts.bytes(), seed)
+    }
 }
 
 /// The shard that decided to give up a seal, and its incarnations when it said so. A forced recovery ends some of those,
@@ -153,6 +168,7 @@ pub enum FromReplica<'a> {
     Waiting,
     Changed,
     Facts(Phase, #[serde(borrow)] FactsRef<'a>),
+    /// The key is sealed with these facts and this payload, which may say that it is gone.
     Final(#[serde(borrow)] FactsRef<'a>, #[serde(with = "serde_bytes")] &'a [u8]),
     /// The facts have their places, under the shard's founding with this nonce.
     Reserved {

@@ -1,4 +1,4 @@
-//! A program whose data expires: `run` lets it go, `explain` says when, and nothing that needs a cluster accepts it.
+//! A program whose data expires: `run` and a cluster let it go, and `explain` says when.
 
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -43,12 +43,38 @@ fn a_setting_that_would_give_no_duration_stops_the_start() {
 }
 
 #[test]
-fn whatever_needs_the_runtime_refuses_a_program_that_lets_data_expire() {
-    let dir = tempfile::tempdir().unwrap();
-    let dir = ["--dir", dir.path().to_str().unwrap()];
-    for (command, options) in [("build", &dir[..]), ("up", &dir), ("sim", &[])] {
-        let refusal = becalm(command, options).unwrap_err();
-        assert!(refusal.contains("lets data expire (line 10)"), "{command}: {refusal}");
+#[cfg(target_os = "linux")]
+fn a_cluster_lets_data_go_while_a_machine_is_away_and_that_machine_revives_nothing() {
+    let fleet = crate::fleet::Fleet::plan_named("short_lived");
+    fleet.launch();
+    let (client, began) = (fleet.client(2), Instant::now());
+    for pad in ["idle", "filed", "busy"] {
+        client.ok(&format!("PUT /pads/{pad}/hello {{}}"));
+    }
+    assert_eq!(client.ok("POST /pads/filed {}"), true);
+    fleet.stop(3);
+    let mut notes = 1;
+    let mut keep_busy = || {
+        client.ok(&format!("PUT /pads/busy/{notes} {{}}"));
+        notes += 1;
+    };
+    let mut alive = vec!["GET /pads/idle", "GET /pads/filed", "POST /pads/filed {}", "PUT /pads/idle/hello {}"];
+    let all = alive.clone();
+    while !alive.is_empty() {
+        keep_busy();
+        alive.retain(|request| client.send(request).0 != 410);
+        assert!(alive.len() == all.len() || began.elapsed() >= Duration::from_secs(10), "something went early");
+        assert!(began.elapsed() < Duration::from_secs(120), "{alive:?} never go");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    let exported = fleet.ok("export cluster.toml notes --program program.calm");
+    assert!(exported.contains("busy") && !exported.contains("idle") && !exported.contains("filed"), "{exported}");
+    assert_eq!(client.ok("GET /pads/busy").as_array().unwrap().len(), notes);
+    assert!(fleet.start(3).status.success());
+    fleet.stop(1);
+    for request in all {
+        let (status, body) = fleet.client(3).send(request);
+        assert_eq!((status, body["code"].as_str()), (410, Some("expired")), "{request}");
     }
 }
 

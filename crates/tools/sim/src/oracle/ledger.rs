@@ -37,6 +37,10 @@ pub struct Ledger<'p> {
     pub contended: Vec<(Span, Vec<(StateKey, u64)>)>,
     /// Each call with the status and body that settled it.
     pub calls: Vec<(Span, Call, u16, Bytes)>,
+    /// Operations that found one of their keys gone. Which key is not said.
+    pub expired: Vec<(Span, Vec<StateKey>)>,
+    /// When the last fold began that each ordered value has had.
+    pub last_folds: BTreeMap<StateKey, Moment>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,13 +5,14 @@
 //!
 //! **State.** Those outcomes, gathered by key in a [`ledger`], must be ones that the single program could have given,
 //! in an order that respects real time: see [`lattices`], [`rules`], [`counters`], [`folds`] and [`calls`].
-//! A key with a `limit` must also keep within its [`bounds`].
+//! A key with a `limit` must also keep within its [`bounds`], and one with a lifetime to the rules of [`expiry`].
 //! Each key is judged by itself, since in the language a step on several keys is one small step for each.
 
 mod bounds;
 mod calls;
 mod counters;
 mod coverage;
+mod expiry;
 mod folds;
 mod lattices;
 mod ledger;
@@ -28,7 +29,7 @@ use std::sync::Arc;
 
 use becalm_interpret::{Context, Scope, Value};
 use becalm_ir::{End, StateId, StateKind};
-use becalm_node::{Bytes, Layout, Outcome, Run, TableId};
+use becalm_node::{Bytes, Layout, Micros, Outcome, Run, TableId};
 
 use crate::history::History;
 use crate::release::Release;
@@ -56,6 +57,7 @@ struct Judge<'s> {
     context: Context<'s>,
     wire: Wire<'s>,
     layout: Arc<Layout>,
+    timeline: expiry::Timeline,
 }
 
 /// A history whose code has been found right, and whose last state is still to be read.
@@ -76,7 +78,14 @@ impl<'s> Case<'s> {
     ) -> Result<Case<'s>, Violation> {
         let (variant, layout) = (scenario.variant, scenario.layout.clone());
         let context = variant.context(Release::FIRST);
-        let judge = Judge { under_test, variant, context, wire: Wire(context.program), layout };
+        let judge = Judge {
+            under_test,
+            variant,
+            context,
+            wire: Wire(context.program),
+            layout,
+            timeline: expiry::Timeline::of(history),
+        };
         let mut replayed = replay::replay(&judge, &runs::Runs::of(history, &scenario.fenced_at_once())?, counts)?;
         calls::check(&replayed.ledger, history)?;
         let derivable = rules::derivable(&judge, &replayed.ledger, |_, _, _| true)?;
@@ -118,10 +127,11 @@ impl<'s> Case<'s> {
         })
     }
 
-    /// `last` is the outcome of a read of each of [`Case::keys`], made when all else was over.
-    pub fn close(mut self, last: Vec<Outcome>, counts: &mut Counts) -> Result<(), Violation> {
+    /// `last` is the outcome of a read of each of [`Case::keys`], made when all else was over, and before `now`.
+    pub fn close(&mut self, last: Vec<Outcome>, now: Micros, counts: &mut Counts) -> Result<(), Violation> {
+        self.judge.timeline.end = now;
         let last = self.keys().into_iter().map(|(table, key)| (self.judge.state(table), key)).zip(last).collect();
-        let Case { judge, replayed, derivable, takes_coverage } = &mut self;
+        let Case { judge, replayed, derivable, takes_coverage } = self;
         replayed.finish(judge, last)?;
         if *takes_coverage {
             coverage::take(&replayed.ledger, counts);
@@ -131,7 +141,15 @@ impl<'s> Case<'s> {
         lattices::check(judge, &replayed.ledger, derivable)?;
         rules::check(judge, &replayed.ledger)?;
         counters::check(judge, &replayed.ledger)?;
-        folds::check(judge, &replayed.ledger)
+        folds::check(judge, &replayed.ledger)?;
+        expiry::check(judge, &replayed.ledger)
+    }
+
+    /// Compares the `last` reads with `later` ones, by when every lifetime had passed.
+    pub fn check_end_of_lifetimes(&self, last: &[Outcome], later: &[Outcome]) -> Result<(), Violation> {
+        self.keys().into_iter().zip(last.iter().zip(later)).try_for_each(|((table, key), (last, later))| {
+            expiry::check_end(&self.judge, &(self.judge.state(table), key), last, later)
+        })
     }
 }
 

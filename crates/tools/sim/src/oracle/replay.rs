@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::expiry::{FOR_GOOD, NEVER_EARLY};
 use becalm_interpret::{self as reference, Action, Answer, Event, Fault, HttpRequest, Next, Resumed};
 use becalm_ir as ir;
 use becalm_node::{Bytes, Op, Outcome, Reply, RequestId, Run, StepId, Verdict};
@@ -27,6 +28,7 @@ pub struct Replayed<'s> {
     /// Workflows that never answered, which is right only if they are still below a threshold.
     waiting: Vec<(Run, Event<'s>)>,
     end: Moment,
+    last_quiescent: Moment,
 }
 
 struct Replay<'r, 's, 'h> {
@@ -37,7 +39,7 @@ struct Replay<'r, 's, 'h> {
     /// The attempts that reached a `once` and were not refused: when, and the reference's event at that point.
     offered: BTreeMap<Admission<'h>, (Moment, Event<'s>)>,
     /// What attempts were told by the workflow of this step, key and identity.
-    told: Vec<(Run, Admission<'h>, &'h Reply)>,
+    told: Vec<(Span, Admission<'h>, &'h Reply)>,
     /// When each of those workflows' answers first reached a gateway.
     told_at: BTreeMap<(StepId, &'h Bytes, &'h Bytes), Moment>,
 }
@@ -68,8 +70,13 @@ pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result
         }
     }
     let mut first_told = BTreeMap::new();
-    for (run, admission, reply) in replay.told {
+    for &(span, admission, reply) in &replay.told {
+        let run = span.run.expect("only an attempt is told");
         let answer = answers.get(&admission.identity()).and_then(|(_, answer)| answer.as_ref());
+        if answer.is_some() && *reply == becalm_node::Fault::Expired.reply() && same_answer(answer, reply).is_err() {
+            replay.check_expired_answer(&runs.workflows[&answers[&admission.identity()].0], span, reply)?;
+            continue;
+        }
         same_answer(answer, reply).map_err(|violation| violation.at(name(run)))?;
         let first = *first_told.entry(admission.identity()).or_insert(reply);
         require!(first == reply, "one answer for each identity", "{} got {reply:?} after {first:?}", name(run));
@@ -79,8 +86,13 @@ pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result
 
 impl<'r, 's, 'h> Replay<'r, 's, 'h> {
     fn new(judge: &'r Judge<'s>, runs: &'r Runs<'h>, counts: &'r mut Counts) -> Self {
-        let replayed =
-            Replayed { ledger: Ledger::default(), ends: BTreeMap::new(), waiting: Vec::new(), end: runs.end };
+        let replayed = Replayed {
+            ledger: Ledger::default(),
+            ends: BTreeMap::new(),
+            waiting: Vec::new(),
+            end: runs.end,
+            last_quiescent: runs.settled.last().copied().unwrap_or(0),
+        };
         let (offered, told, told_at) = Default::default();
         Replay { judge, runs, counts, replayed, offered, told, told_at }
     }
@@ -273,7 +285,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
                     offer.0 = offer.0.min(began);
                 }
                 if let Some(Outcome::Answer(reply)) = outcome {
-                    self.told.push((run, admission, reply));
+                    self.told.push((span, admission, reply));
                     let told_at = self.told_at.entry(admission.identity()).or_insert(NEVER);
                     *told_at = performed.ended.min(*told_at);
                 }
@@ -331,6 +343,23 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         Ok(())
     }
 
+    /// Judges an attempt that was `told` that its workflow's answer has expired.
+    fn check_expired_answer(&self, workflow: &Workflow, span: Span, told: &Reply) -> Result<(), Violation> {
+        let Workflow { admission, steps, .. } = workflow;
+        let ended = steps.iter().map(|step| step.began).fold(self.offered[admission].0, Moment::max);
+        let lifetime = self.judge.under_test.step(admission.step).op.kept_for();
+        require!(
+            self.judge.outlasts(lifetime, ended, span.ended),
+            NEVER_EARLY,
+            "{span:?}, of an answer after @{ended}"
+        );
+        let mut later =
+            self.told.iter().filter(|it| it.1.identity() == admission.identity() && it.0.began > span.ended);
+        let revived = later.find(|it| it.2 != told);
+        require!(revived.is_none(), FOR_GOOD, "{span:?} found its answer gone, unlike {revived:?}");
+        Ok(())
+    }
+
     fn told_at(&self, workflow: &Workflow) -> Moment {
         self.told_at.get(&workflow.admission.identity()).copied().unwrap_or(NEVER)
     }
@@ -379,6 +408,13 @@ impl Replayed<'_> {
             let next = event.next().clone();
             let mut values = BTreeMap::new();
             if let Next::Action { action: Action::Read { state, keys }, .. } = &next {
+                // A key may have expired since the history ended, and the workflow's end is then not in it.
+                let keys_read = Vec::from_iter(keys.iter().map(|key| (*state, judge.wire.key(*state, key).into())));
+                let found_gone =
+                    self.ledger.expired.iter().filter(|(_, gone)| gone.iter().all(|it| keys_read.contains(it)));
+                if found_gone.map(|(span, _)| span.ended).min().is_some_and(|first| first > self.last_quiescent) {
+                    continue;
+                }
                 for key in keys {
                     let one = Action::Read { state: *state, keys: [key.clone()].into() };
                     let outcome = last.get(&(*state, judge.wire.key(*state, key).into()));
@@ -399,7 +435,7 @@ fn request(Http { method, target, authorization, body }: &Http) -> HttpRequest<'
 }
 
 fn is_fault(answer: &Answer) -> bool {
-    answer.denies_effects && answer.status == 422 || *answer == Answer::partly_done()
+    answer.denies_effects && matches!(answer.status, 410 | 422) || *answer == Answer::partly_done()
 }
 
 fn answer_of<'e>(event: &'e Event) -> Option<&'e Answer> {
@@ -422,6 +458,7 @@ fn variant_name(outcome: &Outcome) -> &'static str {
         Outcome::Sealed | Outcome::Final { .. } => "sealed",
         Outcome::Full => "full",
         Outcome::Busy => "busy",
+        Outcome::Expired => "expired",
         Outcome::Unavailable => "unavailable",
         Outcome::Short(_) => "short",
         _ => "done",

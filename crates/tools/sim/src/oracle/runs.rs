@@ -72,7 +72,7 @@ pub struct Performed<'h> {
     pub outcome: Option<&'h Outcome>,
     pub began: Moment,
     pub ended: Moment,
-    /// Whether it is a seal that ended `Sealed` after another seal of its key had, in its process and while it waited.
+    /// Whether it is a seal that ended `Sealed` or `Expired` after another seal of its key had, in its process and while it waited.
     shares_an_outcome: bool,
 }
 
@@ -158,7 +158,7 @@ impl<'h> Runs<'h> {
                         return Err(Violation::new("a step ends once", format!("@{moment}, of {}", name(*run))));
                     };
                     (last.outcome, last.ended) = (Some(outcome), moment);
-                    if let (Op::Seal { table, key }, Outcome::Sealed) = (last.op, outcome) {
+                    if let (Op::Seal { table, key }, Outcome::Sealed | Outcome::Expired) = (last.op, outcome) {
                         last.shares_an_outcome =
                             last_found_sealed.insert((process, table, key), moment) > Some(last.began);
                     }

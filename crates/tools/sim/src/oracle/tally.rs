@@ -28,6 +28,15 @@ impl Ledger<'_> {
             _ => Fate::Unknown,
         };
         match (op, outcome) {
+            (Op::Merge { table, writes }, Some(Outcome::Expired)) => {
+                self.find_gone(judge, span, writes.iter().map(|(key, _)| state_key(table, key)).collect())
+            }
+            (Op::Seal { table, key } | Op::Fold { table, key, .. }, Some(Outcome::Expired)) => {
+                self.find_gone(judge, span, vec![state_key(table, key)])
+            }
+            _ => {}
+        }
+        match (op, outcome) {
             (Op::Merge { table, writes }, _) => {
                 let writes = writes.iter().map(|(key, facts)| (state_key(table, key), FactMap::from(facts)));
                 self.merge(span, writes.collect(), fate, outcome);
@@ -58,6 +67,8 @@ impl Ledger<'_> {
                 let value = |stored| judge.ordered(judge.state(*table), stored).expect("the replay decoded it");
                 let kind = AccessKind::Changed { before: value(before.as_ref()), after: value(Some(after)) };
                 self.folds.entry(state_key(table, key)).or_default().push(Access { span, kind });
+                let last = self.last_folds.entry(state_key(table, key)).or_default();
+                *last = span.began.max(*last);
             }
             (Op::Call { call, .. }, Some(Outcome::Response { status, body })) => {
                 self.calls.push((span, (**call).clone(), *status, body.clone()));
@@ -80,6 +91,9 @@ impl Ledger<'_> {
     }
 
     pub fn read(&mut self, judge: &Judge, span: Span, state_keys: impl Iterator<Item = StateKey>, outcome: &Outcome) {
+        if *outcome == Outcome::Expired {
+            return self.find_gone(judge, span, state_keys.collect());
+        }
         for (index, state_key) in state_keys.enumerate() {
             match outcome {
                 Outcome::Facts(all) => {
@@ -99,6 +113,16 @@ impl Ledger<'_> {
                 _ => {}
             }
         }
+    }
+
+    fn find_gone(&mut self, judge: &Judge, span: Span, state_keys: Vec<StateKey>) {
+        for state_key in state_keys.iter().cloned() {
+            match judge.context.program.states[state_key.0].kind {
+                becalm_ir::StateKind::Lattice { .. } => _ = self.lattices.entry(state_key).or_default(),
+                _ => _ = self.folds.entry(state_key).or_default(),
+            }
+        }
+        self.expired.push((span, state_keys));
     }
 
     fn take(&mut self, span: Span, amounts: Vec<(StateKey, u64)>, outcome: &Outcome, ending: &Ending) {

@@ -117,6 +117,7 @@ impl Judge<'_> {
             (_, Outcome::Sealed) => reference::Outcome::Sealed,
             (_, Outcome::Full) => reference::Outcome::Full,
             (_, Outcome::Busy) => reference::Outcome::Busy,
+            (_, Outcome::Expired) => reference::Outcome::Expired,
             (_, Outcome::Unavailable) => reference::Outcome::Unavailable,
             (Action::Read { state, keys }, Outcome::Facts(all)) => {
                 by_key(keys, all.iter().map(|facts| contents(*state, facts)).collect())?

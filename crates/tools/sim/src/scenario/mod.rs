@@ -1,5 +1,6 @@
 //! Everything that a seed decides before the run begins: the cluster, the fault profile, the requests and the faults.
 
+mod ageing;
 mod builds;
 mod faults;
 mod overload;
@@ -94,7 +95,8 @@ impl<'s> Scenario<'s> {
             return Scenario::overloaded(under_test, seed, options);
         }
         let random = &mut Random::of(&[seed]);
-        let variant = &under_test.variants[if options.calm { 0 } else { random.below(under_test.variants.len()) }];
+        let variants = under_test.variants_for(seed, options);
+        let variant = &variants[if options.calm { 0 } else { random.below(variants.len()) }];
         let shape = Shape::draw(seed, &variant.program.roles, options);
         let (layout, http_nodes) = layout(random, shape, variant, options);
         let (tuning, profile) =
@@ -122,6 +124,9 @@ impl<'s> Scenario<'s> {
             targeted: None,
             overload: None,
         };
+        if variant.is_short_lived {
+            ageing::stretch(&mut scenario);
+        }
         if !options.calm && random.chance(0.2) {
             faults::oversleep(random, &mut scenario);
         }

@@ -12,6 +12,7 @@ mod failover;
 mod flows;
 mod inject;
 mod inspect;
+mod lifetimes;
 mod limits;
 mod lineage;
 mod machine;
@@ -33,6 +34,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use becalm_node::{Anchor, GroupId, Micros, NodeId, Run, Shard};
 
+pub use clock::DRIFT;
 pub use inspect::inspection_route;
 pub use service::LATEST_ARRIVAL;
 

@@ -88,7 +88,8 @@ impl World<'_> {
         self.check_endings()?;
         for node in self.nodes() {
             let frozen = self.frozen_keys(node);
-            if frozen == 0 {
+            // Any key that is about to expire may be frozen, and must then be thawed or go as an orphan must.
+            if frozen == 0 || self.scenario.variant.expires_within_a_run() {
                 continue;
             }
 

@@ -153,6 +153,7 @@ impl Quorum {
         match self.stage {
             Stage::Merge { .. } => planted(Bug::AckOnOneCopy),
             Stage::Fence { .. } => planted(Bug::SealFromOneReplica),
+            Stage::Sealed { ref payload, .. } if SealPayload::is_gone(payload) => planted(Bug::OneTombstoneSuffices),
             Stage::Sealed { .. } => planted(Bug::OneSealedReplicaSuffices),
             _ => false,
         }

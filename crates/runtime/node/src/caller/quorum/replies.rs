@@ -74,7 +74,14 @@ impl Quorum {
                 self.votes |= voter;
                 self.flagged |= voter;
             }
-            (FromReplica::Final(..) | FromReplica::Stored(Phase::SEALED), Stage::Sealed { .. }) => self.votes |= voter,
+            (FromReplica::Final(_, payload), Stage::Sealed { .. }) if SealPayload::is_gone(payload) => {
+                self.count_tombstone(env, correlation_id, voter)
+            }
+            (FromReplica::Final(..) | FromReplica::Stored(Phase::SEALED), Stage::Sealed { payload, .. })
+                if !SealPayload::is_gone(payload) =>
+            {
+                self.votes |= voter
+            }
             (_, Stage::Sealed { .. }) => self.write_seal_back(env, correlation_id, voter),
             (FromReplica::Final(facts, payload), _) => {
                 let unsealed = (self.votes | self.frozen | self.flagged) & !voter;
@@ -122,5 +129,20 @@ impl Quorum {
             _ => return SubRequestStatus::Waiting,
         }
         self.judge(env, correlation_id)
+    }
+
+    /// Counts a replica's word that the key is gone. If it had been taken for sealed, the votes for that are void.
+    fn count_tombstone(&mut self, env: &mut Env, correlation_id: CorrelationId, voter: u8) {
+        let Stage::Sealed { payload, outcome, before } = &mut self.stage else { unreachable!("a seal has been seen") };
+        if SealPayload::is_gone(payload) {
+            self.votes |= voter;
+            return;
+        }
+        covered("sealed key found gone");
+        let is_commit = matches!(before.0, Stage::SealDecision { .. });
+        *outcome = Some(Box::new(if is_commit { Outcome::Done } else { Outcome::Expired }));
+        (*payload, self.facts) = Default::default();
+        (self.votes, self.suppliers) = (voter, voter);
+        self.write_seal_back(env, correlation_id, u8::MAX);
     }
 }

@@ -328,7 +328,7 @@ impl Scheduler {
         let Some(mut replayed) = replayed else { return work };
         self.looks.begin(cx.env.now, id);
         self.watches.remove(cx, id);
-        let answer = cx.proposer.read_once(cx.disk, &replayed.workflow.name);
+        let answer = cx.answer_in(&replayed.workflow.name, cx.proposer.read_once(cx.disk, &replayed.workflow.name));
         if let Some(Answer::Given(..)) = answer {
             self.start(cx, replayed.into_answered(), Workflow::settle_after_answer);
             return work;

@@ -1,6 +1,6 @@
 //! A held group's workflows: it starts none, and an operator tells it of those that it has forgotten.
 
-use super::{Scheduler, stored_answer};
+use super::Scheduler;
 use crate::consensus::{Answer, Name};
 use crate::leader::Context;
 use crate::leader::workflow::{bar_of, is_barred, was_sealed};
@@ -40,8 +40,12 @@ impl Scheduler {
 
     /// Bars a request. If it has a workflow that has made no call, that goes no further than its present step.
     pub fn bar(&mut self, cx: &mut Context, name: Key) -> Finding {
-        let suspended = match stored_answer(cx, &name) {
-            Some(Answer::Given(Reply { status, body }, _) | Answer::Withheld(_, Reply { status, body })) => {
+        let suspended = match cx.stored_answer(&name) {
+            Some(
+                Answer::Given(Reply { status, body }, _)
+                | Answer::Withheld(_, Reply { status, body })
+                | Answer::Stamped(_, Reply { status, body }, _),
+            ) => {
                 let body = String::from_utf8_lossy(&body[..body.len().min(MOST_BYTES_SHOWN)]).into();
                 return Finding::Answered { status, body };
             }

@@ -60,7 +60,7 @@ impl Scheduler {
         if let Some((Lock::Changing, Some(owner))) = lock {
             self.look_early(cx, owner);
         }
-        let is_locked = lock.is_some() || !self.unreadable.is_empty();
+        let is_locked = lock.is_some() || !self.unreadable.is_empty() || self.shared.resume_expiry(cx, &lock_key);
         if (!is_locked || planted(Bug::ThawIgnoresLocks)) && self.thaws.keys.insert(lock_key.clone(), ()).is_none() {
             let token = FencingToken(self.shared.numbers.next());
             cx.proposer.then(Then::Thaw(Fence { table, key: lock_key.1, token }));

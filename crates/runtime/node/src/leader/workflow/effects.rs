@@ -78,7 +78,7 @@ impl Done {
             Op::Increment { table, increments } => {
                 (LastingEffect::Increment, Keys::new(*table, increments.iter().map(|it| (&it.key, Some(it.amount)))))
             }
-            Op::Fold { table, key, .. } if *outcome != Outcome::RuntimeError => {
+            Op::Fold { table, key, .. } if !matches!(outcome, Outcome::RuntimeError | Outcome::Expired) => {
                 (LastingEffect::Fold, Keys::new(*table, [(key, None)]))
             }
             _ => return None,

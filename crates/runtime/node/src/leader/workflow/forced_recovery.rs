@@ -21,6 +21,7 @@
 use super::call::Attempt;
 use super::steps::GIVE_UP;
 use super::{Body, SchedulerState, State, Workflow};
+use crate::Expiring;
 use crate::bytes::encode;
 use crate::caller::{Owner, Probe, Purpose, RpcId, WAIT_LEASE, Work};
 use crate::consensus::Name;
@@ -28,11 +29,13 @@ use crate::consensus::journal::{Intent, JournalEntry};
 use crate::leader::Context;
 use crate::sim_hooks::covered;
 use crate::storage::key::partition_of;
+use crate::stored::Marker;
 use crate::{Bytes, Fence, FencingToken, Next, Op, Outcome, Partition, StepId, TableId, Verdict};
 
 /// Whether a majority of the key's replicas has acknowledged a commit by a workflow in this partition.
 pub fn was_sealed(cx: &Context, partition: Partition, table: TableId, key: &Bytes) -> bool {
-    cx.proposer.read_once(cx.disk, &Name::Sealed(partition, key).key(cx.disk, table)).unwrap_or(false)
+    let name = Name::Sealed(partition, key).key(cx.disk, table);
+    cx.proposer.read_once(cx.disk, &name).unwrap_or_else(|| cx.marker(&name) == Some(Marker::Sealed))
 }
 
 impl Workflow {
@@ -76,7 +79,11 @@ impl Workflow {
     /// Remembers the seals of the pending commit, if there is one, in the entry that ends it and lets go of its locks.
     pub(super) fn remember_seals(&self, cx: &mut Context) {
         for (table, key) in self.obligations.sealing() {
-            cx.proposer.put(Name::Sealed(partition_of(&self.name), key).key(cx.disk, *table), &true);
+            let name = Name::Sealed(partition_of(&self.name), key).key(cx.disk, *table);
+            match cx.env.lifetimes.of(Expiring::SealedKeys(*table)) {
+                Some(_) => cx.put_marker(&name, Marker::Sealed),
+                None => cx.proposer.put(name, &true),
+            }
         }
     }
 

@@ -16,8 +16,9 @@ pub type LockKey = (TableId, Bytes);
 pub enum News {
     /// Its owner has come to hold the key, however briefly.
     Held,
-    /// Its owner has found the key sealed, which is permanent.
+    /// Its owner has found the key sealed; or gone, which is permanent.
     Sealed,
+    Gone,
     /// The key's replicas have acknowledged the end of its owner's hold.
     Settled,
     /// Nothing was learnt of the key.

@@ -33,3 +33,9 @@ fn the_digests_of_decisions_never_change() {
 fn the_digests_of_secrets_never_change() {
     assert_eq!(secret_digest(SEED, "charge", "sk_test"), [185, 242, 206, 91, 147, 221, 129, 213]);
 }
+
+/// This is what format 20 computed.
+#[test]
+fn the_digests_that_stand_for_expired_names_never_change() {
+    assert_eq!(hex(&name_digest(SEED, 2154, b"c1\0")[..10]), "f69b21e387532cc7376e");
+}

@@ -1,0 +1,151 @@
+//! A replica's part in expiry: it stamps keys with its sure time, and sweeps for those that have been the same for long enough.
+//!
+//! A sealed key never changes, so any one replica may let it go. An open key may be gaining a fact elsewhere, or be about to be
+//! sealed. So the replica only *nominates* it, and [the group that decides its seals](crate::leader) does the rest.
+
+use std::collections::BTreeMap;
+
+use super::{Replica, Source, StoredValue};
+use crate::clocks::{Ageing, MOST_OVERCOUNTED};
+use crate::env::Env;
+use crate::sim_hooks::covered;
+use crate::storage::key::{Key, Space, split};
+use crate::storage::{Disk, Record, Slot, Sweep};
+use crate::stored::parts::Head;
+use crate::stored::{GONE, Stamp};
+use crate::wire::{Entries, Message, Nomination, PeerMessage, Phase};
+use crate::{Expiring, GroupId, Micros, SECOND, TableId, TableKind, Time};
+
+pub struct Expiry {
+    /// This shard's lattices that expire, each with the lifetimes of its open keys and of its sealed ones.
+    tables: Vec<(TableId, [Micros; 2])>,
+    sweep: Option<Sweep>,
+}
+
+impl Expiry {
+    pub(super) fn new(env: &mut Env, disk: &Disk) -> Expiry {
+        let (shard, _) = env.shard_and_index(env.config.node).expect("a replica is in a shard");
+        let tables = env.schema.tables.iter().filter(|table| matches!(table.kind, TableKind::Lattice { .. }));
+        let tables = tables.filter(|table| env.config.layout.hosts(shard, table.role)).map(|table| {
+            let things = [Expiring::IdleKeys(table.id), Expiring::SealedKeys(table.id)];
+            (table.id, things.map(|it| env.lifetimes.of(it).unwrap_or(Micros::MAX)))
+        });
+        let tables = Vec::from_iter(tables.filter(|it| it.1 != [Micros::MAX; 2]));
+        let shortest = tables.iter().flat_map(|it| it.1).min();
+        Expiry { tables, sweep: shortest.map(|it| Sweep::new(env, Space::Lattice, disk.keys.hashes(), it)) }
+    }
+
+    /// The stamp for a key that changes now. One that is kept for ever has none, so that none is ever out of date.
+    pub(super) fn fresh_stamp(&self, sure_time: Micros, key: &[u8]) -> Option<Stamp> {
+        lifetimes_at(&self.tables, key).map(|_| Stamp::at(sure_time))
+    }
+
+    pub fn next_timer(&self) -> Option<Time> {
+        self.sweep.as_ref().map(|sweep| sweep.step_at)
+    }
+}
+
+fn lifetimes_at(tables: &[(TableId, [Micros; 2])], key: &[u8]) -> Option<[Micros; 2]> {
+    let (table, _) = split(Space::Lattice, key)?;
+    tables.iter().find(|it| it.0 == table).map(|it| it.1)
+}
+
+/// The value may be the head of a long one, which does not show its phase.
+fn ageing_of(tables: &[(TableId, [Micros; 2])], now: Micros, key: &[u8], stamp: Option<Stamp>, value: &[u8]) -> Ageing {
+    let Some([open, sealed]) = lifetimes_at(tables, key).filter(|_| !value.is_empty() && value != GONE) else {
+        return Ageing::Young;
+    };
+    let lifetime = match Head::decode(key, value).is_none().then(|| StoredValue::decode(value).phase) {
+        None => open.min(sealed),
+        Some(Phase::SEALED) => sealed,
+        Some(phase) if phase.is_open() => open,
+        Some(_) => Micros::MAX,
+    };
+    Ageing::of(stamp, lifetime, now)
+}
+
+impl Replica {
+    /// Takes the sweep's next step, if that is due. Nothing expires while the shard is held, or its disk is behind.
+    pub fn sweep_for_expiry(&mut self, env: &mut Env, disk: &mut Disk) {
+        let (Expiry { tables, sweep }, now) = (&mut self.expiry, disk.sure_time);
+        let Some(sweep) = sweep.as_mut().filter(|sweep| env.now >= sweep.step_at) else { return };
+        if env.held.is_some() || disk.is_falling_behind() {
+            return sweep.put_off(env.now);
+        }
+        let found =
+            sweep.step(env.now, disk, |key, stamp, value| ageing_of(tables, now, key, stamp, value) != Ageing::Young);
+        let (mut gone, mut nominations) = (Entries::new(), BTreeMap::<GroupId, Vec<Nomination>>::new());
+        for key in &found {
+            if disk.lacks_room_for(key, true) {
+                continue;
+            }
+            self.large.write_back(&mut disk.cache, key);
+            let slot = &mut Slot::of(key);
+            let (stamp, value) = (disk.cache.stamp_at(slot), disk.cache.get_at(slot));
+            match (ageing_of(&self.expiry.tables, now, key, stamp, value), StoredValue::decode(value)) {
+                (Ageing::Young, _) => {}
+                (Ageing::Unknown, _) => restamp(disk, key, Stamp::at(now)),
+                (Ageing::Due, StoredValue { phase: Phase::SEALED, .. }) => {
+                    covered("sealed key expired");
+                    env.counts.expired_keys += 1;
+                    self.bury(disk, key, Source::Repair);
+                    gone.push((key[..].into(), GONE.into()));
+                }
+                (Ageing::Due, StoredValue { facts, .. }) => {
+                    let (table, key) = split(Space::Lattice, key).expect("it is a lattice's key");
+                    let role = env.known_table(table).sealed_at.expect("some role decides on idle keys");
+                    let digest = Nomination::digest(env.config.layout.seed, facts);
+                    let group = env.config.layout.group_of(role, key);
+                    nominations.entry(group).or_default().push(Nomination { table, key: key.into(), digest });
+                }
+            }
+        }
+        tell(env, gone, nominations);
+    }
+
+    /// The ages of these entries in whole seconds, for a peer that is catching up. They are 0 where none is known, and
+    /// never too high. Without them, a key would stay for as long as each disk was replaced within its lifetime.
+    pub(super) fn ages_of(&self, disk: &Disk, entries: &Entries) -> Vec<u32> {
+        let age = |key: &[u8]| {
+            let stamp = lifetimes_at(&self.expiry.tables, key).and_then(|_| disk.cache.stamp_uncached(key))?;
+            Some((stamp.age(disk.sure_time).saturating_sub(MOST_OVERCOUNTED) / SECOND) as u32)
+        };
+        let entries = entries.iter().filter(|_| !self.expiry.tables.is_empty());
+        entries.map(|(key, _)| age(key).unwrap_or(0)).collect()
+    }
+
+    /// Takes on a peer's age for each key that has just been merged, and is now the same as the peer's.
+    pub(super) fn adopt_ages(&mut self, disk: &mut Disk, entries: &Entries, ages: &[u32]) {
+        for ((key, value), &age) in entries.iter().zip(ages) {
+            if age == 0 || lifetimes_at(&self.expiry.tables, key).is_none() || !disk.keys.owns(key) {
+                continue;
+            }
+            self.large.write_back(&mut disk.cache, key);
+            let (slot, theirs) = (&mut Slot::of(key), Stamp::of_age(Micros::from(age) * SECOND, disk.sure_time));
+            if *disk.cache.get_at(slot) == value[..] && disk.cache.stamp_at(slot).is_none_or(|own| theirs < own) {
+                covered("key's age adopted");
+                restamp(disk, &Key::from_slice(key), theirs);
+            }
+        }
+    }
+}
+
+fn restamp(disk: &mut Disk, key: &Key, stamp: Stamp) {
+    disk.cache.restamp(key, Some(stamp));
+    disk.log(&Record::Stamped { key, stamp });
+}
+
+/// Neither message is sent again: anti-entropy brings a peer the tombstones, and the next round nominates the keys.
+fn tell(env: &mut Env, gone: Entries, nominations: BTreeMap<GroupId, Vec<Nomination>>) {
+    let (own, layout) = (env.config.node, env.config.layout.clone());
+    if !gone.is_empty() {
+        let (shard, _) = env.shard_and_index(own).expect("a replica is in a shard");
+        let message = Message::from(PeerMessage::Repair { number: 0, entries: gone });
+        let peers = layout.replicas(shard).iter().filter(|&&node| node != own);
+        peers.for_each(|&node| env.outbox.send_durably(node, &message));
+    }
+    for (group, keys) in nominations {
+        let message = Message::Idle(group.index, keys);
+        layout.replicas(group.shard).iter().for_each(|&node| env.outbox.send(node, &message));
+    }
+}

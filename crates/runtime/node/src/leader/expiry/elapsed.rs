@@ -1,0 +1,56 @@
+//! A group's *elapsed time*, by which its answers and ordered values age: the sum of what its leaders have surely counted.
+//!
+//! Each leader goes on from the last value in the log. It leaves out as much as its own count may have from before its term, so
+//! no span is counted twice. What it has not logged is lost, which only makes things younger.
+
+use crate::clocks::MOST_OVERCOUNTED;
+use crate::env::Env;
+use crate::leader::proposer::Proposer;
+use crate::stored::Change;
+use crate::{Micros, SECOND, Shard};
+
+/// The time is logged this many times in the shortest lifetime, but from once a second to once a minute.
+const SAVES_PER_LIFETIME: u64 = 32;
+
+pub struct Elapsed {
+    /// The value that this leader began with, and its sure time from which it adds to that.
+    inherited: Micros,
+    counts_from: Micros,
+    logged: Micros,
+    /// The shortest lifetime in which the group has a part. Without one, its time stands still.
+    pub shortest_lifetime: Option<Micros>,
+}
+
+impl Elapsed {
+    pub fn resume(env: &Env, proposer: &mut Proposer, shard: Shard, mut logged: Micros) -> Elapsed {
+        let own = env.lifetimes.iter().filter(|(lifetime, _)| env.config.layout.hosts(shard, lifetime.role));
+        let shortest_lifetime = own.map(|(_, duration)| duration).min();
+        if logged == 0 && shortest_lifetime.is_some() {
+            logged = 1;
+            proposer.change(&Change::Elapsed(logged));
+        }
+        Elapsed {
+            inherited: logged,
+            counts_from: env.clocks.sure.passed() + MOST_OVERCOUNTED,
+            logged,
+            shortest_lifetime,
+        }
+    }
+
+    /// Whether the group has ever had a lifetime, and so may have markers.
+    pub fn has_begun(&self) -> bool {
+        self.logged > 0
+    }
+
+    pub fn now(&self, env: &Env) -> Micros {
+        self.inherited + env.clocks.sure.passed().saturating_sub(self.counts_from)
+    }
+
+    pub fn save(&mut self, env: &Env, proposer: &mut Proposer) {
+        let interval = self.shortest_lifetime.map(|it| (it / SAVES_PER_LIFETIME).clamp(SECOND, 60 * SECOND));
+        if interval.is_some_and(|interval| self.now(env) >= self.logged + interval) {
+            self.logged = self.now(env);
+            proposer.change(&Change::Elapsed(self.logged));
+        }
+    }
+}

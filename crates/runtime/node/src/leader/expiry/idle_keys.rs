@@ -1,0 +1,168 @@
+//! Decides that a lattice's open key goes, once a replica has nominated it. `verify/models/seal.rs` has these rules.
+//!
+//! 1. The leader takes the lock that a seal would take, and waits for a commit, which proves that it knew of every other lock.
+//! 2. It fences the key. The value that this reads has every acknowledged fact.
+//! 3. If that is the nominated value, no fact has come for a lifetime, and it commits a marker that *condemns* the key. Otherwise it
+//!    reopens the key.
+//! 4. It tells the replicas. Once a majority has the tombstone, it deletes the marker and lets go of the lock.
+//!
+//! The marker is the only journal, and shares an entry with whatever else the group does. If the leader is lost before that, the key
+//! is an orphan, and is thawed. If it is lost after, the key stays frozen, and whoever would fence or thaw it takes step 4 first.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::caller::{Owner, Probe, Purpose, RpcId, Work};
+use crate::leader::Context;
+use crate::leader::proposer::Then;
+use crate::leader::workflow::{Lock, LockKey, News, SchedulerState, was_sealed};
+use crate::sim_hooks::{Bug, covered, planted};
+use crate::storage::key::Key;
+use crate::stored::{Marker, Name, Phase};
+use crate::wire::Nomination;
+use crate::{Facts, Fence, FencingToken, Micros, Outcome, SECOND, Time};
+
+/// Further nominations are dropped, and are made again in the sweep's next round.
+const MOST_NOMINATED: usize = 4096;
+const MOST_ATTEMPTS: usize = 256;
+/// A fence is given up after this long, so that no seal waits longer for its lock than for a fence of its own.
+const FENCE_TIME: Micros = 2 * SECOND;
+
+#[derive(Default)]
+pub struct IdleKeys {
+    nominated: VecDeque<Nomination>,
+    /// Each has its key's lock, and a number of its own. An inherited token may be another shard's.
+    attempts: BTreeMap<u64, (Fence, Stage)>,
+    /// When each fence is given up, soonest first.
+    deadlines: VecDeque<(Time, u64)>,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Locking { digest: u128 },
+    Fencing { digest: u128, rpc: RpcId },
+    Condemned,
+}
+
+impl IdleKeys {
+    pub fn nominate(&mut self, nomination: Nomination) {
+        if self.nominated.len() < MOST_NOMINATED {
+            self.nominated.push_back(nomination);
+        }
+    }
+}
+
+/// The stored key whose marker says what the group has decided of a lattice's key.
+fn decision_of(cx: &Context, (table, key): &LockKey) -> Key {
+    Name::Sealed(cx.disk.keys.partition(key), key).key(cx.disk, *table)
+}
+
+impl SchedulerState {
+    /// Begins attempts for the keys that are nominated, for as long as no request is waiting for this node.
+    pub fn expire_idle_keys(&mut self, cx: &mut Context) {
+        while !self.idle_keys.nominated.is_empty()
+            && self.idle_keys.attempts.len() < MOST_ATTEMPTS
+            && cx.proposer.has_room()
+            && !cx.caller.has_queue()
+        {
+            let Nomination { table, key, digest } = self.idle_keys.nominated.pop_front().expect("there is one");
+            let (partition, lock_key) = (cx.disk.keys.partition(&key), (table, key));
+            let is_locked = self.lock(cx, partition, &lock_key).is_some() && !planted(Bug::ExpiryIgnoresLocks);
+            // A key that this group has sealed is open only if its replicas have forgotten that.
+            if is_locked || self.resume_expiry(cx, &lock_key) || was_sealed(cx, partition, table, &lock_key.1) {
+                covered("nomination dropped");
+            } else {
+                let token = FencingToken(self.numbers.next());
+                self.begin_attempt(cx, Fence { table, key: lock_key.1, token }, Stage::Locking { digest });
+            }
+        }
+    }
+
+    /// If an earlier leader has condemned a key that is not locked, locks it until its replicas know, and returns true.
+    pub fn resume_expiry(&mut self, cx: &mut Context, key: &LockKey) -> bool {
+        if !cx.elapsed.has_begun() || planted(Bug::CondemnationForgotten) {
+            return false;
+        }
+        let Some(Marker::Condemned(token)) = cx.marker(&decision_of(cx, key)) else { return false };
+        covered("expiry picked up by a new leader");
+        self.begin_attempt(cx, Fence { table: key.0, key: key.1.clone(), token }, Stage::Condemned);
+        true
+    }
+
+    fn begin_attempt(&mut self, cx: &mut Context, fence: Fence, stage: Stage) {
+        let number = self.numbers.next();
+        self.locks.insert(fence.lock_key(), Lock::Changing);
+        self.idle_keys.attempts.insert(number, (fence, stage));
+        cx.proposer.then(Then::Expiry(number));
+    }
+
+    /// Goes on with an attempt, now that all before it is committed.
+    pub fn expiry_committed(&mut self, cx: &mut Context, number: u64) {
+        let (Fence { table, key, token }, stage) = self.idle_keys.attempts[&number].clone();
+        let owner = Owner::Expiry(self.partitions.start, number);
+        let Stage::Locking { digest } = stage else {
+            // A replica takes this only while it is frozen under the token, as it does a seal.
+            let payload = token.0.to_be_bytes()[..].into();
+            cx.caller.begin(
+                cx.env,
+                owner,
+                Work::seal_decision(cx.env, table, key, Phase::SEALED, Facts::default(), payload),
+            );
+            return;
+        };
+        let work = match self.doubted_below(cx.disk.keys.partition(&key)) {
+            FencingToken(0) => Work::fence(cx.env, table, key, token),
+            doubted_below => {
+                Work::probe(cx.env, [(table, key, Probe { purpose: Purpose::Fence, token, doubted_below })])
+            }
+        };
+        self.set_stage(number, Stage::Fencing { digest, rpc: cx.caller.begin(cx.env, owner, work) });
+        self.idle_keys.deadlines.push_back((cx.env.now + FENCE_TIME, number));
+    }
+
+    fn set_stage(&mut self, number: u64, stage: Stage) {
+        self.idle_keys.attempts.get_mut(&number).expect("the attempt is under way").1 = stage;
+    }
+
+    pub fn expiry_answered(&mut self, cx: &mut Context, number: u64, outcome: Outcome) {
+        let Some((fence, stage)) = self.idle_keys.attempts.get(&number).cloned() else { return };
+        let decision = decision_of(cx, &fence.lock_key());
+        let is_nominated = |digest, facts: &Facts| {
+            digest == Nomination::digest(cx.env.config.layout.seed, facts.view()) || planted(Bug::ExpiryIgnoresDigest)
+        };
+        match (stage, outcome) {
+            (Stage::Fencing { digest, .. }, Outcome::SealedValue(facts)) if is_nominated(digest, &facts) => {
+                covered("idle key expired");
+                cx.env.counts.expired_keys += 1;
+                cx.put_marker(&decision, Marker::Condemned(fence.token));
+                self.set_stage(number, Stage::Condemned);
+                return cx.proposer.then(Then::Expiry(number));
+            }
+            (Stage::Fencing { .. }, Outcome::SealedValue(_)) => {
+                covered("nominated key had changed");
+                let doubted_below = self.doubted_below(cx.disk.keys.partition(&fence.key));
+                let work = Work::reopen(cx.env, fence.table, fence.key, fence.token, doubted_below);
+                cx.caller.begin(cx.env, Owner::Reopening, work);
+            }
+            (Stage::Condemned, _) => cx.proposer.remove(Name::marker_of(cx.disk.keys, &decision)),
+            // The key is sealed, gone or in doubt.
+            _ => {}
+        }
+        self.end_attempt(number, News::Settled);
+    }
+
+    /// Ends the attempts whose fences have had no answer. A replica that stays frozen asks for a thaw.
+    pub fn give_up_fences(&mut self, cx: &mut Context) {
+        while let Some((_, number)) = self.idle_keys.deadlines.pop_front_if(|(deadline, _)| cx.env.now >= *deadline) {
+            if let Some(&(_, Stage::Fencing { rpc, .. })) = self.idle_keys.attempts.get(&number) {
+                covered("expiry gave up");
+                cx.caller.cancel(cx.env, rpc);
+                self.end_attempt(number, News::Nothing);
+            }
+        }
+    }
+
+    fn end_attempt(&mut self, number: u64, news: News) {
+        let (fence, _) = self.idle_keys.attempts.remove(&number).expect("the attempt is under way");
+        self.locks.remove(&(fence.table, fence.key), news);
+    }
+}

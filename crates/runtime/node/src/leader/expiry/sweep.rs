@@ -1,0 +1,100 @@
+//! Finds the group's answers and ordered values that are due, and puts a marker in the place of each.
+
+use crate::bytes::{decode, try_decode};
+use crate::clocks::Ageing;
+use crate::consensus::Group;
+use crate::leader::Context;
+use crate::sim_hooks::{Bug, covered, planted};
+use crate::storage::Sweep;
+use crate::storage::key::{Key, Space, hashes, split};
+use crate::stored::{Answer, Marker, Name, OrderedValue, Stamp};
+use crate::{Expiring, Lifetimes, Micros, StepId, Time};
+
+pub struct GroupSweep(Option<Sweep>);
+
+impl GroupSweep {
+    pub fn new(cx: &mut Context, group: &Group) -> GroupSweep {
+        let lifetime = cx.elapsed.shortest_lifetime;
+        GroupSweep(lifetime.map(|it| Sweep::new(cx.env, Space::Group, hashes(&group.partitions), it)))
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.0.as_ref().map_or(Time::MAX, |sweep| sweep.step_at)
+    }
+
+    /// Takes the next step, if that is due. An answer stays while it `is_untold` by its workflow.
+    pub fn fire_timers(&mut self, cx: &mut Context, is_untold: impl Fn(&Key) -> bool) {
+        let Some(sweep) = self.0.as_mut().filter(|sweep| cx.env.now >= sweep.step_at) else { return };
+        if cx.env.held.is_some() || !cx.proposer.has_room() {
+            return sweep.put_off(cx.env.now);
+        }
+        let now = cx.elapsed.now(cx.env);
+        let is_wanted = |key: &[u8], _, value: &[u8]| ageing_of(&cx.env.lifetimes, now, key, value) != Ageing::Young;
+        for key in sweep.step(cx.env.now, cx.disk, is_wanted).into_iter().filter(|key| !is_untold(key)) {
+            let value = cx.proposer.get_once(cx.disk, &key);
+            match ageing_of(&cx.env.lifetimes, now, &key, &value) {
+                Ageing::Young => {}
+                Ageing::Due => expire(cx, key),
+                Ageing::Unknown => {
+                    let value = value.into_owned();
+                    restamp(cx, key, &value, Stamp::at(now));
+                }
+            }
+            cx.proposer.may_end_entry(cx.env);
+        }
+    }
+}
+
+fn kind_of(key: &[u8]) -> Option<u8> {
+    split(Space::Group, key)?.1.first().copied()
+}
+
+fn ageing_of(lifetimes: &Lifetimes, now: Micros, key: &[u8], value: &[u8]) -> Ageing {
+    let judge = || {
+        let (table, name) = split(Space::Group, key).filter(|_| !value.is_empty())?;
+        let (lifetime, stamp) = match *name.first()? {
+            Name::ANSWER => {
+                let (step, _) = postcard::take_from_bytes::<StepId>(&name[1..]).ok()?;
+                (lifetimes.of(Expiring::Answers(step))?, Answer::stamp_if_given(value)?)
+            }
+            Name::VALUE => {
+                let lifetime = lifetimes.of(Expiring::IdleKeys(table))?;
+                (lifetime, try_decode(postcard::take_from_bytes::<&[u8]>(value).ok()?.1))
+            }
+            // This is from before the key had a lifetime, and would keep its name for ever.
+            Name::SEALED => return lifetimes.of(Expiring::SealedKeys(table)).map(|_| Ageing::Due),
+            _ => return None,
+        };
+        Some(Ageing::of(stamp, lifetime, now))
+    };
+    judge().unwrap_or(Ageing::Young)
+}
+
+fn expire(cx: &mut Context, key: Key) {
+    let marker = match kind_of(&key) {
+        Some(Name::SEALED) => Marker::Sealed,
+        Some(Name::ANSWER) => {
+            covered("answer expired");
+            cx.env.counts.expired_answers += 1;
+            Marker::Gone
+        }
+        _ => {
+            covered("ordered value expired");
+            cx.env.counts.expired_keys += 1;
+            Marker::Gone
+        }
+    };
+    if !planted(Bug::ExpiryLeavesNoMarker) {
+        cx.put_marker(&key, marker);
+    }
+    cx.proposer.remove(key);
+}
+
+fn restamp(cx: &mut Context, key: Key, value: &[u8], stamp: Stamp) {
+    covered("group's key stamped by a sweep");
+    if kind_of(&key) == Some(Name::VALUE) {
+        cx.proposer.put_encoded(key, OrderedValue { stamp: Some(stamp), ..OrderedValue::decode(value) }.encode());
+    } else if let Answer::Given(reply, fences) | Answer::Stamped(_, reply, fences) = decode(value) {
+        cx.proposer.put(key, &Answer::Stamped(stamp, reply, fences));
+    }
+}

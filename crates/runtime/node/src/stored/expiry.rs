@@ -1,0 +1,89 @@
+//! What is stored so that data can expire: stamps while it lives, and tombstones and markers for good afterwards.
+
+use serde::{Deserialize, Serialize};
+
+use super::key::Space;
+use crate::bytes::{encode, put, try_decode, undecodable};
+use crate::{Bytes, FencingToken, Micros, SECOND};
+
+/// When something last changed, in whole seconds of the count that belongs to its data: a replica's sure time for a
+/// lattice, and a group's elapsed time for the rest. It is negative if the thing is older than that count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp(pub i32);
+
+/// How a stamp begins in the store. No lattice's value does, since that begins with a number in its shortest form.
+const MARK: [u8; 2] = [0x81, 0];
+
+impl Stamp {
+    /// The length of a stamp that comes before a lattice's value.
+    pub const BYTES: usize = MARK.len() + size_of::<i32>();
+
+    /// The stamp of something that has this `age` when the count is at `now`. It is rounded towards the young.
+    pub fn of_age(age: Micros, now: Micros) -> Stamp {
+        let seconds = now.div_ceil(SECOND) as i64 - (age / SECOND) as i64;
+        Stamp(seconds.clamp(i32::MIN.into(), i32::MAX.into()) as i32)
+    }
+
+    pub fn at(now: Micros) -> Stamp {
+        Stamp::of_age(0, now)
+    }
+
+    pub fn age(self, now: Micros) -> Micros {
+        (now as i64 - i64::from(self.0) * SECOND as i64).max(0) as Micros
+    }
+
+    pub fn encode(self) -> [u8; Stamp::BYTES] {
+        let [a, b, c, d] = self.0.to_be_bytes();
+        [MARK[0], MARK[1], a, b, c, d]
+    }
+
+    /// Splits what the store has under a key into its stamp, if it has one, and its value or its [head](super::parts).
+    /// Replicas differ in their stamps, so no digest covers one, and no message carries one.
+    pub fn split<'a>(key: &[u8], stored: &'a [u8]) -> (Option<Stamp>, &'a [u8]) {
+        let stamped = stored.strip_prefix(&MARK).filter(|_| key[0] == Space::Lattice as u8);
+        match stamped.and_then(|rest| rest.split_first_chunk()) {
+            Some((seconds, value)) => (Some(Stamp(i32::from_be_bytes(*seconds))), value),
+            None => (None, stored),
+        }
+    }
+}
+
+/// The stored value of a lattice's key that is *gone*: a seal with no payload and no facts. The store has it only under
+/// the key's [tombstone](super::key::Keys::tombstone).
+pub const GONE: &[u8] = &[0, 0];
+
+/// What a group stores under [`Name::Marker`](super::Name::Marker), in place of a key that names the program's data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Marker {
+    /// The answer or the ordered value has expired.
+    Gone,
+    /// This says what [`Name::Sealed`](super::Name::Sealed) does, of a key whose name must not outlive it.
+    Sealed,
+    /// The group has decided that the key goes, while it was frozen under this token. A majority of the key's replicas may
+    /// not know that yet.
+    Condemned(FencingToken),
+}
+
+/// What is stored under [`Name::Value`](super::Name::Value) for an ordered state.
+pub struct OrderedValue {
+    pub value: Bytes,
+    /// This follows the value, and takes no bytes if there is none.
+    pub stamp: Option<Stamp>,
+}
+
+impl OrderedValue {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = encode(&self.value);
+        self.stamp.iter().for_each(|stamp| put(&mut out, stamp));
+        out
+    }
+
+    pub fn try_decode(bytes: &[u8]) -> Option<OrderedValue> {
+        let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some(OrderedValue { value, stamp: if rest.is_empty() { None } else { Some(try_decode(rest)?) } })
+    }
+
+    pub fn decode(bytes: &[u8]) -> OrderedValue {
+        OrderedValue::try_decode(bytes).unwrap_or_else(|| undecodable("an ordered value"))
+    }
+}

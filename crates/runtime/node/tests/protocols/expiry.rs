@@ -1,0 +1,198 @@
+//! Keys and answers expire: never early, for good, and with their names and contents deleted.
+//!
+//! The scripted lattice has the id 0, which no compiled state has, since tombstones use it. So no key here has 8 bytes.
+
+use becalm_node::*;
+
+use crate::cluster::*;
+use crate::scripts;
+
+const LIFETIME: Micros = 20 * SECOND;
+/// By this age a key or an answer has gone, if its shard is well.
+const LATEST: Micros = 2 * LIFETIME;
+
+const fn lifetime(of: Expiring, role: RoleId) -> Lifetime {
+    Lifetime { of, role, seconds: |_| LIFETIME / SECOND }
+}
+
+static SCHEMA: Schema = Schema {
+    lifetimes: &[
+        lifetime(Expiring::IdleKeys(0), 1),
+        lifetime(Expiring::SealedKeys(0), 1),
+        lifetime(Expiring::Answers(0), 1),
+        lifetime(Expiring::IdleKeys(2), 2),
+    ],
+    ..*scripts::GATEWAY.schema
+};
+static EXPIRING: [Program; 3] = [
+    Program { schema: &SCHEMA, ..scripts::ROLES[0] },
+    Program { schema: &SCHEMA, ..scripts::ROLES[1] },
+    Program { schema: &SCHEMA, ..scripts::ROLES[2] },
+];
+
+fn deploy(cluster: &mut Cluster, roles: &'static [Program; 3]) {
+    [cluster.edited_sets, cluster.edited, cluster.edited_units] = roles.each_ref().map(Some);
+    cluster.edited_gateway = Some(&scripts::GATEWAY);
+    (0..=GATE).for_each(|node| cluster.start(node));
+    cluster.quiesce();
+}
+
+fn cluster_of(roles: &'static [Program; 3]) -> Cluster {
+    let mut cluster = Cluster::new();
+    deploy(&mut cluster, roles);
+    cluster
+}
+
+fn checkpoint(cluster: &mut Cluster) {
+    (0..GATE).for_each(|node| cluster.input_once(node, Input::Checkpoint));
+    cluster.wait(SECOND);
+}
+
+/// Makes an open key, a sealed key, an ordered value and two answers, whose names all have the word `secret`.
+fn fill(cluster: &mut Cluster) {
+    for key in ["open", "sealed"] {
+        assert_eq!(cluster.ask(&format!("add secret-{key} x")), "Done");
+    }
+    assert_eq!(cluster.ask("run secret-sealed 1 sC"), ":sealed x:committed");
+    assert_eq!(cluster.ask("run secret-word 2 f"), ":folded <2>");
+}
+
+fn look(cluster: &mut Cluster) -> [String; 5] {
+    ["read secret-open", "read secret-sealed", "hear secret-word", "run secret-sealed 1 sC", "run secret-word 2 f"]
+        .map(|request| cluster.ask(request))
+}
+
+const KEPT: [&str; 5] = ["open x", "sealed x", "<2>", ":sealed x:committed", ":folded <2>"];
+const GONE: [&str; 5] = ["Expired", "Expired", "Expired", "410", "410"];
+
+fn stores_a_secret(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.data(node).store.keys().any(|key| key.windows(6).any(|word| word == b"secret"))
+}
+
+#[test]
+fn what_expires_leaves_no_name_in_any_store_and_stays_gone_in_a_version_without_lifetimes() {
+    let cluster = &mut cluster_of(&EXPIRING);
+    fill(cluster);
+    checkpoint(cluster);
+    assert!((0..GATE).all(|node| stores_a_secret(cluster, node)));
+    cluster.wait(LIFETIME - SECOND);
+    assert_eq!(look(cluster), KEPT);
+    cluster.wait(LATEST - LIFETIME);
+    assert_eq!(look(cluster), GONE);
+    for _from_the_log_and_then_from_the_store in 0..2 {
+        deploy(cluster, &scripts::ROLES);
+        assert_eq!(cluster.ask("add secret-open x"), "Expired");
+        assert_eq!(cluster.ask("add secret-sealed y"), "Expired");
+        assert_eq!(look(cluster), GONE);
+        checkpoint(cluster);
+        assert!(!(0..GATE).any(|node| stores_a_secret(cluster, node)));
+    }
+    assert_eq!(cluster.ask("run secret-open 3 sC"), ":Expired");
+    assert_eq!(cluster.ask("run secret-word 4 f"), ":Expired");
+}
+
+#[test]
+fn data_from_before_its_lifetime_was_declared_has_a_whole_lifetime_from_then() {
+    let cluster = &mut cluster_of(&scripts::ROLES);
+    fill(cluster);
+    checkpoint(cluster);
+    cluster.wait(LATEST);
+    deploy(cluster, &EXPIRING);
+    cluster.wait(LIFETIME);
+    assert_eq!(look(cluster), KEPT);
+    cluster.wait(LATEST);
+    assert_eq!(look(cluster), GONE);
+    checkpoint(cluster);
+    assert!(!(0..GATE).any(|node| stores_a_secret(cluster, node)));
+}
+
+#[test]
+fn a_new_fact_renews_a_key_through_a_restart_and_a_repeat_or_a_released_seal_does_not() {
+    let cluster = &mut cluster_of(&EXPIRING);
+    for request in ["add renewed x", "add same x"] {
+        assert_eq!(cluster.ask(request), "Done");
+    }
+    checkpoint(cluster);
+    cluster.wait(LIFETIME);
+    for request in ["add renewed y", "add same x"] {
+        assert_eq!(cluster.ask(request), "Done");
+    }
+    assert_eq!(cluster.ask("run same 1 sR"), ":sealed x:released");
+    let renewed_at = cluster.now;
+    SETS.into_iter().for_each(|node| cluster.start(node));
+    cluster.wait(renewed_at + LIFETIME - cluster.now);
+    assert_eq!([cluster.ask("read renewed"), cluster.ask("read same")], ["open xy", "Expired"]);
+}
+
+#[test]
+fn a_key_keeps_its_age_when_every_disk_is_replaced() {
+    let cluster = &mut cluster_of(&EXPIRING);
+    assert_eq!(cluster.ask("add k x"), "Done");
+    cluster.disconnect(&SETS, &FLOWS);
+    cluster.wait(LATEST);
+    for node in SETS {
+        cluster.restart_with(node, Data::default());
+        cluster.quiesce();
+    }
+    cluster.cut_links.clear();
+    cluster.wait(LIFETIME / 2 + SECOND);
+    assert_eq!(cluster.ask("read k"), "Expired");
+}
+
+#[test]
+fn a_nomination_that_comes_after_a_new_fact_leaves_its_key_open() {
+    let cluster = &mut cluster_of(&EXPIRING);
+    assert_eq!(cluster.ask("add k x"), "Done");
+    cluster.disconnect(&SETS, &FLOWS);
+    cluster.wait(LATEST);
+    assert_eq!(cluster.ask("add k y"), "Done");
+    cluster.cut_links.clear();
+    cluster.deliver_lost(SETS[0], cluster.leader(FLOWS));
+    cluster.wait(SECOND);
+    assert_eq!([cluster.ask("add k z"), cluster.ask("read k")], ["Done", "open xyz"]);
+}
+
+/// The leader condemns a key, and dies when it has told only the first replica, which cannot reach the other two.
+fn lone_tombstone() -> Cluster {
+    let mut cluster = cluster_of(&EXPIRING);
+    assert_eq!(cluster.ask("add k x"), "Done");
+    cluster.run_until(|cluster| FLOWS.iter().any(|&node| cluster.figure(node, "expired_keys") > 0));
+    let leader = cluster.leader(FLOWS);
+    cluster.disconnect(&[leader, SETS[0]], &SETS[1..]);
+    cluster.wait(100 * MILLISECOND);
+    assert_eq!(SETS.map(|node| cluster.figure(node, "frozen_keys")), [0, 1, 1]);
+    cluster.kill(leader);
+    cluster
+}
+
+fn answers_without_the_lone_tombstone() -> [String; 2] {
+    let mut cluster = lone_tombstone();
+    cluster.cut_off.insert(SETS[0]);
+    [cluster.ask("run k 1 sC"), cluster.ask("add k y")]
+}
+
+#[test]
+fn a_new_leader_finishes_an_expiry_before_it_lets_a_workflow_seal_the_key() {
+    assert_eq!(answers_without_the_lone_tombstone(), [":Expired", "Expired"]);
+    #[cfg(feature = "sim")]
+    sim_hooks::with_planted(sim_hooks::Bug::CondemnationForgotten, || {
+        assert_eq!(answers_without_the_lone_tombstone()[0], ":sealed x:committed")
+    });
+}
+
+fn reads_with_and_then_without_the_lone_tombstone() -> [String; 2] {
+    let mut cluster = lone_tombstone();
+    [SETS[2], SETS[0]].map(|absent| {
+        cluster.cut_off = FLOWS.into_iter().chain([absent]).collect();
+        cluster.ask("read k")
+    })
+}
+
+#[test]
+fn nobody_is_told_that_a_key_is_gone_until_a_majority_has_its_tombstone() {
+    assert_eq!(reads_with_and_then_without_the_lone_tombstone(), ["Expired", "Expired"]);
+    #[cfg(feature = "sim")]
+    sim_hooks::with_planted(sim_hooks::Bug::OneTombstoneSuffices, || {
+        assert_eq!(reads_with_and_then_without_the_lone_tombstone(), ["Expired", "open x"])
+    });
+}
