@@ -88,7 +88,7 @@ pub use map::{Duty, Generation, Goal, MAP_FILE, Map, Member, Move, OpenRecut, Ta
 pub use orders::{Handover, Order, Standing};
 pub use secrets::{AdminAnswer, AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
 pub use setting::SettingValue;
-pub use shape::{DEFAULT_FRONTS, DEFAULT_GROUPS, Fronts};
+pub use shape::{DEFAULT_FRONTS, Fronts, Placement, default_groups};
 pub use size::Size;
 pub use storage::{ANCHOR_BYTES, LOCK_FILE, Storage};
 pub use tiers::{ALL_ROLES, Tier, has_role, node_stem};
@@ -113,7 +113,7 @@ pub struct Cluster {
     pub version: u64,
     /// The Raft groups of each shard, if not 1. It never changes, because it decides which group owns each key.
     ///
-    /// [`DEFAULT_GROUPS`] says what more gain, and when to ask for them.
+    /// [`default_groups`] says what more gain, and when to ask for them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub groups: Option<usize>,
     /// The version of the program that gateways and fronts serve, of those that their build carries. By default, the

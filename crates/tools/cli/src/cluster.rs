@@ -4,7 +4,7 @@ use crate::load::{Source, load};
 use crate::up::count;
 use crate::{https, settings, shape};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use becalm_cluster::{Cluster, DEFAULT_GROUPS, Secrets, SettingValue, Size, Tier};
+use becalm_cluster::{Cluster, Placement, Secrets, SettingValue, Size, default_groups};
 use becalm_ir::Program;
 use becalm_launch::{CLUSTER_FILE, Values};
 use becalm_operate::place::{Ports, parse_machines, place};
@@ -98,7 +98,7 @@ pub fn run(args: Args) -> Result<()> {
         map: None,
         name: becalm_launch::new_cluster_name(loaded.to_emit().name)?,
         version: 1,
-        groups: args.shape.groups.or(Some(DEFAULT_GROUPS)),
+        groups: args.shape.groups,
         serve: None,
         memory: args.memory,
         quiet_seconds: args.quiet_seconds,
@@ -114,8 +114,10 @@ pub fn run(args: Args) -> Result<()> {
         nodes: Vec::new(),
     };
     let roles: Vec<_> = loaded.program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
-    let fewest = if args.shape.combine { Tier::fewest(&roles) } else { Vec::new() };
-    let tiers = Tier::all(&roles, args.nodes.iter().map(|(name, _)| name).chain(&fewest).map(String::as_str))?;
+    let sized = Vec::from_iter(args.nodes.iter().map(|(name, _)| name.as_str()));
+    let usual = Placement::unless_given(&sized, args.shape.fronts.as_ref());
+    let tiers = args.shape.placement().unwrap_or(usual).tiers(&roles, &sized)?;
+    cluster.groups.get_or_insert(default_groups(&tiers));
     place(
         &mut cluster,
         &roles,

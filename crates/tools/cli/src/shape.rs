@@ -1,19 +1,22 @@
 //! The options that say which roles share their nodes, how many Raft groups a shard has, and which nodes serve HTTP.
 
-use becalm_cluster::Fronts;
+use becalm_cluster::{Fronts, Placement};
 use clap::builder::RangedU64ValueParser;
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// Let all roles that keep the same number of replicas share their nodes. It cannot change later
-    // A node then has one log, one sync and one link to each peer for all of its roles. It is off because adds are not yet
-    // shielded from an overload of workflows on the same node. Turn it on where CPU matters more than that. The figures are in
-    // `journal/tiers.md`.
+    /// Let all roles that keep the same number of replicas share their nodes. It cannot change later [default, unless --nodes or --fronts names a role]
+    #[arg(long, overrides_with = "separate")]
+    combine: bool,
+    /// Give each role nodes and a program of its own. It cannot change later
+    // Roles then share no core, memory or disk, and each can be sized by itself. It is off because storage nodes then
+    // take half as much CPU again. Turn it on for a large cluster, or where one role must outlive the loss of another's
+    // nodes. The figures are in `journal/tiers.md`.
     #[arg(long)]
-    pub combine: bool,
+    separate: bool,
     /// The Raft groups of each shard, from 1 to 8, whose leaders are spread over its nodes. It cannot change later
-    // `becalm_cluster::DEFAULT_GROUPS` says what more gain, why there is one, and when to ask for more.
+    // `becalm_cluster::default_groups` says how many there are otherwise, and when to ask for more.
     #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(1..=becalm_cluster::MAX_GROUPS as u64))]
     pub groups: Option<usize>,
     /// The roles whose nodes serve HTTP themselves: `all` (if no value is given), `none`, or a list with commas. With
@@ -21,4 +24,10 @@ pub struct Args {
     // `becalm_cluster::DEFAULT_FRONTS` says what they gain, why they are off, and when to ask for them.
     #[arg(long, value_name = "ROLES", num_args = 0..=1, require_equals = true, default_missing_value = "all")]
     pub fronts: Option<Fronts>,
+}
+
+impl Args {
+    pub fn placement(&self) -> Option<Placement> {
+        self.combine.then_some(Placement::Combined).or(self.separate.then_some(Placement::Separate))
+    }
 }

@@ -46,7 +46,7 @@ pub fn run(
     let loaded = load(&build.path)?;
     let settings = settings.values(&loaded.program)?;
     let folder = loaded.source.path.with_file_name(".");
-    let shape::Args { combine, groups, fronts } = shape;
+    let (placement, shape::Args { groups, fronts, .. }) = (shape.placement(), shape);
     let (dir, https) = (build.dir(&loaded), https.checked()?);
     let options = becalm_launch::Options {
         folder,
@@ -57,7 +57,7 @@ pub fn run(
         nodes,
         groups,
         fronts,
-        combine,
+        placement,
         memory,
         quiet_seconds,
         provenance: moved.then_some(Provenance::Moved).or(restored.then_some(Provenance::Restored)),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node, Tier, node_stem};
+use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node, Placement, Tier, default_groups, node_stem};
 use becalm_ir::Program;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,7 +16,6 @@ pub const FIRST_PORT: u16 = 17_000;
 /// A running cluster listens on this port at the first host of each block of 256 that it uses.
 const CLAIM_PORT: u16 = FIRST_PORT - 1;
 const BLOCKS_TRIED: usize = 64;
-const CORES_PER_SHARD: usize = 16;
 const MAX_NODES: usize = 1_000;
 
 /// The nodes of each tier, in lower case. Gateways and hubs come last, so that their numbers can change.
@@ -24,6 +23,8 @@ pub struct Sizes {
     counts: Vec<(String, usize)>,
     /// The tiers whose nodes are fronts.
     fronts: Vec<String>,
+    /// The Raft groups that suit each shard, if the cluster is new.
+    pub groups: usize,
 }
 
 impl Sizes {
@@ -44,7 +45,7 @@ impl Sizes {
             let (name, replicas) = (tier.name.clone(), tier.replicas);
             let had = before.map(|cluster| cluster.nodes.iter().filter(|node| tier.includes(&node.role)).count());
             ensure!(had != Some(0), "this folder has the data of a program without `{name}`: use another --dir");
-            let count = tier.take_count(&mut asked)?.or(had).unwrap_or(replicas * cores.div_ceil(CORES_PER_SHARD));
+            let count = tier.take_count(&mut asked)?.or(had).unwrap_or(replicas * usual_shards(tier, cores));
             let whole_shards = count > 0 && count.is_multiple_of(replicas);
             ensure!(
                 whole_shards,
@@ -59,8 +60,8 @@ impl Sizes {
         let had_fronts = before.map(fronts_of).filter(|had| *had != Fronts::None || asked.get(GATEWAY) != Some(&0));
         let chosen = options.fronts.clone().or(had_fronts).unwrap_or(Fronts::unless_given(asked.get(GATEWAY).copied()));
         let fronts = chosen.among(&tiers)?;
-        // Gateways take about half of the CPU, and each gets a core to itself.
-        let usual = if fronts.is_empty() { (cores / 2).clamp(2, MAX_NODES) } else { 0 };
+        let replicas = sizes.iter().map(|(_, count)| count).sum();
+        let usual = if fronts.is_empty() { usual_gateways(replicas, cores) } else { 0 };
         let is_as_before = before.is_some_and(|cluster| fronts.is_empty() == (fronts_of(cluster) == Fronts::None));
         let gateways = asked.remove(GATEWAY).or(had(GATEWAY).filter(|_| is_as_before)).unwrap_or(usual);
         ensure!(gateways > 0 || !fronts.is_empty(), "there must be a gateway or a front");
@@ -71,19 +72,36 @@ impl Sizes {
             bail!("there is no role `{unknown}`; the roles are {}", roles.join(", "));
         }
         ensure!(sizes.iter().all(|(_, count)| *count <= MAX_NODES), "a role may have at most {MAX_NODES} nodes here");
-        Ok(Sizes { counts: sizes, fronts })
+        Ok(Sizes { counts: sizes, groups: default_groups(&tiers), fronts })
     }
+}
+
+/// A shard of several roles keeps three cores of every eight busy, and one of a single role about half as many.
+fn usual_shards(tier: &Tier, cores: usize) -> usize {
+    if tier.name.contains('+') { ((cores + 4) / 8).max(1) } else { cores.div_ceil(16) }
+}
+
+/// Gateways take at least half of the CPU, and have every core that no replica needs.
+fn usual_gateways(replicas: usize, cores: usize) -> usize {
+    cores.saturating_sub(replicas).clamp(cores / 2, cores * 5 / 8).clamp(2, MAX_NODES)
 }
 
 /// The tiers that there were before, which nothing may change; or else those that were asked for.
 fn tiers(program: &Program, options: &Options, before: Option<&Cluster>) -> Result<Vec<Tier>> {
     let roles: Vec<_> = program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
-    let fewest = if options.combine { Tier::fewest(&roles) } else { Vec::new() };
-    let asked = Tier::all(&roles, options.nodes.iter().map(|(name, _)| name).chain(&fewest).map(String::as_str))?;
-    let Some(before) = before else { return Ok(asked) };
+    let sized = Vec::from_iter(options.nodes.iter().map(|(name, _)| name.as_str()));
+    let Some(before) = before else {
+        let usual = Placement::unless_given(&sized, options.fronts.as_ref());
+        return Ok(options.placement.unwrap_or(usual).tiers(&roles, &sized)?);
+    };
+    let asked = options.placement.unwrap_or(Placement::Separate).tiers(&roles, &sized)?;
     let had = Tier::all(&roles, before.nodes.iter().map(|node| node.role.as_str()))?;
     if let Some(tier) = asked.iter().find(|tier| !had.iter().any(|it| it.includes(&tier.name))) {
         bail!("this folder has the data of a cluster in which `{}` do not share nodes: use another --dir", tier.name);
+    }
+    let is_kept_apart = |tier: &&Tier| options.placement == Some(Placement::Separate) && !asked.contains(tier);
+    if let Some(tier) = had.iter().find(is_kept_apart) {
+        bail!("this folder has the data of a cluster in which `{}` share their nodes: use another --dir", tier.name);
     }
     Ok(had)
 }
@@ -191,6 +209,13 @@ pub fn place(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn shared_nodes_and_gateways_together_have_one_thread_for_each_core() {
+        let tier = Tier { name: "desk+ledger".into(), replicas: 3 };
+        let nodes = |cores| (3 * usual_shards(&tier, cores), usual_gateways(3 * usual_shards(&tier, cores), cores));
+        assert_eq!([1, 3, 8, 12, 24].map(nodes), [(3, 2), (3, 2), (3, 5), (6, 6), (9, 15)]);
+    }
 
     #[test]
     fn clusters_that_run_at_once_have_different_hosts_although_their_names_choose_the_same() {

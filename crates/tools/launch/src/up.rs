@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, DEFAULT_GROUPS, Fronts, Https, Node, SECRETS_FILE, Secrets, Size, Storage};
+use becalm_cluster::{Cluster, Fronts, Https, Node, Placement, SECRETS_FILE, Secrets, Size, Storage};
 use becalm_emit::Source;
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::founding::{Init, Stall, force_recovery, shards};
@@ -48,8 +48,7 @@ pub struct Options {
     pub nodes: Vec<(String, usize)>,
     pub groups: Option<usize>,
     pub fronts: Option<Fronts>,
-    /// Whether roles share their nodes as far as they can.
-    pub combine: bool,
+    pub placement: Option<Placement>,
     pub memory: Option<Size>,
     pub quiet_seconds: Option<std::num::NonZeroU32>,
     /// What the user says of a folder that may be a copy.
@@ -64,7 +63,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let sizes = Sizes::choose(program, options, before.as_ref())?;
     let demo = Demo::load(&options.folder)?;
     let past = Past::recall(dir, before.as_ref(), program, &demo, &options.settings)?;
-    let mut cluster = without_nodes(source.name, before, options)?;
+    let mut cluster = without_nodes(source.name, &sizes, before, options)?;
 
     // Whatever can be found wrong is, before the wait for the build.
     let (is_new, witness) =
@@ -159,8 +158,8 @@ fn furnish(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-fn without_nodes(program: &str, before: Option<Cluster>, options: &Options) -> Result<Cluster> {
-    let groups = options.groups.or(Some(DEFAULT_GROUPS));
+fn without_nodes(program: &str, sizes: &Sizes, before: Option<Cluster>, options: &Options) -> Result<Cluster> {
+    let groups = options.groups.or(Some(sizes.groups));
     let cluster =
         before.unwrap_or(Cluster { name: new_cluster_name(program)?, version: 1, groups, ..Cluster::default() });
     if let Some(asked) = options.groups.filter(|&asked| asked != cluster.groups()) {
