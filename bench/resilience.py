@@ -36,7 +36,7 @@ def arguments():
     add = parser.add_argument_group("on one machine").add_argument
     add("--cores", type=int, default=8, help="for the whole service; the others generate load (default: 8)")
     add("--checkout", type=Path, default=ROOT, help="run the service of another, which is built, with this generator")
-    add("--up", action="append", default=[], metavar="OPTION", help="for `becalm up`, such as --up=--groups=3")
+    add("--up", action="append", default=["--separate"], metavar="OPTION", help="for `becalm up`, such as --up=--groups=3")
     add("--dir", type=Path, default=Path("/var/tmp"), help="where the data goes: a real disk (default: /var/tmp)")
     add = parser.add_argument_group("on many machines, each of which needs --out").add_argument
     add("--machine", metavar="HOST", help="be this machine of the service")

@@ -6,6 +6,7 @@ mod last_read;
 mod layout;
 mod lifetimes;
 mod numbers;
+mod panics;
 mod program;
 mod recut;
 mod release;
@@ -19,6 +20,9 @@ pub(crate) use last_read::{LastRead, Seen};
 pub use layout::*;
 pub use lifetimes::*;
 pub use numbers::*;
+pub(crate) use panics::contain;
+#[cfg(feature = "sim")]
+pub use panics::expect_panics;
 pub use program::*;
 pub use recut::*;
 pub use release::*;

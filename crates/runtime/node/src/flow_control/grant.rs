@@ -28,6 +28,11 @@ impl Grant {
         Grant { credits: *range.end(), range, changed_at: Time::MIN }
     }
 
+    /// Whether long iterations have shrunk the grant, as no single stall does, and the last, which took `delay`, was long too.
+    pub fn is_short_of_time(&self, delay: Micros) -> bool {
+        self.credits <= self.range.end() / 4 && delay > TARGET_DELAY / 2
+    }
+
     pub fn report_delay(&mut self, now: Time, delay: Micros) {
         let credits = Micros::from(self.credits);
         let wanted = match delay > TARGET_DELAY && !planted(Bug::GrantIgnoresDelay) {

@@ -6,10 +6,12 @@
 
 mod grant;
 mod memory;
+mod precedence;
 mod queue;
 mod room;
 
 pub(crate) use grant::{Grant, credits_for};
 pub use memory::{Holder, Memory};
+pub(crate) use precedence::Precedence;
 pub use queue::{LONGEST_WAIT, Queue, STANDING, Turn};
 pub(crate) use room::{Charge, Room};

@@ -1,14 +1,13 @@
 //! A replica's part in one of its shard's Raft groups, and its leader state while it leads that group.
 
-use crate::Program;
-use crate::Time;
-use crate::caller::Responder;
+use crate::caller::{Caller, Responder};
 use crate::consensus::Group;
 use crate::env::Env;
 use crate::incarnation::Lifecycle;
 use crate::leader::{Leader, NodeParts, Numbers};
 use crate::storage::Disk;
 use crate::wire::{GroupMessage, Message, PeerMessage};
+use crate::{Program, Term, Time, contain};
 
 pub struct Member {
     pub group: Group,
@@ -92,14 +91,41 @@ impl Member {
                 // Raft's leader stays, so that what has been proposed is committed.
                 false => self.closed_term = Some(leader.term),
             }
-            parts.env.notice(format!("no longer leads group {index}"));
-            parts.caller.cancel_for_leader(parts.env, &self.group.partitions);
-            parts.env.end_calls(&self.group.partitions);
+            self.end_work_as_leader(parts.env, parts.caller);
         }
         if let (None, Some(term)) = (&self.leader, leading_term(&self.group)) {
             parts.env.notice(format!("leads group {index} in term {term}"));
-            self.leader = Some(Leader::begin(parts, term, program, &self.group));
+            let NodeParts { env, disk, caller } = parts;
+            self.leader = contain(|| Leader::begin(NodeParts { env, disk, caller }, term, program, &self.group));
+            if self.leader.is_none() {
+                self.depose_after_panic(env, caller, term);
+            }
         }
+    }
+
+    /// Runs `act` on the leader state, if there is any. A panic deposes this leader.
+    pub fn lead<T>(&mut self, parts: NodeParts, act: impl FnOnce(&mut Leader, NodeParts, &Group) -> T) -> Option<T> {
+        let (NodeParts { env, disk, caller }, leader) = (parts, self.leader.as_mut()?);
+        let (term, result) = (leader.term, contain(|| act(leader, NodeParts { env, disk, caller }, &self.group)));
+        if result.is_none() {
+            self.depose_after_panic(env, caller, term);
+        }
+        result
+    }
+
+    /// The group then waits out an election timeout, which paces a panic that every leader meets.
+    fn depose_after_panic(&mut self, env: &mut Env, caller: &mut Caller, term: Term) {
+        self.leader = None;
+        env.counts.leader_panics += 1;
+        env.notice(format!("the leader of group {} has panicked, and another is elected", self.group.id.index));
+        self.group.resign(term, false);
+        self.end_work_as_leader(env, caller);
+    }
+
+    fn end_work_as_leader(&self, env: &mut Env, caller: &mut Caller) {
+        env.notice(format!("no longer leads group {}", self.group.id.index));
+        caller.cancel_for_leader(env, &self.group.partitions);
+        env.end_calls(&self.group.partitions);
     }
 
     /// Makes one Raft entry of all that has built up.
