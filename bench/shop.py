@@ -75,7 +75,7 @@ def opened(args, *up, cores=None, provider=(), program=EXAMPLE, becalm=TARGET / 
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="quillmart-", dir=args.dir)))
         shop = Shop(stack, folder, available[: cores or args.cores], available[args.cores :])
-        shop.start([becalm, "up", program, *up, *args.up], provider)
+        shop.start([becalm, "up", program, "--separate", *up, *args.up], provider)
         yield shop
 
 

@@ -148,10 +148,17 @@ impl Cache {
         if package.files.iter().any(|(path, _)| path == "src/lib.rs") {
             manifest.insert("lib".into(), toml::toml! { name = "shared" }.into());
         }
+        let mut profiles = toml::Table::new();
         if !package.optimised {
-            let own = toml::Table::from_iter([(package.cargo_name(), toml::toml! { opt-level = 0 }.into())]);
-            manifest.insert("profile".into(), toml::toml! { release.package = own }.into());
+            profiles.insert(package.cargo_name(), toml::toml! { opt-level = 0 }.into());
         }
+        // The runtime is compiled once for all programs, so optimising each of its crates as a whole costs an edit nothing.
+        // Link-time optimisation is off because it adds minutes to every build. With it a request took about 6% less CPU
+        // than with neither, so turn it on for a release, as `docs/up.md` says. See `journal/tiers.md`.
+        for name in package.uses.iter().filter(|_| package.uses.contains(&"server")) {
+            profiles.insert(format!("becalm-{name}"), toml::toml! { codegen-units = 1 }.into());
+        }
+        manifest.insert("profile".into(), toml::toml! { release.package = profiles }.into());
         let binary = |(name, path): &(String, String)| {
             let (name, path) = (package.cargo_binary(name), path.as_str());
             toml::toml! { name = name path = path }

@@ -105,8 +105,8 @@ impl Fleet {
         std::fs::write(fleet.path("token"), TOKEN).unwrap();
         std::os::unix::fs::symlink(program, fleet.path("program.calm")).unwrap();
         fleet.ok(&format!(
-            "cluster . --machines machines {options} --memory 128MiB --quiet-seconds 2 --first-port {PEER_PORT} \
-             --http-port {HTTP_PORT}"
+            "cluster . --machines machines --separate {options} --memory 128MiB --quiet-seconds 2 \
+             --first-port {PEER_PORT} --http-port {HTTP_PORT}"
         ));
         fleet.ok("certs .");
         fleet

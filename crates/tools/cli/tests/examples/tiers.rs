@@ -64,6 +64,8 @@ fn shared_nodes_keep_their_tiers_their_data_and_their_workflows_through_an_edit(
 
     let refusal = printed(&up_command(folder.path(), dir.path(), &[]).arg("--combine").output().unwrap());
     assert!(refusal.contains("`notes+desk+tickets` do not share nodes"), "{refusal}");
+    let refusal = printed(&up_command(folder.path(), dir.path(), &[]).arg("--separate").output().unwrap());
+    assert!(refusal.contains("`desk+tickets` share their nodes"), "{refusal}");
 
     write_program(folder.path(), &PROGRAM.replace("first version", "second version"));
     let cluster = Cluster::up(folder.path(), dir.path(), &[]);
@@ -73,6 +75,19 @@ fn shared_nodes_keep_their_tiers_their_data_and_their_workflows_through_an_edit(
     client.ok(r#"POST /notes/ada {"number": 7}"#);
     let draw = |id| client.ok(&format!(r#"POST /desks/ada/4 {{"id": {id}}}"#));
     assert_eq!([1, 2, 3].map(draw), [json!("first version"), json!("second version"), json!("none")]);
+}
+
+#[test]
+fn a_new_cluster_file_has_one_tier_with_a_leader_on_each_node_unless_roles_are_kept_apart() {
+    let folder = tempdir().unwrap();
+    write_program(folder.path(), PROGRAM);
+    fs::write(folder.path().join("machines"), "127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n").unwrap();
+    for (options, role, groups) in [("usual.toml", "notes+desk+tickets", 3), ("apart.toml --separate", "desk", 1)] {
+        let places = becalm(folder.path(), &format!("cluster . --machines machines --out {options}"));
+        assert_eq!(places.matches(&format!("\t{role}\t")).count(), 3, "{places}");
+        let file = fs::read_to_string(folder.path().join(options.split(' ').next().unwrap())).unwrap();
+        assert!(file.contains(&format!("groups = {groups}")), "{file}");
+    }
 }
 
 #[test]
