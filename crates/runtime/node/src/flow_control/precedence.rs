@@ -4,6 +4,7 @@
 //! later. So a node that is short of time tells its callers to keep new workflows back, unless these have had no more than
 //! their share. They then wait where they can still be refused for nothing.
 
+use crate::env::Env;
 use crate::{MILLISECOND, Micros, SECOND, Time};
 
 /// The share of workflows, as a leaky bucket: one in each millisecond, and one more for every 32 messages from clients.
@@ -15,10 +16,9 @@ const MOST_AHEAD: Micros = SECOND / 2;
 
 #[derive(Default)]
 pub struct Precedence {
-    /// How far workflows were ahead of their share at `updated_at`, by when so many had been `admitted`.
+    /// How far workflows were ahead of their share when the last was admitted, less what clients have had since.
     ahead: Micros,
-    updated_at: Time,
-    admitted: u64,
+    admitted_at: Time,
 }
 
 impl Precedence {
@@ -27,14 +27,20 @@ impl Precedence {
         self.ahead = self.ahead.saturating_sub(PER_MESSAGE);
     }
 
-    /// `admitted` is the number of workflows that the node has ever admitted.
-    pub fn end_iteration(&mut self, now: Time, admitted: u64) {
-        let left = self.ahead.saturating_sub(now.since(self.updated_at));
-        let ahead = (left + (admitted - self.admitted) * PER_WORKFLOW).min(MOST_AHEAD);
-        *self = Precedence { ahead, updated_at: now, admitted };
+    pub fn admit_workflow(&mut self, now: Time) {
+        *self = Precedence { ahead: (self.ahead(now) + PER_WORKFLOW).min(MOST_AHEAD), admitted_at: now };
     }
 
-    pub fn are_workflows_ahead(&self) -> bool {
-        self.ahead > BURST
+    fn ahead(&self, now: Time) -> Micros {
+        self.ahead.saturating_sub(now.since(self.admitted_at))
+    }
+}
+
+impl Env {
+    pub fn must_workflows_give_way(&self) -> bool {
+        let own = || self.shard_and_index(self.config.node);
+        self.grant.is_short_of_time(self.host_delay)
+            && self.precedence.ahead(self.now) > BURST
+            && own().is_some_and(|(shard, _)| self.config.layout.roles_in(shard.tier).count() > 1)
     }
 }

@@ -14,7 +14,7 @@ use crate::assembly::Assembly;
 use crate::caller::{Caller, Owner};
 use crate::calls::credentials::Credentials;
 use crate::env::Env;
-use crate::flow_control::{Memory, Precedence};
+use crate::flow_control::Memory;
 use crate::gateway::Gateway;
 use crate::gateway::Isolation;
 use crate::incarnation::PAUSE_THRESHOLD;
@@ -31,7 +31,6 @@ pub struct Node {
     gateway: Option<Gateway>,
     storage_node: Option<Box<StorageNode>>,
     isolation: Isolation,
-    precedence: Precedence,
     corrections: reconcile::Batches,
     exports: export::Exports,
     disk_failed: bool,
@@ -68,7 +67,6 @@ impl Node {
             gateway,
             storage_node,
             isolation: Isolation::default(),
-            precedence: Precedence::default(),
             corrections: Default::default(),
             exports: Default::default(),
             disk_failed: false,
@@ -95,7 +93,7 @@ impl Node {
         match input {
             Input::Request { id, request, waited } => {
                 self.isolation.asked(&self.env);
-                self.precedence.serve_client();
+                self.env.precedence.serve_client();
                 let is_out_of_service = self.disk_failed || self.is_waiting();
                 let gateway = self.gateway.as_mut().expect("only a gateway or a front is given requests");
                 gateway.take_back_id(&mut self.env, &mut self.caller, id);
@@ -210,7 +208,6 @@ impl Node {
             }
         }
         self.assembly.flush(&mut self.env);
-        self.precedence.end_iteration(now, self.env.counts.workflows);
         self.send_packets();
         self.env.outbox.settle_account(&mut self.env.memory);
         self.env.clocks.end_iteration();

@@ -90,7 +90,7 @@ impl Node {
         let (env, caller) = (&mut self.env, &mut self.caller);
         let replica = env.shard_and_index(node).map(|(_, replica_index)| Responder { node, replica_index, header });
         if replica.is_none() && matches!(message, Message::ToReplica(..) | Message::Forward(_, Forwarded::Quorum(..))) {
-            self.precedence.serve_client();
+            env.precedence.serve_client();
         }
         match (message, &replica, &mut self.storage_node) {
             (Message::FromReplica(correlation_id, reply), Some(from), _) => {
@@ -156,16 +156,9 @@ impl Node {
             Some(storage_node) => storage_node.may_send().then(|| storage_node.header(&self.env))?,
             None => Header::default(),
         };
-        let workflow_backpressure = if self.must_workflows_give_way() { u8::MAX } else { header.workflow_backpressure };
+        let workflow_backpressure =
+            if self.env.must_workflows_give_way() { u8::MAX } else { header.workflow_backpressure };
         Some(Header { layout_version: self.env.config.layout.version, workflow_backpressure, ..header })
-    }
-
-    fn must_workflows_give_way(&self) -> bool {
-        let env = &self.env;
-        let own = env.shard_and_index(env.config.node);
-        env.grant.is_short_of_time(env.host_delay)
-            && self.precedence.are_workflows_ahead()
-            && own.is_some_and(|(shard, _)| env.config.layout.roles_in(shard.tier).count() > 1)
     }
 
     /// Handles the packets that this node has addressed to itself. Returns whether there were any.

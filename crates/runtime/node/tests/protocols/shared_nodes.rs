@@ -56,7 +56,7 @@ fn assert_adds_go_on(cluster: &mut Cluster) {
     for number in 0..30 {
         let add = cluster.send(&format!("add other{number} x"));
         cluster.wait(100 * MILLISECOND);
-        assert_eq!(cluster.answer_so_far(add).as_deref(), Some("200 Done"));
+        assert_eq!(cluster.answer_so_far(add).as_deref(), Some("Done"));
     }
 }
 
@@ -70,7 +70,7 @@ fn a_flow_that_panics_at_any_step_waits_alone_until_a_mended_program_finishes_it
         cluster.send("buy bad 1");
         assert_adds_go_on(&mut cluster);
         let bought = cluster.ask("buy good 1");
-        assert!(bought.starts_with("200"), "{bought}");
+        assert!(bought.starts_with("sealed"), "{bought}");
         assert_eq!(Vec::from_iter(cluster.workflows(leader).iter().map(|it| it.waits_for)), [WaitsFor::Program]);
 
         cluster.kill(leader);
@@ -129,7 +129,7 @@ fn admitted(delay: Micros, workflows: usize, adds: usize) -> u64 {
         (0..workflows).for_each(|number| _ = cluster.send(&format!("buy key{round}-{number} 1")));
         let added = Vec::from_iter((0..adds).map(|number| cluster.send(&format!("add other{number} x"))));
         cluster.wait(10 * MILLISECOND);
-        added.into_iter().for_each(|add| assert_eq!(cluster.answer_so_far(add).as_deref(), Some("200 Done")));
+        added.into_iter().for_each(|add| assert_eq!(cluster.answer_so_far(add).as_deref(), Some("Done")));
     }
     cluster.figure(leader, "workflows")
 }
