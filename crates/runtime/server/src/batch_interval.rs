@@ -64,9 +64,10 @@ impl BatchInterval {
         self.period
     }
 
-    /// The least time between two Raft entries. It is longer than the sync interval, so an entry is synced at once.
-    pub fn between_proposals(&self) -> Micros {
-        3 * self.period
+    /// The least time between two Raft entries. On a role's own nodes each entry causes packets and a sync, so this is
+    /// long, and an entry is then synced at once. Nodes that roles share have those in every interval anyway.
+    pub fn between_proposals(&self, is_shared: bool) -> Micros {
+        if is_shared { self.period } else { 3 * self.period }
     }
 
     /// Records an iteration that `began` and is over `now`, and returns the earliest start of the next.

@@ -4,7 +4,6 @@
 //! later. So a node that is short of time tells its callers to keep new workflows back, unless these have had no more than
 //! their share. They then wait where they can still be refused for nothing.
 
-use crate::env::Env;
 use crate::{MILLISECOND, Micros, SECOND, Time};
 
 /// The share of workflows, as a leaky bucket: one in each millisecond, and one more for every 32 messages from clients.
@@ -31,16 +30,11 @@ impl Precedence {
         *self = Precedence { ahead: (self.ahead(now) + PER_WORKFLOW).min(MOST_AHEAD), admitted_at: now };
     }
 
+    pub fn are_workflows_ahead(&self, now: Time) -> bool {
+        self.ahead(now) > BURST
+    }
+
     fn ahead(&self, now: Time) -> Micros {
         self.ahead.saturating_sub(now.since(self.admitted_at))
-    }
-}
-
-impl Env {
-    pub fn must_workflows_give_way(&self) -> bool {
-        let own = || self.shard_and_index(self.config.node);
-        self.grant.is_short_of_time(self.host_delay)
-            && self.precedence.ahead(self.now) > BURST
-            && own().is_some_and(|(shard, _)| self.config.layout.roles_in(shard.tier).count() > 1)
     }
 }
