@@ -30,7 +30,7 @@ These runs are shorter and smaller than the workload's, so they compare the plac
 
 Storage costs a third less, and the whole a fifth less. Gateways are now half of the cost, and tiers do nothing for them.
 
-## Why it is not the default
+## Why it was not the default at first
 Adds must go on whatever becomes of checkout. On shared nodes, an overload of workflows takes the core that serves adds, and a panic in a flow
 takes the carts down with the leader. Nothing yet serves lattices first, caps the leaders' time, or parks a flow that panics.
 
@@ -43,5 +43,29 @@ The conformance suite passes on `up --combine`, and `verify/check` has runs with
 - The first audit of a combined cluster crashed in the audit's own code, which listed a shard once for each of its roles.
 - A role named `Std` or `BecalmServer` broke the build of `all-roles`, because each role became a module of that name.
 
+## Making it the default
+**Panics.** A flow that panics is parked like one whose version is missing, and a leader that panics is deposed. Both are rebuilt from the group's state, and
+change it only by whole entries. A panic in Raft, in a lattice, in a rule or in a front's request still ends the process.
+
+**Overload.** New workflows have a share of a shared node, which binds only while that node is short of time (`flow_control/precedence.rs`).
+- Credits by class were rejected on paper. A workflow gives its credit back at admission, so even the least grant admits tens of thousands a second.
+- Serving lattices first within an iteration was rejected too: nothing leaves before the iteration ends, so only its length matters. The run queue already caps the program's work.
+- Telling only the gateways, by the header, failed. They released their backlog whenever the flag cleared, and 4,100 of a scripted flood of 5,000 were admitted. The leader now holds workflows back itself.
+
+**Groups and pace.** These are single runs of 5 s at 40,000/s with 100,000 carts, on 8 cores that builds were also using, so they show only a direction. All had link-time optimisation.
+
+| | Storage, µs a request | Gateways | Add's median, ms | Checkout's |
+| --- | --- | --- | --- | --- |
+| Separate, 4 gateways | 58.7 | 27.2 | 6.1 | 18.7 |
+| Combined, 5 gateways, one group | 41.7 | 30.1 | 4.8 | 15.7 |
+| The same with three groups (two runs) | 37.7, 40.9 | 29.1, 29.3 | 5.2, 5.2 | 24.8, 24.7 |
+| The same with a batch interval of 2 ms at storage nodes | 30.0 | 29.7 | 7.1 | 38.1 |
+
+The longer interval saves a fifth of the storage nodes' CPU and makes every route slower, so it was not kept. At this rate the log's thread is a quarter of a storage node's CPU.
+Three groups were kept so that no one thread limits workflows. To win back their latency, a shared node proposes in every interval, and not in every third.
+
+**Link-time optimisation** took 97 s and 7 minutes of CPU for each edit of Quillmart, since each of five binaries optimises the whole runtime again. A prototype had gained 6% by it and
+one codegen unit together. So it is left to a variable, and only the runtime's crates, which are compiled once, have one codegen unit. What that gains alone was not measured.
+
 ## Not tried
-A leader on every node by default, HTTP on the shared nodes, more than one shard on eight cores, and link-time optimisation. `becalm explain` does not show tiers.
+HTTP on the shared nodes, more than one shard on eight cores, and any number of cores but eight. `becalm explain` does not show tiers.
