@@ -1,82 +1,54 @@
 //! External calls, made over pooled HTTP and HTTPS connections, on a thread of their own. The node decides how
 //! many there may be.
 
-mod backlog;
+mod budget;
 mod certificates;
-mod connection;
-mod connector;
-mod pace;
+mod client;
+mod inbox;
 #[cfg(test)]
 mod pool_tests;
+mod request;
 mod resolver;
-mod responses;
+mod response;
+mod stream;
 
-use std::collections::HashMap;
 use std::error::Error;
 use std::io;
 use std::net::IpAddr;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use becalm_node::{Call, CallId, CallResponse, Time};
-use http_body_util::Full;
-use hyper::body::Bytes;
-use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, USER_AGENT};
-use hyper_rustls::HttpsConnectorBuilder;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
-use tokio::runtime::Handle;
-use tokio::sync::{oneshot, watch};
+use becalm_node::{Call, CallId, Time};
+use mio::{Poll, Token, Waker};
 
 use crate::mailbox::{Mailbox, Report};
 use crate::os;
-use backlog::Backlog;
 use certificates::Verifier;
-use connection::{Connections, Lease};
-use connector::{Abrupt, CALL, TiedToCall};
-use resolver::Resolver;
-use responses::Responses;
+use client::Client;
+use inbox::Inbox;
+use request::Request;
 
 const TIME_LIMIT: Duration = Duration::from_micros(becalm_node::ATTEMPT_LIMIT);
-const CONNECT_LIMIT: Duration = Duration::from_secs(3);
-const IDLE_LIMIT: Duration = Duration::from_secs(30);
-/// A connection keeps the buffer that its longest response has needed, up to this size. A response's head must fit in it.
-const READ_BUFFER: usize = 32 << 10;
-/// A header takes about 100 bytes once it is parsed, however short it is, so their number has a limit too.
-const MAX_HEADERS: usize = READ_BUFFER / 32;
 
-type Client = hyper_util::client::legacy::Client<TiedToCall, Full<Bytes>>;
 /// The headers to look for in a response, as `name: value`.
 type Headers = &'static [&'static str];
 type Failure = Box<dyn Error + Send + Sync>;
 
 pub struct Calls {
-    /// The runtime of the calling thread. The first call starts it, because most nodes never make one.
-    runtime: Option<Handle>,
+    /// The way to the calling thread. The first call starts that, because most nodes never make one.
+    inbox: Option<Arc<Inbox>>,
+    has_room: bool,
     created: Instant,
-    verifier: Arc<Verifier>,
-    shared: Arc<CallsState>,
+    settings: Settings,
 }
 
-struct CallsState {
-    /// The client for services on loopback. It connects from the node's own address if that is on loopback too.
-    local: Client,
-    remote: Client,
-    /// A way to abandon each call that is in flight, which is to drop it.
-    in_flight: Mutex<HashMap<CallId, oneshot::Sender<()>>>,
-    backlog: Backlog<Unbegun>,
-    responses: Responses,
+#[derive(Clone)]
+struct Settings {
+    own_ip: IpAddr,
+    max_calls: usize,
     mailbox: Mailbox,
-    last_warning: Mutex<Option<Instant>>,
-}
-
-/// A call that waits for the calling thread.
-struct Unbegun {
-    id: CallId,
-    key: String,
-    call: Call,
-    headers: Headers,
-    abandoned: oneshot::Receiver<()>,
+    verifier: Arc<Verifier>,
+    resolver: resolver::Resolver,
 }
 
 impl Calls {
@@ -85,121 +57,48 @@ impl Calls {
     }
 
     fn with_verifier(own_ip: IpAddr, max_calls: usize, mailbox: Mailbox, verifier: Arc<Verifier>) -> Calls {
-        let connections = Connections::new(max_calls);
-        let shared = CallsState {
-            local: client(own_ip.is_loopback().then_some(own_ip), &verifier, connections.clone()),
-            remote: client(None, &verifier, connections),
-            in_flight: Mutex::default(),
-            backlog: Backlog::default(),
-            responses: Responses::new(max_calls),
-            mailbox,
-            last_warning: Mutex::new(None),
-        };
-        Calls { runtime: None, created: Instant::now(), verifier, shared: Arc::new(shared) }
+        let settings = Settings { own_ip, max_calls, mailbox, verifier, resolver: resolver::SYSTEM };
+        Calls { inbox: None, has_room: true, created: Instant::now(), settings }
     }
 
     /// Gives the time by the shard's clocks, at which services' certificates are checked if this machine's clock is wrong.
     pub fn set_shard_time(&self, time: Time) {
-        self.verifier.set_shard_time(time);
+        self.settings.verifier.set_shard_time(time);
     }
 
     pub fn start(&mut self, id: CallId, key: String, call: Call, headers: Headers) -> io::Result<()> {
         self.start_at(Time(self.created.elapsed().as_micros() as u64), id, key, call, headers)
     }
 
-    fn start_at(&mut self, now: Time, id: CallId, key: String, call: Call, headers: Headers) -> io::Result<()> {
-        let runtime = match &self.runtime {
-            Some(runtime) => runtime,
-            None => self.runtime.insert(start_runtime()?),
-        };
-        let (shared, (keep, abandoned)) = (self.shared.clone(), oneshot::channel());
-        shared.in_flight().insert(id, keep);
-        shared.backlog.push(now, Unbegun { id, key, call, headers, abandoned });
-        // Tasks begin in order, so each makes whichever call is next by then.
-        runtime.spawn(async move {
-            let Unbegun { id, key, call, headers, abandoned } =
-                shared.backlog.pop().expect("there is a call for each task");
-            let report = tokio::select! {
-                outcome = tokio::time::timeout(TIME_LIMIT, shared.exchange(key, call, headers)) => {
-                    let outcome = outcome.unwrap_or_else(|elapsed| Err(elapsed.into()));
-                    Report::Called(id, outcome.inspect_err(|failure| shared.warn(&**failure)).ok())
-                }
-                _ = abandoned => Report::Called(id, None),
-            };
-            shared.in_flight().remove(&id);
-            shared.mailbox.post(report);
-        });
+    fn start_at(&mut self, now: Time, id: CallId, key: String, call: Call, wanted: Headers) -> io::Result<()> {
+        if self.inbox.is_none() {
+            let client = self.open_client()?;
+            os::spawn("calls", move || client.run())?;
+        }
+        self.inbox.as_ref().expect("it is open").push(now, id, Request { idempotency_key: key, call, wanted });
         Ok(())
     }
 
+    fn open_client(&mut self) -> io::Result<Client> {
+        let poll = Poll::new()?;
+        let inbox = Arc::new(Inbox::new(Waker::new(poll.registry(), Token(usize::MAX))?));
+        inbox.renew_allowance(self.has_room);
+        self.inbox = Some(inbox.clone());
+        Ok(Client::new(self.settings.clone(), poll, inbox))
+    }
+
     /// Says, once in each iteration, whether the node has room for more long responses.
-    pub fn renew_allowance(&self, has_room: bool) {
-        self.shared.responses.pace.renew(has_room);
+    pub fn renew_allowance(&mut self, has_room: bool) {
+        self.has_room = has_room;
+        self.inbox.iter().for_each(|inbox| inbox.renew_allowance(has_room));
     }
 
     /// Ends a call at once, as if it had reached its time limit.
     pub fn abandon(&self, id: CallId) {
-        self.shared.in_flight().remove(&id);
-    }
-}
-
-impl CallsState {
-    fn in_flight(&self) -> MutexGuard<'_, HashMap<CallId, oneshot::Sender<()>>> {
-        self.in_flight.lock().expect("no holder panics")
-    }
-
-    async fn exchange(&self, key: String, call: Call, headers: Headers) -> Result<CallResponse, Failure> {
-        let mut request = hyper::Request::builder()
-            .method(call.method)
-            .uri(call.url)
-            .header(USER_AGENT, "becalm")
-            .header(CONTENT_TYPE, call.content_type)
-            // The library would leave this out for an empty body, and some services then answer 411.
-            .header(CONTENT_LENGTH, call.body.len())
-            .header("idempotency-key", key);
-        if let Some(token) = call.bearer {
-            request = request.header(AUTHORIZATION, format!("Bearer {token}"));
-        }
-        let request = request.body(Full::from(call.body.0))?;
-        if has_a_bad_port(request.uri()) {
-            return Err("the address has a port that is not a number from 0 to 65535".into());
-        }
-        let (_in_progress, progress) = watch::channel(());
-        let is_local = request.uri().host().is_some_and(|host| host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()));
-        let client = if is_local { &self.local } else { &self.remote };
-        let (response, _lease) = loop {
-            let mut request = request.clone();
-            let lease = Lease::of(&mut request);
-            match CALL.scope(progress.clone(), client.request(request)).await {
-                Err(_) if lease.was_cut() => {}
-                response => break (response?, lease),
-            }
-        };
-        let headers = headers.iter().copied().filter(|line| has_header(response.headers(), line)).collect();
-        let status = response.status().as_u16();
-        Ok(CallResponse { status, headers, body: self.responses.receive(call.service, response).await? })
-    }
-
-    /// Logs a failed call, at most once every few seconds. The URL is left out, because it may hold a secret.
-    fn warn(&self, failure: &(dyn Error + 'static)) {
-        let mut last = self.last_warning.lock().expect("no holder panics");
-        if last.is_none_or(|last| last.elapsed() > Duration::from_secs(5)) {
-            *last = Some(Instant::now());
-            let cause = std::iter::successors(Some(failure), |&error| error.source()).last().unwrap_or(failure);
-            tracing::warn!(%cause, "an external call got no answer");
+        if self.inbox.as_ref().is_some_and(|inbox| inbox.abandon(id)) {
+            self.settings.mailbox.post(Report::Called(id, None));
         }
     }
-}
-
-fn has_header(headers: &hyper::HeaderMap, line: &str) -> bool {
-    let (name, value) = line.split_once(": ").expect("the compiler has checked it");
-    headers.get_all(name).iter().any(|given| given.as_bytes().trim_ascii().eq_ignore_ascii_case(value.as_bytes()))
-}
-
-/// The HTTP library takes such a port for none, and would send the call and its secret to the scheme's usual one.
-fn has_a_bad_port(uri: &hyper::Uri) -> bool {
-    let after_host = uri.authority().and_then(|it| it.as_str().rsplit('@').next()?.strip_prefix(it.host()));
-    after_host.is_some_and(|it| it.len() > 1) && uri.port().is_none()
 }
 
 /// The most calls that this machine has ports for. Linux looks through all of its even ports before it tries an odd one,
@@ -212,38 +111,17 @@ pub fn most_calls() -> usize {
     }
 }
 
-fn start_runtime() -> io::Result<Handle> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let handle = runtime.handle().clone();
-    os::spawn("calls", move || runtime.block_on(std::future::pending()))?;
-    Ok(handle)
-}
-
-fn client(from: Option<IpAddr>, verifier: &Arc<Verifier>, connections: Arc<Connections>) -> Client {
-    let mut tcp = HttpConnector::new_with_resolver(Resolver::new());
-    tcp.enforce_http(false);
-    tcp.set_nodelay(true);
-    tcp.set_connect_timeout(Some(CONNECT_LIMIT));
-    tcp.set_local_address(from);
-    let connector = HttpsConnectorBuilder::new()
-        .with_tls_config(verifier.client_config())
-        .https_or_http()
-        .enable_http1()
-        .wrap_connector(Abrupt(tcp, connections));
-    let mut builder = hyper_util::client::legacy::Client::builder(TokioExecutor::new());
-    builder.http1_max_buf_size(READ_BUFFER).http1_max_headers(MAX_HEADERS);
-    builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_LIMIT).build(TiedToCall(connector))
-}
-
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader, Read, Write};
     use std::net::TcpListener;
     use std::sync::mpsc::Receiver;
 
+    use becalm_node::CallResponse;
     use socket2::{Domain, Socket, Type};
 
-    use super::responses::MAX_RESPONSE;
+    use super::request::has_a_bad_port;
+    use super::response::MAX_RESPONSE;
     use super::*;
 
     fn calls() -> (Calls, Receiver<Report>) {
@@ -265,24 +143,38 @@ mod tests {
     #[test]
     fn a_call_that_is_never_answered_is_reported_at_its_time_limit() {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
+        let mut client = calls.open_client().unwrap();
         calls.start(7, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap())), &[]).unwrap();
+        client.turn();
         let (mut service, _) = listener.accept().unwrap();
+        client.turn();
         service.read_exact(&mut [0; 4]).unwrap();
-        // A paused clock jumps to the next timer, so the test does not wait for the limit.
-        calls.runtime.as_ref().unwrap().spawn(async { tokio::time::pause() });
-        assert_eq!(reports.recv_timeout(2 * TIME_LIMIT), Ok(Report::Called(7, None)));
+        client.sweep(calls.created + TIME_LIMIT - Duration::from_millis(1));
+        assert!(reports.try_recv().is_err());
+        client.sweep(Instant::now() + TIME_LIMIT);
+        assert_eq!(reports.try_recv(), Ok(Report::Called(7, None)));
+    }
+
+    #[test]
+    fn a_secret_with_a_line_break_is_not_sent() {
+        let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
+        let call = call_to(format!("http://{}/", listener.local_addr().unwrap()));
+        calls.start(7, "key".into(), Call { bearer: Some("a\r\nb: c".into()), ..call }, &[]).unwrap();
+        assert_eq!(reports.recv(), Ok(Report::Called(7, None)));
+        listener.set_nonblocking(true).unwrap();
+        assert!(listener.accept().is_err());
     }
 
     /// The order in which a thread that was busy makes the calls that came at these milliseconds. Each fails at once.
     fn order_of(arrivals: &[CallId]) -> Vec<CallId> {
-        let ((mut calls, reports), (go_on, held)) = (calls(), std::sync::mpsc::channel::<()>());
-        calls.runtime.insert(start_runtime().unwrap()).spawn(async move { held.recv() });
+        let (mut calls, reports) = calls();
+        let mut client = calls.open_client().unwrap();
         for &at in arrivals {
             calls
                 .start_at(Time(at * becalm_node::MILLISECOND), at, "key".into(), call_to("no URL".into()), &[])
                 .unwrap();
         }
-        drop(go_on);
+        client.turn();
         let id = |report| if let Report::Called(id, _) = report { id } else { panic!("{report:?}") };
         reports.iter().take(arrivals.len()).map(id).collect()
     }
@@ -477,13 +369,13 @@ mod tests {
     #[test]
     fn an_abandoned_call_keeps_no_port() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let uri = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
+        let (mut calls, _reports) = calls();
         // An address of its own, since other connections may share a port of the usual one.
-        let client = client(Some([127, 255, 254, 1].into()), &Verifier::for_public_services(), Connections::new(1));
-        let call = start_runtime().unwrap().spawn(client.get(uri));
+        calls.settings.own_ip = [127, 255, 254, 1].into();
+        calls.start(7, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap())), &[]).unwrap();
         let (mut service, port) = listener.accept().unwrap();
         service.read_exact(&mut [0; 3]).unwrap();
-        call.abort();
+        calls.abandon(7);
         let is_free = || Socket::new(Domain::IPV4, Type::STREAM, None).unwrap().bind(&port.into()).is_ok();
         assert!((0..2000).inspect(|_| std::thread::sleep(Duration::from_millis(10))).any(|_| is_free()));
     }

@@ -4,10 +4,11 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc::Receiver;
 
+use becalm_node::CallResponse;
 use rcgen::{CertificateParams, KeyPair};
 use rustls::{RootCertStore, ServerConfig, ServerConnection, StreamOwned};
 
-use super::responses::MAX_RESPONSE;
+use super::response::MAX_RESPONSE;
 use super::tests::call_to;
 use super::*;
 
@@ -69,7 +70,7 @@ fn a_handshake_that_hangs_ends_with_the_call_that_began_it() {
 #[test]
 fn a_connection_keeps_no_memory_for_a_long_response_that_it_has_had() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let uri: hyper::Uri = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
     let service = std::thread::spawn(move || {
         let (mut stream, _) = listener.accept().unwrap();
         let head = format!("HTTP/1.1 200 \r\nContent-Length: {MAX_RESPONSE}\r\n\r\n");
@@ -79,19 +80,16 @@ fn a_connection_keeps_no_memory_for_a_long_response_that_it_has_had() {
         }
         stream
     });
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let client = client(None, &Verifier::for_public_services(), Connections::new(1));
-    for _ in 0..3 {
-        runtime.block_on(async {
-            let response = client.get(uri.clone()).await.unwrap();
-            Responses::new(100).receive("test", response).await.unwrap();
-            // The connection goes back to the pool in a task of its own.
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        });
+    let (mut calls, reports) = calls(100, Verifier::for_public_services());
+    let (unused, mut client) = (calls.open_client().unwrap(), calls.open_client().unwrap());
+    for id in 0..3 {
+        calls.start(id, "key".into(), call_to(url.clone()), &[]).unwrap();
+        let report = std::iter::repeat_with(|| client.turn()).find_map(|()| reports.try_recv().ok());
+        assert!(matches!(report, Some(Report::Called(_, Some(_)))));
     }
     let _open = service.join().unwrap();
-    let idle_runtime = crate::allocator::weigh(tokio::runtime::Builder::new_current_thread().enable_all().build());
-    let kept = crate::allocator::weigh(runtime) - idle_runtime;
+    drop(calls.inbox.take());
+    let kept = crate::allocator::weigh(client) - crate::allocator::weigh(unused);
     assert!(kept < MAX_RESPONSE / 3, "the connection has {kept} bytes");
 }
 
@@ -149,4 +147,69 @@ fn calls_at_the_limit_are_all_answered_while_connections_are_cut() {
         assert!(matches!(reports.recv(), Ok(Report::Called(_, Some(_)))), "a call to a healthy service got no answer");
         start(id);
     }
+}
+
+#[test]
+fn a_name_whose_lookups_hang_keeps_no_other_waiting() {
+    static LOOKUPS: std::sync::Mutex<usize> = std::sync::Mutex::new(0);
+    let ((mut calls, reports), outage) = (calls(2000, Verifier::for_public_services()), LOOKUPS.lock().unwrap());
+    calls.settings.resolver = |name, port| match name {
+        "hanging" => {
+            *LOOKUPS.lock().unwrap() += 1;
+            Err(ErrorKind::TimedOut.into())
+        }
+        _ => Ok(vec![([127, 0, 0, 1], port).into()]),
+    };
+    (0..1000).for_each(|id| calls.start_at(Time(0), id, "key".into(), call_to("http://hanging/".into()), &[]).unwrap());
+    let healthy = call_to(prompt_service().replace("127.0.0.1", "healthy"));
+    calls.start_at(Time(0), 1000, "key".into(), healthy, &[]).unwrap();
+    assert!(matches!(reports.recv(), Ok(Report::Called(1000, Some(_)))), "it was kept waiting");
+    drop(outage);
+    assert!(reports.iter().take(1000).all(|report| matches!(report, Report::Called(_, None))));
+    calls.start(1001, "key".into(), call_to("http://hanging/".into()), &[]).unwrap();
+    assert_eq!(reports.recv(), Ok(Report::Called(1001, None)));
+    assert_eq!(*LOOKUPS.lock().unwrap(), 2, "calls share a lookup that is under way, and none that has ended");
+}
+
+#[test]
+fn a_call_goes_on_to_a_hosts_next_address_if_one_refuses_or_is_silent() {
+    static ADDRESSES: std::sync::OnceLock<Vec<std::net::SocketAddr>> = std::sync::OnceLock::new();
+    let sockets = [(); 3].map(|()| socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap());
+    sockets.iter().for_each(|it| it.bind(&std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap());
+    let addresses =
+        ADDRESSES.get_or_init(|| sockets.iter().flat_map(|it| it.local_addr().unwrap().as_socket()).collect());
+    let [_refusing, silent, working] = sockets;
+    silent.listen(0).unwrap();
+    let _filling_its_queue = TcpStream::connect(addresses[1]).unwrap();
+    working.listen(1).unwrap();
+    let (mut calls, reports) = calls(1, Verifier::for_public_services());
+    calls.settings.resolver = |_, _| Ok(ADDRESSES.get().unwrap().clone());
+    calls.start(1, "key".into(), call_to("http://service/".into()), &[]).unwrap();
+    let mut stream = working.accept().unwrap().0;
+    read_request(&mut stream);
+    stream.write_all(ANSWER).unwrap();
+    assert!(matches!(reports.recv(), Ok(Report::Called(1, Some(_)))));
+}
+
+#[test]
+fn a_call_avoids_a_connection_that_was_closed_while_idle_but_is_never_sent_twice() {
+    let (listener, (mut calls, reports)) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), calls(8, Verifier::for_public_services()));
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    let mut answer_on_a_new_connection = |id| {
+        calls.start(id, "key".into(), call_to(url.clone()), &[]).unwrap();
+        let (mut stream, _) = listener.accept().unwrap();
+        read_request(&mut stream);
+        stream.write_all(ANSWER).unwrap();
+        assert!(matches!(reports.recv(), Ok(Report::Called(_, Some(_)))));
+        stream
+    };
+    answer_on_a_new_connection(1).shutdown(std::net::Shutdown::Both).unwrap();
+    let mut kept = answer_on_a_new_connection(2);
+    calls.start(3, "key".into(), call_to(url), &[]).unwrap();
+    read_request(&mut kept);
+    drop(kept);
+    assert_eq!(reports.recv(), Ok(Report::Called(3, None)));
+    listener.set_nonblocking(true).unwrap();
+    assert!(listener.accept().is_err());
 }

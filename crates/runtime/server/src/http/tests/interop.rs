@@ -4,7 +4,7 @@ use super::http2::rig;
 use super::*;
 
 /// Returns the status and the body of the response.
-async fn echo(client: h2::client::SendRequest<hyper::body::Bytes>, target: String, body: String) -> (u16, Vec<u8>) {
+async fn echo(client: h2::client::SendRequest<bytes::Bytes>, target: String, body: String) -> (u16, Vec<u8>) {
     let request = http::Request::post(format!("http://localhost{target}")).header("x-target", &target).body(());
     let (response, mut upload) = client.ready().await.unwrap().send_request(request.unwrap(), false).unwrap();
     upload.send_data(body.into(), true).unwrap();

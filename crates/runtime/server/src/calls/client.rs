@@ -1,0 +1,289 @@
+//! The calling thread's loop, which takes each call from its beginning to its one report.
+//!
+//! A call is written to one connection, once. Whatever goes wrong after that is reported as no response, and only the
+//! node tries again, so the node knows of every attempt that a service may have received.
+
+mod pool;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use becalm_node::CallId;
+use http::Uri;
+use mio::{Events, Poll};
+use rustls::ClientConfig;
+use slab::Slab;
+
+use super::budget::Budget;
+use super::inbox::Inbox;
+use super::request::{Origin, Request};
+use super::response::Reader;
+use super::{Failure, Settings, TIME_LIMIT};
+use crate::mailbox::Report;
+use pool::{Connection, Pool, Usage};
+
+/// The most calls that are begun before responses are looked for again.
+const BEGUN_IN_A_TURN: usize = 128;
+/// The size of a read until a response has had its turn, which bounds what it holds while it waits in line.
+const SHORT_READ: usize = 8 << 10;
+const LONG_READ: usize = 256 << 10;
+/// Time limits are checked at most this often, since that looks at every call and connection.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
+/// Waking costs about as much as a call. So with this many in flight, turns begin no more often than [`BUSY_TURN`].
+const MANY_CALLS: usize = 256;
+const BUSY_TURN: Duration = Duration::from_millis(1);
+
+pub struct Client {
+    settings: Settings,
+    tls: Arc<ClientConfig>,
+    inbox: Arc<Inbox>,
+    poll: Poll,
+    events: Events,
+    attempts: BTreeMap<CallId, Box<Attempt>>,
+    connections: Slab<Connection>,
+    pools: Vec<Pool>,
+    /// The connections that may have something to read or write.
+    ready: Vec<usize>,
+    /// The long responses that wait for the node to have room, by their calls' deadlines.
+    line: BTreeSet<(Instant, CallId)>,
+    budget: Budget,
+    read_buffer: Vec<u8>,
+    write_buffer: Vec<u8>,
+    /// When this turn began.
+    now: Instant,
+    next_sweep: Option<Instant>,
+    has_backlog: bool,
+    last_warning: Option<Instant>,
+}
+
+struct Attempt {
+    service: &'static str,
+    deadline: Instant,
+    pool: usize,
+    unsent: Option<(Request, Uri)>,
+    /// The connection that is being made for it. It takes another, if that is free sooner.
+    dialed: Option<usize>,
+    carrier: Option<usize>,
+    reader: Reader,
+    has_had_turn: bool,
+    /// Its bytes in the budget.
+    counted: usize,
+}
+
+impl Attempt {
+    fn is_in_line(&self) -> bool {
+        self.reader.is_long() && !self.has_had_turn
+    }
+}
+
+impl Client {
+    pub(super) fn new(settings: Settings, poll: Poll, inbox: Arc<Inbox>) -> Client {
+        Client {
+            tls: Arc::new(settings.verifier.client_config()),
+            budget: Budget::new(settings.max_calls),
+            settings,
+            inbox,
+            poll,
+            events: Events::with_capacity(1024),
+            attempts: BTreeMap::new(),
+            connections: Slab::new(),
+            pools: Vec::new(),
+            ready: Vec::new(),
+            line: BTreeSet::new(),
+            read_buffer: vec![0; LONG_READ],
+            write_buffer: Vec::new(),
+            now: Instant::now(),
+            next_sweep: None,
+            has_backlog: false,
+            last_warning: None,
+        }
+    }
+
+    pub fn run(mut self) {
+        loop {
+            self.turn();
+            if self.attempts.len() >= MANY_CALLS && !self.has_work() {
+                std::thread::sleep(BUSY_TURN.saturating_sub(self.now.elapsed()));
+            }
+        }
+    }
+
+    fn has_work(&self) -> bool {
+        self.has_backlog || !self.ready.is_empty() || self.line_can_move()
+    }
+
+    fn line_can_move(&self) -> bool {
+        !self.line.is_empty() && self.inbox.has_allowance()
+    }
+
+    /// Waits until there is something to do, and does a bounded amount of it.
+    pub fn turn(&mut self) {
+        let until_sweep = self.next_sweep.map(|at| at.saturating_duration_since(Instant::now()));
+        let wait = if self.has_work() { Some(Duration::ZERO) } else { until_sweep };
+        if let Err(error) = self.poll.poll(&mut self.events, wait) {
+            assert_eq!(error.kind(), std::io::ErrorKind::Interrupted, "cannot poll: {error}");
+        }
+        self.now = Instant::now();
+        for event in &self.events {
+            if let Some(connection) = self.connections.get_mut(event.token().0) {
+                connection.stream.socket.handle_event(event);
+                self.ready.push(event.token().0);
+            }
+        }
+        let news = self.inbox.take_news();
+        news.abandoned.into_iter().for_each(|id| self.give_up(id));
+        news.lookups.into_iter().for_each(|lookup| self.handle_lookup(lookup));
+        // One begins in each turn. If all began at once, they would exceed the budget for those that have come in part.
+        if self.line_can_move() {
+            let (_, id) = self.line.pop_first().expect("the line is not empty");
+            let attempt = self.attempts.get_mut(&id).expect("a call leaves the line when it ends");
+            attempt.has_had_turn = true;
+            self.ready.extend(attempt.carrier);
+        }
+        let mut ready = std::mem::take(&mut self.ready);
+        ready.sort_unstable();
+        ready.dedup();
+        ready.into_iter().for_each(|index| self.serve(index));
+        if self.next_sweep.is_some_and(|at| at <= self.now) {
+            self.sweep(self.now);
+        }
+        self.has_backlog = (0..BEGUN_IN_A_TURN).all(|_| self.begin_next());
+    }
+
+    /// Returns whether there was a call to begin.
+    fn begin_next(&mut self) -> bool {
+        let Some((id, request)) = self.inbox.pop() else { return false };
+        match self.attempt(request) {
+            Ok(attempt) => {
+                self.sweep_by(attempt.deadline);
+                assert!(self.attempts.insert(id, attempt).is_none(), "two calls have one id");
+                self.find_connection(id).unwrap_or_else(|failure| self.fail(id, failure));
+            }
+            Err(failure) => {
+                self.warn(&failure);
+                self.settings.mailbox.post(Report::Called(id, None));
+            }
+        }
+        true
+    }
+
+    fn attempt(&mut self, mut request: Request) -> Result<Box<Attempt>, Failure> {
+        request.check_headers()?;
+        let uri = Uri::try_from(std::mem::take(&mut request.call.url))?;
+        Ok(Box::new(Attempt {
+            service: request.call.service,
+            deadline: self.now + TIME_LIMIT,
+            pool: self.pool_for(Origin::of(&uri)?),
+            reader: Reader::new(request.wanted),
+            unsent: Some((request, uri)),
+            dialed: None,
+            carrier: None,
+            has_had_turn: false,
+            counted: 0,
+        }))
+    }
+
+    fn send(&mut self, id: CallId, index: usize) {
+        let (attempt, connection) = (self.attempts.get_mut(&id).expect("it is waiting"), &mut self.connections[index]);
+        let (request, uri) = attempt.unsent.take().expect("a call is sent only once");
+        assert_eq!(attempt.pool, connection.pool, "a call goes only to its own origin");
+        (attempt.carrier, connection.usage) = (Some(index), Usage::Carrying(id));
+        request.encode(&uri, &mut self.write_buffer);
+        let sent = connection.stream.send(&self.write_buffer);
+        self.write_buffer.clear();
+        self.write_buffer.shrink_to(LONG_READ);
+        sent.unwrap_or_else(|error| self.fail(id, error.into()));
+    }
+
+    fn serve(&mut self, index: usize) {
+        match self.connections.get(index).map(|connection| &connection.usage) {
+            None => {}
+            Some(&Usage::Carrying(id)) => self.receive(id, index).unwrap_or_else(|failure| self.fail(id, failure)),
+            Some(_) => self.serve_unused(index),
+        }
+    }
+
+    fn receive(&mut self, id: CallId, index: usize) -> Result<(), Failure> {
+        let attempt = self.attempts.get_mut(&id).expect("a connection is released when its call ends");
+        let stream = &mut self.connections[index].stream;
+        if !attempt.is_in_line() && !attempt.reader.is_whole() {
+            let buffer = &mut self.read_buffer[..if attempt.has_had_turn { LONG_READ } else { SHORT_READ }];
+            if stream.receive(buffer, |bytes| attempt.reader.read(bytes))? {
+                attempt.reader.read_end()?;
+            }
+        }
+        // A service may answer without reading all of the request. If it has gone without answering, a read will say so.
+        let is_sent = stream.socket.flush().unwrap_or(false);
+        if attempt.is_in_line() {
+            // Its start does not count while it waits, or those in line would use up the budget.
+            self.budget.hold(attempt.service, &mut attempt.counted, 0);
+            self.line.insert((attempt.deadline, id));
+        } else if attempt.reader.is_whole() {
+            let reusable = attempt.carrier.take_if(|_| is_sent && attempt.reader.leaves_connection_usable());
+            self.finish(id);
+            reusable.into_iter().for_each(|index| self.release(index));
+        } else if !self.budget.hold(attempt.service, &mut attempt.counted, attempt.reader.body_length()) {
+            return Err("too many long responses are coming at once".into());
+        } else if stream.socket.is_readable() {
+            self.ready.push(index);
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, id: CallId) {
+        let reader = self.remove(id).expect("it is in flight");
+        if reader.is_long() {
+            self.inbox.spend(reader.body_length());
+        }
+        let response = reader.finish().inspect_err(|failure| self.warn(failure)).ok();
+        self.settings.mailbox.post(Report::Called(id, response));
+    }
+
+    fn fail(&mut self, id: CallId, failure: Failure) {
+        self.warn(&failure);
+        self.give_up(id);
+    }
+
+    fn give_up(&mut self, id: CallId) {
+        if self.remove(id).is_some() {
+            self.settings.mailbox.post(Report::Called(id, None));
+        }
+    }
+
+    /// Frees all that a call has. That includes a connection that is still being made for it, since a handshake can hang.
+    fn remove(&mut self, id: CallId) -> Option<Reader> {
+        let mut attempt = self.attempts.remove(&id)?;
+        self.budget.hold(attempt.service, &mut attempt.counted, 0);
+        self.line.remove(&(attempt.deadline, id));
+        self.pools[attempt.pool].forget(id);
+        attempt.dialed.into_iter().chain(attempt.carrier).for_each(|index| _ = self.close(index));
+        Some(attempt.reader)
+    }
+
+    fn sweep_by(&mut self, deadline: Instant) {
+        self.next_sweep = Some(self.next_sweep.map_or(deadline, |next| next.min(deadline)));
+    }
+
+    /// Ends whatever has reached its time limit.
+    pub fn sweep(&mut self, now: Instant) {
+        let late = Vec::from_iter(self.attempts.iter().filter(|(_, it)| it.deadline <= now).map(|(&id, _)| id));
+        late.into_iter().for_each(|id| self.fail(id, "the call has reached its time limit".into()));
+        for index in 0..self.connections.capacity() {
+            if self.connections.get(index).and_then(Connection::deadline).is_some_and(|deadline| deadline <= now) {
+                self.discard(index, "connecting has taken too long".into());
+            }
+        }
+        let of_connections = self.connections.iter().filter_map(|(_, connection)| connection.deadline());
+        let first = self.attempts.values().map(|attempt| attempt.deadline).chain(of_connections).min();
+        self.next_sweep = first.map(|first| first.max(now + SWEEP_INTERVAL));
+    }
+
+    /// Logs a failed call, at most once every few seconds. The URL is left out, because it may hold a secret.
+    fn warn(&mut self, cause: &Failure) {
+        if self.last_warning.is_none_or(|last| last.elapsed() > Duration::from_secs(5)) {
+            self.last_warning = Some(Instant::now());
+            tracing::warn!(%cause, "an external call got no answer");
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! Makes connections, lends them to calls, and keeps them between calls.
+//!
+//! Every call that waits has a lookup or a connection of its own under way, so none depends on another's ending.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use becalm_node::CallId;
+use mio::Token;
+use rustls::ClientConnection;
+
+use super::Client;
+use crate::calls::Failure;
+use crate::calls::request::Origin;
+use crate::calls::resolver::{self, Lookup};
+use crate::calls::stream::Stream;
+
+/// A host's addresses share this time equally, but each has at least a sixth of it.
+const CONNECT_LIMIT: Duration = Duration::from_secs(3);
+const IDLE_LIMIT: Duration = Duration::from_secs(30);
+
+/// The connections to one origin, and the calls that want one.
+pub struct Pool {
+    origin: Origin,
+    /// By when they became idle. The newest is used first, so that those which are not needed reach their limit.
+    idle: BTreeSet<(Instant, usize)>,
+    waiting: BTreeSet<CallId>,
+    is_looking_up: bool,
+    /// Whether the last connection was made by IPv6. A host's addresses of the other family may be out of reach.
+    was_ipv6: Option<bool>,
+}
+
+pub struct Connection {
+    pub stream: Stream,
+    pub pool: usize,
+    pub usage: Usage,
+}
+
+pub enum Usage {
+    Connecting { dial: Dial, deadline: Instant },
+    Handshaking(CallId),
+    Carrying(CallId),
+    Idle { since: Instant },
+}
+
+/// A call's search for an address that takes a connection.
+pub struct Dial {
+    call: CallId,
+    untried: std::vec::IntoIter<SocketAddr>,
+    limit_for_each: Duration,
+}
+
+impl Dial {
+    fn new(call: CallId, addresses: Vec<SocketAddr>) -> Dial {
+        Dial {
+            call,
+            limit_for_each: CONNECT_LIMIT / addresses.len().clamp(1, 6) as u32,
+            untried: addresses.into_iter(),
+        }
+    }
+}
+
+impl Pool {
+    pub fn forget(&mut self, id: CallId) {
+        self.waiting.remove(&id);
+    }
+}
+
+impl Connection {
+    pub fn deadline(&self) -> Option<Instant> {
+        match self.usage {
+            Usage::Connecting { deadline, .. } => Some(deadline),
+            Usage::Idle { since } => Some(since + IDLE_LIMIT),
+            Usage::Handshaking(_) | Usage::Carrying(_) => None,
+        }
+    }
+}
+
+impl Client {
+    pub(super) fn pool_for(&mut self, Origin { has_tls, host, port }: Origin<&str>) -> usize {
+        let is_it = |Pool { origin, .. }: &Pool| (origin.has_tls, origin.port, &*origin.host) == (has_tls, port, host);
+        self.pools.iter().position(is_it).unwrap_or_else(|| {
+            let (origin, idle, waiting) =
+                (Origin { has_tls, host: host.into(), port }, BTreeSet::new(), BTreeSet::new());
+            self.pools.push(Pool { origin, idle, waiting, is_looking_up: false, was_ipv6: None });
+            self.pools.len() - 1
+        })
+    }
+
+    /// Sends a call on an idle connection, or else begins to make one.
+    pub(super) fn find_connection(&mut self, id: CallId) -> Result<(), Failure> {
+        let number = self.attempts[&id].pool;
+        while let Some((_, index)) = self.pools[number].idle.pop_last() {
+            if self.keep_if_open(index) {
+                self.send(id, index);
+                return Ok(());
+            }
+        }
+        let pool = &mut self.pools[number];
+        pool.waiting.insert(id);
+        if let Ok(ip) = pool.origin.host.parse() {
+            let address = SocketAddr::new(ip, pool.origin.port);
+            self.dial(Dial::new(id, vec![address]), None);
+        } else if !pool.is_looking_up {
+            resolver::begin(self.settings.resolver, number, &pool.origin, self.inbox.clone())?;
+            pool.is_looking_up = true;
+        }
+        Ok(())
+    }
+
+    /// Asks the system whether the service has just closed a connection. A call that was written to it would be in doubt.
+    fn keep_if_open(&mut self, index: usize) -> bool {
+        let stream = &mut self.connections[index].stream;
+        stream.socket.assume_readable();
+        let is_open = stream.expect_silence(&mut self.read_buffer).is_ok() && !stream.socket.is_readable();
+        if !is_open {
+            self.close(index);
+        }
+        is_open
+    }
+
+    pub(super) fn handle_lookup(&mut self, Lookup { pool, addresses }: Lookup) {
+        let pool = &mut self.pools[pool];
+        pool.is_looking_up = false;
+        let addresses = addresses.map(|addresses| alternate_families(addresses, pool.was_ipv6));
+        for id in Vec::from_iter(pool.waiting.iter().copied().filter(|id| self.attempts[id].dialed.is_none())) {
+            match &addresses {
+                Ok(addresses) => self.dial(Dial::new(id, addresses.clone()), None),
+                Err(error) => self.fail(id, error.to_string().into()),
+            }
+        }
+    }
+
+    /// Begins to connect to the next address. If none is left, the call ends with the last failure.
+    fn dial(&mut self, mut dial: Dial, mut failure: Option<Failure>) {
+        self.make_room();
+        let attempt = self.attempts.get_mut(&dial.call).expect("it is waiting");
+        // A service that is named by an address on loopback is called from the node's own, if that is on loopback too.
+        let is_local = |ip: &IpAddr| ip.is_loopback() && ip.is_ipv4();
+        let is_to_local = self.pools[attempt.pool].origin.host.parse().is_ok_and(|ip| is_local(&ip));
+        let from = Some(self.settings.own_ip).filter(|ip| is_to_local && is_local(ip));
+        while let Some(to) = dial.untried.next() {
+            match Stream::connect(from, to, self.poll.registry(), Token(self.connections.vacant_key())) {
+                Ok(stream) => {
+                    let deadline = self.now + dial.limit_for_each;
+                    let usage = Usage::Connecting { dial, deadline };
+                    attempt.dialed = Some(self.connections.insert(Connection { stream, pool: attempt.pool, usage }));
+                    return self.sweep_by(deadline);
+                }
+                Err(error) => failure = Some(error.into()),
+            }
+        }
+        self.fail(dial.call, failure.unwrap_or_else(|| "the host has no address".into()));
+    }
+
+    /// The node limits its calls to the files that it can spare, but idle connections have files too, and those to one
+    /// service are of no use to another.
+    fn make_room(&mut self) {
+        while self.connections.len() >= self.settings.max_calls {
+            let Some(&(_, oldest)) = self.pools.iter().filter_map(|pool| pool.idle.first()).min() else { return };
+            self.close(oldest);
+        }
+    }
+
+    /// Attends to a connection that carries no call.
+    pub(super) fn serve_unused(&mut self, index: usize) {
+        self.establish(index).unwrap_or_else(|failure| self.discard(index, failure));
+    }
+
+    fn establish(&mut self, index: usize) -> Result<(), Failure> {
+        let Connection { stream, pool, usage } = &mut self.connections[index];
+        let pool = &mut self.pools[*pool];
+        if let Usage::Connecting { dial, .. } = usage {
+            if !stream.is_connected()? {
+                return Ok(());
+            }
+            pool.was_ipv6 = Some(stream.socket.stream.local_addr()?.is_ipv6());
+            *usage = Usage::Handshaking(dial.call);
+            if pool.origin.has_tls {
+                stream.tls =
+                    Some(ClientConnection::new(self.tls.clone(), pool.origin.host.clone().try_into()?)?.into());
+            }
+        }
+        stream.expect_silence(&mut self.read_buffer)?;
+        if stream.socket.is_readable() {
+            self.ready.push(index);
+        }
+        if let (&mut Usage::Handshaking(id), false) = (usage, stream.is_handshaking()) {
+            self.attempts.get_mut(&id).expect("a handshake ends with its call").dialed = None;
+            if pool.waiting.remove(&id) { self.send(id, index) } else { self.release(index) }
+        }
+        Ok(())
+    }
+
+    /// Gives a connection that has become free to a waiting call, or keeps it for a later one.
+    pub(super) fn release(&mut self, index: usize) {
+        let connection = &mut self.connections[index];
+        let number = connection.pool;
+        if self.pools[number].waiting.is_empty() {
+            connection.usage = Usage::Idle { since: self.now };
+            self.pools[number].idle.insert((self.now, index));
+            self.ready.extend(connection.stream.socket.is_readable().then_some(index));
+            self.sweep_by(self.now + IDLE_LIMIT);
+        } else if self.keep_if_open(index) {
+            let id = self.pools[number].waiting.pop_first().expect("one is waiting");
+            self.send(id, index);
+        }
+    }
+
+    /// Closes a connection that carries no call. A call that was waiting for it tries the next address, or ends.
+    pub(super) fn discard(&mut self, index: usize, failure: Failure) {
+        let dial = match self.close(index) {
+            Usage::Connecting { dial, .. } => dial,
+            Usage::Handshaking(id) => Dial::new(id, Vec::new()),
+            Usage::Idle { .. } => return,
+            Usage::Carrying(_) => unreachable!("such a connection is closed by ending its call"),
+        };
+        let attempt = self.attempts.get_mut(&dial.call).expect("a connection that is being made ends with its call");
+        attempt.dialed = None;
+        if attempt.unsent.is_some() {
+            self.dial(dial, Some(failure));
+        }
+    }
+
+    pub(super) fn close(&mut self, index: usize) -> Usage {
+        let Connection { pool, usage, .. } = self.connections.remove(index);
+        if let Usage::Idle { since } = usage {
+            self.pools[pool].idle.remove(&(since, index));
+        }
+        usage
+    }
+}
+
+/// Puts IPv4 and IPv6 addresses in turn (RFC 8305, section 4), beginning with the family that last worked.
+fn alternate_families(addresses: Vec<SocketAddr>, was_ipv6: Option<bool>) -> Vec<SocketAddr> {
+    let begins_with_ipv6 = was_ipv6.or(addresses.first().map(SocketAddr::is_ipv6));
+    let (first, second): (Vec<_>, Vec<_>) = addresses.iter().partition(|it| Some(it.is_ipv6()) == begins_with_ipv6);
+    (0..addresses.len()).flat_map(|nth| [first.get(nth), second.get(nth)]).flatten().copied().collect()
+}
