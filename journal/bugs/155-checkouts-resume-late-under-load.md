@@ -27,7 +27,7 @@ The stock's leader makes no calls, which is why it was never late.
 **An election took up to 0.2 s more if the next replica in rank was behind.** Its pre-vote was refused, and the other follower then waited for its own, longer timeout. We saw this only in a scripted cluster.
 
 ## Fix
-- Calls wait for their thread in the same kind of queue as all other excess work (`server/src/calls/backlog.rs`). It is served in order, or newest first once its oldest has waited 50 ms. A call that has waited 0.9 s goes before all others, and none is dropped.
+- Calls wait for their thread in the same kind of queue as all other excess work (`server/src/calls/inbox.rs`). It is served in order, or newest first once its oldest has waited 50 ms. A call that has waited 0.9 s goes before all others, and none is dropped.
 - A follower that refuses a pre-vote only because its own log is later takes that as a [hint](../failover.md) that the leader has died. It probes the leader, and stands 30 ms later. No timeout has changed.
 
 ## Test

@@ -10,7 +10,7 @@ A replica that runs out of files cannot open its next log file ([bug 60](60-stra
 - Idle connections were kept for 30 s. After a burst of calls to one service, a burst to another needed as many files again.
 
 ## Fix
-A connection that is being made is given up when the call that began it ends (`calls/connector.rs`). All connections are counted, and one that is beyond the limit on calls closes the oldest that is idle (`calls/connection.rs`).
+A connection that is being made is given up when the call that began it ends (`calls/client/pool.rs`). All connections are counted, and one that is beyond the limit on calls closes the oldest that is idle (`calls/client.rs`).
 If a call had just taken that one, it has sent nothing, and takes another at once.
 
 ## Test

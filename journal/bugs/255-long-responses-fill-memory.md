@@ -13,7 +13,7 @@ responses that have come in part, and those of suspended workflows. Nor did anyt
    So the journal has a response that the service could have sent, and its format is as it was. Every build with the workflow's version replays it alike, since a version covers its services' answers.
 2. **One that is still 16 KiB long waits for room**, even if its workflow is in memory (`scheduler/responses.rs`). If too many wait it is dropped, and its call is retried. It is never dropped while an operator's decision waits,
    or once half of `retry for` is over.
-3. **The calling thread reads long responses only as fast as the node takes them** (`server/src/calls/pace.rs`), and none while many wait for room. The rest stay in the kernel, so few are dropped.
+3. **The calling thread reads long responses only as fast as the node takes them** (`server/src/calls/inbox.rs`), and none while many wait for room. The rest stay in the kernel, so few are dropped.
 4. An operator's decision first delivers a response that waits. While long ones wait, it is also held until its call's attempt has ended, since that response may be unread.
 
 ## Test

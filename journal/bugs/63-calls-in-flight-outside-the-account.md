@@ -13,7 +13,7 @@ connection, with the rest of the body, until the service read it. So memory and 
 ## Fix
 An attempt takes one place in its window, and one more for each 16 KiB of its body. The number of places already follows `memory`. One call of any size can still be sent.
 The responses that have come in part share a budget. A long one that goes over it is given up, and its call is retried under the same key.
-A call that ends while its connection is waiting to write cuts that connection (`server/src/calls/connection.rs`).
+A call that ends while its connection is waiting to write cuts that connection (`server/src/calls/client.rs`).
 
 ## Test
 `a_large_call_takes_as_many_places_as_its_body_takes_memory`, in `node/tests/protocols/services.rs`, and `long_responses_that_come_slowly_share_one_budget` and
@@ -24,4 +24,4 @@ Fewer large calls are in flight at once: about 250 of 1 MB at the default `memor
 
 ## Review
 An independent review found that all services shared the one budget of responses. So one service whose responses stalled halfway made every long response of another be given up.
-Each service can now count on an equal share (`server/src/calls/responses.rs`), and together they may hold up to twice the budget. `a_service_whose_responses_stall_leaves_room_for_those_of_another` failed before that.
+Each service can now count on an equal share (`server/src/calls/budget.rs`), and together they may hold up to twice the budget. `a_service_whose_responses_stall_leaves_room_for_those_of_another` failed before that.
