@@ -13,7 +13,7 @@ use std::fmt::Write;
 use std::time::SystemTime;
 
 use becalm_cluster::Https;
-use becalm_node::{Abandonment, Decision, Input, Node, Request, Status, Term, Time};
+use becalm_node::{Abandonment, Decision, Input, Node, Partition, Request, Status, Term, Time};
 use mio::Registry;
 use serde::Deserialize;
 
@@ -46,6 +46,7 @@ pub struct Admin {
 struct Resolve {
     workflow: u64,
     group: Option<u8>,
+    partition: Option<Partition>,
     /// A workflow may make several calls, so its number alone does not say which one the operator means.
     idempotency_key: String,
     status: u16,
@@ -57,6 +58,7 @@ struct Resolve {
 struct Halt {
     workflow: u64,
     group: Option<u8>,
+    partition: Option<Partition>,
     idempotency_key: String,
 }
 
@@ -65,6 +67,7 @@ struct Halt {
 struct Cancel {
     workflow: u64,
     group: Option<u8>,
+    partition: Option<Partition>,
     /// Needed for a workflow that has lasting effects.
     abandonment: Option<Abandonment>,
 }
@@ -189,49 +192,49 @@ fn workflows(now: Time, node: Option<&mut Node>, from: &str) -> Response<'static
 }
 
 fn cancel(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
-    let Ok(Cancel { workflow, group, abandonment }) = serde_json::from_slice(body) else {
+    let Ok(Cancel { workflow, group, partition, abandonment }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow as a number.");
     };
     let Some(node) = leader_of(now, node, group) else { return not_the_leader() };
     tracing::warn!(workflow, ?abandonment, "an operator asked to cancel a workflow");
     let abandon = |abandonment| Input::Abandon { workflow, abandonment };
-    node.handle(now, abandonment.map_or(Input::Cancel { workflow }, abandon));
+    node.handle_in(now, partition, abandonment.map_or(Input::Cancel { workflow }, abandon));
     Response::json(200, &b"{}"[..])
 }
 
 /// Answers with the reason why the response was refused, or with `null`.
 fn resolve(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
-    let Ok(Resolve { workflow, group, idempotency_key, status, body }) = serde_json::from_slice(body) else {
+    let Ok(Resolve { workflow, group, partition, idempotency_key, status, body }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow, idempotency_key, status and body.");
     };
     let Some(node) = leader_of(now, node, group) else { return not_the_leader() };
     tracing::warn!(workflow, idempotency_key, status, "an operator gave the outcome of a call");
-    node.handle(now, Input::Resolve { workflow, idempotency_key, status, body: body.into_bytes() });
+    node.handle_in(now, partition, Input::Resolve { workflow, idempotency_key, status, body: body.into_bytes() });
     Response::json(200, serde_json::to_vec(&node.last_refusal(workflow)).expect("plain data"))
 }
 
 fn halt(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
-    let Ok(Halt { workflow, group, idempotency_key }) = serde_json::from_slice(body) else {
+    let Ok(Halt { workflow, group, partition, idempotency_key }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow and idempotency_key.");
     };
     let Some(node) = leader_of(now, node, group) else { return not_the_leader() };
     tracing::warn!(workflow, idempotency_key, "an operator halted a call");
-    node.handle(now, Input::HaltCall { workflow, idempotency_key });
+    node.handle_in(now, partition, Input::HaltCall { workflow, idempotency_key });
     Response::json(200, &b"{}"[..])
 }
 
 /// Says whether the command that had this body took effect.
 fn confirm(node: Option<&Node>, body: &[u8]) -> Response<'static> {
-    let (workflow, decision) = match (serde_json::from_slice(body), serde_json::from_slice(body)) {
-        (Ok(Resolve { workflow, idempotency_key: key, status, body, .. }), _) => {
-            (workflow, Decision::Resolve { key, status, body: body.into_bytes() })
+    let (workflow, partition, decision) = match (serde_json::from_slice(body), serde_json::from_slice(body)) {
+        (Ok(Resolve { workflow, partition, idempotency_key: key, status, body, .. }), _) => {
+            (workflow, partition, Decision::Resolve { key, status, body: body.into_bytes() })
         }
-        (_, Ok(Cancel { workflow, abandonment, .. })) => {
-            (workflow, abandonment.map_or(Decision::Cancel, Decision::Abandon))
+        (_, Ok(Cancel { workflow, partition, abandonment, .. })) => {
+            (workflow, partition, abandonment.map_or(Decision::Cancel, Decision::Abandon))
         }
         _ => return Response::problem(400, "invalid", "Send the body of a /resolve or a /cancel."),
     };
-    Response::json(200, node.is_some_and(|node| node.confirms(workflow, &decision)).to_string().into_bytes())
+    Response::json(200, node.is_some_and(|node| node.confirms(workflow, partition, &decision)).to_string().into_bytes())
 }
 
 fn acknowledge_rollback(node: Option<&mut Node>) -> Response<'static> {

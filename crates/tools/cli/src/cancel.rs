@@ -3,7 +3,7 @@
 use crate::cluster::Existing;
 use anyhow::bail;
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_operate::cancel::Verdicts;
+use becalm_operate::cancel::{Scope, Verdicts};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -22,6 +22,9 @@ pub struct Args {
     /// The numbers that it shows
     #[arg(required = true)]
     workflows: Vec<u64>,
+    /// Their partition, if a merge has left the shard with several workflows that have one number
+    #[arg(long)]
+    partition: Option<u16>,
     /// End one workflow that has changed something, if its effects are still the ones listed under this digest
     #[arg(long, value_name = "DIGEST")]
     abandon: Option<String>,
@@ -48,12 +51,13 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (cluster, program) = (args.cluster.load()?, args.cluster.program(args.program.as_deref())?);
     let (admin, node) = (Admin::new(&cluster, TIMEOUT)?, &cluster.nodes[cluster.node_id(&args.node)? as usize]);
+    let scope = Scope { replica: node, partition: args.partition };
     match (&args.abandon, &args.workflows[..]) {
-        (None, workflows) => admin.cancel(node, workflows, args.unsold, program.as_ref())?,
+        (None, workflows) => admin.cancel(scope, workflows, args.unsold, program.as_ref())?,
         (Some(effects_digest), &[workflow]) => {
             let marks_sealed = (args.mark_sealed || args.reopen).then_some(args.mark_sealed);
             let verdicts = Verdicts { effects_digest, commit: &args.commit, release: &args.release, marks_sealed };
-            admin.abandon(node, workflow, &verdicts, program.as_ref())?
+            admin.abandon(scope, workflow, &verdicts, program.as_ref())?
         }
         (Some(_), _) => bail!("a digest names the effects of one workflow, so abandon them one at a time"),
     }

@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
 use becalm_ir::Program;
-use becalm_node::{Abandonment, MAX_GROUPS, REMEMBERED_DECISIONS, WaitsFor, WorkflowSummary};
+use becalm_node::{Abandonment, MAX_GROUPS, Partition, REMEMBERED_DECISIONS, WaitsFor, WorkflowSummary};
 use serde_json::json;
 
 use crate::admin::Admin;
@@ -15,6 +15,13 @@ use crate::workflows::{BETWEEN_LOOKS, ENDING_LIMIT, IF_INTERRUPTED, look_twice};
 
 /// Workflows by their numbers, each with its group's leader.
 type Listed<'a> = BTreeMap<u64, (&'a Node, WorkflowSummary)>;
+
+/// Where an operator's numbers are from: the shard that a replica is in, or one partition of that.
+#[derive(Clone, Copy)]
+pub struct Scope<'a> {
+    pub replica: &'a Node,
+    pub partition: Option<Partition>,
+}
 
 /// What an operator says in order to abandon a workflow. Takes are numbered from 1, as they are listed.
 pub struct Verdicts<'a> {
@@ -26,17 +33,17 @@ pub struct Verdicts<'a> {
 }
 
 impl<'a> Admin<'a> {
-    /// Cancels these workflows of the shard that `replica` is in, and waits for them to end. None is cancelled unless
+    /// Cancels these workflows of the `scope`, and waits for them to end. None is cancelled unless
     /// all may be. A forgotten take may be only if the operator says that its units `are_unsold`.
-    pub fn cancel(&self, replica: &Node, numbers: &[u64], are_unsold: bool, program: Option<&Program>) -> Result<()> {
-        let listed = self.find_all(replica, numbers)?;
+    pub fn cancel(&self, scope: Scope, numbers: &[u64], are_unsold: bool, program: Option<&Program>) -> Result<()> {
+        let listed = self.find_all(scope, numbers)?;
         listed.values().try_for_each(|(_, summary)| check_cancellable(summary, are_unsold, program))?;
-        self.end(replica, &listed, None, program)
+        self.end(scope, &listed, None, program)
     }
 
     /// Abandons this workflow if its effects are the ones named, and waits for it to end.
-    pub fn abandon(&self, replica: &Node, number: u64, verdicts: &Verdicts, program: Option<&Program>) -> Result<()> {
-        let listed = self.find_all(replica, &[number])?;
+    pub fn abandon(&self, scope: Scope, number: u64, verdicts: &Verdicts, program: Option<&Program>) -> Result<()> {
+        let listed = self.find_all(scope, &[number])?;
         let summary = &listed[&number].1;
         ensure!(!summary.may_be_cancelled, "workflow {number} has changed nothing: cancel it without `--abandon`");
         ensure!(summary.may_be_abandoned, "{}", must_go_on(number));
@@ -56,18 +63,20 @@ impl<'a> Admin<'a> {
         let commits = takes.map(|take| verdicts.commit.contains(&take)).collect();
         let marks_sealed = marks_sealed(summary, verdicts.marks_sealed, program)?;
         let abandonment = Abandonment { effects_digest: verdicts.effects_digest.to_owned(), commits, marks_sealed };
-        self.end(replica, &listed, Some(&abandonment), program)
+        self.end(scope, &listed, Some(&abandonment), program)
     }
 
     fn end(
         &self,
-        replica: &Node,
+        scope: Scope,
         listed: &Listed,
         abandonment: Option<&Abandonment>,
         program: Option<&Program>,
     ) -> Result<()> {
         let command = |number: u64| {
-            json!({ "workflow": number, "group": listed[&number].1.group, "abandonment": abandonment }).to_string()
+            let WorkflowSummary { group, partition, .. } = listed[&number].1;
+            json!({ "workflow": number, "group": group, "partition": partition, "abandonment": abandonment })
+                .to_string()
         };
         let mut unconfirmed = Vec::new();
         for some in Vec::from_iter(listed.keys().copied()).chunks(REMEMBERED_DECISIONS) {
@@ -75,7 +84,7 @@ impl<'a> Admin<'a> {
                 self.tell(listed[&number].0, "/cancel", &command(number)).context(IF_INTERRUPTED)?;
             }
             let groups = BTreeSet::from_iter(some.iter().map(|number| listed[number].1.group));
-            self.wait_for_end(replica, some, &groups, abandonment.map(|it| &it.effects_digest), program)?;
+            self.wait_for_end(scope, some, &groups, abandonment.map(|it| &it.effects_digest), program)?;
             for &number in some.iter().filter(|it| is_a_workflow(&listed[it].1)) {
                 if !self.confirms(listed[&number].0, &command(number)).context(IF_INTERRUPTED)? {
                     unconfirmed.push(number);
@@ -93,7 +102,7 @@ impl<'a> Admin<'a> {
     /// `named` is the digest of the effects that the operator has acted on, if there were any.
     fn wait_for_end(
         &self,
-        replica: &Node,
+        scope: Scope,
         numbers: &[u64],
         groups: &BTreeSet<u8>,
         named: Option<&String>,
@@ -101,7 +110,7 @@ impl<'a> Admin<'a> {
     ) -> Result<()> {
         let deadline = Instant::now() + ENDING_LIMIT;
         loop {
-            let first = || Ok(self.workflows_among(replica, numbers, groups.clone())?.into_values().next());
+            let first = || Ok(self.workflows_among(scope, numbers, groups.clone())?.into_values().next());
             let Some((_, listed)) = look_twice(first).context(IF_INTERRUPTED)? else { return Ok(()) };
             ensure!(
                 !listed.may_be_abandoned || listed.effects_digest.as_ref() == named,
@@ -114,32 +123,57 @@ impl<'a> Admin<'a> {
         }
     }
 
-    fn find_all(&self, replica: &Node, numbers: &[u64]) -> Result<Listed<'a>> {
-        let listed = self.workflows_among(replica, numbers, (0..MAX_GROUPS as u8).collect())?;
+    fn find_all(&self, scope: Scope, numbers: &[u64]) -> Result<Listed<'a>> {
+        let listed = self.workflows_among(scope, numbers, (0..MAX_GROUPS as u8).collect())?;
         match numbers.iter().find(|number| !listed.contains_key(number)) {
-            Some(number) => bail!("the shard of `{}` has no workflow {number}", replica.name),
+            Some(number) => bail!("the shard of `{}` has no workflow {number}", scope.replica.name),
             None => Ok(listed),
         }
     }
 
-    /// Those of these workflows that are in flight in the shard that `replica` is in, each with its group's leader.
+    /// Those of these workflows that are in flight in the `scope`, each with its group's leader.
     /// Unless all are found, the leader of each group that they may be in must answer. Those groups are `unseen` at first.
-    fn workflows_among(&self, replica: &Node, numbers: &[u64], mut unseen: BTreeSet<u8>) -> Result<Listed<'a>> {
-        let id = self.cluster.node_id(&replica.name)?;
+    fn workflows_among(&self, scope: Scope, numbers: &[u64], mut unseen: BTreeSet<u8>) -> Result<Listed<'a>> {
+        let id = self.cluster.node_id(&scope.replica.name)?;
         let mut found = BTreeMap::new();
         for (node, answer) in self.cluster.nodes.iter().zip(self.ask_all()) {
             let Some(status) = answer.ok().filter(|it| it.leader && it.shard.contains(&id)) else { continue };
-            let mut listed = self.workflows(node, &status.leads)?;
-            found.extend(numbers.iter().filter_map(|number| Some((*number, (node, listed.remove(number)?)))));
+            let listed = self.workflows(node, &status.leads)?.into_values();
+            add_named(&mut found, node, listed, numbers, scope.partition)?;
             unseen.retain(|group| *group < status.groups && !status.leads.contains(group));
         }
         ensure!(
             unseen.is_empty() || numbers.iter().all(|number| found.contains_key(number)),
             "`{}` is in no shard whose leader answers for each of these workflows",
-            replica.name
+            scope.replica.name
         );
         Ok(found)
     }
+}
+
+/// Adds those of a leader's workflows that are named. A number that two of a shard's have names neither.
+fn add_named<L: Copy>(
+    found: &mut BTreeMap<u64, (L, WorkflowSummary)>,
+    leader: L,
+    listed: impl Iterator<Item = WorkflowSummary>,
+    numbers: &[u64],
+    partition: Option<Partition>,
+) -> Result<()> {
+    let numbers = BTreeSet::from_iter(numbers);
+    for summary in
+        listed.filter(|it| numbers.contains(&it.workflow) && partition.is_none_or(|named| named == it.partition))
+    {
+        let (number, second) = (summary.workflow, summary.partition);
+        if let Some((_, first)) = found.insert(number, (leader, summary)).filter(|(_, first)| first.partition != second)
+        {
+            bail!(
+                "since a merge, partitions {} and {second} both have a workflow {number}, so nothing was cancelled. \
+                 `becalm workflows --json` gives each one's `partition`: add `--partition` with the one that you mean",
+                first.partition
+            );
+        }
+    }
+    Ok(())
 }
 
 fn check_cancellable(summary: &WorkflowSummary, are_unsold: bool, program: Option<&Program>) -> Result<()> {
@@ -229,6 +263,24 @@ mod tests {
         assert!(refusal.contains("becalm reconcile takes") && refusal.contains("--unsold"), "{refusal}");
         check_cancellable(&take, true, None).unwrap();
         check_cancellable(&key_in_doubt, false, None).unwrap();
+    }
+
+    #[test]
+    fn a_number_that_two_workflows_have_names_one_only_with_its_partition() {
+        let summary = |partition: u16| {
+            serde_json::from_value::<WorkflowSummary>(json!({
+                "workflow": 7, "version": 0, "key": "", "identity": "00", "waits_for": "data", "holds": 0, "units": [],
+                "partition": partition, "group": 0, "open_takes": [], "suspended": false, "calls": [], "effects": [],
+                "takes": [], "seals": [], "may_be_cancelled": true, "may_be_abandoned": false,
+            }))
+            .unwrap()
+        };
+        let named = |partition| {
+            let mut found = BTreeMap::new();
+            add_named(&mut found, (), [3, 9].map(summary).into_iter(), &[7], partition).map(|()| found[&7].1.partition)
+        };
+        assert!(named(None).unwrap_err().to_string().contains("`--partition`"));
+        assert_eq!([3, 9].map(|partition| named(Some(partition)).unwrap()), [3, 9]);
     }
 
     #[test]

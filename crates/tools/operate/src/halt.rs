@@ -16,8 +16,9 @@ impl Admin<'_> {
                     listed.filter_map(|it| Some((it.group, it.stuck_call?))).find(|it| it.1.idempotency_key == key),
                 )
             };
-            let Some((group, StuckCall { workflow, .. })) = find()? else { continue };
-            let command = json!({ "workflow": workflow, "group": group, "idempotency_key": key });
+            let Some((group, StuckCall { workflow, partition, .. })) = find()? else { continue };
+            let command =
+                json!({ "workflow": workflow, "group": group, "partition": partition, "idempotency_key": key });
             self.tell(leader, "/halt", &command.to_string())?;
             let (_, call) = find()?.context("the call is no longer listed. Its service may have answered it")?;
             ensure!(call.expired, "the call has not been halted. Try again");

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
-use becalm_node::{ResolveRefusal, Status, WorkflowPage, WorkflowSummary};
+use becalm_node::{Partition, ResolveRefusal, Status, WorkflowPage, WorkflowSummary};
 use serde_json::json;
 
 use crate::admin::Admin;
@@ -41,15 +41,16 @@ impl<'a> Admin<'a> {
         leaders
     }
 
-    /// Lists the workflows of the groups that a node leads, by their numbers. One that leaves or enters memory while the pages are read may be
+    /// Lists the workflows of the groups that a node leads, by their numbers and partitions. One that leaves or enters memory while the pages are read may be
     /// missed.
-    pub fn workflows(&self, leader: &Node, groups: &[u8]) -> Result<BTreeMap<u64, WorkflowSummary>> {
+    pub fn workflows(&self, leader: &Node, groups: &[u8]) -> Result<BTreeMap<(u64, Partition), WorkflowSummary>> {
         let (mut workflows, mut next) = (BTreeMap::new(), Some(0));
         while let Some(from) = next {
             let page: WorkflowPage = self
                 .get(leader, &format!("/workflows?from={from}"))
                 .with_context(|| format!("cannot list the workflows of `{}`", leader.name))?;
-            workflows.extend(page.workflows.into_iter().map(|summary| (summary.workflow, summary)));
+            workflows
+                .extend(page.workflows.into_iter().map(|summary| ((summary.workflow, summary.partition), summary)));
             next = page.next;
         }
         // A node lists only what it leads, so the workflows of a group that it has handed over would seem to have ended.
@@ -70,9 +71,9 @@ impl<'a> Admin<'a> {
             anyhow::Ok(self.workflows(leader, groups)?.into_values().find(has_key))
         };
         for (leader, groups) in self.leaders().nodes {
-            let Some(WorkflowSummary { workflow, group, .. }) = find(leader, &groups)? else { continue };
-            let command =
-                json!({ "workflow": workflow, "group": group, "idempotency_key": key, "status": status, "body": body });
+            let Some(WorkflowSummary { workflow, group, partition, .. }) = find(leader, &groups)? else { continue };
+            let command = json!({ "workflow": workflow, "group": group, "partition": partition,
+                "idempotency_key": key, "status": status, "body": body });
             if let Some(refusal) = self.propose(leader, &command.to_string()).context(IF_INTERRUPTED)? {
                 bail!("{}. If an earlier `resolve` of it was still waiting, that is withdrawn", explain(refusal));
             }

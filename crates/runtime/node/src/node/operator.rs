@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::flow_control::Holder;
-use crate::{Decision, ResolveRefusal, Shard, Status, Time, WorkflowPage};
+use crate::{Decision, Input, Partition, ResolveRefusal, Shard, Status, Time, WorkflowPage};
 
 impl Node {
     /// Up to `limit` workflows of the groups that this node leads, from 0 or from the `next` of the page before. `None`
@@ -12,9 +12,17 @@ impl Node {
         self.storage_node.as_mut()?.workflows(&mut self.env, &mut self.caller, from, limit)
     }
 
+    /// Handles an operator's command about a number that is listed with this partition. A merge can leave a shard with equal
+    /// numbers, and a command with no partition then means none of them.
+    pub fn handle_in(&mut self, now: Time, partition: Option<Partition>, command: Input) {
+        self.env.meant_partition = partition;
+        self.handle(now, command);
+        self.env.meant_partition = None;
+    }
+
     /// Whether this node has carried out this very decision and committed it, in a term in which it still leads.
-    pub fn confirms(&self, workflow: u64, decision: &Decision) -> bool {
-        self.storage_node.as_ref().is_some_and(|node| node.confirms(workflow, decision))
+    pub fn confirms(&self, workflow: u64, partition: Option<Partition>, decision: &Decision) -> bool {
+        self.storage_node.as_ref().is_some_and(|node| node.confirms(workflow, partition, decision))
     }
 
     /// Why the [`Input::Resolve`] that was just handled for this workflow was refused, if it was.

@@ -35,8 +35,11 @@ impl StorageNode {
         self.refusal.filter(|(number, _)| *number == workflow).map(|(_, refusal)| refusal)
     }
 
-    pub fn confirms(&self, workflow: u64, decision: &Decision) -> bool {
-        self.members.iter().flat_map(|member| &member.leader).any(|leader| leader.confirms(workflow, decision))
+    pub fn confirms(&self, workflow: u64, partition: Option<crate::Partition>, decision: &Decision) -> bool {
+        self.members
+            .iter()
+            .flat_map(|member| &member.leader)
+            .any(|leader| leader.confirms(workflow, partition, decision))
     }
 
     /// A page of the workflows of the groups that this node leads, one group after another. The position `from` has its

@@ -19,8 +19,8 @@ pub const GATE: NodeId = 9;
 #[derive(Clone, Default)]
 pub struct Data {
     pub store: BTreeMap<Vec<u8>, Vec<u8>>,
-    checkpoint: Position,
-    log: BTreeMap<Position, Vec<u8>>,
+    pub checkpoint: Position,
+    pub log: BTreeMap<Position, Vec<u8>>,
     /// Whether the store says that a read would wait for the disk.
     pub slow: bool,
     /// The memory that the store says its index takes.
@@ -345,7 +345,7 @@ impl Cluster {
     }
 
     pub fn confirms(&self, node: NodeId, workflow: u64, decision: &Decision) -> bool {
-        self.nodes[&node].confirms(workflow, decision)
+        self.nodes[&node].confirms(workflow, None, decision)
     }
 
     /// The first page, of as many workflows as a server asks for.

@@ -1,6 +1,6 @@
 //! Takes, folds and wakes do not depend on which groups have their partitions.
 //!
-//! Nothing splits or merges a shard's data yet. So these tests make the changes of layout that need no data to move.
+//! These tests make the changes of layout that need no data to move. `recuts` has the others.
 
 use becalm_node::*;
 
@@ -13,7 +13,7 @@ use crate::suspension::suspended;
 const HALF: Partition = PARTITIONS as Partition / 2;
 
 /// A key of the first half of the partitions, or of the second.
-fn key_in(cluster: &Cluster, half: Partition) -> String {
+pub fn key_in(cluster: &Cluster, half: Partition) -> String {
     (0..).map(|n| format!("k{n}")).find(|key| cluster.layout().partition(key.as_bytes()) / HALF == half).unwrap()
 }
 
@@ -61,7 +61,7 @@ fn take_two(cx: Cx, event: &[u8]) -> Flow {
 }
 
 /// Two counters with so many units, one in each half, and the key of a workflow that takes from both.
-fn two_counters(units: [usize; 2]) -> (Cluster, [String; 2], String) {
+pub fn two_counters(units: [usize; 2]) -> (Cluster, [String; 2], String) {
     let mut cluster = stocked(0);
     let keys = [0, 1].map(|half| key_in(&cluster, half));
     for (key, units) in keys.iter().zip(units) {
@@ -73,7 +73,7 @@ fn two_counters(units: [usize; 2]) -> (Cluster, [String; 2], String) {
 }
 
 /// The units of a counter that are neither taken nor held.
-fn free(cluster: &mut Cluster, key: &str) -> u64 {
+pub fn free(cluster: &mut Cluster, key: &str) -> u64 {
     cluster.ask(&format!("count {key}")).trim_matches(|it: char| !it.is_ascii_digit()).parse().unwrap()
 }
 
@@ -186,7 +186,7 @@ fn an_heir_settles_the_stored_hold_of_a_suspended_workflow_and_repeats_its_call_
 }
 
 /// A fold has been made, but its workflow has not heard so, and has been suspended.
-fn with_suspended_folds(count: u64) -> Cluster {
+pub fn with_suspended_folds(count: u64) -> Cluster {
     let mut cluster = stocked(0);
     cluster.disconnect(&UNITS, &FLOWS);
     (0..count).for_each(|n| _ = cluster.send(&format!("say k{n} 1")));

@@ -108,6 +108,14 @@ fn they_are_woken_although_any_one_replica_has_forgotten_their_subscriptions() {
 }
 
 #[test]
+fn they_are_woken_although_the_shard_that_had_their_subscriptions_has_been_split() {
+    check_many_keys(Cluster::tuned(|tuning| tuning.flow_bytes = 1 << 30), 3000, |cluster| {
+        cluster.recut_into(0, 2, 1);
+        cluster.wait(5 * SECOND);
+    });
+}
+
+#[test]
 fn a_new_leader_wakes_one_that_it_has_yet_to_look_at() {
     let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 1 << 30);
     run(&mut cluster, Some(&LABORIOUS));

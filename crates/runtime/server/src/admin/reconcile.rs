@@ -35,12 +35,12 @@ pub fn findings(node: Option<&mut Node>, id: &str) -> Response<'static> {
     Response::json(200, serde_json::to_vec(&findings).expect("plain data"))
 }
 
-/// The body is a list of the numbers of forgotten takes.
+/// The body is a list of forgotten takes, each as its number and its partition.
 pub fn commit_takes(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
-    let (Some(node), Ok(takes)) = (node, serde_json::from_slice::<Vec<u64>>(body)) else {
-        return Response::problem(400, "invalid", "Send a leader a list of numbers.");
+    let (Some(node), Ok(takes)) = (node, serde_json::from_slice::<Vec<(u64, _)>>(body)) else {
+        return Response::problem(400, "invalid", "Send a leader a list of pairs of a number and a partition.");
     };
     tracing::warn!(?takes, "an operator asked to commit forgotten takes");
-    takes.into_iter().for_each(|take| node.handle(now, Input::CommitForgottenTake { take }));
+    takes.into_iter().for_each(|(take, partition)| node.handle_in(now, partition, Input::CommitForgottenTake { take }));
     done()
 }

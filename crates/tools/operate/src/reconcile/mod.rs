@@ -93,10 +93,11 @@ impl Admin<'_> {
                 if status.forgotten_takes.is_empty() {
                     continue;
                 }
-                let listed = self.workflows(leader, &status.leads)?;
-                self.tell(leader, "/commit-takes", &serde_json::to_string(&status.forgotten_takes)?)?;
-                for take in status.forgotten_takes.iter().filter_map(|number| listed.get(number)) {
-                    if told.insert((status.shard.clone(), take.workflow)) {
+                let mut listed = self.workflows(leader, &status.leads)?;
+                listed.retain(|(number, _), it| status.forgotten_takes.contains(number) && !it.units.is_empty());
+                self.tell(leader, "/commit-takes", &serde_json::to_string(&Vec::from_iter(listed.keys()))?)?;
+                for take in listed.values() {
+                    if told.insert((status.shard.clone(), take.workflow, take.partition)) {
                         report(take.workflow, &take.units);
                         deadline = Instant::now() + TIME_LIMIT;
                     }

@@ -73,11 +73,13 @@ impl World<'_> {
         Some(key.map_or(first, |key| self.layout.group_in(first.shard.tier, key)))
     }
 
-    /// The workflows to which a leader gives this number. A merge may have left it several.
-    pub(super) fn runs_at(&self, leader: NodeId, number: u64) -> Vec<Run> {
+    /// The workflows to which a leader gives this number. A merge may have left it several, each with its own partition.
+    pub(super) fn runs_at(&self, leader: NodeId, number: u64, partition: Option<Partition>) -> Vec<Run> {
         let Some((shard, _)) = self.layout.shard_and_index(leader) else { return Vec::new() };
         let runs = self.ancestry(shard).into_iter().map(|shard| Run::Workflow { shard, number });
-        runs.filter(|&run| self.present_group(run).is_some_and(|group| group.shard == shard)).collect()
+        let is_named =
+            |&run: &Run| partition.zip(self.flows.key_of(run)).is_none_or(|(it, key)| it == self.layout.partition(key));
+        runs.filter(is_named).filter(|&run| self.present_group(run).is_some_and(|group| group.shard == shard)).collect()
     }
 
     pub(super) fn follow_workflows_to_heirs(&mut self) {

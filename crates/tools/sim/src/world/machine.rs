@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use becalm_node::{
-    CallId, Config, Effect, Input, Layout, MILLISECOND, Micros, Node, NodeId, Position, Program, RequestId, Run,
-    SECOND, Status, Time,
+    CallId, Config, Effect, Input, Layout, MILLISECOND, Micros, Node, NodeId, Partition, Position, Program, RequestId,
+    Run, SECOND, Status, Time,
 };
 
 use super::clock::Clock;
@@ -237,6 +237,10 @@ impl World<'_> {
     }
 
     pub(super) fn handle(&mut self, id: NodeId, input: Input) {
+        self.handle_in(id, None, input)
+    }
+
+    pub(super) fn handle_in(&mut self, id: NodeId, partition: Option<Partition>, input: Input) {
         self.look_for_doubt(id);
         let machine = &mut self.machines[id as usize];
         if machine.node.as_ref().is_some_and(Node::is_on_probation) {
@@ -244,10 +248,10 @@ impl World<'_> {
         }
         let input = if self.reuses_ids { machine.request_ids.translate_input(input) } else { Some(input) };
         let Some(input) = input else { return };
-        machine.record(self.now, || Step::of(&input));
+        machine.record(self.now, || Step::of(&input).within(partition));
         let Some(node) = &mut machine.node else { return };
         node.space_proposals(self.fault_phase.profile.proposal_interval);
-        node.handle(Time(machine.clock.read(self.now)), input);
+        node.handle_in(Time(machine.clock.read(self.now)), partition, input);
         self.perform_effects(id);
         self.wake(id, self.now + self.fault_phase.profile.batching);
     }

@@ -2,7 +2,7 @@
 
 use std::iter::successors;
 
-use becalm_node::{Abandonment, Input, LastingEffect, NodeId, Status, StuckCall, Time, WorkflowSummary};
+use becalm_node::{Abandonment, Input, LastingEffect, NodeId, Partition, Status, StuckCall, Time, WorkflowSummary};
 
 use super::inject::Recovery;
 use super::{Purpose, World};
@@ -23,7 +23,7 @@ impl World<'_> {
                 self.note_decision(node, workflow);
                 match listed.iter().position(|it| it.workflow == workflow) {
                     Some(at) => self.end_workflow(node, listed.swap_remove(at)),
-                    None => self.cancel(node, workflow),
+                    None => self.cancel(node, workflow, None),
                 }
             }
             // No recovery here forgets anything.
@@ -40,25 +40,27 @@ impl World<'_> {
         Ok(())
     }
 
-    fn cancel(&mut self, leader: NodeId, number: u64) {
-        self.runs_at(leader, number).into_iter().for_each(|run| self.doubts.note_cancel(run, false));
-        self.handle(leader, Input::Cancel { workflow: number });
+    fn cancel(&mut self, leader: NodeId, number: u64, partition: Option<Partition>) {
+        self.runs_at(leader, number, partition).into_iter().for_each(|run| self.doubts.note_cancel(run, false));
+        self.handle_in(leader, partition, Input::Cancel { workflow: number });
     }
 
     /// Names the workflow's effects if it has any, and then tries a plain cancellation, which would replace that if it were
     /// allowed. Beside a change, the digest decides which takes are committed, so that no random number is drawn.
     fn end_workflow(&mut self, leader: NodeId, listed: WorkflowSummary) {
-        let WorkflowSummary { workflow, effects, takes, effects_digest, .. } = listed;
+        let WorkflowSummary { workflow, partition, effects, takes, effects_digest, .. } = listed;
         if let Some(effects_digest) = effects_digest {
             let is_in_doubt = effects.contains(&LastingEffect::Forgotten);
-            self.runs_at(leader, workflow).into_iter().for_each(|run| self.doubts.note_cancel(run, is_in_doubt));
+            self.runs_at(leader, workflow, Some(partition))
+                .into_iter()
+                .for_each(|run| self.doubts.note_cancel(run, is_in_doubt));
             let has_changed = effects.iter().any(|effect| effect.keys().is_some());
             let commits =
                 effects_digest.bytes().cycle().take(takes.len()).map(|it| has_changed && it % 2 == 1).collect();
             let abandonment = Abandonment { effects_digest, commits, marks_sealed: false };
-            self.handle(leader, Input::Abandon { workflow, abandonment });
+            self.handle_in(leader, Some(partition), Input::Abandon { workflow, abandonment });
         }
-        self.cancel(leader, workflow);
+        self.cancel(leader, workflow, Some(partition));
     }
 
     fn list(&mut self, node: NodeId) -> Vec<WorkflowSummary> {
@@ -70,7 +72,7 @@ impl World<'_> {
     }
 
     fn note_decision(&mut self, leader: NodeId, number: u64) {
-        self.runs_at(leader, number).into_iter().for_each(|run| self.flows.note_decision(run));
+        self.runs_at(leader, number, None).into_iter().for_each(|run| self.flows.note_decision(run));
     }
 
     /// Founds each shard that is new, or whose anchors are lost permanently, as soon as one of its replicas asks for
@@ -151,8 +153,7 @@ impl World<'_> {
 
     /// Asks the service what became of a call that is no longer retried.
     fn resolve_by_hand(&mut self, node: NodeId, stuck: StuckCall) -> Result<(), Violation> {
-        let mut runs = self.runs_at(node, stuck.workflow);
-        runs.retain(|&run| self.flows.key_of(run).is_none_or(|key| self.layout.partition(key) == stuck.partition));
+        let runs = self.runs_at(node, stuck.workflow, Some(stuck.partition));
         let Some(last) = self.flows.calls.iter().rfind(|begun| runs.contains(&begun.run)) else { return Ok(()) };
         let run = last.run;
         if stuck.may_have_been_decided && !self.doubts.may_have_been_decided(run) {
@@ -167,11 +168,11 @@ impl World<'_> {
         }
         if let Some((status, body)) = self.serve(stuck.idempotency_key.clone(), last.call.clone()) {
             self.counts.add("service: expired calls resolved by hand", 1);
-            let StuckCall { workflow, idempotency_key, .. } = stuck;
+            let StuckCall { workflow, partition, idempotency_key, .. } = stuck;
             self.note_decision(node, workflow);
             self.flows.calls.iter_mut().rfind(|it| it.run == run).expect("it has begun").is_halted_by_hand = true;
             // This only halts the call until its quiet time is over. The operator comes back to it, and asks again.
-            self.handle(node, Input::Resolve { workflow, idempotency_key, status, body });
+            self.handle_in(node, Some(partition), Input::Resolve { workflow, idempotency_key, status, body });
         }
         Ok(())
     }

@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use becalm_node::{
-    Anchor, CallId, Config, Effect, Incarnation, Input, Layout, MILLISECOND, Micros, Node, NodeId, Position, Program,
-    Request, RequestId, Run, Term, Time, Trace,
+    Anchor, CallId, Config, Effect, Incarnation, Input, Layout, MILLISECOND, Micros, Node, NodeId, Partition, Position,
+    Program, Request, RequestId, Run, Term, Time, Trace,
 };
 
 use super::disk::{Backup, Disk};
@@ -61,6 +61,7 @@ pub enum Step {
     Checkpoint,
     Close(u64),
     Reopen(u64),
+    InPartition(Partition, Box<Step>),
 }
 
 /// A process as it was after the last step of its recording.
@@ -171,7 +172,11 @@ impl Step {
         }
     }
 
-    fn repeat(self, now: Time, node: &mut Node, disk: &mut Disk) {
+    pub fn within(self, partition: Option<Partition>) -> Step {
+        partition.into_iter().fold(self, |step, partition| Step::InPartition(partition, Box::new(step)))
+    }
+
+    fn repeat(self, now: Time, partition: Option<Partition>, node: &mut Node, disk: &mut Disk) {
         match self {
             Step::Flush { delay } => {
                 node.report_delay(delay);
@@ -195,15 +200,18 @@ impl Step {
             Step::Found(after_term, is_new) => node.handle(now, Input::Found { after_term, is_new }),
             Step::Called(id, response) => node.handle(now, Input::Called { id, response }),
             Step::Resolve(workflow, idempotency_key, status, body) => {
-                node.handle(now, Input::Resolve { workflow, idempotency_key, status, body })
+                node.handle_in(now, partition, Input::Resolve { workflow, idempotency_key, status, body })
             }
-            Step::Cancel(workflow) => node.handle(now, Input::Cancel { workflow }),
+            Step::Cancel(workflow) => node.handle_in(now, partition, Input::Cancel { workflow }),
             Step::Resume(founding) => node.handle(now, Input::Resume { founding }),
-            Step::Abandon(workflow, abandonment) => node.handle(now, Input::Abandon { workflow, abandonment }),
+            Step::Abandon(workflow, abandonment) => {
+                node.handle_in(now, partition, Input::Abandon { workflow, abandonment })
+            }
             Step::Layout(layout) => node.handle(now, Input::Layout(layout)),
             Step::Checkpoint => node.handle(now, Input::Checkpoint),
             Step::Close(attempt) => node.handle(now, Input::Close { attempt }),
             Step::Reopen(attempt) => node.handle(now, Input::Reopen { attempt }),
+            Step::InPartition(partition, step) => step.repeat(now, Some(partition), node, disk),
             Step::LeaveNumbers(left) => node.leave_numbers(left),
         }
     }
@@ -226,7 +234,7 @@ impl Recording {
                 Step::Checkpointed => checkpointing = false,
                 _ => {}
             }
-            step.repeat(Time(now), &mut node, &mut disk);
+            step.repeat(Time(now), None, &mut node, &mut disk);
             while let Some(effect) = node.poll_effect() {
                 match effect {
                     Effect::Append { anchor, batch } => disk.append(anchor, batch),

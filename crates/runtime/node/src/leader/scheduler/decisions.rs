@@ -14,8 +14,8 @@ use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::sim_hooks::covered;
 use crate::{
-    Decision, FencingToken, NodeId, OperationNumber, REMEMBERED_DECISIONS, ResolveRefusal, WorkflowId, WorkflowNumber,
-    WorkflowSummary,
+    Decision, FencingToken, NodeId, OperationNumber, Partition, REMEMBERED_DECISIONS, ResolveRefusal, WorkflowId,
+    WorkflowNumber, WorkflowSummary,
 };
 
 #[derive(Default)]
@@ -30,7 +30,7 @@ pub struct Decisions {
     /// command waits until they are not.
     pub uncommitted: BTreeMap<WorkflowId, WorkflowSummary>,
     /// The digests of the latest decisions that were carried out, oldest first.
-    carried_out: VecDeque<u64>,
+    carried_out: VecDeque<(u64, Partition)>,
 }
 
 impl Decisions {
@@ -51,6 +51,13 @@ impl Decisions {
     }
 }
 
+impl Context<'_> {
+    /// Whether the operator's command that is being handled may be about this partition.
+    pub(super) fn is_meant(&self, partition: Partition) -> bool {
+        self.env.meant_partition.is_none_or(|meant| meant == partition)
+    }
+}
+
 impl Scheduler {
     /// The workflow that an operator means by this number, in memory or not. If several have it, none is meant.
     pub(super) fn find(&self, cx: &Context, number: WorkflowNumber) -> Option<WorkflowId> {
@@ -60,13 +67,20 @@ impl Scheduler {
 
     fn all_with(&self, cx: &Context, number: WorkflowNumber) -> BTreeSet<WorkflowId> {
         let in_memory = self.running.keys().copied().filter(|id| id.number == number);
-        in_memory.chain(self.shared.suspended.all_with(cx, number)).collect()
+        in_memory.chain(self.shared.suspended.all_with(cx, number)).filter(|id| cx.is_meant(id.partition)).collect()
+    }
+
+    fn lists_a_key(&self, cx: &Context, number: WorkflowNumber) -> bool {
+        self.thaws
+            .in_doubt
+            .get(&FencingToken(number.0))
+            .is_some_and(|(_, key)| cx.is_meant(cx.disk.keys.partition(key)))
     }
 
     /// How many workflows, keys in doubt and forgotten takes are listed under this number.
     pub fn count_listed(&self, cx: &Context, number: WorkflowNumber) -> usize {
-        let is_a_key = self.thaws.in_doubt.contains_key(&FencingToken(number.0));
-        let is_a_take = self.forgotten_takes.listed_under(OperationNumber(number.0)).next().is_some();
+        let is_a_key = self.lists_a_key(cx, number);
+        let is_a_take = self.forgotten_takes.listed_under(cx, OperationNumber(number.0)).next().is_some();
         self.all_with(cx, number).len() + usize::from(is_a_key) + usize::from(is_a_take)
     }
 
@@ -74,7 +88,9 @@ impl Scheduler {
     /// Returns why it is refused, if it is.
     pub fn decide(&mut self, cx: &mut Context, number: WorkflowNumber, decision: Decision) -> Option<ResolveRefusal> {
         if let Decision::Cancel = decision {
-            self.end_doubt(cx, FencingToken(number.0));
+            if self.lists_a_key(cx, number) {
+                self.end_doubt(cx, FencingToken(number.0));
+            }
             self.settle_forgotten_take(cx, OperationNumber(number.0), false);
         }
         let id = self.find(cx, number)?;
@@ -121,7 +137,7 @@ impl Scheduler {
             before = Some((id, workflow.summary(cx.env, shared, cx.env.now)));
             has_counted = workflow.carry_out(cx, shared, decision);
         });
-        self.decisions.carried_out.extend(has_counted.then_some(digest));
+        self.decisions.carried_out.extend(has_counted.then_some((digest, id.partition)));
         if self.decisions.carried_out.len() > REMEMBERED_DECISIONS {
             self.decisions.carried_out.pop_front();
         }
@@ -133,9 +149,10 @@ impl Scheduler {
         self.decisions.uncommitted.remove(&id);
     }
 
-    pub fn confirms(&self, number: WorkflowNumber, decision: &Decision) -> bool {
+    pub fn confirms(&self, number: WorkflowNumber, partition: Option<Partition>, decision: &Decision) -> bool {
+        let digest = digest(number, decision);
         self.decisions.uncommitted.range(WorkflowId::all_with(number)).next().is_none()
-            && self.decisions.carried_out.contains(&digest(number, decision))
+            && self.decisions.carried_out.iter().any(|it| it.0 == digest && partition.is_none_or(|meant| meant == it.1))
     }
 }
 

@@ -66,10 +66,7 @@ impl ForgottenTakes {
             takes.entry(take).or_default().extend(units);
         }
         takes.into_iter().take(limit).map(move |((number, sender), mut units)| {
-            let partition = match sender {
-                Sender::Partition(_, partition) => partition,
-                Sender::Group(old) => env.config.layout.partitions_of(old).start,
-            };
+            let partition = partition_of(env, sender);
             let holds = units.len();
             units.truncate(MOST_UNITS_LISTED);
             WorkflowSummary { holds, units, ..WorkflowSummary::for_an_operator(number, partition, group) }
@@ -92,9 +89,15 @@ impl ForgottenTakes {
     }
 
     /// Each group's part of the takes that have this number.
-    pub fn listed_under(&self, number: OperationNumber) -> impl Iterator<Item = (&(u64, Sender), &HeldUnits)> {
+    pub fn listed_under(
+        &self,
+        cx: &Context,
+        number: OperationNumber,
+    ) -> impl Iterator<Item = (&(u64, Sender), &HeldUnits)> {
         let from_it_on = self.audits.values().map(move |audit| audit.listed.range((number.0, FIRST_SENDER)..));
-        from_it_on.flat_map(move |holds| holds.take_while(move |it| it.0.0 == number.0))
+        from_it_on
+            .flat_map(move |holds| holds.take_while(move |it| it.0.0 == number.0))
+            .filter(|it| cx.is_meant(partition_of(cx.env, it.0.1)))
     }
 
     /// Forgets a take that an operator has settled.
@@ -220,7 +223,7 @@ impl Scheduler {
 
     /// Commits or releases the take that is listed under this number, if there is exactly one.
     pub fn settle_forgotten_take(&mut self, cx: &mut Context, number: OperationNumber, commit: bool) {
-        let parts = Vec::from_iter(self.forgotten_takes.listed_under(number));
+        let parts = Vec::from_iter(self.forgotten_takes.listed_under(cx, number));
         let first = parts.first().filter(|first| parts.iter().all(|part| part.0 == first.0));
         let Some(&(&(_, sender), &HeldUnits { table, .. })) = first else { return };
         covered(if commit {
@@ -250,4 +253,12 @@ fn ask(cx: &mut Context, own: &SchedulerState, below: OperationNumber, group: Gr
     let senders = vec![Sender::partitions(own.group.shard.tier, &own.partitions), Sender::only(own.group)];
     let work = Work::list_holds(cx.env, group, senders, below, from);
     cx.caller.begin(cx.env, Owner::Audit(own.partitions.start, below), work);
+}
+
+/// The partition with which a sender's takes are listed.
+fn partition_of(env: &Env, sender: Sender) -> Partition {
+    match sender {
+        Sender::Partition(_, partition) => partition,
+        Sender::Group(old) => env.config.layout.partitions_of(old).start,
+    }
 }

@@ -97,6 +97,11 @@ impl Scheduler {
             bytes > EFFECT_BYTES_PER_PAGE
         };
         let limit = workflows.iter().position(fills_the_page).map_or(limit, |last| limit.min(last + 1));
+        // A position cannot fall between numbers that differ only in their low bits, or not at all, as they may after a merge.
+        let is_position = |&at: &usize| {
+            workflows.get(at).is_none_or(|it| it.workflow / NUMBER_STEP > workflows[at - 1].workflow / NUMBER_STEP)
+        };
+        let limit = (1..=limit).rev().chain(limit + 1..).find(is_position).expect("the list ends");
         let next = workflows.get(limit).map(|it| it.workflow - it.workflow % NUMBER_STEP + u64::from(group));
         workflows.truncate(limit);
         WorkflowPage { workflows, next }

@@ -128,7 +128,7 @@ impl Scheduler {
         self.deliver_waiting_responses(cx);
         self.shared.suspended.refill_calendar(cx);
         self.shared.suspended.calendar.tick(cx);
-        self.survey.tick(cx.env.now);
+        self.survey.tick(cx.env, &self.shared.suspended);
         self.watches.tick(cx.env.now);
         self.look(cx);
         if !self.has_looks_due() {

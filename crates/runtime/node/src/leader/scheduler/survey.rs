@@ -4,6 +4,7 @@
 //! It only brings looks forward. It takes the turns that woken workflows and reminders leave, and makes way for clients.
 
 use crate::caller::WAIT_LEASE;
+use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::suspended::{StoredJournal, SuspendedSet};
 use crate::sim_hooks::covered;
@@ -17,11 +18,13 @@ pub struct Survey {
     /// Where in the directory the next page begins.
     next_page: Option<u64>,
     paused_until: Option<Time>,
+    /// How many recuts the layout had when the survey began.
+    recuts: Option<usize>,
 }
 
 impl Survey {
     pub fn new(suspended: &SuspendedSet) -> Survey {
-        Survey { page: Vec::new(), next_page: (!suspended.is_empty()).then_some(0), paused_until: None }
+        Survey { page: Vec::new(), next_page: (!suspended.is_empty()).then_some(0), paused_until: None, recuts: None }
     }
 
     pub fn is_due(&self) -> bool {
@@ -38,8 +41,13 @@ impl Survey {
     }
 
     /// A pause needs no timer, because the calendar ticks while any workflow is suspended.
-    pub fn tick(&mut self, now: Time) {
-        self.paused_until.take_if(|until| now >= *until);
+    /// The survey begins again after a recut, since heirs have none of their sources' subscriptions.
+    pub fn tick(&mut self, env: &Env, suspended: &SuspendedSet) {
+        self.paused_until.take_if(|until| env.now >= *until);
+        let recuts = env.config.layout.recuts.len();
+        if self.recuts.replace(recuts).is_some_and(|before| before < recuts) {
+            *self = Survey { recuts: self.recuts, ..Survey::new(suspended) };
+        }
     }
 
     /// Takes one small step, which may give a workflow to look at.

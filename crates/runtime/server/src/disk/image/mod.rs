@@ -32,6 +32,8 @@ mod measure;
 mod pin;
 mod receive;
 #[cfg(test)]
+mod recut_tests;
+#[cfg(test)]
 mod tests;
 
 use std::fs::{self, File};

@@ -1,0 +1,122 @@
+//! The steps of a recut, as a host takes them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use becalm_node::*;
+
+use crate::cluster::{Cluster, Data};
+
+struct Map(BTreeMap<Vec<u8>, Vec<u8>>);
+
+impl Store for Map {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(key).cloned()
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.0.range(from.to_vec()..to.to_vec()).all(|(key, value)| visit(key, value));
+    }
+}
+
+impl HeirStore for Map {
+    fn put(&mut self, entries: &[(Bytes, Bytes)]) {
+        assert!(entries.is_sorted_by(|a, b| a.0 < b.0), "a table's keys must ascend");
+        self.0.extend(entries.iter().map(|(key, value)| (key.to_vec(), value.to_vec())));
+        self.0.retain(|_, value| !value.is_empty());
+    }
+}
+
+impl Cluster {
+    pub fn shards_of(&self, tier: TierId) -> Vec<Shard> {
+        self.layout().shards().filter(|shard| shard.tier == tier).collect()
+    }
+
+    pub fn nodes_of(&self, tier: TierId) -> Vec<NodeId> {
+        self.shards_of(tier).into_iter().flat_map(|shard| self.layout().replicas(shard).to_vec()).collect()
+    }
+
+    /// Replaces all of a tier's shards with so many heirs.
+    pub fn recut_into(&mut self, tier: TierId, heirs: usize, groups: usize) {
+        let recut = self.prepare(tier, heirs, groups);
+        self.commit(&recut);
+        (0..3).for_each(|machine| self.switch(&recut, machine));
+        self.run_until(|cluster| cluster.nodes_of(tier).into_iter().all(|node| cluster.status(node).ready));
+    }
+
+    pub fn close(&mut self, tier: TierId, heirs: usize, groups: usize) -> Recut {
+        self.wait(MILLISECOND);
+        let recut = self.layout().plan_recut(self.now, &self.shards_of(tier), heirs, groups).unwrap();
+        self.nodes_of(tier).into_iter().for_each(|node| self.input(node, Input::Close { attempt: recut.attempt }));
+        recut
+    }
+
+    pub fn prepare(&mut self, tier: TierId, heirs: usize, groups: usize) -> Recut {
+        let mut recut = self.close(tier, heirs, groups);
+        self.run_until(|cluster| {
+            cluster.nodes_of(tier).into_iter().all(|it| cluster.status(it).recut != RecutState::Closing)
+        });
+        let vote_of = |node| match self.status(node).recut {
+            RecutState::Prepared(vote) => Some(vote),
+            other => panic!("node {node} is at {other:?}"),
+        };
+        assert!(recut.decide(&self.layout(), vote_of));
+        recut
+    }
+
+    /// Tells only the nodes that start from now on.
+    pub fn commit_quietly(&mut self, recut: &Recut) {
+        self.recut = Some(self.layout().after(recut).unwrap());
+    }
+
+    pub fn commit(&mut self, recut: &Recut) {
+        self.commit_quietly(recut);
+        (0..self.layout().nodes as NodeId).for_each(|node| self.tell_layout(node));
+    }
+
+    pub fn tell_layout(&mut self, node: NodeId) {
+        self.input(node, Input::Layout(Arc::new(self.layout())));
+    }
+
+    /// Builds the heirs that have this replica index, erases their sources, and starts them.
+    pub fn switch(&mut self, recut: &Recut, machine: usize) {
+        let sources = Vec::from_iter(recut.sources.iter().map(|&shard| self.layout().replicas(shard)[machine]));
+        self.run_until(|cluster| sources.iter().all(|&node| cluster.status(node).recut != RecutState::Retiring));
+        let is_fit = sources.iter().all(|&node| self.status(node).recut != RecutState::Unfit);
+        let data = Vec::from_iter(sources.iter().map(|&node| self.data(node)));
+        sources.iter().for_each(|&node| self.kill(node));
+        for node in recut.heirs.iter().map(|heir| heir.replicas[machine]) {
+            // Nothing is left of an heir that was built before.
+            self.start(node);
+            self.anchors.remove(&node);
+            self.restart_with(node, Data::default());
+            if is_fit {
+                let (heir, incarnation) = build(&self.layout(), node, &data);
+                self.anchors.insert(node, Anchor { incarnation, position: heir.checkpoint });
+                self.restart_with(node, heir);
+            }
+        }
+    }
+}
+
+fn build(layout: &Layout, node: NodeId, sources: &[Data]) -> (Data, Incarnation) {
+    let span = layout.span(layout.shard_and_index(node).unwrap().0);
+    let is_own = |(key, _): &(Vec<u8>, _)| key[0] > 0 && span.contains(&(u16::from_be_bytes([key[1], key[2]]) >> 2));
+    let mut store = Map(sources.iter().flat_map(|data| data.store.clone()).filter(is_own).collect());
+    let mut builder = HeirBuilder::new(layout, node, &Tuning { bucket_bits: 4, ..Tuning::default() }).unwrap();
+    builder.count_all(&store);
+    let sources = Vec::from_iter(sources.iter().map(|data| {
+        let mut tail = Tail::default();
+        data.log.values().for_each(|batch| tail.read(batch));
+        (Map(data.store.clone()), tail)
+    }));
+    let sources = Vec::from_iter(sources.iter().map(|(store, tail)| HeirSource { store, tail }));
+    let incarnation = builder.finish(layout, &mut store, &sources).unwrap();
+    // A later build has a later position, as one would that had copied more checkpoints.
+    let checkpoint = Position(1000 * (1 + BUILT.replace(BUILT.get() + 1)));
+    (Data { store: store.0, checkpoint, ..Data::default() }, incarnation)
+}
+
+thread_local! {
+    static BUILT: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
