@@ -45,7 +45,8 @@ impl Caller {
 
     /// Forgets all that this node was doing as a replica. Its heirs do that again.
     pub fn cancel_for_replica(&mut self, env: &mut Env) {
-        let is_of_replica = |owner| !matches!(owner, Owner::Request(_) | Owner::Reopening | Owner::Operator);
+        let is_of_replica =
+            |owner| !matches!(owner, Owner::Request(_) | Owner::Reopening | Owner::Operator | Owner::Export);
         let rpcs = self.rpcs.iter().filter(|(_, rpc)| rpc.owner.is_some_and(is_of_replica));
         Vec::<RpcId>::from_iter(rpcs.map(|(id, _)| id)).into_iter().for_each(|rpc| self.cancel(env, rpc));
         self.done.retain(|&(_, owner, _)| !is_of_replica(owner));

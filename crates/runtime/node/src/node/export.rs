@@ -96,6 +96,7 @@ impl Node {
         export.wanted_at = now;
         match &mut export.stage {
             Stage::Resting(until) if now >= *until => export.begin_step(env, caller),
+            Stage::Listing(votes) if env.config.layout.is_retired(votes.shard) => export.begin_step(env, caller),
             Stage::Listing(votes) if now >= votes.asked_at + ASK_AGAIN => votes.ask(env, table, export.page.end),
             _ => {}
         }

@@ -291,3 +291,36 @@ fn an_export_amid_writes_and_faults_has_all_that_was_acknowledged_before_it_and_
         }
     }
 }
+
+/// The sources retire without having answered.
+#[test]
+fn an_export_goes_on_across_a_split_and_a_merge() {
+    for (table, tier, write) in [(0, 0, "add"), (1, 2, "increment")] {
+        let mut cluster = Cluster::new();
+        (0..200).for_each(|n| assert_eq!(cluster.ask(&format!("{write} k{n} 1")), "Done"));
+        let (expected, mut heirs) = (export(&mut cluster, FLOWS[0], table), vec![1, 3]);
+        cluster.cut_off.insert(FLOWS[0]);
+        let exported = export_while(&mut cluster, FLOWS[0], table, |cluster| {
+            cluster.cut_off.clear();
+            let Some(heirs) = heirs.pop() else { return };
+            cluster.disconnect(&FLOWS[..1], &cluster.nodes_of(tier));
+            cluster.recut_into(tier, heirs, 1);
+        });
+        assert!(heirs.is_empty() && expected.as_ref().unwrap().len() == 200);
+        assert_eq!(exported, expected);
+    }
+}
+
+#[test]
+fn a_replica_that_retires_finishes_the_export_that_it_gathers() {
+    let mut cluster = stocked(1);
+    cluster.disconnect(&SETS[..1], &UNITS);
+    let exported = export_while(&mut cluster, SETS[0], 1, |cluster| {
+        if cluster.layout().recuts.is_empty() {
+            let recut = cluster.prepare(0, 2, 1);
+            cluster.commit(&recut);
+            cluster.cut_links.clear();
+        }
+    });
+    assert_eq!(exported, rows([("u", "Units([1])")]));
+}
