@@ -1,7 +1,7 @@
 # Moving replicas and recutting shards: the design, and its model
 
 The number of shards is fixed once there is data, and a dead machine waits for a person. This entry has the design that
-is to end both, and what [an exhaustive model](../verify/models/resharding/main.rs) of it found. The runtime has none of it yet.
+is to end both, and what [an exhaustive model](../verify/models/resharding/main.rs) of it found. [Another entry](recuts.md) says how the runtime makes a recut.
 
 ## The options
 | Option | Verdict |
