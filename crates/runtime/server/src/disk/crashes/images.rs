@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use becalm_node::Position;
+use becalm_node::{Incarnation, Position};
 use tempfile::TempDir;
 
 use super::super::image::fixture::{self, ALL, Source, await_end, finish, identity, options_of, send, share, within};
@@ -293,6 +293,28 @@ fn an_heir_that_is_stopped_or_fails_at_any_call_is_whole_or_does_not_start_and_c
                 start().unwrap()
             });
             assert!(started.anchor.is_none() && within(&ALL, started.data) == expected, "{}", stopped.story);
+        },
+    );
+}
+
+#[test]
+fn an_heirs_anchor_vouches_only_for_whole_data_and_outlasts_a_power_cut_once_the_heir_is_finished() {
+    let mut source = Source::new(1, ALL);
+    let image = source.work(3).pin();
+    let expected = within(&ALL, source.data_at(image.manifest().checkpoint));
+    let write = |root: &Path| {
+        let storage = options(&root.join(COPY)).storage;
+        let heir = Heir::begin(&storage.data, &identity(9), share(ALL), 1 << 20, &[&image])?;
+        heir.finish(&[Vec::new()], &storage.anchor, Some(Incarnation(8)))
+    };
+    stop_and_fail_at_every_call(
+        |root, note| write(root).map(|_| note()),
+        |stopped, steps| match fixture::start(&options_of(&on_disk(stopped).path().join(COPY), 9)) {
+            Ok(started) => {
+                let is_right = started.anchor.map_or(steps == 0, |anchor| anchor.incarnation == Incarnation(8));
+                assert!(is_right && within(&ALL, started.data) == expected, "{}", stopped.story);
+            }
+            Err(error) => assert!(steps == 0, "{error:#}:{}", stopped.story),
         },
     );
 }
