@@ -56,6 +56,7 @@ The simulator found the first three.
 ## Tests
 `becalm sim --recut` splits and merges amid all the other faults, and a plain search adds one such seed for every eight. Recuts are drawn from a stream of their own, so other seeds are as they were.
 Quillmart passed 11,000 seeds, and 1,500 with its roles combined. Sixteen other programs passed 250 or more each.
+Of random programs 0 to 23 and their edits, at 30 seeds each, [one seed fails](bugs/faults-of-the-tests.md#blind-spots), and does so without recuts too.
 
 | Planted bug | The first seed that finds it |
 | --- | --- |
