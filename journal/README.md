@@ -15,6 +15,7 @@ Eight commits that entries name are not in the history: `d8be383`, `27b3e0d`, `0
 | Stored data | [Formats](formats.md) · [data of earlier releases](fixtures.md) · [expiry](expiry.md) · [a model of resharding](resharding.md) · [names by partition](names-by-partition.md) · [images](images.md) · [export](export.md) |
 | The server | [The anchor](anchor.md) · [the store](store.md) · [full disks and rot](disk-trouble.md) · [HTTP](http.md) · [HTTP/2 and TLS](http2.md) · [the client for calls](call-client.md) · [peers](peers.md) · [pacing](pacing.md) · [one flow control](flow-control.md) · [the edge](edge.md) · [overload, before it](admission.md) · [hogs](hogs.md) · [who may speak to a node](authentication.md) · [fixed costs](fixed-costs.md) · [the pace and the cores](pace-and-cores.md) · [cold data](cold.md) |
 | Stored data | [Formats](formats.md) · [data of earlier releases](fixtures.md) · [expiry](expiry.md) · [a model of resharding](resharding.md) · [names by partition](names-by-partition.md) · [images](images.md) · [splitting and merging](recuts.md) · [export](export.md) |
+| Stored data | [Formats](formats.md) · [data of earlier releases](fixtures.md) · [expiry](expiry.md) · [a model of resharding](resharding.md) · [names by partition](names-by-partition.md) · [images](images.md) · [the map and the agents](moving.md) · [export](export.md) |
 | The server | [The anchor](anchor.md) · [the store](store.md) · [full disks and rot](disk-trouble.md) · [HTTP](http.md) · [HTTP/2 and TLS](http2.md) · [peers](peers.md) · [pacing](pacing.md) · [one flow control](flow-control.md) · [the edge](edge.md) · [overload, before it](admission.md) · [hogs](hogs.md) · [who may speak to a node](authentication.md) · [fixed costs](fixed-costs.md) · [the pace and the cores](pace-and-cores.md) · [cold data](cold.md) |
 | At scale | [Narrow coordination](narrow-coordination.md) · [reclaiming](reclaiming.md) · [a hot counter](hot-counter.md) · [many processes](many-machines.md) · [before hubs](before-hubs.md) · [hubs](hubs.md) · [resends](resends.md) · [real machines](real-machines.md) |
 | Bugs | [One file for each](bugs/README.md): how it showed, its cause, its fix and its test · [the documents' caveats, judged](caveats.md) |

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Cluster, Error, Machine, Node};
 
 /// The name of a machine's own copy of the map, in the folder of its nodes' data.
-pub const MAP_FILE: &str = "cluster.map";
+pub const MAP_FILE: &str = "machine.map";
 
 /// Tells one placement of a node from every other. Peers talk only to the process of the one that the map has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,6 +51,8 @@ pub struct Map {
     pub goal: Option<Goal>,
     /// For how many seconds a machine must be dead before a spare takes its place.
     pub replace_after: u64,
+    /// Whether all of the machines are one computer with one agent, as under `becalm up`.
+    pub is_on_one_host: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,6 +135,7 @@ impl Map {
             recut: None,
             goal: None,
             replace_after: 300,
+            is_on_one_host: false,
         }
     }
 

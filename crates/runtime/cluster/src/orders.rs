@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use becalm_node::{Incarnation, NodeId, Position};
+use becalm_node::{Incarnation, NodeId, Position, RecutState};
 use serde::{Deserialize, Serialize};
 
 /// The body of `POST /order`. A node carries it out before it reads its next request.
@@ -10,10 +10,21 @@ use serde::{Deserialize, Serialize};
 pub enum Order {
     /// Take the map in this file.
     Follow(PathBuf),
+    Checkpoint,
     /// Pin an image, up to `position` or else the end of the log. The node keeps its last two images.
-    Pin { id: String, extends_the_last: bool, position: Option<Position> },
+    Pin {
+        id: String,
+        extends_the_last: bool,
+        position: Option<Position>,
+    },
     /// Delete the images.
     Release,
+    Close {
+        attempt: u64,
+    },
+    Reopen {
+        attempt: u64,
+    },
     /// Drain, and exit.
     Stop,
     /// Drain, extend the last image to the end of the log, leave a [`Handover`], and exit.
@@ -31,6 +42,8 @@ pub struct Standing {
     pub is_draining: bool,
     pub is_held: bool,
     pub lagging: Vec<NodeId>,
+    pub recut: RecutState,
+    pub is_checkpointing: bool,
     /// The id of the last [`Order::Pin`] that has ended, and the image's folder or else what went wrong.
     pub image: Option<(String, Result<PathBuf, String>)>,
 }

@@ -82,7 +82,11 @@ impl Secrets {
 
     /// Tells seeds apart, and is too short to give the seed away.
     pub fn seed_fingerprint(&self) -> String {
-        hex(&digest(&SHA256, &self.hash_seed.to_le_bytes()).as_ref()[..4])
+        Secrets::fingerprint_of(self.hash_seed)
+    }
+
+    pub fn fingerprint_of(seed: u64) -> String {
+        hex(&digest(&SHA256, &seed.to_le_bytes()).as_ref()[..4])
     }
 }
 

@@ -153,12 +153,12 @@ impl NodeSetup {
             node: self.id,
             layout: self.layout.clone(),
             near: self.cluster.near(self.id),
-            hubs: self
+            non_witnesses: self
                 .cluster
                 .nodes
                 .iter()
                 .zip(0..)
-                .filter(|(node, _)| node.is_hub() || node.is_retired)
+                .filter(|(node, _)| node.is_hub() || node.is_retired && node.is_gateway())
                 .map(|(_, id)| id)
                 .collect(),
             cluster: self.cluster.name.clone(),

@@ -73,8 +73,18 @@ impl Existing {
         within.into_iter().find(|file| file.exists()).unwrap_or(self.given.clone())
     }
 
+    /// If there is a map beside the file, the agents are asked for a later one.
     pub fn load(&self) -> Result<Cluster> {
-        Ok(Cluster::load(&self.file())?)
+        let cluster = Cluster::load(&self.file())?;
+        let may_be_stale = cluster.map.as_ref().is_some_and(|map| !map.is_on_one_host);
+        let latest = may_be_stale.then(|| becalm_agent::Agents::new(&cluster).ok()?.latest(&cluster)).flatten();
+        Ok(latest.map_or(Ok(cluster.clone()), |map| cluster.following(map.into()))?)
+    }
+
+    /// The cluster as the nodes that keep their data in `dir` will find it.
+    pub fn load_for(&self, dir: &Path) -> Result<Cluster> {
+        let own = Some(dir.join(becalm_cluster::MAP_FILE)).filter(|map| map.exists());
+        Ok(Cluster::load_with_map(&self.file(), &own.unwrap_or(Cluster::map_beside(&self.file())))?)
     }
 
     /// The one at `path`; or without that, the one in the cluster's folder, if there is one.

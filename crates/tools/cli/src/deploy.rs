@@ -25,6 +25,9 @@ enum Target {
     Systemd {
         #[command(flatten)]
         cluster: Existing,
+        /// Write one unit for each machine in this file, for its agent, which runs its nodes. The file is as for `scale`
+        #[arg(long, value_name = "FILE")]
+        agents: Option<PathBuf>,
     },
     /// Manifests, a Containerfile, and a script that makes the secrets
     Kubernetes {
@@ -52,7 +55,14 @@ enum Target {
 
 pub fn run(Args { target, out }: Args) -> Result<()> {
     let files = match target {
-        Target::Systemd { cluster } => systemd::files(&cluster.load()?),
+        Target::Systemd { cluster, agents: Some(list) } => {
+            let cluster = cluster.load()?;
+            crate::scale::read_list(&list)?.iter().map(|(machine, _)| systemd::agent(&cluster, machine)).collect()
+        }
+        Target::Systemd { cluster, .. } | Target::Kubernetes { cluster, .. } if cluster.load()?.map.is_some() => {
+            anyhow::bail!("this cluster has been scaled, so agents must run its nodes: use `deploy systemd --agents`")
+        }
+        Target::Systemd { cluster, .. } => systemd::files(&cluster.load()?),
         Target::Kubernetes { cluster, program, image, disk } => {
             kubernetes::files(&cluster.load()?, &load(&program)?.program, &kubernetes::Options { image, disk })?
         }

@@ -1,6 +1,7 @@
 //! The `becalm` command. Each subcommand is a module with its `Args` and a `run`.
 
 mod acknowledge_rollback;
+mod agent;
 mod build;
 mod cancel;
 mod certs;
@@ -22,6 +23,7 @@ mod reconcile;
 mod resolve;
 mod resume;
 mod run;
+mod scale;
 mod settings;
 mod shape;
 mod sim;
@@ -70,6 +72,10 @@ enum Command {
     Init(init::Args),
     /// Stop the nodes that `start` started
     Stop(stop::Args),
+    /// Keep this machine's nodes running, and take part in scaling and in replacing dead machines
+    Agent(agent::Args),
+    /// Add or remove machines, or split or merge shards, while a cluster serves
+    Scale(scale::Args),
     /// Show how a cluster is: nodes, leaders, lagging replicas, hot keys, and whatever needs an operator
     Status(status::Args),
     /// List the requests that are past their `once` and have no answer yet
@@ -111,6 +117,8 @@ fn main() -> ExitCode {
         Command::Start(args) => start::run(args),
         Command::Init(args) => init::run(args),
         Command::Stop(args) => stop::run(args),
+        Command::Agent(args) => agent::run(args),
+        Command::Scale(args) => scale::run(args),
         Command::Status(args) => status::run(args),
         Command::Workflows(args) => workflows::run(args),
         Command::Cancel(args) => cancel::run(args),

@@ -59,6 +59,12 @@ pub fn run(args: Args) -> Result<()> {
             println!("{data} and {anchor} were there already");
         }
     }
+    // An agent that finds another lock file knows that it may have forgotten promises.
+    if let Some(lock) =
+        args.dir.map(|dir| dir.join(becalm_agent::LOCK_FILE)).filter(|lock| args.restored && lock.exists())
+    {
+        std::fs::remove_file(lock)?;
+    }
     Ok(())
 }
 
@@ -68,7 +74,7 @@ impl Args {
             return Ok(vec![Storage { data, anchor }]);
         }
         let (given, dir) = self.cluster.clone().zip(self.dir.as_ref()).context("give a cluster and --dir")?;
-        let cluster = Existing { given }.load()?;
+        let cluster = Existing { given }.load_for(dir)?;
         let replicas = self.which.nodes(&cluster)?.into_iter().filter(|node| node.keeps_data());
         let storages: Vec<_> = replicas.map(|node| Storage::under(dir, &node.name)).collect();
         own_folder(dir)?;

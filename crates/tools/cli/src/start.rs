@@ -39,7 +39,8 @@ impl Which {
     pub fn nodes<'a>(&self, cluster: &'a Cluster) -> Result<Vec<&'a Node>> {
         let is_here = |node: &&Node| {
             let machine = cluster.machine_of(node);
-            self.node.as_ref().is_none_or(|name| *name == node.name)
+            !node.is_retired
+                && self.node.as_ref().is_none_or(|name| *name == node.name)
                 && self.machine.as_ref().is_none_or(|name| *name == machine.name || *name == machine.address)
         };
         let nodes: Vec<_> = cluster.nodes.iter().filter(is_here).collect();
@@ -49,7 +50,7 @@ impl Which {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let cluster = args.cluster.load()?;
+    let cluster = args.cluster.load_for(&args.dir)?;
     let nodes = args.which.nodes(&cluster)?;
     let starter = Starter {
         cluster_file: absolute(args.cluster.file())?,

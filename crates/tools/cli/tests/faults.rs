@@ -6,6 +6,12 @@
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[path = "faults/disks.rs"]
 mod disks;
+#[cfg(target_os = "linux")]
+#[path = "faults/machines.rs"]
+mod machines;
+#[cfg(target_os = "linux")]
+#[path = "faults/scaling.rs"]
+mod scaling;
 
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};

@@ -53,7 +53,9 @@ impl Sizes {
                 2 * replicas
             );
             if let Some(had) = had.filter(|&had| had != count) {
-                bail!("this folder has the data of {had} `{name}` nodes, and not {count}: use another --dir");
+                bail!(
+                    "this folder has the data of {had} `{name}` nodes, and not {count}: use another --dir, or `becalm scale`"
+                );
             }
             sizes.push((name, count));
         }
@@ -73,6 +75,14 @@ impl Sizes {
         }
         ensure!(sizes.iter().all(|(_, count)| *count <= MAX_NODES), "a role may have at most {MAX_NODES} nodes here");
         Ok(Sizes { counts: sizes, groups: default_groups(&tiers), fronts })
+    }
+
+    pub fn count_of(&self, tier: &str) -> usize {
+        self.counts.iter().find(|(name, _)| name == tier).map_or(0, |&(_, count)| count)
+    }
+
+    pub fn serves_http(&self, tier: &str) -> bool {
+        tier == GATEWAY || self.fronts.iter().any(|front| front == tier)
     }
 }
 
@@ -157,7 +167,12 @@ impl Addresses {
         self.first_free(SocketAddr::new(host, FIRST_PORT))
     }
 
-    fn first_free(&mut self, from: SocketAddr) -> Result<SocketAddr> {
+    /// The address of the first gateway or front.
+    pub fn for_clients(&mut self, listen: Option<SocketAddr>) -> Result<SocketAddr> {
+        listen.map(|address| self.exactly(address)).unwrap_or_else(|| self.first_free(DEFAULT_LISTEN))
+    }
+
+    pub fn first_free(&mut self, from: SocketAddr) -> Result<SocketAddr> {
         let free = (from.port()..=u16::MAX).find_map(|port| self.exactly(SocketAddr::new(from.ip(), port)).ok());
         free.with_context(|| format!("{} has no free port", from.ip()))
     }
@@ -182,10 +197,9 @@ pub fn place(
     listen: Option<SocketAddr>,
     addresses: &mut Addresses,
 ) -> Result<()> {
-    let first = listen.map(|address| addresses.exactly(address));
-    let mut first = Some(first.unwrap_or_else(|| addresses.first_free(DEFAULT_LISTEN))?);
+    let mut first = Some(addresses.for_clients(listen)?);
     for (role, count) in &sizes.counts {
-        let serves_http = role == GATEWAY || sizes.fronts.contains(role);
+        let serves_http = sizes.serves_http(role);
         for name in (1..=*count).map(|number| format!("{}-{number}", node_stem(role))) {
             let host = addresses.host();
             let (peer_port, admin_port) = (addresses.port(host)?.port(), addresses.port(host)?.port());

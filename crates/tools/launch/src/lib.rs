@@ -13,6 +13,7 @@ mod machine;
 mod nodes;
 mod past;
 mod sample;
+mod scaled;
 mod settings;
 mod stub;
 mod up;

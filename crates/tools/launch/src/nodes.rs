@@ -4,8 +4,10 @@ use std::io::Write;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use becalm_agent::Agent;
 use becalm_cluster::{Cluster, Node, Storage};
 use serde::Serialize;
 
@@ -31,36 +33,75 @@ struct Listed<'a> {
     log: PathBuf,
 }
 
-/// The processes are in the order of the nodes.
-pub fn start(group: &Group, cluster: &Cluster, binaries: &[PathBuf], dir: &Path) -> Result<Vec<Process>> {
-    files::write_durably(&dir.join(CLUSTER_FILE), cluster.to_toml().as_bytes(), files::PRIVATE)?;
-    let (mut processes, mut listing) = (Vec::new(), Vec::new());
-    let becalm = std::env::current_exe().context("cannot find the `becalm` command")?;
-    for node in &cluster.nodes {
-        let binary = binaries.iter().find(|path| path.ends_with(node.binary())).expect("each node's binary is built");
-        let storage = node.keeps_data().then(|| Storage::under(dir, &node.name));
-        let mut argv = vec![binary.clone(), "--cluster".into(), dir.join(CLUSTER_FILE)];
-        argv.extend(["--name".into(), PathBuf::from(&node.name)]);
-        argv.extend(storage.iter().flat_map(Storage::options));
+/// Starts whichever nodes the folder's agent wants. None is started twice, so one that dies stays dead.
+pub struct Launcher {
+    pub agent: Arc<Agent>,
+    binaries: Vec<PathBuf>,
+    dir: PathBuf,
+    becalm: PathBuf,
+    /// The names in `cluster.json`.
+    listed: Vec<String>,
+}
 
-        // The shell holds the node back until it is listed, and then becomes it.
-        let mut gate = Command::new("/bin/sh");
-        gate.args(["-c", r#"read _ && exec "$@" </dev/null"#, "sh"]).args(&argv).stdin(Stdio::piped());
-        let (process, machine) = (group.supervise(&node.name, &mut gate, dir)?, cluster.machine_of(node));
-        let (pid, log, admin) =
-            (process.child.id(), process.log.clone(), format!("http://{}", machine.endpoint(node.admin_port)));
-        let (name, role, address) = (&node.name, &node.role, &machine.address);
-        let prepare = storage.as_ref().map(|it| [&[becalm.clone(), "prepare".into()][..], &it.options()].concat());
-        let data = storage.map(|it| it.data);
-        listing.push(Listed { name, role, pid, address, data, argv, prepare, http: base_url(node), admin, log });
-        processes.push(process);
+impl Launcher {
+    pub fn new(cluster: &Cluster, binaries: &[PathBuf], dir: &Path) -> Result<Launcher> {
+        files::write_durably(&dir.join(CLUSTER_FILE), cluster.to_toml().as_bytes(), files::PRIVATE)?;
+        let becalm = std::env::current_exe().context("cannot find the `becalm` command")?;
+        let agent = crate::scaled::start_agent(cluster, dir)?;
+        Ok(Launcher { agent, binaries: binaries.into(), dir: dir.into(), becalm, listed: Vec::new() })
     }
-    let listing = serde_json::json!({ "nodes": serde_json::to_value(listing).context("a path is not UTF-8")? });
-    files::write(&dir.join(LISTING_FILE), format!("{listing:#}\n").as_bytes(), files::PRIVATE)?;
-    for mut gate in processes.iter_mut().filter_map(|process| process.child.stdin.take()) {
-        gate.write_all(b"\n")?;
+
+    /// Adds the nodes that it starts to `started`, and their processes to `processes`, which is in the same order.
+    pub fn follow(&mut self, group: &Group, started: &mut Vec<Node>, processes: &mut Vec<Process>) -> Result<()> {
+        self.agent.clone().with_wanted(|cluster, wanted| {
+            if wanted.iter().map(|node| &node.name).eq(&self.listed) {
+                return Ok(());
+            }
+            started.iter_mut().for_each(|node| node.is_retired = wanted.iter().all(|it| it.name != node.name));
+            let mut listing = Vec::new();
+            for &node in wanted {
+                let at = started.iter().position(|it| it.name == node.name).unwrap_or(started.len());
+                if at == started.len() {
+                    // The shell holds the node back until it is listed, and then becomes it.
+                    let mut gate = Command::new("/bin/sh");
+                    gate.args(["-c", r#"read _ && exec "$@" </dev/null"#, "sh"]).args(self.argv(node));
+                    processes.push(group.supervise(&node.name, gate.stdin(Stdio::piped()), &self.dir)?);
+                    started.push(node.clone());
+                }
+                listing.push(self.describe(cluster, node, &processes[at]));
+            }
+            let listing = serde_json::json!({ "nodes": serde_json::to_value(listing).context("a path is not UTF-8")? });
+            files::write(&self.dir.join(LISTING_FILE), format!("{listing:#}\n").as_bytes(), files::PRIVATE)?;
+            self.listed = wanted.iter().map(|node| node.name.clone()).collect();
+            let mut gates = processes.iter_mut().filter_map(|process| process.child.stdin.take());
+            Ok(gates.try_for_each(|mut gate| gate.write_all(b"\n"))?)
+        })
     }
-    Ok(processes)
+
+    fn argv(&self, node: &Node) -> Vec<PathBuf> {
+        let binary = self.binaries.iter().find(|path| path.ends_with(node.binary()));
+        let mut argv = vec![binary.expect("each node's binary is built").clone()];
+        argv.extend(["--cluster".into(), self.dir.join(CLUSTER_FILE), "--name".into(), PathBuf::from(&node.name)]);
+        argv.extend(node.has_disk().then(|| Storage::under(&self.dir, &node.name)).iter().flat_map(Storage::options));
+        argv
+    }
+
+    fn describe<'a>(&self, cluster: &'a Cluster, node: &'a Node, process: &Process) -> Listed<'a> {
+        let (machine, storage) =
+            (cluster.machine_of(node), node.has_disk().then(|| Storage::under(&self.dir, &node.name)));
+        Listed {
+            name: &node.name,
+            role: &node.role,
+            pid: process.child.id(),
+            address: &machine.address,
+            argv: self.argv(node),
+            prepare: storage.as_ref().map(|it| [&[self.becalm.clone(), "prepare".into()][..], &it.options()].concat()),
+            data: storage.map(|it| it.data),
+            http: base_url(node),
+            admin: format!("http://{}", machine.endpoint(node.admin_port)),
+            log: process.log.clone(),
+        }
+    }
 }
 
 /// Where a client on this machine finds a gateway or a front.

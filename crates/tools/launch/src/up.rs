@@ -19,12 +19,12 @@ use crate::demo::{Demo, Request};
 use crate::group::{Group, Process};
 use crate::latest::{Provenance, Witness};
 use crate::layout::{self, Addresses, Sizes};
-use crate::nodes::{self, CLUSTER_FILE, LISTING_FILE};
+use crate::nodes::{self, CLUSTER_FILE, LISTING_FILE, Launcher};
 use crate::past::{Backup, Past, Record};
 use crate::settings::{Settings, new_cluster_name, secret_file};
 use crate::stub::Placed;
 use crate::usable::Values;
-use crate::{Cache, files, sample};
+use crate::{Cache, files, sample, scaled};
 
 const POLL: Duration = Duration::from_millis(50);
 /// The time between asking the processes to stop and killing them.
@@ -59,7 +59,9 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let (program, dir) = (source.program, &std::path::absolute(&options.dir)?);
     let _lock = claim(dir)?;
     furnish(dir)?;
-    let before = dir.join(CLUSTER_FILE).exists().then(|| Cluster::load(&dir.join(CLUSTER_FILE))).transpose()?;
+    let mut before = dir.join(CLUSTER_FILE).exists().then(|| Cluster::load(&dir.join(CLUSTER_FILE))).transpose()?;
+    before.iter_mut().for_each(|cluster| cluster.nodes.retain(|node| !node.is_retired));
+    let map = before.as_ref().and_then(|cluster| cluster.map.clone());
     let sizes = Sizes::choose(program, options, before.as_ref())?;
     let demo = Demo::load(&options.folder)?;
     let past = Past::recall(dir, before.as_ref(), program, &demo, &options.settings)?;
@@ -88,20 +90,29 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     addresses.release();
     let group = Group::new()?;
     let stubs = stubs.iter().map(|it| it.start(&group, &options.folder, dir)).collect::<Result<_>>()?;
-    layout::place(&mut cluster, &sizes, listen, &mut addresses)?;
-    let keepers = cluster.nodes.iter().filter(|node| node.keeps_data()).count();
+    match &map {
+        Some(map) => scaled::place_again(&mut cluster, map, &sizes, listen, &mut addresses, dir)?,
+        None => layout::place(&mut cluster, &sizes, listen, &mut addresses)?,
+    }
+    scaled::choose_agent_port(&mut cluster, &mut addresses)?;
+    let placed = cluster.map.as_ref().map_or(&cluster.nodes, |map| &map.nodes);
+    let keepers = placed.iter().filter(|node| node.keeps_data()).count();
     cluster.memory = cluster.memory.or_else(|| crate::machine::memory_for(keepers));
 
-    eprintln!("Starting {} nodes", cluster.nodes.len());
+    eprintln!("Starting {} nodes", placed.iter().filter(|node| !node.is_retired).count());
     let stop = Arc::new(AtomicBool::new(false));
     [SIGINT, SIGTERM].into_iter().try_for_each(|signal| signal_hook::flag::register(signal, stop.clone()).map(drop))?;
     for node in cluster.nodes.iter().filter(|node| is_new && node.keeps_data()) {
         Storage::under(dir, &node.name).prepare()?;
     }
-    let mut storages =
-        cluster.nodes.iter().filter(|node| node.keeps_data()).map(|node| Storage::under(dir, &node.name));
+    let mut storages = placed.iter().filter(|node| node.keeps_data()).map(|node| Storage::under(dir, &node.name));
     match provenance {
-        Some(Provenance::Moved) => storages.try_for_each(|it| it.adopt_anchor())?,
+        Some(Provenance::Moved) => {
+            storages.chain(scaled::in_mid_switch(placed, dir)).try_for_each(|it| it.adopt_anchor())?
+        }
+        Some(Provenance::Restored) if scaled::in_mid_switch(placed, dir).next().is_some() => {
+            bail!("this copy was made as a shard was being replaced by its heirs, and cannot be restored: use another")
+        }
         Some(Provenance::Restored) => storages.try_for_each(|it| it.prepare().and_then(|_| it.erase_anchor()))?,
         None => {}
     }
@@ -110,8 +121,10 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let start = || {
         cluster.settings = settings.store(program, dir)?;
         Record { listen, stand_ins, offered: settings.offered(), set_aside: settings.set_aside.clone() }.write(dir)?;
-        let nodes = nodes::start(&group, &cluster, &binaries, dir)?;
-        let mut running = Running { group, cluster, settings, nodes, stubs, stop };
+        let launcher = Launcher::new(&cluster, &binaries, dir)?;
+        cluster.nodes.clear();
+        let mut running = Running { group, launcher, cluster, settings, nodes: Vec::new(), stubs, stop, seen: 0 };
+        running.start_nodes()?;
         let seeds = if is_new && running.settings.are_all_offered() { demo.seeds.as_slice() } else { &[] };
         let base = running.cluster.nodes.iter().find_map(nodes::base_url).expect("there is a gateway or a front");
         let is_restored = provenance == Some(Provenance::Restored);
@@ -175,19 +188,30 @@ fn without_nodes(program: &str, sizes: &Sizes, before: Option<Cluster>, options:
 
 struct Running {
     group: Group,
+    launcher: Launcher,
+    /// Its `nodes` are those that have been started.
     cluster: Cluster,
     settings: Settings,
-    /// The nodes' processes, in the order of the cluster file.
+    /// The nodes' processes, in the same order.
     nodes: Vec<Process>,
     stubs: Vec<Process>,
     stop: Arc<AtomicBool>,
+    /// See [`becalm_agent::Agent::await_change`].
+    seen: u64,
 }
 
 impl Running {
-    /// Waits a little and reports any deaths. False once a signal has said to stop.
+    fn start_nodes(&mut self) -> Result<()> {
+        self.launcher.follow(&self.group, &mut self.cluster.nodes, &mut self.nodes)
+    }
+
+    /// Waits a little, starts any new nodes, and reports any deaths. False once a signal has said to stop.
     fn pause(&mut self) -> bool {
-        std::thread::sleep(POLL);
-        for obituary in self.nodes.iter_mut().chain(&mut self.stubs).filter_map(Process::obituary) {
+        self.launcher.agent.await_change(&mut self.seen, POLL);
+        self.start_nodes().unwrap_or_else(|error| eprintln!("{error:#}"));
+        let nodes = self.nodes.iter_mut().zip(&self.cluster.nodes);
+        let of_nodes = nodes.filter_map(|(process, node)| process.obituary().filter(|_| !node.is_retired));
+        for obituary in of_nodes.chain(self.stubs.iter_mut().filter_map(Process::obituary)) {
             eprintln!("{obituary}");
         }
         !self.stop.load(Ordering::Relaxed)
@@ -195,11 +219,17 @@ impl Running {
 
     /// Looks after the nodes until a signal says to stop.
     fn serve(&mut self) {
-        let gateways = |nodes: &[Node]| nodes.iter().filter(|node| node.http.is_some()).count();
+        let serves = |node: &&Node| node.http.is_some() && !node.is_retired;
+        let gateways = |nodes: &[Node]| nodes.iter().filter(serves).count();
         let mut cores = Cores::new(gateways(&self.cluster.nodes));
-        let nodes = self.cluster.nodes.iter().enumerate();
-        let places: Vec<_> = nodes.map(|(at, node)| node.http.map(|_| gateways(&self.cluster.nodes[..at]))).collect();
+        let mut seated = gateways(&self.cluster.nodes);
         while self.pause() {
+            let nodes = &self.cluster.nodes;
+            if std::mem::replace(&mut seated, gateways(nodes)) != seated {
+                cores = Cores::new(seated);
+            }
+            let mut next = 0..;
+            let places = Vec::from_iter(nodes.iter().map(|node| serves(&node).then(|| next.next()).flatten()));
             let tenant = |(process, &gateway): (&Process, _)| Some(Tenant { pid: process.pid()?, gateway });
             let tenants: Vec<_> = self.nodes.iter().zip(&places).filter_map(tenant).collect();
             cores.iter_mut().for_each(|cores| cores.rebalance(&tenants));

@@ -15,7 +15,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use becalm_cluster::{DRAIN_LIMIT, Node, Storage, own_folder};
+use becalm_cluster::{DRAIN_LIMIT, MAP_FILE, Node, Storage, own_folder};
 use rustix::process::{Pid, Signal, kill_process};
 
 /// Long enough for a node to find fault with its cluster file or its data folder.
@@ -59,7 +59,8 @@ impl Starter {
         self.logs.join(format!("{}.log", node.name))
     }
 
-    fn spawn(&self, node: &Node) -> Result<Option<Child>> {
+    /// Starts a node, unless it is running.
+    pub fn spawn(&self, node: &Node) -> Result<Option<Child>> {
         let mut pid_file = open(&self.dir.join("pids").join(&node.name))?;
         if is_locked(&pid_file)? {
             return Ok(None);
@@ -68,7 +69,10 @@ impl Starter {
         let binary = self.bin.join(node.binary());
         let mut command = Command::new(&binary);
         command.arg("--cluster").arg(&self.cluster_file).args(["--name", &node.name]);
-        if node.keeps_data() {
+        if self.dir.join(MAP_FILE).exists() {
+            command.arg("--map").arg(self.dir.join(MAP_FILE));
+        }
+        if node.has_disk() {
             ["anchors", "data"].iter().try_for_each(|name| own_folder(&self.dir.join(name)))?;
             command.args(Storage::under(&self.dir, &node.name).options());
         }

@@ -48,7 +48,8 @@ impl Witnesses {
     pub fn new(env: &Env, nonce: u32) -> Witnesses {
         let shard_of = |node| env.shard_and_index(node).map(|(shard, _)| shard);
         let is_gone = |node| env.is_retired(node) && shard_of(node) != shard_of(env.config.node);
-        let is_witness = |node: &NodeId| *node != env.config.node && !env.config.hubs.contains(node) && !is_gone(*node);
+        let is_witness =
+            |node: &NodeId| *node != env.config.node && !env.config.non_witnesses.contains(node) && !is_gone(*node);
         let mut silent: Vec<_> = (0..env.config.layout.nodes as NodeId).filter(is_witness).map(|it| (it, 0)).collect();
         // The host dials in this order. Gateways go first, and no run of dead neighbours may look like the list's end.
         let shuffled = |node: NodeId| xxh3_64_with_seed(&node.to_le_bytes(), nonce.into());

@@ -45,7 +45,7 @@ fn keys() -> Keys {
         node: 0,
         layout,
         near: Vec::new(),
-        hubs: Vec::new(),
+        non_witnesses: Vec::new(),
         cluster: String::new(),
         settings: Vec::new(),
         front: false,

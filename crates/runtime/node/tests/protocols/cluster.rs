@@ -211,7 +211,7 @@ impl Cluster {
             node,
             layout: Arc::new(layout),
             near: vec![],
-            hubs: vec![],
+            non_witnesses: vec![],
             cluster,
             settings: vec![self.settings.clone(); program.versions().count()],
             front: self.fronts,

@@ -59,6 +59,8 @@ impl Orders {
             is_draining: status.draining,
             is_held: status.held.is_some(),
             lagging: status.lagging,
+            recut: node.recut_state(),
+            is_checkpointing: node.is_checkpointing(),
             image: self.image.clone(),
         }
     }

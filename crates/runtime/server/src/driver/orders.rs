@@ -50,6 +50,9 @@ impl Driver {
             }
             Order::Stop => signal_hook::low_level::raise(SIGTERM)?,
             _ if self.disk.is_none() => {}
+            Order::Checkpoint => self.node.handle(now, Input::Checkpoint),
+            Order::Close { attempt } => self.node.handle(now, Input::Close { attempt }),
+            Order::Reopen { attempt } => self.node.handle(now, Input::Reopen { attempt }),
             Order::Pin { id, extends_the_last, position } => match self.pin(extends_the_last, position) {
                 Ok(pending) => self.images.pending = Some((id, pending)),
                 Err(error) => self.admin.orders.image = Some((id, Err(error.to_string()))),

@@ -28,8 +28,8 @@ pub(super) struct Member {
     pub name: String,
     pub certificate: String,
     generation: Generation,
-    /// A retired node may still call, and is not called. Another may have its port by now.
-    pub is_retired: bool,
+    /// A retired node may still be draining, or another may have its port by now.
+    is_retired: bool,
     endpoint: String,
     resolved: Mutex<Option<SocketAddr>>,
 }
@@ -139,6 +139,8 @@ impl PeerDirectory {
         let listed = self.members.get(hello.id as usize).is_some_and(|member| member.name == hello.name);
         let objection = if let Some(objection) = self.hello.cluster_identity.objection_to(&hello.cluster_identity) {
             objection
+        } else if dialed.is_some_and(|id| id != hello.id && self.members[id as usize].is_retired) {
+            return Err(io::ErrorKind::NotFound.into());
         } else if !listed && hello.map > self.hello.map {
             // It is new, and our next map will have it.
             return Err(io::ErrorKind::NotFound.into());

@@ -216,8 +216,7 @@ impl Peers {
             self.write_if_due(now, to);
             let contact = &mut self.router.contacts[to as usize];
             contact.listed = contact.has_work(now);
-            let is_retired = self.directory.members[to as usize].is_retired;
-            if contact.listed && !is_retired && self.peers[to as usize].link().is_none() {
+            if contact.listed && self.peers[to as usize].link().is_none() {
                 unreached += 1;
                 self.dial(now, to, registry);
             }

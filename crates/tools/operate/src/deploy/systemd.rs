@@ -1,8 +1,14 @@
 //! A folder for each machine, with a unit for each of its nodes.
 
-use becalm_cluster::Cluster;
+use becalm_cluster::{Cluster, Machine};
 
 use super::{File, fill};
+
+/// The one unit of a machine whose agent runs its nodes.
+pub fn agent(cluster: &Cluster, machine: &Machine) -> File {
+    let values = [("cluster", &*cluster.name), ("address", &machine.address)];
+    (format!("{}/becalm-agent.service", machine.name), fill(include_str!("agent.service"), &values))
+}
 
 pub fn files(cluster: &Cluster) -> Vec<File> {
     let unit = |node: &becalm_cluster::Node| {

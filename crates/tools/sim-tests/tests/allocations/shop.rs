@@ -132,7 +132,7 @@ fn start(now: Time, node: NodeId, layout: Arc<Layout>, emitted: Emitted<'static>
         node,
         layout,
         near: vec![],
-        hubs: vec![],
+        non_witnesses: vec![],
         cluster: "test".into(),
         settings: vec![program.schema.settings.iter().map(value).collect()],
         bare_addresses: Default::default(),

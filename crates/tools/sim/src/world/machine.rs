@@ -178,7 +178,7 @@ impl World<'_> {
             front: is_replica && self.machines[id as usize].takes_requests,
             near: Vec::new(),
             // The id that is kept for reading the final state runs no node until then, as a hub does not.
-            hubs: (scenario.machines as NodeId..scenario.layout.nodes as NodeId).collect(),
+            non_witnesses: (scenario.machines as NodeId..scenario.layout.nodes as NodeId).collect(),
             node: id,
             layout: self.machines[id as usize].layout.clone(),
             cluster: "sim".to_owned(),

@@ -10,7 +10,7 @@ use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 
-use becalm_cluster::Storage;
+use becalm_cluster::{Secrets, Storage};
 use becalm_node::{Bytes, HeirBuilder, HeirSource, HeirStore, Layout, Partition, Store, Tail, Tuning};
 use lsm_tree::Slice;
 
@@ -37,6 +37,7 @@ impl Heirs {
     /// Copies the sources' checkpoints. `layout` is the one after the recut, and `images` are always in the order of its
     /// sources. `memory` is each heir's budget.
     pub fn begin(layout: &Layout, folders: Vec<HeirFolder>, memory: usize, images: &[&Image]) -> io::Result<Heirs> {
+        check_seed(layout, images)?;
         let begin = |HeirFolder { storage, identity }| {
             let mut builder = HeirBuilder::new(layout, identity.id, &Tuning::default()).map_err(invalid)?;
             let (shard, replica_index) = layout.shard_and_index(identity.id).expect("it is an heir");
@@ -57,6 +58,7 @@ impl Heirs {
     /// Makes each folder a node's, with an anchor. The images must have the tails of the retired sources, and `layout` the
     /// votes by which the recut was decided.
     pub fn finish(self, layout: &Layout, images: &[&Image]) -> io::Result<()> {
+        check_seed(layout, images)?;
         let tails = side_by_side(images.to_vec(), tail_of)?;
         let finish = |unfinished: Unfinished| {
             let Unfinished { heir, builder, storage } = unfinished.advance(images)?;
@@ -101,6 +103,15 @@ impl Unfinished {
         let heir = read.and_then(|()| heir.advance(&images))?;
         let (heir, read) = Checked::run(heir, |store| each_change(&mut |key, value| builder.count(store, key, value)))?;
         read.map(|()| Unfinished { heir, builder, storage })
+    }
+}
+
+/// Under another seed, an heir would take the holds of keys that are not its own.
+fn check_seed(layout: &Layout, images: &[&Image]) -> io::Result<()> {
+    let seed = Secrets::fingerprint_of(layout.seed);
+    match images.iter().all(|image| image.manifest.label.identity().cluster_identity.seed == seed) {
+        true => Ok(()),
+        false => Err(invalid("they place keys under another `hash_seed`".into())),
     }
 }
 

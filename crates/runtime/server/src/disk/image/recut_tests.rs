@@ -81,7 +81,9 @@ impl Cluster {
     }
 
     fn options(&mut self, node: NodeId) -> super::super::Options {
-        options_of(self.roots.entry(node).or_insert_with(scratch).path(), node)
+        let mut options = options_of(self.roots.entry(node).or_insert_with(scratch).path(), node);
+        options.identity.cluster_identity.seed = becalm_cluster::Secrets::fingerprint_of(self.layout.seed);
+        options
     }
 
     fn start(&mut self, node: NodeId) {
@@ -95,7 +97,7 @@ impl Cluster {
             node,
             layout: self.layout.clone(),
             near: Vec::new(),
-            hubs: Vec::new(),
+            non_witnesses: Vec::new(),
             cluster: String::new(),
             settings: vec![Vec::new()],
             bare_addresses: Default::default(),

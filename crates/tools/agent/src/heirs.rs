@@ -1,0 +1,253 @@
+//! A machine's part in a recut: it writes its heirs while their sources serve, and finishes them once those have retired.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use becalm_cluster::{Cluster, Generation, Map, Node, Order, Standing, nonce};
+use becalm_node::{Layout, NodeId, Position, Recut, RecutState, Shard};
+use becalm_operate::admin::{Admin, TIMEOUT};
+use becalm_server::image::{HeirFolder, Heirs, Image};
+
+use crate::messages::Job;
+use crate::{Agent, folders, with_each};
+
+/// The heirs catch up with their sources until a round takes no longer than this, or for this many rounds.
+const QUICK_ROUND: Duration = Duration::from_millis(500);
+const MOST_ROUNDS: usize = 4;
+/// They do so again if the other machines take this long, since all that comes meanwhile is copied while requests wait.
+const STALE_AFTER: Duration = Duration::from_secs(5);
+/// How long a node may take over a checkpoint or an image.
+const NODE_PATIENCE: Duration = Duration::from_secs(50);
+
+/// The nodes of a recut that have one replica index, and so one machine.
+#[derive(Clone, PartialEq)]
+pub struct Estate {
+    pub sources: Vec<NodeId>,
+    pub heirs: Vec<NodeId>,
+}
+
+impl Estate {
+    pub fn all(map: &Map, recut: &Recut) -> Vec<Estate> {
+        let replicas = |&Shard { tier, index }: &Shard| {
+            let of_tier = map.recuts.iter().filter(move |recut| recut.sources[0].tier == tier);
+            let heirs = of_tier.flat_map(|recut| &recut.heirs).map(|heir| &heir.replicas);
+            map.first.tiers[usize::from(tier)].iter().chain(heirs).nth(index.into()).expect("the map has the source")
+        };
+        let estate = |index: usize| Estate {
+            sources: recut.sources.iter().map(|shard| replicas(shard)[index]).collect(),
+            heirs: recut.heirs.iter().map(|heir| heir.replicas[index]).collect(),
+        };
+        (0..recut.heirs[0].replicas.len()).map(estate).collect()
+    }
+
+    pub fn of_source(map: &Map, recut: &Recut, node: NodeId) -> Option<Estate> {
+        Estate::all(map, recut).into_iter().find(|estate| estate.sources.contains(&node))
+    }
+
+    /// That of the committed recut which made a node, if one did.
+    pub fn of_heir(map: &Map, node: NodeId) -> Option<Estate> {
+        let recut = map.recuts.iter().find(|recut| recut.heirs.iter().any(|heir| heir.replicas.contains(&node)))?;
+        Estate::all(map, recut).into_iter().find(|estate| estate.heirs.contains(&node))
+    }
+
+    pub fn job(&self) -> Job {
+        Job::Heirs(self.heirs[0])
+    }
+}
+
+/// One attempt at writing an estate's heirs. Whatever goes wrong, the next begins from nothing.
+struct Writer<'a> {
+    agent: &'a Agent,
+    admin: Admin<'a>,
+    cluster: &'a Cluster,
+    estate: &'a Estate,
+    recut: &'a Recut,
+    nodes: Vec<Node>,
+    /// The seed that places keys, which no map has.
+    seed: u64,
+}
+
+enum Stage {
+    Copying,
+    Closing,
+    Committed(Box<Layout>),
+    Dropped,
+}
+
+impl Agent {
+    /// Begins to write the heirs of the open recut, and of any committed one that this machine has yet to finish.
+    pub(crate) fn tend_heirs(self: &Arc<Self>, cluster: &Cluster, map: &Map) {
+        let open = map.recut.iter().map(|open| (&open.recut, true));
+        for (recut, is_open) in map.recuts.iter().map(|recut| (recut, false)).chain(open) {
+            for estate in Estate::all(map, recut) {
+                if self.hosts(&cluster.nodes[estate.sources[0] as usize])
+                    && (is_open || self.can_inherit(cluster, &estate))
+                {
+                    let (cluster, recut) = (cluster.clone(), recut.clone());
+                    self.begin(estate.job(), move |agent| {
+                        let source = &cluster.nodes[estate.sources[0] as usize].name;
+                        let written = Writer::new(agent, &cluster, &estate, &recut)?.write();
+                        written.with_context(|| format!("cannot write the heirs of `{source}` yet"))
+                    });
+                }
+            }
+        }
+    }
+
+    /// Whether the heirs of a committed recut have never run here, and all of their sources can.
+    pub(crate) fn can_inherit(&self, cluster: &Cluster, estate: &Estate) -> bool {
+        let node = |id: &NodeId| &cluster.nodes[*id as usize];
+        let has_run = |heir| self.storage(heir).anchor.metadata().is_ok_and(|anchor| anchor.len() > 0);
+        estate
+            .heirs
+            .iter()
+            .map(node)
+            .all(|it| !it.is_retired && it.generation == Generation::OF_AN_HEIR && !has_run(it))
+            && estate.sources.iter().map(node).all(|source| self.storage(source).check().is_ok())
+    }
+}
+
+impl<'a> Writer<'a> {
+    fn new(agent: &'a Agent, cluster: &'a Cluster, estate: &'a Estate, recut: &'a Recut) -> Result<Writer<'a>> {
+        let planned = cluster.map.iter().flat_map(|map| &map.recut).flat_map(|open| &open.nodes);
+        let all = Vec::from_iter(cluster.nodes.iter().chain(planned));
+        let nodes = estate.heirs.iter().map(|&id| all[id as usize].clone()).collect();
+        let seed = cluster.load_secrets()?.hash_seed;
+        Ok(Writer { agent, admin: Admin::new(cluster, TIMEOUT)?, cluster, estate, recut, nodes, seed })
+    }
+
+    fn write(&self) -> Result<()> {
+        if self.agent.state().ledger.has_furnished(self.estate.heirs[0], &self.nodes[0]) {
+            return Ok(());
+        }
+        let (mut draft, mut seen, mut stale_at) = (None, 0, Instant::now());
+        loop {
+            // The tending closes the sources only while this says that they are copied, so no long round delays a switch.
+            let mut state = self.agent.state();
+            let stage = self.stage(state.cluster.map.as_deref().expect("a recut is in a map"));
+            let must_copy = match stage {
+                Stage::Copying => Instant::now() >= stale_at,
+                _ => draft.is_none(),
+            };
+            state.jobs.entry(self.estate.job()).or_default().is_copied = !must_copy;
+            drop(state);
+            match stage {
+                Stage::Dropped => return Ok(()),
+                Stage::Committed(layout) => return self.finish(&layout, draft),
+                _ if must_copy => {
+                    draft = Some(self.copy(draft)?);
+                    stale_at = Instant::now() + STALE_AFTER;
+                }
+                _ => self.agent.await_change(&mut seen, Duration::from_millis(100)),
+            }
+        }
+    }
+
+    fn layout_of(&self, map: &Map) -> Layout {
+        Layout { seed: self.seed, ..map.layout() }
+    }
+
+    fn stage(&self, map: &Map) -> Stage {
+        let is_ours = |it: &Recut| {
+            (&it.sources, &it.heirs, it.groups) == (&self.recut.sources, &self.recut.heirs, self.recut.groups)
+        };
+        match &map.recut {
+            _ if map.recuts.iter().any(is_ours) => Stage::Committed(self.layout_of(map).into()),
+            Some(open) if is_ours(&open.recut) && open.is_closing => Stage::Closing,
+            Some(open) if is_ours(&open.recut) => Stage::Copying,
+            _ => Stage::Dropped,
+        }
+    }
+
+    fn copy(&self, draft: Option<(Heirs, Vec<Image>)>) -> Result<(Heirs, Vec<Image>)> {
+        let (mut heirs, mut images) = match draft {
+            Some(draft) => draft,
+            None => {
+                let layout = self.layout_of(self.cluster.map.as_ref().expect("a recut is in a map"));
+                let images = self.with_sources(|node| self.pin_a_new_checkpoint(node))?;
+                (self.begin(&layout.after(self.recut).map_err(|why| anyhow!(why))?, &images)?, images)
+            }
+        };
+        for _ in 0..MOST_ROUNDS {
+            let began = Instant::now();
+            images = self.with_sources(|node| self.pin_a_new_checkpoint(node))?;
+            heirs = heirs.advance(&Vec::from_iter(&images))?;
+            if began.elapsed() <= QUICK_ROUND {
+                break;
+            }
+        }
+        Ok((heirs, images))
+    }
+
+    fn begin(&self, layout: &Layout, images: &[Image]) -> Result<Heirs> {
+        let mut folders = Vec::new();
+        for (node, &id) in self.nodes.iter().zip(&self.estate.heirs) {
+            let storage = folders::staged(&self.agent.setup.dir, node);
+            folders::delete(&storage)?;
+            folders.push(HeirFolder { storage, identity: images[0].manifest().identity_of_heir(&node.name, id) });
+        }
+        let memory = self.cluster.memory.map_or(1 << 30, |size| size.0 as usize);
+        Ok(Heirs::begin(layout, folders, memory, &Vec::from_iter(images))?)
+    }
+
+    fn finish(&self, layout: &Layout, draft: Option<(Heirs, Vec<Image>)>) -> Result<()> {
+        let (began, (heirs, bases)) = (Instant::now(), draft.unzip());
+        let images = self.with_sources(|node| {
+            let end = await_standing(&self.admin, node, |standing| match standing.recut {
+                RecutState::Retired { checkpoint, position } => Some(Some((checkpoint, position))),
+                RecutState::Unfit => Some(None),
+                _ => None,
+            })?;
+            let base = bases.iter().flatten().map(Image::manifest).find(|base| base.node() == node.name);
+            let last = |(checkpoint, position)| {
+                pin(&self.admin, node, base.is_some_and(|base| base.checkpoint == checkpoint), Some(position))
+            };
+            end.map(last).transpose()
+        })?;
+        let names = Vec::from_iter(self.nodes.iter().map(|node| node.name.as_str())).join(", ");
+        let Some(images) = images.into_iter().collect::<Option<Vec<_>>>() else {
+            self.agent.log(format_args!("{names} start blank, because a source here has lost data since it voted"));
+            self.nodes.iter().try_for_each(|heir| folders::prepare(&self.agent.storage(heir)))?;
+            // The tending gives up on the sources once it finds that one has no anchor.
+            let source = &self.cluster.nodes[self.estate.sources[0] as usize];
+            return Ok(folders::remove_anchor(&self.agent.storage(source))?);
+        };
+        let retired_in = began.elapsed().as_millis();
+        heirs.map_or_else(|| self.begin(layout, &images), Ok)?.finish(layout, &Vec::from_iter(&images))?;
+        let finished = self.estate.heirs.iter().map(|&id| (id, Generation::OF_AN_HEIR));
+        self.agent.state().ledger.record(|entries| entries.furnished.extend(finished))?;
+        let took = began.elapsed().as_millis();
+        self.agent.log(format_args!("finished {names} in {took} ms, of which their sources took {retired_in}"));
+        Ok(())
+    }
+
+    fn pin_a_new_checkpoint(&self, node: &Node) -> Result<Image> {
+        self.admin.order(node, &Order::Checkpoint)?;
+        await_standing(&self.admin, node, |standing| (!standing.is_checkpointing).then_some(()))?;
+        pin(&self.admin, node, false, None)
+    }
+
+    fn with_sources<T: Send>(&self, work: impl Fn(&Node) -> Result<T> + Sync) -> Result<Vec<T>> {
+        with_each(&self.estate.sources, |id| work(&self.cluster.nodes[id as usize])).into_iter().collect()
+    }
+}
+
+/// Has a node of this machine pin an image.
+pub fn pin(admin: &Admin, node: &Node, extends_the_last: bool, position: Option<Position>) -> Result<Image> {
+    let id = nonce();
+    admin.order(node, &Order::Pin { id: id.clone(), extends_the_last, position })?;
+    let folder = await_standing(admin, node, |standing| standing.image.filter(|it| it.0 == id).map(|it| it.1))?;
+    Ok(Image::open(&folder.map_err(|why| anyhow!(why))?)?)
+}
+
+fn await_standing<T>(admin: &Admin, node: &Node, look: impl Fn(Standing) -> Option<T>) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = look(admin.standing(node).with_context(|| format!("`{}` does not answer", node.name))?) {
+            return Ok(found);
+        }
+        ensure!(began.elapsed() < NODE_PATIENCE, "`{}` takes too long", node.name);
+        std::thread::sleep((began.elapsed() / 8).clamp(Duration::from_millis(1), Duration::from_millis(100)));
+    }
+}

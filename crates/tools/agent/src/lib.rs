@@ -1,0 +1,192 @@
+//! The agent of a machine, and the planning that agents and `becalm scale` share.
+//!
+//! No request waits for an agent. The agents agree on each version of the [`Map`] (`agreement`), and each makes its own
+//! machine match that (`tending`). One of them at a time turns the map's goal into the next edit (`planner`). Every step
+//! follows from the map and the local disk, so any process may be killed at any moment. `journal/moving.md` has the rules.
+
+mod agents;
+mod agreement;
+mod channel;
+mod folders;
+mod heirs;
+mod ledger;
+mod messages;
+mod moves;
+pub mod plan;
+mod planner;
+pub mod scale;
+mod serving;
+mod tending;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::io::Write;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use becalm_cluster::{Cluster, Generation, Machine, Map, Node};
+use becalm_node::NodeId;
+
+pub use agents::{Agents, DEFAULT_PORT};
+pub use folders::staged;
+pub use ledger::LOCK_FILE;
+use ledger::Ledger;
+use messages::{Job, Progress};
+use moves::Departure;
+
+/// How long an agent waits for an answer from a node of its machine.
+const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Setup {
+    /// The cluster as its file has it.
+    pub cluster: Cluster,
+    /// The machine that the agent runs on, at its present address. It need not be in the cluster yet.
+    pub machine: Machine,
+    /// Whether all of the cluster's machines are this computer, as under `becalm up`.
+    pub hosts_all: bool,
+    /// The folder of the nodes' data and anchors.
+    pub dir: PathBuf,
+    pub map_file: PathBuf,
+    pub log: Mutex<Box<dyn Write + Send>>,
+}
+
+/// A running agent. Its threads last as long as the process. It starts no node: whoever has it runs [`Agent::with_wanted`].
+pub struct Agent {
+    setup: Setup,
+    agents: Agents,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+struct State {
+    /// The cluster as the latest map has it, which is durable.
+    cluster: Arc<Cluster>,
+    ledger: Ledger,
+    jobs: BTreeMap<Job, Progress>,
+    departures: BTreeMap<Generation, Departure>,
+    /// Counts the changes that another thread may have to act on.
+    changes: u64,
+}
+
+impl Agent {
+    pub fn start(setup: Setup) -> Result<Arc<Agent>> {
+        let cluster = match Map::load(&setup.map_file)? {
+            Some(map) => setup.cluster.following(map.into())?,
+            None => setup.cluster.clone(),
+        };
+        let (ledger, agents) = (Ledger::open(&setup)?, Agents::new(&setup.cluster)?);
+        let endpoint = setup.machine.endpoint(agents.port);
+        let listener = TcpListener::bind(&endpoint).with_context(|| format!("cannot listen on {endpoint}"))?;
+        let door = channel::Door::new(&setup.cluster, &setup.machine.name)?;
+        let state =
+            State { cluster: cluster.into(), ledger, jobs: BTreeMap::new(), departures: BTreeMap::new(), changes: 0 };
+        let agent = Arc::new(Agent { setup, agents, state: Mutex::new(state), changed: Condvar::new() });
+        agent.spawn("agent-port", move |agent| agent.listen(&listener, &Arc::new(door)));
+        // The map may have changed while this machine was down, and its nodes be elsewhere.
+        if let Some(latest) = (!agent.setup.hosts_all).then(|| agent.agents.latest(&agent.cluster())).flatten() {
+            agent.learn(&mut agent.state(), &latest)?;
+        }
+        agent.spawn("agent-tending", |agent| agent.tend_for_ever());
+        agent.spawn("agent-planner", |agent| agent.plan_for_ever());
+        Ok(agent)
+    }
+
+    /// Shows `start` the nodes that should be running here. No replica is handed over until it returns.
+    pub fn with_wanted<T>(&self, start: impl FnOnce(&Cluster, &[&Node]) -> T) -> T {
+        let state = self.state();
+        let wanted = state.cluster.nodes.iter().zip(0..).filter(|&(_, id)| self.wants(&state, id));
+        start(&state.cluster, &Vec::from_iter(wanted.map(|(node, _)| node)))
+    }
+
+    /// Returns once anything has changed since `seen` was last given here, or after `limit`.
+    pub fn await_change(&self, seen: &mut u64, limit: Duration) {
+        let waited = self.changed.wait_timeout_while(self.state(), limit, |state| state.changes == *seen);
+        *seen = waited.expect("no holder panics").0.changes;
+    }
+
+    /// Whether the map places a node on this agent's machine.
+    pub fn hosts(&self, node: &Node) -> bool {
+        self.setup.hosts_all || node.machine == self.setup.machine.name
+    }
+
+    pub fn log(&self, line: impl Display) {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        // A log that cannot be written must not stop a change.
+        _ = self.setup.log.lock().expect("no holder panics").write_all(format!("{now:.3} {line}\n").as_bytes());
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+
+    fn cluster(&self) -> Arc<Cluster> {
+        self.state().cluster.clone()
+    }
+
+    fn map(&self) -> Option<Arc<Map>> {
+        self.state().cluster.map.clone()
+    }
+
+    fn announce(&self, state: &mut State) {
+        state.changes += 1;
+        self.changed.notify_all();
+    }
+
+    /// Takes in a map that has been agreed. Nothing acts on it before it is durable.
+    fn learn(&self, state: &mut State, map: &Map) -> Result<()> {
+        let known = state.cluster.map.as_deref();
+        let joined = known.map_or_else(|| map.clone(), |known| known.joined(map));
+        if known != Some(&joined) {
+            let goes_on = known.is_none_or(|known| joined.recuts.starts_with(&known.recuts));
+            ensure!(goes_on, "version {} of the map lacks a recut that this machine has", joined.version);
+            let cluster = self.setup.cluster.following(joined.clone().into())?;
+            state.ledger.record(|entries| _ = entries.first_seen.get_or_insert(joined.generation))?;
+            joined.save(&self.setup.map_file).context("cannot save the map")?;
+            state.cluster = cluster.into();
+            self.announce(state);
+        }
+        Ok(())
+    }
+
+    fn spawn(self: &Arc<Self>, name: &str, work: impl FnOnce(&Arc<Agent>) + Send + 'static) {
+        let agent = self.clone();
+        // Half an agent would answer its peers, and do nothing. One that is started again loses nothing.
+        let run = move || {
+            if std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| work(&agent))).is_err() {
+                std::process::exit(101);
+            }
+        };
+        std::thread::Builder::new().name(name.into()).spawn(run).expect("the system has a thread to spare");
+    }
+
+    /// Does a job on a thread of its own, unless that is being done. One that fails is begun again by the next tending.
+    fn begin(self: &Arc<Self>, job: Job, work: impl FnOnce(&Agent) -> Result<()> + Send + 'static) {
+        let mut state = self.state();
+        if state.jobs.contains_key(&job) {
+            return;
+        }
+        state.jobs.insert(job, Progress::default());
+        self.spawn("agent-job", move |agent| {
+            if let Err(error) = work(agent) {
+                agent.log(format_args!("{error:#}"));
+                agent.state().jobs.insert(job, Progress { error: Some(format!("{error:#}")), ..Progress::default() });
+                std::thread::sleep(Duration::from_millis(500));
+            }
+            let mut state = agent.state();
+            state.jobs.remove(&job);
+            agent.announce(&mut state);
+        });
+    }
+}
+
+/// Does the work for each node on a thread of its own, so that one which hangs delays no other.
+fn with_each<T: Send>(nodes: &[NodeId], work: impl Fn(NodeId) -> T + Sync) -> Vec<T> {
+    std::thread::scope(|scope| {
+        let work = &work;
+        let threads = Vec::from_iter(nodes.iter().map(|&id| scope.spawn(move || work(id))));
+        threads.into_iter().map(|thread| thread.join().expect("the work does not panic")).collect()
+    })
+}

@@ -1,0 +1,107 @@
+//! What agents ask of each other, and what `becalm scale` asks of them.
+
+use std::collections::BTreeMap;
+
+use becalm_cluster::{Generation, Map, Standing, Verdict};
+use becalm_node::{Incarnation, NodeId, Position};
+use becalm_server::image::ImageFile;
+use serde::{Deserialize, Serialize};
+
+use crate::agreement::Motion;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Request {
+    /// Is answered with the stamp of the agent's map, and with that map if it may add to the one with this stamp.
+    Map(Stamp),
+    /// Gives a map that has been agreed.
+    Learn(Box<Map>),
+    /// Is answered with a [`crate::agreement::Vote`].
+    Vote(Box<Motion>),
+    /// Is answered with a [`Report`].
+    Report(Stamp),
+    /// Is answered with a [`Space`].
+    Space,
+    /// The destination of a move asks these of its source. The first two are answered with an [`Offer`].
+    Image {
+        of: Generation,
+        extends_the_last: bool,
+    },
+    LastImage {
+        of: Generation,
+    },
+    File {
+        of: Generation,
+        file: ImageFile,
+    },
+    /// Asks for the verdict, and is answered with a map that has it. The destination is `ready` up to a position, or never will be.
+    Verdict {
+        of: Generation,
+        ready: Option<Position>,
+    },
+}
+
+/// A map's version and its verdicts. A cluster with no map has the default.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub version: u64,
+    verdicts: Vec<Option<Verdict>>,
+}
+
+impl Stamp {
+    pub fn of(map: Option<&Map>) -> Stamp {
+        let stamp =
+            |map: &Map| Stamp { version: map.version, verdicts: map.moves.iter().map(|it| it.verdict).collect() };
+        map.map(stamp).unwrap_or_default()
+    }
+
+    /// Whether `map` may have something that the one with this stamp lacks.
+    pub fn may_lack(&self, map: &Map) -> bool {
+        map.version >= self.version && Stamp::of(Some(map)) != *self
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub stamp: Stamp,
+    /// The agent's map, if the asker may lack some of it.
+    pub map: Option<Map>,
+    pub ledger: String,
+    pub hosts_all: bool,
+    /// Whether the agent has accepted a next version, and has not heard what became of it.
+    pub is_in_doubt: bool,
+    /// Whether nothing is left here of earlier changes, so that their ports and their space are free.
+    pub is_tidy: bool,
+    /// Those of its nodes that answer.
+    pub nodes: BTreeMap<NodeId, Standing>,
+    pub jobs: Vec<(Job, Progress)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Job {
+    /// Writing the heirs of which this node is the first.
+    Heirs(NodeId),
+    /// Receiving the replica of this move.
+    Arrival(Generation),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    /// Whether only the tails of the heirs' sources are left to copy.
+    pub is_copied: bool,
+    pub error: Option<String>,
+}
+
+/// A machine's disk, in bytes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Space {
+    pub free: u64,
+    pub total: u64,
+    pub replicas: BTreeMap<NodeId, u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Offer {
+    pub manifest: String,
+    /// Only the last image has this.
+    pub incarnation: Option<Incarnation>,
+}

@@ -1,0 +1,190 @@
+//! Moving a replica: its destination copies it while it runs, and then the tail of its log while it is stopped.
+//!
+//! The source's agent alone gives the verdict, once for each move. It says `Moved` only while it holds the lock of the
+//! replica's folder, and only on the word that the destination has the log to its very end. So at most one of the two copies
+//! ever runs again, and the other replicas see no more than a restart.
+
+use std::fs::{self, File};
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use becalm_cluster::{Cluster, DRAIN_LIMIT, Generation, Handover, Machine, Map, Move, Order, Verdict};
+use becalm_node::{NodeId, Position};
+use becalm_operate::admin::{Admin, TIMEOUT};
+use becalm_server::image::{Image, ImageFile, Manifest, Receiver};
+
+use crate::messages::{Job, Offer, Request};
+use crate::{Agent, State, folders, heirs, plan};
+
+/// The destination fetches tails until one takes no longer than this, or it has fetched this many.
+const QUICK_TAIL: Duration = Duration::from_millis(300);
+const MOST_TAILS: usize = 8;
+/// A replica that has stopped is started again if its destination has been silent for this long.
+const DESTINATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What the source's agent knows of a move. It need not last: without it, the verdict is `CalledOff`.
+pub struct Departure {
+    pub node: NodeId,
+    image: Image,
+    /// Once the replica has been told to stop: when the move is called off.
+    deadline: Option<Instant>,
+    /// The lock of the replica's folder, once `image` is its last.
+    lock: Option<File>,
+}
+
+impl Departure {
+    pub fn has_stopped(&self) -> bool {
+        self.deadline.is_some()
+    }
+}
+
+impl Agent {
+    pub(crate) fn tend_moves(self: &Arc<Self>, map: &Map) -> Result<()> {
+        for open in map.moves.iter().filter(|it| it.verdict.is_none()) {
+            let (from, generation) = (&map.nodes[open.node as usize], open.to.generation);
+            let is_late = |it: &Departure| it.deadline.is_some_and(|deadline| deadline < Instant::now());
+            if self.hosts(from) && (open.is_unwanted || self.state().departures.get(&generation).is_some_and(is_late)) {
+                self.give_verdict(generation, None)?;
+            } else if self.hosts(&open.to) && !open.is_unwanted {
+                let source = map.member(&from.machine).expect("a node's machine is in the map").machine.clone();
+                let open = open.clone();
+                self.begin(Job::Arrival(generation), move |agent| {
+                    agent.receive(&source, &open).with_context(|| format!("cannot receive `{}` yet", open.to.name))
+                });
+            }
+        }
+        let State { departures, cluster, .. } = &mut *self.state();
+        let is_open = |generation| {
+            cluster.map.as_ref().and_then(|map| map.move_to(generation)).is_some_and(|it| it.verdict.is_none())
+        };
+        // The lock of a replica that has moved is kept until its anchor has gone.
+        let is_exposed = |id| {
+            Some(&cluster.nodes[id as usize]).is_some_and(|it| !self.hosts(it) && self.storage(it).anchor.exists())
+        };
+        departures.retain(|&generation, departure| is_open(generation) || is_exposed(departure.node));
+        Ok(())
+    }
+
+    fn receive(&self, source: &Machine, Move { to, .. }: &Move) -> Result<()> {
+        let (staged, of) = (folders::staged(&self.setup.dir, to), to.generation);
+        // An earlier attempt may have said that it was ready, so what it staged must stay as it is until the verdict.
+        let ready = if staged.anchor.try_exists()? {
+            None
+        } else {
+            let mut receiver = Receiver::open(&staged.data)?;
+            let mut fetch = |request: Request| {
+                let offer: Offer = self.agents.ask(source, &request)?;
+                let manifest = Manifest::decode(offer.manifest.as_bytes())?;
+                ensure!(manifest.node() == to.name, "the source sent an image of `{}`", manifest.node());
+                receiver.receive(&manifest, |&file| {
+                    let fetched = self.agents.fetch(source, &Request::File { of, file }, file.bytes);
+                    fetched.map_err(|error| io::Error::other(format!("{error:#}")))
+                })?;
+                Ok((manifest.position, offer.incarnation))
+            };
+            fetch(Request::Image { of, extends_the_last: false })?;
+            for _ in 0..MOST_TAILS {
+                let began = Instant::now();
+                fetch(Request::Image { of, extends_the_last: true })?;
+                if began.elapsed() <= QUICK_TAIL {
+                    break;
+                }
+            }
+            let (position, incarnation) = fetch(Request::LastImage { of })?;
+            receiver.install_for_a_move(&staged.anchor, incarnation.context("the source gave no incarnation")?)?;
+            Some(position)
+        };
+        let map = self.agents.ask(source, &Request::Verdict { of, ready })?;
+        self.learn(&mut self.state(), &map)
+    }
+
+    /// The replica of a move that is still to leave this machine, and has not been told to stop.
+    fn leaver(&self, state: &State, of: Generation) -> Result<(Arc<Cluster>, NodeId)> {
+        let open = state.cluster.map.as_ref().and_then(|map| map.move_to(of));
+        let open =
+            open.filter(|it| it.verdict.is_none() && !it.is_unwanted).context("its map has no such move open")?;
+        ensure!(self.hosts(&state.cluster.nodes[open.node as usize]), "it does not have that replica");
+        ensure!(!state.departures.get(&of).is_some_and(Departure::has_stopped), "the replica has stopped already");
+        Ok((state.cluster.clone(), open.node))
+    }
+
+    pub(crate) fn offer_image(&self, of: Generation, extends_the_last: bool) -> Result<Offer> {
+        let (cluster, node) = self.leaver(&self.state(), of)?;
+        let image = heirs::pin(&Admin::new(&cluster, TIMEOUT)?, &cluster.nodes[node as usize], extends_the_last, None)?;
+        let (manifest, mut state) = (String::from_utf8(image.manifest().encode())?, self.state());
+        self.leaver(&state, of)?;
+        state.departures.insert(of, Departure { node, image, deadline: None, lock: None });
+        Ok(Offer { manifest, incarnation: None })
+    }
+
+    pub(crate) fn offer_last_image(&self, of: Generation) -> Result<Offer> {
+        let (cluster, id) = self.leaver(&self.state(), of)?;
+        let (admin, node) = (Admin::new(&cluster, TIMEOUT)?, &cluster.nodes[id as usize]);
+        let standing = admin.standing(node)?;
+        ensure!(standing.is_ready && standing.lagging.is_empty(), "its shard cannot do without `{}` now", node.name);
+        let (deadline, mut state) = (Instant::now() + DRAIN_LIMIT + DESTINATION_TIMEOUT, self.state());
+        self.leaver(&state, of)?;
+        state.departures.get_mut(&of).context("it has pinned no image")?.deadline = Some(deadline);
+        drop(state);
+
+        let stop = || {
+            admin.order(node, &Order::HandOver)?;
+            let storage = self.storage(node);
+            let lock = loop {
+                match folders::lock(&storage) {
+                    Some(lock) => break lock,
+                    None => ensure!(Instant::now() < deadline, "`{}` does not stop", node.name),
+                }
+                std::thread::sleep(Duration::from_millis(2));
+            };
+            let left = fs::read(Handover::path(&storage.data)).context("the replica stopped without its last image")?;
+            let Handover { image, incarnation } = serde_json::from_slice(&left)?;
+            let image = Image::open(&image)?;
+            let manifest = String::from_utf8(image.manifest().encode())?;
+            let stopped =
+                Departure { node: id, image, deadline: Some(Instant::now() + DESTINATION_TIMEOUT), lock: Some(lock) };
+            *self.state().departures.get_mut(&of).context("the move was called off")? = stopped;
+            Ok(Offer { manifest, incarnation: Some(incarnation) })
+        };
+        self.log(format_args!("stops `{}` for its move", node.name));
+        stop().inspect_err(|_| _ = self.give_verdict(of, None))
+    }
+
+    pub(crate) fn open_file(&self, of: Generation, file: &ImageFile) -> Result<File> {
+        let mut state = self.state();
+        let departure = state.departures.get_mut(&of).context("it has no image for that move")?;
+        if departure.lock.is_some() {
+            departure.deadline = Some(Instant::now() + DESTINATION_TIMEOUT);
+        }
+        Ok(departure.image.read(file)?)
+    }
+
+    /// Decides a move, unless that has been done. Returns a map that has the verdict, or no longer has the move.
+    pub(crate) fn give_verdict(&self, of: Generation, ready: Option<Position>) -> Result<Map> {
+        let mut state = self.state();
+        let mut map = Map::clone(state.cluster.map.as_deref().context("it has no map")?);
+        let Some(open) = map.moves.iter_mut().find(|it| it.to.generation == of && it.verdict.is_none()) else {
+            return Ok(map);
+        };
+        ensure!(self.hosts(&state.cluster.nodes[open.node as usize]), "it does not have that replica");
+        let has_all = |it: &Departure| it.lock.is_some() && ready == Some(it.image.manifest().position);
+        let has_moved = state.departures.get(&of).is_some_and(has_all) && !open.is_unwanted;
+        open.verdict = Some(if has_moved { Verdict::Moved } else { Verdict::CalledOff });
+        let line = format!(
+            "`{}` {} to `{}`",
+            open.to.name,
+            if has_moved { "has moved" } else { "does not move" },
+            open.to.machine
+        );
+        // A save that fails may yet have reached the disk, so the other verdict must not be given either.
+        self.learn(&mut state, &map).expect("a verdict can be saved");
+        if !has_moved {
+            state.departures.remove(&of);
+        }
+        self.log(line);
+        drop(self.agents.ask_all::<()>(plan::hosts(&map), &Request::Learn(map.clone().into())));
+        Ok(map)
+    }
+}

@@ -1,0 +1,52 @@
+//! Planning, as pure functions of the map: the goal that an operator's wish comes to, and the steps that lead there.
+//!
+//! Shards are first split at the goal's boundaries, where they are. The pieces then move to their machines, and neighbours
+//! that have come together are merged.
+
+mod forecast;
+mod goal;
+mod nodes;
+pub(crate) mod replacement;
+mod steps;
+mod survey;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::collections::BTreeSet;
+
+use becalm_cluster::{Duty, Machine, Map};
+
+pub use forecast::Forecast;
+pub use goal::{Wish, cancel, parse_list};
+pub use nodes::new_name;
+pub(crate) use steps::{Step, commit_recut, next_steps, record_verdicts};
+pub(crate) use survey::Survey;
+
+/// The machines that have an agent.
+pub(crate) fn hosts(map: &Map) -> Vec<Machine> {
+    voters(map).into_iter().chain(map.with_duty(Duty::Spare).cloned()).collect()
+}
+
+/// The machines whose agents decide the next version of the map.
+pub(crate) fn voters(map: &Map) -> Vec<Machine> {
+    map.with_duty(Duty::Serving).take(if map.is_on_one_host { 1 } else { usize::MAX }).cloned().collect()
+}
+
+/// The machine whose agent looks after this one.
+pub(crate) fn host_of<'a>(map: &'a Map, machine: &str) -> &'a Machine {
+    let member = if map.is_on_one_host { map.members.first() } else { map.member(machine) };
+    &member.expect("the map has the machine").machine
+}
+
+/// Whether replica `index` of a shard that is on `machines` may be put on `to`: the shard keeps as many machines and zones.
+fn may_put(map: &Map, machines: &[String], index: usize, to: &str) -> bool {
+    let zone = |machine: &str| &map.member(machine).expect("the map has the machine").machine.zone;
+    let others =
+        || machines.iter().enumerate().filter(|&(other, _)| other != index).map(|(_, machine)| machine.as_str());
+    let zones = BTreeSet::from_iter(others().chain([to]).map(zone)).len();
+    others().all(|machine| machine != to) && zones >= BTreeSet::from_iter(machines.iter().map(|it| zone(it))).len()
+}
+
+fn machines_of(map: &Map, replicas: &[becalm_node::NodeId]) -> Vec<String> {
+    replicas.iter().map(|&id| map.nodes[id as usize].machine.clone()).collect()
+}

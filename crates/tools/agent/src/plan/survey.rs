@@ -1,0 +1,101 @@
+//! What the agents report, and what in that keeps a step from beginning.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use becalm_cluster::{Machine, Map, Standing};
+use becalm_node::NodeId;
+
+use super::{Step, host_of};
+use crate::Agents;
+use crate::messages::{Job, Progress, Report};
+
+/// By the name of each agent's machine.
+pub struct Survey(pub BTreeMap<String, Result<Report>>);
+
+impl Survey {
+    /// Also brings `map` up to date with theirs.
+    pub fn take(agents: &Agents, map: &mut Map, hosts: Vec<Machine>) -> Survey {
+        Survey(agents.survey(map, hosts))
+    }
+
+    pub fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.0.values().flatten()
+    }
+
+    pub fn report(&self, host: &str) -> Option<&Report> {
+        self.0.get(host)?.as_ref().ok()
+    }
+
+    pub fn silent(&self) -> impl Iterator<Item = &String> {
+        self.0.iter().filter(|(_, report)| report.is_err()).map(|(name, _)| name)
+    }
+
+    /// As the agent that the map makes responsible for the node reports it.
+    pub fn standing(&self, map: &Map, node: NodeId) -> Option<&Standing> {
+        self.report_on(map, node)?.nodes.get(&node)
+    }
+
+    /// A job of the agent that has this node.
+    pub fn job(&self, map: &Map, node: NodeId, job: Job) -> Option<&Progress> {
+        self.report_on(map, node)?.jobs.iter().find(|(it, _)| *it == job).map(|(_, progress)| progress)
+    }
+
+    fn report_on(&self, map: &Map, node: NodeId) -> Option<&Report> {
+        self.report(&host_of(map, &map.nodes[node as usize].machine).name)
+    }
+
+    /// Whether an agent has this version of the map, and no data that is left from before.
+    pub fn is_up_to_date(&self, map: &Map, host: &str) -> bool {
+        self.report(host).is_some_and(|report| report.is_tidy && report.stamp.version == map.version)
+    }
+
+    /// Gives a vote to each agent that has a new ledger.
+    pub fn note_ledgers(&self, map: &mut Map) {
+        for member in &mut map.members {
+            member.ledger = self.report(&member.machine.name).map(|it| it.ledger.clone()).or(member.ledger.take());
+        }
+    }
+
+    pub fn obstacle_to(&self, map: &Map, step: &Step) -> Option<String> {
+        let mut nodes = step.replicas(&map.layout());
+        let stops_a_gateway = matches!(step, Step::Move { .. } | Step::RemoveGateway(_)) && nodes.is_empty();
+        if stops_a_gateway || *step == Step::Finish {
+            // Clients always have the gateways that are to stay.
+            let stays = |machine| map.goal.as_ref().is_some_and(|goal| goal.machines.contains(machine));
+            let others =
+                map.nodes.iter().zip(0..).filter(|(it, _)| !it.has_disk() && !it.is_retired && stays(&it.machine));
+            nodes.extend(others.map(|(_, id)| id));
+        }
+        let is_untidy = |(_, report): &(&String, &Result<Report>)| report.as_ref().is_ok_and(|it| !it.is_tidy);
+        let other = match step {
+            Step::Move { to: machine, .. } | Step::AddGateway { machine } => self.silence_of(machine),
+            Step::Recut { .. } | Step::Finish => {
+                self.0.iter().find(is_untidy).map(|(host, _)| format!("{host} still has data of an earlier step"))
+            }
+            Step::RemoveGateway(_) => None,
+        };
+        self.obstacle_at(map, &nodes).or(other)
+    }
+
+    /// Says why not, unless all of these nodes are healthy, and every node has an agent to tell it of the next map.
+    pub fn obstacle_at(&self, map: &Map, nodes: &[NodeId]) -> Option<String> {
+        let unattended = self.silent().find(|host| super::nodes::load(map, host) > 0);
+        let unhealthy = nodes.iter().find_map(|&id| {
+            let node = &map.nodes[id as usize];
+            let trouble = match self.standing(map, id) {
+                None => "is down",
+                Some(standing) if standing.is_held => "is held after a forced recovery",
+                Some(standing) if !standing.is_ready => "is not ready",
+                Some(standing) if !standing.lagging.is_empty() => "has a peer that lags",
+                Some(_) => return None,
+            };
+            Some(format!("{} {trouble}", node.name))
+        });
+        unattended.map_or(unhealthy, |host| self.silence_of(host))
+    }
+
+    pub fn silence_of(&self, host: &str) -> Option<String> {
+        self.0.get(host)?.as_ref().err().map(|error| format!("{error:#}"))
+    }
+}

@@ -1,0 +1,166 @@
+//! Plans and replacements, on maps that no cluster runs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use becalm_cluster::{Cluster, Duty, Map, Standing, Tier, Verdict};
+use becalm_operate::place::{Ports, place};
+
+use super::replacement::replace_the_dead;
+use super::*;
+use crate::messages::{Report, Space, Stamp};
+
+const ROLES: [(&str, usize); 2] = [("store", 3), ("ledger", 3)];
+
+fn list(machines: impl IntoIterator<Item = usize>, zones: usize) -> String {
+    machines.into_iter().map(|number| format!("m{number}.example z{}\n", number % zones)).collect()
+}
+
+fn cluster(machines: usize, zones: usize, shards: usize) -> Cluster {
+    let machines = parse_list(&list(0..machines, zones)).unwrap().into_iter().map(|it| it.0).collect();
+    let mut cluster =
+        Cluster { name: "test".into(), machines, groups: Some(3), trust_network: true, ..Cluster::default() };
+    let counts = ROLES.map(|(role, replicas)| (role.to_owned(), replicas * shards));
+    place(&mut cluster, &ROLES, &Tier::all(&ROLES, []).unwrap(), &counts, None, Ports { first: 7000, http: 8080 })
+        .unwrap();
+    cluster
+}
+
+pub fn founded(machines: usize, zones: usize, shards: usize) -> Map {
+    let cluster = cluster(machines, zones, shards);
+    let mut map = Map::of_the_file(&cluster, cluster.layout(&ROLES).unwrap());
+    map.members.iter_mut().for_each(|member| member.ledger = Some(member.machine.name.clone()));
+    Map { version: map.version + 1, ..map }
+}
+
+fn wish(list: &str) -> Wish {
+    Wish { machines: Some(parse_list(list).unwrap()), ..Wish::default() }
+}
+
+/// Takes one step at a time, and checks after each that every shard is in three zones and no port is used twice.
+fn carry_out(mut map: Map) -> Map {
+    while map.goal.is_some() {
+        next_steps(&map).unwrap()[0].begin(&mut map).unwrap();
+        map.moves.iter_mut().for_each(|open| open.verdict = Some(Verdict::Moved));
+        record_verdicts(&mut map);
+        map.recut.clone().into_iter().for_each(|open| commit_recut(&mut map, open.recut));
+        let (cluster, layout) = (cluster(3, 3, 1).following(map.clone().into()).unwrap(), map.layout());
+        for shard in layout.shards() {
+            let zones = layout.replicas(shard).iter().map(|&id| &cluster.machine_of(&cluster.nodes[id as usize]).zone);
+            assert_eq!(BTreeSet::from_iter(zones).len(), 3);
+        }
+    }
+    map
+}
+
+fn replicas_by_machine(map: &Map) -> BTreeMap<&str, usize> {
+    let mut counts = BTreeMap::new();
+    map.nodes.iter().filter(|node| node.keeps_data()).for_each(|node| *counts.entry(&*node.machine).or_default() += 1);
+    counts
+}
+
+#[test]
+fn a_cluster_grows_and_shrinks_evenly_with_every_key_in_three_zones_throughout() {
+    for zones in [3, 100] {
+        let mut map = founded(3, zones, 1);
+        for machines in [0..12, 0..9, 3..18, 15..21, 0..3] {
+            let wish = wish(&list(machines.clone(), zones));
+            map = carry_out(wish.apply(&map).unwrap());
+            assert_eq!(Vec::from_iter(replicas_by_machine(&map).into_values()), vec![2; machines.len()]);
+            assert_eq!(map.with_duty(Duty::Serving).count(), machines.len());
+            assert_eq!(wish.apply(&map).unwrap(), map, "the same wish again changes nothing");
+        }
+    }
+}
+
+#[test]
+fn any_list_of_machines_in_three_zones_can_be_reached_from_any_other() {
+    for (zones, shards, from, to) in
+        (3..9).flat_map(|from| (3..12).flat_map(move |to| [(3, 1, from, to), (100, 2, from, to)]))
+    {
+        let map = carry_out(wish(&list(1..=to, zones)).apply(&founded(from, zones, shards)).unwrap());
+        assert!(map.nodes.iter().all(|node| node.is_retired || node.machine != "m0"));
+        assert_eq!(replicas_by_machine(&carry_out(wish(&list(0..3, zones)).apply(&map).unwrap())).len(), 3);
+    }
+}
+
+#[test]
+fn a_plan_with_too_few_machines_or_zones_or_with_no_shard_is_refused() {
+    let refusal = |wish: Wish| wish.apply(&founded(6, 3, 2)).unwrap_err().to_string();
+    assert!(refusal(wish(&list(0..2, 3))).contains("needs as many machines"));
+    assert!(refusal(wish("")).contains("needs as many machines"));
+    assert!(refusal(wish(&list([0, 1, 3, 4], 3))).contains("fewer zones"));
+    assert!(refusal(Wish { shards: vec![(None, 0)], ..Wish::default() }).contains("1 to 128 shards"));
+    assert!(refusal(Wish { shards: vec![(Some("x".into()), 1)], ..Wish::default() }).contains("no role `x`"));
+}
+
+#[test]
+fn a_plan_that_would_fill_a_disk_is_refused() {
+    let map = Wish { shards: vec![(None, 2)], ..Wish::default() }.apply(&founded(3, 3, 1)).unwrap();
+    let check = |free| {
+        let space = Space { free, total: 1000 << 20, replicas: [(0, 400 << 20)].into() };
+        let spaces = BTreeMap::from([("m0".to_owned(), space)]);
+        Forecast::of(&map).unwrap().check_space(&Forecast::densities(&map, &spaces), &spaces)
+    };
+    assert!(check(499 << 20).unwrap_err().to_string().contains("fill the disk of m0"));
+    check(500 << 20).unwrap();
+}
+
+#[test]
+fn a_list_with_a_byte_order_mark_and_carriage_returns_is_read_as_a_clean_one() {
+    let clean = parse_list("a z1\nb z2 spare\nc spare\n").unwrap();
+    assert_eq!(parse_list("\u{feff}a z1\r\nb z2 spare # new\r\nc spare\r\n\r\n").unwrap(), clean);
+    assert_eq!(Vec::from_iter(clean.iter().map(|it| it.1)), [Duty::Serving, Duty::Spare, Duty::Spare]);
+    assert!(parse_list("a\n\na b c").unwrap_err().to_string().contains("line 3"));
+}
+
+/// What the planner does when these agents have been silent for so many seconds, and the nodes of these machines are down.
+fn after_silence(map: &mut Map, agents: &[&str], seconds: u64, down: &[&str]) -> Result<Option<String>, String> {
+    let (layout, is_down) = (map.layout(), |id: &u32| down.contains(&&*map.nodes[*id as usize].machine));
+    let standing = |id| {
+        let peers = layout.shard_and_index(id).map_or(&[][..], |(shard, _)| layout.replicas(shard));
+        (
+            id,
+            Standing {
+                is_ready: true,
+                lagging: peers.iter().copied().filter(is_down).collect(),
+                ..Standing::default()
+            },
+        )
+    };
+    let nodes = (0..map.nodes.len() as u32).filter(|id| !is_down(id)).map(standing).collect();
+    let report = Report { stamp: Stamp::of(Some(map)), is_tidy: true, nodes, ..Report::default() };
+    let answer = |name: &str| if agents.contains(&name) { Err(anyhow::anyhow!("silent")) } else { Ok(report.clone()) };
+    let survey = Survey(hosts(map).into_iter().map(|host| (host.name.clone(), answer(&host.name))).collect());
+    let (silences, before) =
+        (agents.iter().map(|it| (it.to_string(), Duration::from_secs(seconds))).collect(), map.clone());
+    let outcome = replace_the_dead(map, &survey, &silences).map_err(|error| format!("{error:#}"));
+    assert_eq!(*map == before, !matches!(outcome, Ok(Some(_))));
+    outcome
+}
+
+fn with_spares(machines: usize, spares: &str) -> Map {
+    wish(&(list(0..machines, 3) + spares)).apply(&founded(machines, 3, machines / 3)).map(carry_out).unwrap()
+}
+
+#[test]
+fn a_spare_of_its_zone_replaces_a_machine_that_has_been_dead_for_five_minutes() {
+    let mut map = with_spares(3, "a z0 spare\nb z1 spare\n");
+    assert_eq!(after_silence(&mut map, &["m1"], 299, &["m1"]), Ok(None));
+    assert_eq!(after_silence(&mut map, &["m1"], 300, &["m1"]), Ok(Some("the spare `b` replaces `m1`".into())));
+    assert_eq!(replicas_by_machine(&map), [("b", 2), ("m0", 2), ("m2", 2)].into());
+    assert!(map.nodes.iter().all(|node| (node.machine == "b") != node.generation.is_of_the_file()));
+}
+
+#[test]
+fn nothing_is_replaced_while_that_could_cost_a_key_its_last_copies_or_a_zone() {
+    let refusal = |machines, spares, agents: &[&str], down: &[&str]| {
+        after_silence(&mut with_spares(machines, spares), agents, 999, down).unwrap_err()
+    };
+    assert!(refusal(3, "a z1 spare", &["m1"], &[]).contains("only its agent is silent"));
+    assert!(refusal(3, "a z1 spare", &["m1"], &["m0", "m1"]).contains("is not healthy either"));
+    assert!(refusal(3, "a z0 spare", &["m1"], &["m1"]).contains("no spare"));
+    assert!(refusal(3, "a z1 spare\nb z9 spare", &["m1", "a"], &["m1"]).contains("zone `z1` is silent"));
+    assert!(refusal(6, "b z9 spare", &["m1", "m4"], &["m1", "m4"]).contains("zone `z1` is silent"));
+    assert!(refusal(6, "b z9 spare", &["m0", "m4"], &["m0", "m4"]).contains("2 of 6 machines are silent"));
+}

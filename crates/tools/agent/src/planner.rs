@@ -1,0 +1,175 @@
+//! The planner: turns the map and the agents' reports into the next edit.
+//!
+//! The first voter that answers is the planner. It keeps nothing but timers, and two at once only cost time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use becalm_cluster::{Map, OpenRecut};
+use becalm_node::{NodeId, RecutState};
+
+use crate::Agent;
+use crate::heirs::Estate;
+use crate::messages::{Request, Stamp};
+use crate::plan::{self, Survey, replacement};
+
+/// The time between two turns while votes are awaited, while anything else is changing, and otherwise.
+const CLOSING_PAUSE: Duration = Duration::from_millis(3);
+const BUSY_PAUSE: Duration = Duration::from_millis(50);
+const IDLE_PAUSE: Duration = Duration::from_secs(1);
+/// A recut is aborted if its votes take longer, so that no workflow waits long enough to give up.
+const VOTING_LIMIT: Duration = Duration::from_millis(1200);
+/// The least time between two attempts, in which the groups work off what has waited.
+const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+struct Timers {
+    /// Since when each agent that does not answer has been silent.
+    silent_since: BTreeMap<String, Instant>,
+    /// The last attempt at a recut, and when it was first seen.
+    attempt: Option<(u64, Instant)>,
+    /// The version beyond which some agent had accepted a map, at the last turn.
+    doubted: Option<u64>,
+    last_complaint: Option<String>,
+}
+
+impl Agent {
+    pub(crate) fn plan_for_ever(&self) {
+        let (mut timers, mut seen) = (Timers::default(), 0);
+        loop {
+            let turn = self.claim_address().and_then(|()| self.take_turn(&mut timers));
+            let complaint = turn.as_ref().err().map(|error| format!("{error:#}"));
+            complaint.iter().filter(|_| complaint != timers.last_complaint).for_each(|complaint| self.log(complaint));
+            timers.last_complaint = complaint;
+            self.await_change(&mut seen, turn.unwrap_or(IDLE_PAUSE / 4));
+        }
+    }
+
+    /// Tells the map of the address that this agent was started with, if it has another.
+    fn claim_address(&self) -> Result<()> {
+        let (cluster, own) = (self.cluster(), &self.setup.machine);
+        if cluster.machines.iter().any(|machine| machine.name == own.name && machine.address != own.address) {
+            let base = self.agents.latest_or_first(&cluster)?;
+            let mut edited = base.clone();
+            let members = edited.members.iter_mut().filter(|member| member.machine.name == own.name);
+            members.for_each(|member| member.machine.address = own.address.clone());
+            Survey::take(&self.agents, &mut edited.clone(), plan::hosts(&edited)).note_ledgers(&mut edited);
+            self.edit(&base, edited, &format!("`{}` is now at {}", own.name, own.address))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the time until the next turn.
+    fn take_turn(&self, timers: &mut Timers) -> Result<Duration> {
+        let Some(mut map) = self.map().map(Arc::unwrap_or_clone) else {
+            return Ok(IDLE_PAUSE);
+        };
+        for voter in plan::voters(&map).iter().take_while(|voter| voter.name != self.setup.machine.name) {
+            if let Ok((stamp, later)) =
+                self.agents.ask::<(Stamp, Option<Map>)>(voter, &Request::Map(Stamp::of(Some(&map))))
+            {
+                timers.silent_since.clear();
+                later.iter().try_for_each(|later| self.learn(&mut self.state(), later))?;
+                if stamp.may_lack(&map) {
+                    self.agents.ask::<()>(voter, &Request::Learn(map.clone().into()))?;
+                }
+                return Ok(if map.is_changing() { IDLE_PAUSE / 4 } else { IDLE_PAUSE });
+            }
+        }
+        if plan::voters(&map).iter().all(|voter| voter.name != self.setup.machine.name) {
+            return Ok(IDLE_PAUSE);
+        } else if let Some(open) = map.recut.clone().filter(|open| open.is_closing) {
+            return self.count_votes(map, &open, timers).map(|()| CLOSING_PAUSE);
+        }
+        let (hosts, version) = (plan::hosts(&map), map.version);
+        let survey = Survey::take(&self.agents, &mut map, hosts.clone());
+        self.learn(&mut self.state(), &map)?;
+        if map.version > version {
+            return Ok(Duration::ZERO);
+        }
+        let behind = hosts.iter().filter(|host| survey.report(&host.name).is_some_and(|it| it.stamp.may_lack(&map)));
+        drop(self.agents.ask_all::<()>(behind.cloned().collect(), &Request::Learn(map.clone().into())));
+        let since = |name: &String| (name.clone(), timers.silent_since.get(name).copied().unwrap_or_else(Instant::now));
+        timers.silent_since = survey.silent().map(since).collect();
+        self.advance(&map, &survey, timers)?;
+        Ok(if map.is_changing() { BUSY_PAUSE } else { IDLE_PAUSE })
+    }
+
+    fn advance(&self, map: &Map, survey: &Survey, timers: &mut Timers) -> Result<()> {
+        let (mut edited, mut news) = (map.clone(), Vec::new());
+        survey.note_ledgers(&mut edited);
+        plan::record_verdicts(&mut edited);
+        let silences = timers.silent_since.iter().map(|(name, since)| (name.clone(), since.elapsed())).collect();
+        let replaced = replacement::replace_the_dead(&mut edited, survey, &silences);
+        if let Ok(Some(what)) = &replaced {
+            news.push(what.clone());
+        } else if let Some(open) = &mut edited.recut {
+            let is_copied =
+                |estate: &Estate| survey.job(map, estate.sources[0], estate.job()).is_some_and(|it| it.is_copied);
+            let estates = Estate::all(map, &open.recut);
+            let sources = Vec::from_iter(estates.iter().flat_map(|estate| estate.sources.clone()));
+            let has_rested =
+                timers.attempt.is_none_or(|(attempt, at)| attempt < open.since || at.elapsed() > BETWEEN_ATTEMPTS);
+            if has_rested && estates.iter().all(is_copied) && survey.obstacle_at(map, &sources).is_none() {
+                (open.is_closing, open.recut.attempt) = (true, map.version + 1);
+                news.push("the sources are to vote".into());
+            }
+        } else if edited.goal.is_some() {
+            for step in plan::next_steps(&edited)? {
+                if step.has_room_in(&edited) && survey.obstacle_to(&edited, &step).is_none() {
+                    news.push(step.describe(&edited));
+                    step.begin(&mut edited)?;
+                }
+            }
+        }
+        // A proposer that died may have left a version agreed and untold. Any edit brings that to light.
+        let doubted = survey.reports().any(|report| report.is_in_doubt).then_some(map.version);
+        let was_left = std::mem::replace(&mut timers.doubted, doubted) == doubted && doubted.is_some();
+        if edited != *map || was_left {
+            self.edit(map, edited, &news.join("; "))?;
+        }
+        replaced.map(drop)
+    }
+
+    /// Commits the recut if all of its sources have voted alike, and aborts it if they cannot in time.
+    fn count_votes(&self, map: Map, open: &OpenRecut, timers: &mut Timers) -> Result<()> {
+        let attempt = open.recut.attempt;
+        let (_, began) =
+            *timers.attempt.insert(timers.attempt.filter(|it| it.0 == attempt).unwrap_or((attempt, Instant::now())));
+        let estates = Estate::all(&map, &open.recut);
+        let mut hosts = Vec::from_iter(
+            estates.iter().map(|it| plan::host_of(&map, &map.nodes[it.sources[0] as usize].machine).clone()),
+        );
+        hosts.dedup();
+        let survey = Survey::take(&self.agents, &mut map.clone(), hosts);
+        let state = |node: NodeId| survey.standing(&map, node).map(|standing| standing.recut.clone());
+        let vote = |node| if let RecutState::Prepared(vote) = state(node)? { Some(vote) } else { None };
+        let refusal = estates.iter().flat_map(|estate| &estate.sources).find_map(|&node| match state(node) {
+            Some(RecutState::Refused { attempt: refused, why }) if refused == attempt => Some(why),
+            Some(_) => None,
+            None => Some(format!("`{}` does not answer", map.nodes[node as usize].name)),
+        });
+        let (mut edited, mut recut) = (map.clone(), open.recut.clone());
+        if recut.decide(&map.layout(), vote) {
+            plan::commit_recut(&mut edited, recut);
+            self.edit(&map, edited, "the recut is committed")
+        } else if let Some(why) = refusal.or((began.elapsed() > VOTING_LIMIT).then(|| "the votes are late".into())) {
+            edited.recut = Some(OpenRecut { is_closing: false, ..open.clone() });
+            self.edit(&map, edited, &format!("this attempt at the recut is aborted: {why}"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn edit(&self, base: &Map, edited: Map, news: &str) -> Result<()> {
+        self.setup.cluster.following(edited.clone().into())?;
+        let outcome = self.agents.propose(base, edited)?;
+        self.learn(&mut self.state(), &outcome.map)?;
+        if outcome.is_as_proposed && !news.is_empty() {
+            self.log(format_args!("map {}: {news}", outcome.map.version));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,209 @@
+//! The work of `becalm scale`. It only sets the map's goal and watches, so it can be killed or run again at any moment.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use becalm_cluster::{Cluster, Duty, Map};
+use becalm_node::RecutState;
+
+use crate::Agents;
+use crate::heirs::Estate;
+use crate::messages::{Request, Space};
+use crate::plan::{self, Forecast, Survey, Wish};
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// A step that takes longer than this is explained, and as often again.
+const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
+/// The planner's own edits may come between reading the map and changing it.
+const MOST_PROPOSALS: usize = 50;
+
+pub struct Scaler {
+    cluster: Cluster,
+    agents: Agents,
+    /// Where the operator's copy of the map is kept.
+    map_file: PathBuf,
+    map: Map,
+}
+
+impl Scaler {
+    pub fn new(cluster: Cluster, map_file: PathBuf) -> Result<Scaler> {
+        let agents = Agents::new(&cluster)?;
+        Ok(Scaler { map: agents.latest_or_first(&cluster)?, cluster, agents, map_file })
+    }
+
+    /// Prints the plan for a wish, and unless this is `only_a_plan`, makes it the cluster's goal.
+    pub fn begin(&mut self, wish: &Wish, only_a_plan: bool) -> Result<()> {
+        let mut is_shown = false;
+        self.edit(|scaler| {
+            let mut wished = wish.apply(&scaler.map)?;
+            scaler.cluster.following(wished.clone().into())?;
+            let (forecast, spaces) = (Forecast::of(&wished)?, scaler.spaces(&wished));
+            let densities = Forecast::densities(&wished, &spaces);
+            if !scaler.map.is_changing() {
+                scaler.cluster.following(forecast.end.clone().into())?;
+                scaler.check_agents(&mut wished)?;
+                forecast.check_space(&densities, &spaces)?;
+            }
+            if !std::mem::replace(&mut is_shown, true) && !forecast.steps.is_empty() {
+                println!(
+                    "{}",
+                    if scaler.map.is_changing() { "This change is in progress. What is left:" } else { "The plan:" }
+                );
+                forecast.steps.iter().zip(1..).for_each(|(step, number)| println!("{number:4}. {step}"));
+                let (mebibytes, seconds) = (forecast.bytes(&densities) >> 20, forecast.time(&densities).as_secs());
+                println!("It copies about {mebibytes} MiB, and takes about {seconds} s.");
+            }
+            Ok(if only_a_plan { scaler.map.clone() } else { wished })
+        })
+    }
+
+    pub fn cancel(&mut self) -> Result<()> {
+        println!(
+            "{}",
+            if self.map.is_changing() {
+                "Cancelling. The steps that are done stay so."
+            } else {
+                "No change is in progress."
+            }
+        );
+        // The second time, machines whose moves were called off have nothing.
+        for _ in 0..if self.map.is_changing() { 2 } else { 0 } {
+            self.edit(|scaler| {
+                let mut map = scaler.map.clone();
+                plan::cancel(&mut map);
+                Ok(map)
+            })?;
+            self.watch()?;
+        }
+        Ok(())
+    }
+
+    /// Prints the progress of the change until there is none. It fails if that was cancelled.
+    pub fn watch(&mut self) -> Result<()> {
+        let (goal, began, all) = (self.map.goal.clone(), Instant::now(), Forecast::of(&self.map)?);
+        let densities = Forecast::densities(&self.map, &self.spaces(&self.map));
+        let (mut shown, mut shown_at, mut last_goal) = (all.steps.len(), began, goal);
+        let mut pace = 1.0;
+        while self.map.is_changing() {
+            std::thread::sleep(LOOK_EVERY);
+            let hosts = plan::hosts(&self.map);
+            let survey = Survey::take(&self.agents, &mut self.map, hosts);
+            last_goal = self.map.goal.clone().or(last_goal);
+            let left = Forecast::of(&Map { goal: last_goal.clone(), ..self.map.clone() })?;
+            let is_slow = shown_at.elapsed() >= EXPLAIN_AFTER;
+            if left.steps.len() != shown || is_slow {
+                // The first estimate is corrected by how long the steps so far have taken.
+                let [whole, rest] = [&all, &left].map(|it| it.time(&densities).as_secs_f64());
+                if rest < whole && left.steps.len() != shown {
+                    pace = began.elapsed().as_secs_f64() / (whole - rest);
+                }
+                let why = is_slow.then(|| self.explain(&survey)).flatten().map(|why| format!("; waiting: {why}"));
+                let (done, steps) = (all.steps.len().saturating_sub(left.steps.len()), all.steps.len());
+                println!(
+                    "{done} of {steps} steps are done, about {:.0} s left{}",
+                    rest * pace,
+                    why.unwrap_or_default()
+                );
+                (shown, shown_at) = (left.steps.len(), Instant::now());
+                self.save()?;
+            }
+        }
+        self.save()?;
+        if shown > 0 {
+            bail!("the change was cancelled");
+        }
+        Ok(())
+    }
+
+    /// Prints the cluster's shape, and where it serves clients.
+    pub fn summarise(&self) -> Result<()> {
+        let (cluster, layout) = (self.cluster.following(self.map.clone().into())?, self.map.layout());
+        let tiers = self.map.first.tiers.iter().zip(0..).map(|(shards, tier)| {
+            let role = self.map.nodes[shards[0][0] as usize].role.to_lowercase();
+            format!("{} of {role}", layout.shards().filter(|shard| shard.tier == tier).count())
+        });
+        println!("Shards: {}.", Vec::from_iter(tiers).join(", "));
+        if !self.map.is_on_one_host {
+            for (title, duty) in [("Machines", Duty::Serving), ("Spares", Duty::Spare)] {
+                let addresses = Vec::from_iter(self.map.with_duty(duty).map(|machine| machine.address.as_str()));
+                println!("{title}: {}.", if addresses.is_empty() { "none".into() } else { addresses.join(", ") });
+            }
+            let living = cluster.nodes.iter().filter(|node| !node.is_retired);
+            let ports = living.filter_map(|node| Some(cluster.machine_of(node).endpoint(node.http?.port())));
+            println!("Clients are served at {}.", Vec::from_iter(ports).join(", "));
+        }
+        Ok(())
+    }
+
+    fn edit(&mut self, mut change: impl FnMut(&Scaler) -> Result<Map>) -> Result<()> {
+        for _ in 0..MOST_PROPOSALS {
+            let edited = change(self)?;
+            if edited == self.map {
+                return Ok(());
+            }
+            let outcome = self.agents.propose(&self.map, edited)?;
+            self.map = outcome.map;
+            self.save()?;
+            if outcome.is_as_proposed {
+                return Ok(());
+            }
+        }
+        bail!("the map keeps changing: try again")
+    }
+
+    /// Every machine that is to serve needs an agent, and so does a new spare.
+    fn check_agents(&self, wished: &mut Map) -> Result<()> {
+        if *wished == self.map {
+            return Ok(());
+        }
+        let survey = Survey::take(&self.agents, &mut wished.clone(), plan::hosts(wished));
+        let is_needed = |name: &&String| match wished.member(name).map(|member| member.duty) {
+            Some(Duty::Spare) => self.map.member(name).is_none_or(|member| member.duty != Duty::Spare),
+            _ => wished.goal.as_ref().map_or(self.map.member(name).is_none(), |goal| goal.machines.contains(name)),
+        };
+        if let Some(silence) = survey.silent().find(is_needed).and_then(|name| survey.silence_of(name)) {
+            bail!("{silence}. Start `becalm agent` there, or leave that machine out of --machines");
+        }
+        survey.note_ledgers(wished);
+        Ok(())
+    }
+
+    fn spaces(&self, map: &Map) -> BTreeMap<String, Space> {
+        let answers = self.agents.ask_all(plan::hosts(map), &Request::Space);
+        answers.filter_map(|(host, space)| Some((host, space.ok()?))).collect()
+    }
+
+    fn explain(&self, survey: &Survey) -> Option<String> {
+        let mut map = self.map.clone();
+        plan::record_verdicts(&mut map);
+        let failure = survey.reports().flat_map(|report| &report.jobs).find_map(|(_, job)| job.error.clone());
+        let obstacle = match &map.recut {
+            Some(open) => Estate::all(&map, &open.recut).iter().find_map(|it| survey.obstacle_at(&map, &it.sources)),
+            None if map.goal.is_some() => {
+                plan::next_steps(&map).ok()?.iter().find_map(|it| survey.obstacle_to(&map, it))
+            }
+            None => None,
+        };
+        let silence = || plan::voters(&map).iter().find_map(|voter| survey.silence_of(&voter.name));
+        let refusal =
+            survey.reports().flat_map(|report| &report.nodes).find_map(|(&id, standing)| match &standing.recut {
+                RecutState::Refused { attempt, why } if *attempt > map.recut.as_ref()?.since => {
+                    Some(format!("{} does not vote, since {why}", map.nodes.get(id as usize)?.name))
+                }
+                _ => None,
+            });
+        obstacle.or(failure).or(refusal).or_else(silence).or(Some("data is being copied".into()))
+    }
+
+    /// Other commands find the cluster by this copy. Under `becalm up` it is the agent's own.
+    fn save(&self) -> Result<()> {
+        if self.map.is_on_one_host || self.map.version == self.map.first.version {
+            return Ok(());
+        }
+        self.map
+            .save(&self.map_file)
+            .with_context(|| format!("the change goes on, but {} cannot be written", self.map_file.display()))
+    }
+}

@@ -1,0 +1,120 @@
+//! The agent's port.
+
+use std::collections::VecDeque;
+use std::io::{BufReader, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use becalm_cluster::{Map, Storage};
+use becalm_operate::admin::Admin;
+use serde::Serialize;
+
+use crate::agreement::{Motion, Vote};
+use crate::channel::{Channel, Door};
+use crate::messages::{Report, Request, Space, Stamp};
+use crate::{Agent, NODE_TIMEOUT, folders, with_each};
+
+/// Each caller that has yet to prove who it is has a thread. The oldest makes way for one more than this.
+const MOST_STRANGERS: usize = 128;
+
+impl Agent {
+    pub(crate) fn listen(self: &Arc<Self>, listener: &TcpListener, door: &Arc<Door>) {
+        let mut strangers = VecDeque::<Weak<TcpStream>>::new();
+        loop {
+            let Ok((socket, handle)) =
+                listener.accept().and_then(|(socket, _)| Ok((socket.try_clone()?, Arc::new(socket))))
+            else {
+                std::thread::sleep(Duration::from_millis(50));
+                continue;
+            };
+            strangers.retain(|stranger| stranger.strong_count() > 0);
+            if strangers.len() >= MOST_STRANGERS {
+                strangers.pop_front().and_then(|oldest| oldest.upgrade()?.shutdown(Shutdown::Both).ok());
+            }
+            strangers.push_back(Arc::downgrade(&handle));
+            let door = door.clone();
+            self.spawn("agent-request", move |agent| {
+                let admitted = door.admit(socket);
+                drop(handle);
+                // The caller sees any failure for itself.
+                _ = admitted.and_then(|mut channel| agent.answer(&mut channel));
+            });
+        }
+    }
+
+    fn answer(&self, channel: &mut Channel) -> Result<()> {
+        match serde_json::from_slice(&channel.receive()?)? {
+            Request::Map(known) => reply(channel, Ok((Stamp::of(self.map().as_deref()), self.map_beyond(&known)))),
+            Request::Learn(map) => {
+                let learnt = self.learn(&mut self.state(), &map);
+                reply(channel, learnt)
+            }
+            Request::Vote(motion) => reply(channel, self.vote(&motion)),
+            Request::Report(known) => reply(channel, self.report(&known)),
+            Request::Space => reply(channel, self.space()),
+            Request::Image { of, extends_the_last } => reply(channel, self.offer_image(of, extends_the_last)),
+            Request::LastImage { of } => reply(channel, self.offer_last_image(of)),
+            Request::Verdict { of, ready } => reply(channel, self.give_verdict(of, ready)),
+            Request::File { of, file } => match self.open_file(of, &file) {
+                Ok(file) => {
+                    reply(channel, Ok(()))?;
+                    std::io::copy(&mut BufReader::with_capacity(256 << 10, file), &mut channel.stream)?;
+                    Ok(channel.stream.flush()?)
+                }
+                Err(error) => reply::<()>(channel, Err(error)),
+            },
+        }
+    }
+
+    fn map_beyond(&self, known: &Stamp) -> Option<Map> {
+        self.map().filter(|map| known.may_lack(map)).map(Arc::unwrap_or_clone)
+    }
+
+    fn vote(&self, motion: &Motion) -> Result<Vote> {
+        let (mut state, base) = (self.state(), &motion.base);
+        ensure!(base.cluster == self.setup.cluster.name, "it belongs to another cluster");
+        if base.version > base.first.version {
+            self.learn(&mut state, base)?;
+        }
+        // A cluster file whose `version` was raised must not found a second map.
+        let is_past = |map: &&Map| map.version > base.version || map.first != base.first;
+        if let Some(later) = state.cluster.map.as_deref().filter(is_past) {
+            return Ok(Vote::Decided(later.clone()));
+        }
+        state.ledger.record(|entries| entries.acceptor = entries.acceptor.after(motion))?;
+        Ok(Vote::Cast(state.ledger.id.clone(), state.ledger.acceptor.clone()))
+    }
+
+    fn report(&self, known: &Stamp) -> Result<Report> {
+        let cluster = self.cluster();
+        let (admin, ids) = (Admin::new(&cluster, NODE_TIMEOUT)?, self.living_here(&cluster));
+        let standings = with_each(&ids, |id| Some((id, admin.standing(&cluster.nodes[id as usize]).ok()?)));
+        let (map, is_tidy) = (self.map_beyond(known), self.leftovers(&cluster).is_empty());
+        let (state, stamp) = (self.state(), Stamp::of(cluster.map.as_deref()));
+        let acceptor = &state.ledger.acceptor;
+        Ok(Report {
+            is_in_doubt: acceptor.accepted.is_some() && acceptor.version > stamp.version,
+            stamp,
+            map,
+            ledger: state.ledger.id.clone(),
+            hosts_all: self.setup.hosts_all,
+            is_tidy,
+            nodes: standings.into_iter().flatten().collect(),
+            jobs: state.jobs.clone().into_iter().collect(),
+        })
+    }
+
+    fn space(&self) -> Result<Space> {
+        let (cluster, dir) = (self.cluster(), &self.setup.dir);
+        let disk = rustix::fs::statvfs(dir.join("data")).or_else(|_| rustix::fs::statvfs(dir))?;
+        let size = |id| (id, folders::size(&Storage::under(dir, &cluster.nodes[id as usize].name)));
+        let replicas = self.living_here(&cluster).into_iter().map(size).collect();
+        Ok(Space { free: disk.f_bavail * disk.f_frsize, total: disk.f_blocks * disk.f_frsize, replicas })
+    }
+}
+
+fn reply<T: Serialize>(channel: &mut Channel, answer: Result<T>) -> Result<()> {
+    Ok(channel.send(&serde_json::to_vec(&answer.map_err(|error| format!("{error:#}")))?)?)
+}

@@ -1,0 +1,229 @@
+//! Makes one machine match the map: which nodes have data there, what they have been told, and what is deleted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use becalm_cluster::{Cluster, Generation, Map, Node, Order, Standing, Storage};
+use becalm_node::{NodeId, RecutState};
+use becalm_operate::admin::Admin;
+
+use crate::heirs::Estate;
+use crate::messages::{Job, Report, Request, Stamp};
+use crate::{Agent, NODE_TIMEOUT, State, folders, with_each};
+
+/// The time between two tendings while something is changing, and otherwise. A new map cuts either short.
+const BUSY_PAUSE: Duration = Duration::from_millis(100);
+const IDLE_PAUSE: Duration = Duration::from_secs(1);
+
+impl Agent {
+    pub(crate) fn tend_for_ever(self: &Arc<Self>) {
+        let (mut seen, mut last_error) = (0, None);
+        // The retired nodes that have been found to have stopped.
+        let mut stopped = BTreeSet::new();
+        loop {
+            let (cluster, mut pause) = (self.cluster(), IDLE_PAUSE);
+            if let Some(map) = &cluster.map {
+                let error = self.tend(&cluster, map, &mut stopped).err().map(|error| format!("{error:#}"));
+                error.iter().filter(|_| error != last_error).for_each(|error| self.log(error));
+                last_error = error;
+                if map.is_changing() {
+                    pause = BUSY_PAUSE;
+                }
+            }
+            self.await_change(&mut seen, pause);
+        }
+    }
+
+    fn tend(self: &Arc<Self>, cluster: &Cluster, map: &Map, stopped: &mut BTreeSet<NodeId>) -> Result<()> {
+        // The nodes must hear of the map even if a folder cannot be written.
+        let furnished = self.furnish(cluster, map).and(self.tend_moves(map));
+        self.tend_heirs(cluster, map);
+        let admin = Admin::new(cluster, NODE_TIMEOUT)?;
+        let here = cluster.nodes.iter().zip(0..).filter(|(node, id)| self.hosts(node) && !stopped.contains(id));
+        let ids = Vec::from_iter(here.map(|(_, id)| id));
+        let standings =
+            with_each(&ids, |id| Some((id, self.instruct(&admin, map, id, &cluster.nodes[id as usize]).ok()?)));
+        let standings = BTreeMap::from_iter(standings.into_iter().flatten());
+        stopped.extend(ids.into_iter().filter(|id| {
+            let node = &cluster.nodes[*id as usize];
+            node.is_retired && !standings.contains_key(id) && !self.storage(node).data.exists()
+        }));
+        if standings.values().any(|standing| standing.has_seen_a_later_map && standing.map.0 == map.version) {
+            self.agents.latest(cluster).iter().try_for_each(|map| self.learn(&mut self.state(), map))?;
+        }
+        furnished.and(self.tidy(cluster, map, &standings))
+    }
+
+    pub(crate) fn storage(&self, node: &Node) -> Storage {
+        Storage::under(&self.setup.dir, &node.name)
+    }
+
+    pub(crate) fn living_here(&self, cluster: &Cluster) -> Vec<NodeId> {
+        cluster.nodes.iter().zip(0..).filter(|(node, _)| self.hosts(node) && !node.is_retired).map(|it| it.1).collect()
+    }
+
+    /// Whether a node should be running on this machine.
+    pub(crate) fn wants(&self, state: &State, id: NodeId) -> bool {
+        let (nodes, map) = (&state.cluster.nodes, state.cluster.map.as_deref());
+        let has_anchor = |id: NodeId| self.storage(&nodes[id as usize]).anchor.exists();
+        match &nodes[id as usize] {
+            node if !self.hosts(node) => false,
+            // It would listen at the address that the machine used to have.
+            node if !self.setup.hosts_all && state.cluster.machine_of(node).address != self.setup.machine.address => {
+                false
+            }
+            // Its heirs need its last words.
+            node if node.is_retired => node.has_disk() && has_anchor(id),
+            node if !node.has_disk() => true,
+            _ if state.departures.values().any(|departure| departure.node == id && departure.has_stopped()) => false,
+            node if node.generation.is_of_the_file() => true,
+            node => {
+                let estate = map.and_then(|map| Estate::of_heir(map, id));
+                state.ledger.has_furnished(id, node)
+                    && !folders::staged(&self.setup.dir, node).anchor.exists()
+                    && !estate.is_some_and(|estate| estate.sources.into_iter().any(has_anchor))
+            }
+        }
+    }
+
+    /// Gives each replica that the map has placed here its data, and takes the anchor from each that must not run again.
+    fn furnish(&self, cluster: &Cluster, map: &Map) -> Result<()> {
+        let (dir, mut state) = (&self.setup.dir, self.state());
+        if state.cluster.map.as_deref() != Some(map) {
+            return Ok(());
+        }
+        state.ledger.record(|entries| _ = entries.first_seen.get_or_insert(map.generation))?;
+        let node = |id: NodeId| &cluster.nodes[id as usize];
+        let replicas = Vec::from_iter(self.living_here(cluster).into_iter().filter(|&id| node(id).has_disk()));
+        let (mut awaited, mut has_changed, mut missing) = (BTreeSet::new(), false, Ok(()));
+        for &id in &replicas {
+            if state.ledger.has_furnished(id, node(id)) {
+                continue;
+            }
+            let estate = Estate::of_heir(map, id).filter(|_| node(id).generation == Generation::OF_AN_HEIR);
+            match estate {
+                Some(estate) if state.jobs.contains_key(&estate.job()) || self.can_inherit(cluster, &estate) => {
+                    awaited.extend(estate.sources);
+                    continue;
+                }
+                // A source is missing, and may be on a volume that is not mounted. Only `becalm prepare` says that it is lost.
+                Some(estate) if self.storage(node(id)).check().is_err() => {
+                    awaited.extend(estate.sources);
+                    missing = self.storage(node(id)).check();
+                    continue;
+                }
+                Some(_) => folders::delete(&folders::staged(dir, node(id)))?,
+                None if folders::staged(dir, node(id)).anchor.exists() => folders::promote(dir, node(id))?,
+                None if state.ledger.has_seen_placed(node(id)) => folders::prepare(&self.storage(node(id)))?,
+                None if self.storage(node(id)).check().is_err() => {
+                    missing = self.storage(node(id)).check();
+                    continue;
+                }
+                None => {}
+            }
+            state.ledger.record(|entries| _ = entries.furnished.insert(id, node(id).generation))?;
+            has_changed = true;
+        }
+        // No heir may have an anchor under its own name while a source does.
+        for id in self.leftovers(cluster).into_iter().filter(|id| !awaited.contains(id)) {
+            if self.storage(node(id)).anchor.exists() {
+                folders::remove_anchor(&self.storage(node(id)))?;
+                has_changed = true;
+            }
+        }
+        for id in replicas {
+            if state.ledger.has_furnished(id, node(id)) && folders::staged(dir, node(id)).anchor.exists() {
+                folders::promote(dir, node(id))?;
+                has_changed = true;
+            }
+        }
+        if has_changed {
+            self.announce(&mut state);
+        }
+        Ok(missing?)
+    }
+
+    /// Gives a node whichever orders follow from the map. Returns how it stood before them.
+    fn instruct(&self, admin: &Admin, map: &Map, id: NodeId, node: &Node) -> Result<Standing> {
+        let standing = admin.standing(node)?;
+        if standing.map < (map.version, map.moves.iter().filter(|it| it.verdict.is_some()).count()) {
+            admin.order(node, &Order::Follow(self.setup.map_file.clone()))?;
+        }
+        if node.is_retired {
+            if !standing.is_draining && !self.storage(node).anchor.exists() {
+                admin.order(node, &Order::Stop)?;
+            }
+            return Ok(standing);
+        }
+        let open = map.recut.as_ref().and_then(|open| Some((open, Estate::of_source(map, &open.recut, id)?)));
+        let attempt = open.as_ref().filter(|(open, _)| open.is_closing).map(|(open, _)| open.recut.attempt);
+        let is_copied = |estate: &Estate| self.state().jobs.get(&estate.job()).is_some_and(|job| job.is_copied);
+        if matches!(standing.recut, RecutState::Closing | RecutState::Prepared(_)) {
+            admin.order(node, &Order::Reopen { attempt: attempt.map_or(map.version, |attempt| attempt - 1) })?;
+        }
+        // A later map may just have begun a change that has pinned an image.
+        let is_latest = || self.map().is_some_and(|latest| latest.version == map.version);
+        match (attempt, &open) {
+            (Some(attempt), Some((_, estate))) if is_copied(estate) && standing.image.is_some() => {
+                admin.order(node, &Order::Close { attempt })?
+            }
+            (_, None) if standing.image.is_some() && map.moves.iter().all(|it| it.node != id) && is_latest() => {
+                admin.order(node, &Order::Release)?
+            }
+            _ => {}
+        }
+        Ok(standing)
+    }
+
+    /// The replicas that have data here, although they are retired or elsewhere.
+    pub(crate) fn leftovers(&self, cluster: &Cluster) -> Vec<NodeId> {
+        let has_left = |node: &Node| node.is_retired || !self.hosts(node) && !node.generation.is_of_the_file();
+        let exists = |Storage { data, anchor }| data.exists() || anchor.exists();
+        let nodes = cluster.nodes.iter().zip(0..);
+        nodes.filter(|(node, _)| has_left(node) && exists(self.storage(node))).map(|(_, id)| id).collect()
+    }
+
+    /// Deletes the data of each leftover once what has taken its place is ready, and what was staged in vain.
+    fn tidy(&self, cluster: &Cluster, map: &Map, standings: &BTreeMap<NodeId, Standing>) -> Result<()> {
+        let is_ready = |id: NodeId| match &cluster.nodes[id as usize] {
+            node if node.is_retired => true,
+            node if self.hosts(node) => standings.get(&id).is_some_and(|it| it.is_ready),
+            node => {
+                let report =
+                    self.agents.ask::<Report>(cluster.machine_of(node), &Request::Report(Stamp::of(Some(map))));
+                report.is_ok_and(|report| report.nodes.get(&id).is_some_and(|it| it.is_ready))
+            }
+        };
+        for id in self.leftovers(cluster) {
+            let (node, storage) = (&cluster.nodes[id as usize], self.storage(&cluster.nodes[id as usize]));
+            let estate = map.recuts.iter().find_map(|recut| Estate::of_source(map, recut, id));
+            let mut successors = estate.map_or(vec![id], |estate| estate.heirs).into_iter();
+            if !storage.anchor.exists()
+                && let Some(_lock) = folders::lock(&storage)
+                && successors.all(is_ready)
+            {
+                folders::delete(&storage)?;
+                self.log(format_args!("deleted the data that `{}` left here", node.name));
+            }
+        }
+        // Only this thread begins jobs.
+        let is_writing = |generation| {
+            let is_for_it = |job: &Job| *job == Job::Arrival(generation) || matches!(job, Job::Heirs(_));
+            self.state().jobs.keys().any(is_for_it)
+        };
+        for (name, generation) in folders::all_staged(&self.setup.dir) {
+            let planned = map.moves.iter().map(|it| &it.to).chain(map.recut.iter().flat_map(|open| &open.nodes));
+            let mut needed = cluster.nodes.iter().filter(|node| !node.is_retired).chain(planned);
+            let was_given_out = (Generation::OF_AN_HEIR..=map.generation).contains(&generation);
+            if was_given_out
+                && !needed.any(|it| (&it.name, it.generation) == (&name, generation))
+                && !is_writing(generation)
+            {
+                folders::delete(&folders::staged(&self.setup.dir, &Node { name, generation, ..Node::default() }))?;
+            }
+        }
+        Ok(())
+    }
+}

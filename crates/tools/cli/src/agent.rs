@@ -1,0 +1,118 @@
+//! `becalm agent`: runs one machine's agent, and keeps the nodes running that the map places there.
+
+use std::collections::BTreeMap;
+use std::path::{PathBuf, absolute};
+use std::process::Child;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use becalm_agent::{Agent, Setup};
+use becalm_cluster::{Cluster, MAP_FILE, Machine, Node};
+use becalm_operate::machine::{Starter, stop};
+use becalm_operate::place::parse_machines;
+
+use crate::cluster::Existing;
+
+/// The least time between two starts of one node.
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+#[command(after_help = "It runs until it is stopped, and its nodes then go on without it. `becalm stop` stops them.")]
+pub struct Args {
+    #[command(flatten)]
+    cluster: Existing,
+    /// Which machine this is, by name or by address. One that is not in the cluster yet goes by its address
+    #[arg(long)]
+    machine: String,
+    /// The machine's new address, if that has changed
+    #[arg(long)]
+    address: Option<String>,
+    /// The binaries that `becalm build` made
+    #[arg(long, value_name = "DIR")]
+    bin: PathBuf,
+    /// Where the nodes keep their data and their anchors
+    #[arg(long)]
+    dir: PathBuf,
+    /// [default: logs, under --dir]
+    #[arg(long, value_name = "DIR")]
+    logs: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (cluster_file, dir, bin) = (absolute(args.cluster.file())?, absolute(&args.dir)?, absolute(&args.bin)?);
+    let (cluster, map_file) = (Cluster::load_file(&cluster_file)?, dir.join(MAP_FILE));
+    for binary in cluster.nodes.iter().map(Node::binary) {
+        ensure!(bin.join(&binary).is_file(), "{} has no binary `{binary}`, and any machine may need it", bin.display());
+    }
+    let known = Cluster::load_with_map(&cluster_file, &map_file)?;
+    let machine = args.machine(&known)?;
+    // Nodes that still listen at an earlier address could not be told of the new one.
+    if known.machines.iter().any(|it| it.name == machine.name && *it != machine) && dir.join("pids").exists() {
+        stop(&dir, &[], false)?;
+    }
+    let (name, log) = (machine.name.clone(), Mutex::new(Box::new(std::io::stderr()) as _));
+    let agent = Agent::start(Setup { cluster, machine, hosts_all: false, dir: dir.clone(), map_file, log })?;
+    agent.log(format_args!("the agent of `{name}` has started"));
+    let starter = Starter { cluster_file, bin, logs: args.logs.unwrap_or(dir.join("logs")), dir };
+    let (mut keeper, mut seen) = (Keeper { agent: &agent, starter, children: Vec::new(), tried: BTreeMap::new() }, 0);
+    loop {
+        keeper.keep();
+        agent.await_change(&mut seen, LOOK_EVERY);
+    }
+}
+
+impl Args {
+    fn machine(&self, cluster: &Cluster) -> Result<Machine> {
+        let listed = cluster.machines.iter().find(|it| it.name == self.machine || it.address == self.machine).cloned();
+        let machine = listed.or(parse_machines(&self.machine)?.pop()).context("--machine is empty")?;
+        Ok(Machine { address: self.address.clone().unwrap_or(machine.address), ..machine })
+    }
+}
+
+struct Keeper<'a> {
+    agent: &'a Agent,
+    starter: Starter,
+    children: Vec<(String, Child)>,
+    /// When each node was last started, or failed to be.
+    tried: BTreeMap<String, Instant>,
+}
+
+impl Keeper<'_> {
+    fn keep(&mut self) {
+        let agent = self.agent;
+        self.children.retain_mut(|(name, child)| {
+            child
+                .try_wait()
+                .ok()
+                .flatten()
+                .inspect(|status| agent.log(format_args!("`{name}` has ended ({status})")))
+                .is_none()
+        });
+        let elsewhere = agent.with_wanted(|cluster, wanted| {
+            wanted.iter().for_each(|node| self.start(node));
+            let moved = cluster.nodes.iter().filter(|node| !agent.hosts(node) && !node.generation.is_of_the_file());
+            Vec::from_iter(moved.filter(|node| !node.has_disk()).map(|node| node.name.clone()))
+        });
+        // A replica that has been placed elsewhere stops by itself. This fails only if nothing was ever started here.
+        if !elsewhere.is_empty() {
+            _ = stop(&self.starter.dir, &elsewhere, false);
+        }
+    }
+
+    fn start(&mut self, node: &Node) {
+        if self.tried.get(&node.name).is_some_and(|tried| tried.elapsed() < RESTART_PAUSE) {
+            return;
+        }
+        match self.starter.spawn(node) {
+            Ok(None) => return,
+            Ok(Some(child)) => {
+                self.agent.log(format_args!("started `{}`", node.name));
+                self.children.push((node.name.clone(), child));
+            }
+            Err(error) => self.agent.log(format_args!("cannot start `{}`: {error:#}", node.name)),
+        }
+        self.tried.insert(node.name.clone(), Instant::now());
+    }
+}

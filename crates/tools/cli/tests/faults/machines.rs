@@ -1,0 +1,270 @@
+//! Machines join, leave, die and change their addresses, under load. Each is a loopback address, a folder and an agent, with TLS.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Child;
+use std::sync::{LazyLock, Mutex, PoisonError};
+use std::time::Duration;
+
+use becalm_cluster::{Duty, Map};
+use quillmart_load::provider::Provider;
+use quillmart_load::report::Report;
+use quillmart_load::{fill, run};
+use tempfile::TempDir;
+
+use super::scaling::{FLASH, PROGRAM, await_map, await_that, becalm, fails, signal, spawn, succeeds, under_load};
+use super::{MACHINE, parse, provider};
+
+static BIN: LazyLock<PathBuf> = LazyLock::new(|| {
+    let scratch = Path::new(env!("CARGO_TARGET_TMPDIR"));
+    assert!(becalm(scratch, "build --dir machines").arg(PROGRAM).status().unwrap().success());
+    scratch.join("machines/bin")
+});
+
+#[test]
+fn three_machines_grow_to_six_and_shrink_again_while_sources_and_destinations_lose_power() {
+    with_fleet("--separate", |fleet| {
+        fleet.list(&[1, 2, 3, 4, 5, 6], &[]);
+        assert!(fleet.fails("scale . --machines machines").contains("Start `becalm agent` there"));
+        (4..=6).for_each(|machine| fleet.start(machine, ""));
+        let command = spawn(fleet.dir.path(), "scale . --machines machines");
+        // The first loses power as its replica stops, and the second when one has just arrived.
+        for (witness, words, victim) in [(1, "for its move", 1), (2, "has moved", 5)] {
+            await_that(|| fleet.log(witness).contains(words));
+            fleet.cut_power(victim);
+            std::thread::sleep(Duration::from_secs(2));
+            fleet.start(victim, "");
+        }
+        drop(command);
+        assert!(fleet.succeeds("scale . --machines machines").contains("2 of cart, 2 of checkout, 2 of stock"));
+        assert!((1..=6).all(|machine| fleet.folders(machine) == 3));
+        assert!(fleet.succeeds("status . --ready --wait 60").contains("24 of 24 nodes"));
+
+        fleet.list(&[1, 2, 4, 5], &[]);
+        assert!(fleet.fails("scale . --machines machines").contains("fewer zones"));
+        fleet.list(&[1, 2, 6], &[]);
+        assert!(fleet.succeeds("scale . --machines machines").contains("1 of cart, 1 of checkout, 1 of stock"));
+        assert_eq!([1, 2, 3, 4, 5, 6].map(|machine| fleet.folders(machine)), [3, 3, 0, 0, 0, 3]);
+        (3..=5).for_each(|machine| fleet.cut_power(machine));
+        assert!(fleet.succeeds("status . --ready --wait 60").contains("12 of 12 nodes"));
+    });
+}
+
+#[test]
+fn a_moved_replica_serves_with_its_own_data_and_need_not_catch_up() {
+    with_fleet("--combine --groups 3", |fleet| {
+        fleet.list(&[1, 2, 6], &[]);
+        fleet.start(6, "");
+        fleet.succeeds("scale . --machines machines");
+        let logs = fleet.dir.path().join("m6/logs").read_dir().unwrap();
+        let logs = String::from_iter(logs.map(|log| fs::read_to_string(log.unwrap().path()).unwrap()));
+        assert!(
+            logs.contains("anchor=Some(") && !logs.contains("waits for its peers") && !logs.contains("caught up"),
+            "{logs}"
+        );
+    });
+}
+
+#[test]
+fn a_spare_replaces_a_dead_machine_which_is_kept_out_when_it_returns() {
+    with_fleet("--separate", |fleet| {
+        fleet.list(&[1, 2, 3], &[4]);
+        fleet.start(4, "");
+        fleet.succeeds("scale . --machines machines --replace-after 3");
+        // Its nodes still run, so it is not replaced.
+        let agent = fleet.agents.lock().unwrap()[&1].id();
+        signal("STOP", &agent.to_string());
+        await_that(|| fleet.log(2).contains("only its agent is silent"));
+        signal("STOP", &format!("-{agent}"));
+        await_map(&fleet.dir.path().join("m2/machine.map"), |map| map.members[0].duty == Duty::Gone);
+        assert!(fleet.succeeds("status . --ready --wait 120").contains("12 of 12 nodes"));
+        signal("CONT", &format!("-{agent}"));
+        await_that(|| fleet.folders(1) == 0 && fleet.log(1).matches("has ended").count() == 4);
+        // The spare's replicas now have to serve.
+        fleet.cut_power(3);
+    });
+}
+
+#[test]
+fn an_operator_can_remove_a_dead_machine_as_a_clusters_first_change() {
+    with_fleet("--separate", |fleet| {
+        fleet.cut_power(3);
+        fleet.list(&[1, 2, 6], &[]);
+        fleet.start(6, "");
+        fleet.succeeds("scale . --machines machines");
+        assert!(fleet.succeeds("status . --ready --wait 60").contains("12 of 12 nodes"));
+        fleet.cut_power(1);
+    });
+}
+
+#[test]
+fn a_scaled_machine_that_has_lost_its_disk_gets_the_map_again_and_makes_no_data_until_it_is_prepared() {
+    with_fleet("--separate", |fleet| {
+        fleet.succeeds("scale . --shards 2");
+        fleet.cut_power(3);
+        await_that(|| fs::remove_dir_all(fleet.dir.path().join("m3")).is_ok());
+        fleet.start(3, "");
+        await_that(|| fleet.log(3).contains("If a volume is not mounted"));
+        assert!(!fleet.dir.path().join("m3/data").exists());
+        fleet.succeeds(&format!("prepare . --machine {} --dir m3", fleet.address(3)));
+        assert!(fleet.succeeds("scale . --shards 1").contains("1 of cart, 1 of checkout, 1 of stock"));
+        fleet.cut_power(1);
+    });
+}
+
+#[test]
+fn another_planner_takes_over_when_the_first_loses_power_during_a_vote_and_after_a_commit() {
+    with_fleet("--separate --groups 3", |fleet| {
+        let _command = spawn(fleet.dir.path(), "scale . --shards 3");
+        let moments: [fn(&Map) -> bool; 2] = [
+            |map| map.recuts.len() + usize::from(map.recut.as_ref().is_some_and(|open| open.is_closing)) >= 2,
+            |map| map.recuts.len() >= 3,
+        ];
+        for moment in moments {
+            await_map(&fleet.dir.path().join("m1/machine.map"), moment);
+            fleet.cut_power(1);
+            // No group stays closed for want of it.
+            await_map(&fleet.dir.path().join("m3/machine.map"), |map| {
+                map.recut.as_ref().is_none_or(|it| !it.is_closing)
+            });
+            std::thread::sleep(Duration::from_secs(3));
+            fleet.start(1, "");
+        }
+        assert!(fleet.succeeds("scale .").contains("3 of cart, 3 of checkout, 3 of stock"));
+        fleet.cut_power(3);
+    });
+}
+
+#[test]
+fn a_machine_changes_its_address_and_no_other_restarts() {
+    with_fleet("--separate", |fleet| {
+        fleet.cut_power(3);
+        fleet.start(3, &format!("--address {}", fleet.address(33)));
+        let has_it = |map: &Map| map.members[2].machine.address == fleet.address(33);
+        await_map(&fleet.dir.path().join("m1/machine.map"), has_it);
+        fleet.succeeds("scale .");
+        assert!(fleet.succeeds("status . --ready --wait 60").contains("12 of 12 nodes"));
+        assert!(!(fleet.log(1) + &fleet.log(2)).contains("has ended"));
+        fleet.cut_power(1);
+    });
+}
+
+/// Starts three machines, and makes the change under load.
+fn with_fleet(placement: &str, change: impl FnOnce(&Fleet) + Send) {
+    let (_share, provider) = (MACHINE.read().unwrap_or_else(PoisonError::into_inner), provider());
+    let fleet = Fleet::launch(&provider, placement);
+    let urls = [1, 2].map(|machine| format!("http://{}:16680", fleet.address(machine))).join(",");
+    let target = format!("--admin-token token --threads 2 --url {urls}");
+    fill::fill(&parse(&format!("--carts 50000 --window 128 {target}"), [])).unwrap();
+    let run = || {
+        let options = format!("{FLASH} --warm-up 0 --seconds 10 --patience 120 --quiet --connections 600 {target}");
+        let options: run::Options = parse(&format!("{options} --provider {}", provider.url()), []);
+        let report = Report::new(&run::run(&options).unwrap(), &Default::default());
+        println!("{report}");
+        assert!(report.violations == 0 && report.units_sold > 0);
+    };
+    under_load(run, || change(&fleet));
+}
+
+struct Fleet {
+    dir: TempDir,
+    /// The first three numbers of each address. No other test has them while `_claim` listens.
+    network: String,
+    _claim: TcpListener,
+    /// Each leads a process group that has its nodes.
+    agents: Mutex<BTreeMap<usize, Child>>,
+}
+
+impl Fleet {
+    fn launch(provider: &Provider, placement: &str) -> Fleet {
+        let claim = |network: String| Some((TcpListener::bind(format!("{network}.254:16500")).ok()?, network));
+        let networks = (0..=255).map(|third| format!("127.{}.{third}", 1 + std::process::id() % 250));
+        let (_claim, network) = networks.filter_map(claim).next().expect("a free loopback network");
+        let dir = TempDir::with_prefix_in("machines-", env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let fleet = Fleet { dir, network, _claim, agents: Mutex::default() };
+        std::os::unix::fs::symlink(&*BIN, fleet.dir.path().join("bin")).unwrap();
+        std::os::unix::fs::symlink(PROGRAM, fleet.dir.path().join("program")).unwrap();
+        fleet.write_list(&[1, 2, 3], &[]);
+        fleet.succeeds(&format!(
+            "cluster program --machines machines --nodes gateway=3 {placement} --memory 128MiB --first-port 16600 --http-port \
+             16680 --set payments_url={} --set-env admin_token=TOKEN --set-env payments_key=KEY",
+            provider.url()
+        ));
+        fleet.succeeds("certs .");
+        for machine in 1..=3 {
+            fleet.succeeds(&format!("prepare . --machine {} --dir m{machine}", fleet.address(machine)));
+        }
+        // An agent also takes over nodes that are running already.
+        fleet.succeeds(&format!("start . --machine {} --bin bin --dir m2", fleet.address(2)));
+        (1..=3).for_each(|machine| fleet.start(machine, ""));
+        fleet.succeeds("init .");
+        fleet.succeeds("status . --wait 60");
+        fleet
+    }
+
+    fn address(&self, machine: usize) -> String {
+        format!("{}.{machine}", self.network)
+    }
+
+    /// Machine N is in the zone N mod 3.
+    fn write_list(&self, serving: &[usize], spares: &[usize]) {
+        let line = |machine: &usize, duty| format!("{} zone-{} {duty}\n", self.address(*machine), machine % 3);
+        let lines = serving.iter().map(|it| line(it, "")).chain(spares.iter().map(|it| line(it, "spare")));
+        fs::write(self.dir.path().join("machines"), String::from_iter(lines)).unwrap();
+    }
+
+    fn list(&self, serving: &[usize], spares: &[usize]) {
+        self.write_list(serving, spares);
+        self.succeeds("certs . --machines machines");
+    }
+
+    fn start(&self, machine: usize, options: &str) {
+        let (dir, address, starts) =
+            (self.dir.path(), self.address(machine), self.log(machine).matches("has started").count());
+        fs::create_dir_all(dir.join(format!("m{machine}"))).unwrap();
+        let log = File::options().create(true).append(true).open(dir.join(format!("agent-{machine}.log"))).unwrap();
+        let mut agent = becalm(dir, &format!("agent . --machine {address} --bin bin --dir m{machine} {options}"));
+        self.agents.lock().unwrap().insert(machine, agent.stderr(log).process_group(0).spawn().unwrap());
+        await_that(|| self.log(machine).matches("has started").count() > starts);
+    }
+
+    fn cut_power(&self, machine: usize) {
+        let mut agent = self.agents.lock().unwrap().remove(&machine).unwrap();
+        signal("KILL", &format!("-{}", agent.id()));
+        agent.wait().unwrap();
+    }
+
+    fn log(&self, machine: usize) -> String {
+        fs::read_to_string(self.dir.path().join(format!("agent-{machine}.log"))).unwrap_or_default()
+    }
+
+    /// How many data folders a machine has.
+    fn folders(&self, machine: usize) -> usize {
+        self.dir.path().join(format!("m{machine}/data")).read_dir().unwrap().count()
+    }
+
+    #[track_caller]
+    fn succeeds(&self, words: &str) -> String {
+        succeeds(self.dir.path(), words)
+    }
+
+    #[track_caller]
+    fn fails(&self, words: &str) -> String {
+        fails(self.dir.path(), words)
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        let machines = Vec::from_iter(self.agents.lock().unwrap().keys().copied());
+        machines.into_iter().for_each(|machine| self.cut_power(machine));
+        _ = becalm(self.dir.path(), "stop --kill --dir m2").output();
+        if std::thread::panicking() {
+            self.dir.disable_cleanup(true);
+            println!("logs and disks are in {}", self.dir.path().display());
+        }
+    }
+}
