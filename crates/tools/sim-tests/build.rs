@@ -30,12 +30,13 @@ const PROGRAMS: [(&str, &str); 18] = [
 ];
 
 /// Copies of programs that may have changed since seeds were pinned on them.
-const PINNED: [(&str, &str); 6] = [
+const PINNED: [(&str, &str); 7] = [
     ("pinned_auction", "pinned/auction.calm"),
     ("pinned_busy_keys", "pinned/busy_keys.calm"),
     ("pinned_chat", "pinned/chat.calm"),
     ("pinned_ledger", "pinned/ledger.calm"),
     ("pinned_poll", "pinned/poll.calm"),
+    ("pinned_quillmart", "pinned/quillmart.calm"),
     ("pinned_reach", "pinned/reach.calm"),
 ];
 

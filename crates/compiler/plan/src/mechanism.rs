@@ -22,6 +22,7 @@ pub enum Mechanism {
     Increment,
     LeaderRead,
     Call,
+    Expiry,
 }
 
 impl Mechanism {
@@ -35,7 +36,7 @@ impl Mechanism {
             MajorityMerge | Forward | Seal | SealDecision => Latency { syncs: 1, ..there_and_back },
             // The leader asks its followers whether it still leads.
             LeaderRead => there_and_back + there_and_back,
-            Take | Fold | Settle | Increment => there_and_back + COMMIT,
+            Take | Fold | Settle | Increment | Expiry => there_and_back + COMMIT,
             // The service is not part of the cluster.
             Call => Latency::default(),
         }
@@ -88,6 +89,9 @@ impl Mechanism {
             Mechanism::Settle => ("settle", "the logged end of a take, sent until the counter's leader has logged it"),
             Mechanism::Increment => ("increment", "goes through the log of the counter's shard, in any order"),
             Mechanism::LeaderRead => ("leader read", "answered by the leader of the key's shard"),
+            Mechanism::Expiry => {
+                ("expiry", "in the background, the consensus group of the key's shard logs that an idle key goes")
+            }
             Mechanism::Call => ("call", "a durable intent, then retries under one key derived from the event"),
         }
     }

@@ -232,16 +232,16 @@ fn ids_and_versions(text: &str) -> (Vec<u32>, Vec<u64>) {
     })
 }
 
-fn quillmart_with_expiry() -> String {
-    let state = "sealed with Order for 7 years expires after idle days at Checkout ordered \"why\"";
-    let text = QUILLMART.replace("sealed with Order", state).replace("Checkout[cart]", "Checkout[cart] for 90 days");
-    format!("setting idle: Int(1..365) = 30\n{text}")
+fn quillmart_without_expiry() -> String {
+    let lines = QUILLMART.split_inclusive('\n').filter(|line| !line.starts_with("  expires after"));
+    lines.collect::<String>().replace(" for 7 years", "").replace(" for 90 days", "")
 }
 
 #[test]
 fn adding_expiry_changes_no_fingerprint_id_or_version() {
-    let text = quillmart_with_expiry();
-    assert!(text.contains("for 7 years") && text.contains("for 90 days"));
+    let text = quillmart_without_expiry();
+    let lifetimes = |text: &str| with_source(text, Passes::ALL, |source| source.program.lifetimes().count());
+    assert_eq!((lifetimes(&text), lifetimes(QUILLMART)), (0, 3));
     assert_eq!(fingerprint(&text), fingerprint(QUILLMART));
     assert_eq!(ids_and_versions(&text), ids_and_versions(QUILLMART));
 }
@@ -249,7 +249,7 @@ fn adding_expiry_changes_no_fingerprint_id_or_version() {
 #[test]
 fn adding_an_expired_arm_changes_only_its_workflows_version() {
     let arm = "else expired => if id == \"\" => reply 0 |> let n = 1 |> reply n";
-    let text = quillmart_with_expiry().replace(
+    let text = QUILLMART.replace(
         "else sealed => error 409 \"cart_sealed\" \"Another",
         &format!("{arm} else sealed => error 409 \"cart_sealed\" \"Another"),
     );

@@ -10,6 +10,7 @@ mod expr;
 mod flow;
 mod growth;
 mod items;
+mod lifetimes;
 mod names;
 mod ordered;
 mod types;
@@ -18,6 +19,7 @@ use becalm_ir::{Lattice, RoleId, StateId, Type};
 
 pub use coverage::Coverage;
 pub use edit::{Edit, edit};
+pub use lifetimes::with_lifetimes;
 
 /// The same seed always gives the same program. Every setting but a secret has a default.
 pub fn generate(seed: u64) -> String {

@@ -38,6 +38,11 @@ fn expiry_holds_when_roles_share_nodes_and_across_splits_and_merges() {
     }
 }
 
+#[test]
+fn quillmarts_carts_and_answers_expire_whatever_fails() {
+    assert_eq!(survey(&programs::quillmart(), 0..300, &expiring(), programs::cores()).failures, []);
+}
+
 /// The runtime's own tests plant the other two, which too few seeds show.
 #[test]
 fn every_bug_planted_in_expiry_is_caught() {

@@ -75,6 +75,7 @@ pub enum Answer {
     Unknown,
     /// Something that the contract does not allow for this request, whatever came before.
     Malformed(String),
+    Expired,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,4 +1,6 @@
 //! Sends the first writes of a finished run again. Each must get the answer that it got then, and change nothing.
+//!
+//! If the run had a `--lifetime`, wait until all has expired: then whatever concerns a cart must get 410.
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -49,7 +51,10 @@ pub fn replay(options: &Options) -> Result<Findings> {
     let wire = Wire { shop: plan.shop, admin_token: target.admin_token.clone(), tag };
     let client =
         Client { gateways: target.gateways()?, wire, clock: Clock::start(), window: 256, patience: 60 * SECOND };
-    let events = early_events(&Parts::open(&options.history)?, options.first * SECOND, target.threads())?;
+    let mut events = early_events(&Parts::open(&options.history)?, options.first * SECOND, target.threads())?;
+    if plan.lifetime.is_some() {
+        events.chunk_by_mut(|a, b| a.cart == b.cart).for_each(expect_expiry);
+    }
     let (carts, writes): (Vec<_>, Vec<_>) = events.into_iter().partition(|event| event.op.is_read());
 
     let mut items = Vec::new();
@@ -66,6 +71,14 @@ pub fn replay(options: &Options) -> Result<Findings> {
     repeat(&client, &carts, &mut findings)?;
     repeat(&client, &items, &mut findings)?;
     Ok(findings)
+}
+
+/// Makes 410 the answer of each of a cart's events. A cart that was only read does not exist, and so never expires.
+fn expect_expiry(events: &mut [Event]) {
+    let is_write = |event: &Event| matches!(event.op, Op::Add(_) | Op::Remove { .. } | Op::Checkout { .. });
+    let exists = events.iter().any(is_write);
+    let expired = events.iter_mut().filter(|event| is_write(event) || exists && event.op == Op::View);
+    expired.for_each(|event| event.answer = Answer::Expired);
 }
 
 /// Returns the writes that got a final answer, and the last read, of each cart that was visited before `until`.

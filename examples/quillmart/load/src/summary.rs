@@ -40,6 +40,9 @@ pub struct Plan {
     pub measured: Range<Micros>,
     /// The length of the flash sale that follows, and has any faults.
     pub then_flash: Micros,
+    /// How long carts and answers live, if the service has been built with shorter lifetimes than the contract's.
+    #[serde(default)]
+    pub lifetime: Option<Micros>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -127,6 +130,7 @@ pub struct Conditions<'a> {
     /// No fault excuses anything that began before this.
     pub calm_until: Micros,
     pub scarce: bool,
+    pub lifetime: Option<Micros>,
 }
 
 impl Conditions<'_> {

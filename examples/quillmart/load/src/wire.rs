@@ -108,6 +108,7 @@ impl Wire {
             (200, _, Op::ReadItem(_)) => Some(Answer::Item { price: body.price_cents?, available: body.available? }),
             (200, _, _) => Some(Answer::Saved),
             (409, Some("cart_sealed"), _) if writes_cart || op.is_checkout() => Some(Answer::CartSealed),
+            (410, Some("expired"), _) if writes_cart || op.is_checkout() || *op == Op::View => Some(Answer::Expired),
             (413, Some("too_large"), _) if writes_cart => Some(Answer::TooLarge),
             (503, Some("refused"), _) => Some(Answer::Refused),
             (504, Some("unknown"), _) => Some(Answer::Unknown),

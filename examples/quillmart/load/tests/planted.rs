@@ -20,6 +20,7 @@ struct Story {
     events: Vec<Event>,
     payments: Vec<Payment>,
     faults: bool,
+    lifetime: Option<u64>,
 }
 
 fn story() -> Story {
@@ -106,7 +107,9 @@ impl Story {
     }
 
     fn history(&self) -> CartHistory<'_> {
-        CartHistory::new(SHOP, self.events[0].cart, &self.events, &self.payments, self.faults)
+        let mut history = CartHistory::new(SHOP, self.events[0].cart, &self.events, &self.payments, self.faults);
+        history.lifetime = self.lifetime;
+        history
     }
 
     /// Ends with a final read, and expects exactly these promises to be broken.
@@ -271,4 +274,20 @@ fn never_oversold() {
 
     stock_is(true, 0, &[buyer(100), turned_away(105), delivery(200), buyer(200)]);
     stock_is(true, 1, &[buyer(100), turned_away(200), delivery(205)]);
+}
+
+#[test]
+fn a_cart_or_an_answer_expires_only_after_its_lifetime_and_never_comes_back() {
+    use Answer::Expired;
+    let (brief, wrong) = (|| Story { lifetime: Some(1_000_000), ..one_line() }, &[Promise::ExpiresLateAndForGood]);
+    brief().add(900, 1, OK).view(1000, Expired).ends(Expired, &[]);
+    brief().bought(10, &[1]).checkout(1500, 0, Expired).view(1600, order(0, &[1])).ends(Expired, &[]);
+    one_line().ends(Expired, wrong);
+    brief().view(900, Expired).ends(Expired, wrong);
+    brief().add(900, 2, OK).view(1500, Expired).ends(Expired, wrong);
+    brief().bought(900, &[1]).view(1500, Expired).ends(Expired, wrong);
+    brief().bought(900, &[1]).checkout(1500, 0, Expired).ends(Expired, wrong);
+    brief().view(1500, Expired).ends(open(&[1]), wrong);
+    brief().view(1500, Expired).add(1600, 1, OK).ends(Expired, wrong);
+    brief().bought(10, &[1]).checkout(1500, 0, Expired).checkout(1600, 0, order(0, &[1])).ends(Expired, wrong);
 }

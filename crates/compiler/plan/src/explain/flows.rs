@@ -21,6 +21,7 @@ pub fn describe(plan: &Plan, source: &Source) -> Explanation {
     let mut watches = Vec::from_iter(plan.roles.iter().flat_map(|role| &role.rules));
     watches.sort_by_key(|watch| watch.rule.span);
     watches.into_iter().for_each(|watch| describer.rule(watch));
+    plan.program.states.iter().for_each(|state| describer.expiry(state));
     describer.found
 }
 
@@ -104,6 +105,24 @@ impl<'a> Describer<'a> {
         let (from, coordinated) = (from.to_owned(), mechanism.is_coordinated());
         flow.coordinated |= coordinated;
         self.edge(Edge { flow: flow.name.clone(), lines: vec![line], from, to, operator, mechanism, coordinated });
+    }
+
+    /// Lists the expiry of a state's idle keys, for which no request waits, as a point of coordination.
+    fn expiry(&mut self, state: &becalm_ir::State) {
+        let Some(idle) = &state.expiry.idle else { return };
+        let role = &self.program.roles[idle.role];
+        self.found.coordination.push(Coordination {
+            flow: format!("state {}", state.name),
+            line: self.source.line(idle.span),
+            operator: format!("expires after {}", self.source.quote(idle.after.span)),
+            role: role.name.clone(),
+            key: role.key_name.clone(),
+            per: role.key_name.clone(),
+            mechanism: Mechanism::Expiry,
+            how: Mechanism::Expiry.how(),
+            reason: idle.ordered.iter().map(|mark| mark.reason.as_str()).collect(),
+            global: None,
+        });
     }
 
     /// Lists the operation as a point of coordination or as a race, if it is either.

@@ -51,6 +51,12 @@ pub struct Keys {
     stretch: u64,
 }
 
+impl AsRef<Keys> for Keys {
+    fn as_ref(&self) -> &Keys {
+        self
+    }
+}
+
 impl Keys {
     pub fn new(config: &Config, shard: Shard) -> Keys {
         Keys::of(&config.layout, shard, config.tuning.bucket_bits)

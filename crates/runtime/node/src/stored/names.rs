@@ -183,16 +183,13 @@ impl Name<'_> {
             | Name::OldSuspendedFolds(partition, _)
             | Name::SuspendedFolds(partition, ..) => partition,
         };
-        keys.of_group(partition, table, &encode(self))
+        keys.of_group(partition, table, &postcard::to_extend(self, Key::new()).expect("a name can be encoded"))
     }
 
     /// The stored key of the marker for another stored key.
     pub fn marker_of(keys: Keys, stored: &[u8]) -> Key {
         let (partition, digest) = (super::key::partition_of(stored), keys.name_digest(stored));
-        let mut name = [Name::MARKER; 11];
-        name[1..].copy_from_slice(&digest[..10]);
-        debug_assert_eq!(encode(&Name::Marker(partition, std::array::from_fn(|at| digest[at]))), name);
-        keys.of_group(partition, 0, &name)
+        Name::Marker(partition, std::array::from_fn(|at| digest[at])).key(&keys, 0)
     }
 
     /// The key and the identity in the stored key of an answer.

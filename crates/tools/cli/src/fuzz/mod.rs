@@ -12,7 +12,7 @@ use std::sync::Mutex;
 use std::thread;
 
 use anyhow::{Result, ensure};
-use becalm_generate::{Coverage, generate};
+use becalm_generate::{Coverage, generate, with_lifetimes};
 use becalm_launch::Simulated;
 
 use crate::load::{Loaded, load};
@@ -45,11 +45,22 @@ struct Verdict {
     report: String,
 }
 
+/// Every other program has lifetimes.
+fn program_with_number(number: u64) -> String {
+    let compiles =
+        |text: &str| becalm_resolve::resolve(text).is_ok_and(|program| becalm_check::check(&program).is_ok());
+    let text = generate(number);
+    match becalm_resolve::resolve(&text) {
+        Ok(program) if number % 2 == 1 => with_lifetimes(&text, &program, number, compiles),
+        _ => text,
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
     becalm_cluster::own_folder(&args.dir)?;
     let write_and_load = |number| {
         let path = args.dir.join(format!("p{number}.calm"));
-        fs::write(&path, generate(number))?;
+        fs::write(&path, program_with_number(number))?;
         load(&path)
     };
     let programs: Vec<Loaded> = (args.from..args.from + args.programs).map(write_and_load).collect::<Result<_>>()?;

@@ -18,8 +18,11 @@ pub(super) fn check(cart: &CartHistory, findings: &mut Findings) {
             (_, Answer::TooLarge) if line_ids(cart).len() <= CART_ROOM as usize => {
                 findings.add("the cart is said to be full", [event]);
             }
-            (Op::Checkout { id, .. }, answer) if answer.is_final() => {
-                if let Some(first) = cart.checkouts[id].outcome.filter(|first| first.answer != *answer) {
+            (Op::Checkout { id, .. }, answer) if answer.is_final() && *answer != Answer::Expired => {
+                if let Some(first) = cart.checkouts[id]
+                    .outcome
+                    .filter(|first| first.answer != *answer && first.answer != Answer::Expired)
+                {
                     findings.add("a checkout's final answer changed", [first, event]);
                 }
             }

@@ -20,6 +20,8 @@ pub struct CartHistory<'a> {
     pub payments: &'a [Payment],
     /// Some of the contract holds only "while nothing is failing".
     pub faults: bool,
+    /// How long carts and answers live, if that is so short that a run can see them go.
+    pub lifetime: Option<Micros>,
     pub checkouts: BTreeMap<u32, Checkout<'a>>,
     /// The first answer that told of a confirmed order.
     pub(super) order: Option<(&'a Order, &'a Event)>,
@@ -59,7 +61,7 @@ impl<'a> CartHistory<'a> {
                 lines.insert(line.id, line);
             }
             if let Some(fact) = Fact::written_by(event)
-                && !matches!(event.answer, Answer::Refused | Answer::TooLarge | Answer::CartSealed)
+                && !matches!(event.answer, Answer::Refused | Answer::TooLarge | Answer::CartSealed | Answer::Expired)
             {
                 possible.entry(fact).or_insert(event.sent);
             }
@@ -75,7 +77,7 @@ impl<'a> CartHistory<'a> {
             }
         }
         let order = orders(events).min_by_key(|(_, event)| event.answered);
-        CartHistory { shop, cart, events, payments, faults, checkouts, order, known, lines, possible }
+        CartHistory { shop, cart, events, payments, faults, lifetime: None, checkouts, order, known, lines, possible }
     }
 
     /// Whether any replica could have held this fact at that time.

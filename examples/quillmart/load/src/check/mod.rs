@@ -8,6 +8,7 @@ mod answers;
 mod cart;
 mod charged;
 mod current;
+mod expiry;
 mod progress;
 mod saved;
 mod sealed;
@@ -34,13 +35,14 @@ pub fn check(cart: &CartHistory) -> Vec<Violation> {
         (Promise::Progress, progress::check),
         (Promise::ReadsAreCurrent, current::check),
         (Promise::AnswersAreJustified, answers::check),
+        (Promise::ExpiresLateAndForGood, expiry::check),
     ] {
         check(cart, &mut Findings { promise, cart, found: &mut found });
     }
     found
 }
 
-/// The contract's six promises in order, then two names for the rest of it.
+/// The contract's six promises in order, then three names for the rest of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     Saved,
@@ -51,6 +53,7 @@ pub enum Promise {
     Progress,
     ReadsAreCurrent,
     AnswersAreJustified,
+    ExpiresLateAndForGood,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -29,7 +29,9 @@ pub fn judge(parts: &Parts, providers: &[SocketAddr], wire: &Wire, conditions: &
                 let cart = events[0].cart;
                 let payments = payments.get(&cart).map_or(&[][..], Vec::as_slice);
                 let faults = events.iter().any(|event| !conditions.faults_at(event.sent).is_empty());
-                tally.note_cart(&CartHistory::new(wire.shop, cart, events, payments, faults), conditions);
+                let mut history = CartHistory::new(wire.shop, cart, events, payments, faults);
+                history.lifetime = conditions.lifetime;
+                tally.note_cart(&history, conditions);
             }
             let unvisited =
                 payments.iter().filter(|(cart, _)| events.binary_search_by_key(*cart, |it| it.cart).is_err());

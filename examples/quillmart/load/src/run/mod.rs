@@ -62,8 +62,13 @@ pub fn run(options: &Options) -> Result<Summary> {
 
     run.say("checking the history");
     let (measured, scarce) = (run.schedule.measured.clone(), options.hot_stock < AMPLE_STOCK);
-    let conditions =
-        Conditions { measured: measured.clone(), faults: &faults, calm_until: options.calm_until(), scarce };
+    let conditions = Conditions {
+        lifetime: options.lifetime.map(|seconds| seconds * SECOND),
+        measured: measured.clone(),
+        faults: &faults,
+        calm_until: options.calm_until(),
+        scarce,
+    };
     tally.absorb(judge::judge(&spill.finish()?, &run.providers, &run.client.wire, &conditions)?);
     let plan = Plan {
         shop: run.shop,
@@ -74,6 +79,7 @@ pub fn run(options: &Options) -> Result<Summary> {
         nodes: options.target.cluster.as_deref().map(Cluster::read).transpose()?.map(|it| it.nodes.len()),
         http2_connections: run.links_per_thread().map(|each| each * (run.threads * run.share.count) as usize),
         started_unix,
+        lifetime: conditions.lifetime,
         measured,
         then_flash: options.then_flash * SECOND,
     };

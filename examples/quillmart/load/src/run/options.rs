@@ -29,6 +29,10 @@ pub struct Options {
     /// The seed that `fill` was given.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// How long carts and answers live, in a copy of the program whose lifetimes have all been cut to this. Without it, any
+    /// 410 is a violation.
+    #[arg(long, value_name = "SECONDS")]
+    pub lifetime: Option<u64>,
 
     #[arg(long, value_enum, default_value = "standard", help_heading = "Other traffic")]
     pub traffic: Traffic,
