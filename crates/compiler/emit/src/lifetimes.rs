@@ -27,16 +27,16 @@ impl Emitter<'_> {
 
     fn lifetime(&self, of: TokenStream, role: RoleId, Duration { count, unit, .. }: Duration) -> TokenStream {
         let (role, seconds) = (self.constants.role(role), |count| Literal::i64_unsuffixed(count * unit.seconds()));
-        let seconds = match (count, seconds(1)) {
+        let duration = match (count, seconds(1)) {
             (Count::Literal(count), _) => {
                 let seconds = seconds(count);
-                quote!(|_| #seconds)
+                quote!(seconds: |_| #seconds, setting: None)
             }
             (Count::Setting(id), each) => {
                 let setting = self.constants.setting(id);
-                quote!(|settings| #each * flow::setting::<u64>(settings, #setting))
+                quote!(seconds: |settings| #each * flow::setting::<u64>(settings, #setting), setting: Some(#setting))
             }
         };
-        quote!(becalm_node::Lifetime { of: becalm_node::Expiring::#of, role: #role, seconds: #seconds })
+        quote!(becalm_node::Lifetime { of: becalm_node::Expiring::#of, role: #role, #duration })
     }
 }

@@ -19,6 +19,8 @@ mod driver;
 mod gateway;
 mod http;
 mod hub;
+mod json_file;
+mod lifetimes;
 mod mailbox;
 mod net;
 mod os;

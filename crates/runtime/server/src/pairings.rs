@@ -5,13 +5,14 @@
 //! already had another key. Changing only one of the two takes a bound secret, which says what is meant.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
 use becalm_cluster::{Endpoint, Key};
 use becalm_node::Secret;
 use serde::{Deserialize, Serialize};
+
+use crate::json_file::{read, write};
 
 pub const FILE: &str = "pairings";
 
@@ -27,7 +28,7 @@ struct Pairing {
 /// bare secret, the addresses that it is for.
 pub fn bare_addresses(folder: &Path, seed: u64, endpoints: &[Endpoint]) -> BTreeMap<String, Vec<String>> {
     let path = folder.join(FILE);
-    let before = match read(&path) {
+    let before: BTreeSet<Pairing> = match read(&path) {
         Ok(before) => before,
         Err(error) => return without_addresses(endpoints, &path, &error),
     };
@@ -89,24 +90,10 @@ pub fn union<'a>(files: impl Iterator<Item = &'a [u8]>) -> io::Result<Option<Vec
     Ok((!known.is_empty()).then(|| serde_json::to_vec(&known).expect("plain data")))
 }
 
-fn read(path: &Path) -> io::Result<BTreeSet<Pairing>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
-        bytes => Ok(serde_json::from_slice(&bytes?)?),
-    }
-}
-
-fn write(path: &Path, pairings: &BTreeSet<Pairing>) -> io::Result<()> {
-    let draft = path.with_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(&serde_json::to_vec(pairings)?)?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
-    File::open(path.with_file_name("."))?.sync_all()
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     fn start(folder: &Path, url: &str, secret: &str) -> BTreeMap<String, Vec<String>> {

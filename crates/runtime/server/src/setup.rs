@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::args::Args;
 use crate::disk::image::Share;
-use crate::{calls, net, os, pairings};
+use crate::{calls, lifetimes, net, os, pairings};
 
 const DEFAULT_MEMORY: u64 = 1 << 30;
 const LEAST_MEMORY: u64 = 16 << 20;
@@ -169,6 +169,14 @@ impl NodeSetup {
             tuning,
             trace: false,
         }
+    }
+
+    pub fn remember_lifetimes(&self, data: &Path) -> Result<()> {
+        let schema = self.program.versions().nth(self.served).expect("it is carried").schema;
+        let value = |index: usize| self.settings[self.served][index].parse().expect("settings are checked at start-up");
+        let settings =
+            schema.lifetimes.iter().filter_map(|it| it.setting).map(|it| (schema.settings[it].name, value(it)));
+        lifetimes::remember(data, &Vec::from_iter(settings), &std::env::var(lifetimes::VARIABLE).unwrap_or_default())
     }
 
     /// Only a role that has workflows makes calls.

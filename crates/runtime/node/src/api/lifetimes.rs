@@ -9,6 +9,8 @@ pub struct Lifetime {
     /// The role whose groups keep these things, or decide the seals and the expiry of these keys.
     pub role: RoleId,
     pub seconds: fn(&Settings) -> u64,
+    /// The index of the setting that `seconds` reads, if any.
+    pub setting: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

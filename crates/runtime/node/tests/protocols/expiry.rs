@@ -12,7 +12,7 @@ const LIFETIME: Micros = 20 * SECOND;
 const LATEST: Micros = 2 * LIFETIME;
 
 const fn lifetime(of: Expiring, role: RoleId) -> Lifetime {
-    Lifetime { of, role, seconds: |_| LIFETIME / SECOND }
+    Lifetime { of, role, seconds: |_| LIFETIME / SECOND, setting: None }
 }
 
 static SCHEMA: Schema = Schema {

@@ -4,6 +4,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use crate::client::Client;
+use crate::cluster::{Cluster, up_command};
 use crate::service::Service;
 
 const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/examples/expiry.calm");
@@ -76,6 +77,17 @@ fn a_cluster_lets_data_go_while_a_machine_is_away_and_that_machine_revives_nothi
         let (status, body) = fleet.client(3).send(request);
         assert_eq!((status, body["code"].as_str()), (410, Some("expired")), "{request}");
     }
+}
+
+#[test]
+fn a_cluster_with_data_does_not_start_with_a_setting_that_shortens_a_lifetime() {
+    let (dir, program) = (tempfile::tempdir().unwrap(), std::path::Path::new(PROGRAM));
+    Client(Cluster::up(program, dir.path(), &[]).address).ok("PUT /pads/idle/hello {}");
+    let refused = up_command(program, dir.path(), &["idle=1".into()]).output().unwrap();
+    let said = String::from_utf8_lossy(&refused.stderr);
+    assert!(!refused.status.success() && said.contains("BECALM_ACCEPT_EXPIRY=idle=1"), "{said}");
+    let cluster = Cluster::up(program, dir.path(), &["idle=3600".into()]);
+    assert_eq!(Client(cluster.address).ok("GET /pads/idle")[0], "hello");
 }
 
 #[test]

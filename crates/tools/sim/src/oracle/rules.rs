@@ -67,7 +67,9 @@ pub fn check(judge: &Judge, ledger: &Ledger) -> Result<(), Violation> {
     let landed =
         |state_key: &StateKey, path: &[u8], value: &[u8]| last(state_key).is_some_and(|it| it.covers_fact(path, value));
     let founded = derivable(judge, ledger, landed)?;
-    for (state_key, log) in &ledger.lattices {
+    // No rule touches a state that expires, whose keys may have no last value.
+    let is_kept = |(state, _): &StateKey| judge.context.program.states[*state].expiry.span().is_none();
+    for (state_key, log) in ledger.lattices.iter().filter(|(state_key, _)| is_kept(state_key)) {
         let (name, paths) = (judge.name(state_key), last(state_key).expect("every key was read at the end"));
         let facts = judge.wire.decode_facts(state_key.0, paths).expect("every fact was sent or derived");
         for (target, derived) in consequences(judge, state_key, &facts) {
