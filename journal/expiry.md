@@ -1,7 +1,7 @@
-# Letting keys expire: the design, and its model
+# Letting keys expire
 
-Nothing is ever forgotten, so the disks gain about 93 bytes a request, and a customer's data cannot be erased. This entry has the design that is to end that,
-and what [the model of the seal](../verify/models/seal.rs) says of it. The language and the reference interpreter have it, and a cluster does not: see [the last section](#what-is-done-tested-and-left).
+Nothing was ever forgotten, so the disks gained about 93 bytes a request. This entry has the design that ended that,
+and what [the model of the seal](../verify/models/seal.rs) says of it. [The last section](#what-is-left) says what is left.
 
 ## The options
 A server that has wholly forgotten an id cannot tell its late duplicate from a new request.
@@ -58,23 +58,47 @@ We believed that the count could never be fast. With one fast clock and late pac
 It can still count 3.5 s from before a wait began. We first added all of that to every wait, and 20 scripted tests failed, whose operator comes back a second after the quiet time.
 So the quiet time allows for 0.5 s as before, and can be 3 s short of its five minutes in that one case. **An expiry must add the whole 3.5 s.**
 
-## What is done, tested and left
-| Done | Tested by |
+## The runtime
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| What *gone* is on the wire | A seal with no payload and no facts. So the write-back to a majority, catching up and handing needed almost no change | A phase above sealed: every comparison of phases would have had a new case. |
+| Where a tombstone is | Under the key's hash and 8 bytes of a keyed SHA-256, among the lattices. The cache shows it under the key's name, so only a key that the store lacks pays a second lookup | In the key's place: 45 bytes for a UUID in place of 17, and the name would stay. A space of its own: repair, catching up and recuts would each need a second pass. |
+| Where a stamp is | Six bytes before the value, in the cache's item and in the store, outside every digest and message | An entry of its own, which doubles the entries. Stamps in every state, as the design had: a state with no lifetime now keeps its bytes, and the sweep stamps old keys when it gains one. |
+| Stamps in the log | None. A record of the sure time precedes each second's first change | A stamp in each record needs a new variant of the commonest one. The saved count alone can be a minute old, so a replay would stamp too early. |
+| The built-in workflow | No workflow: a lock, a fence, and one stored marker, which shares the group's next entry | A journalled workflow takes 4 KB of memory, and could be suspended, listed and cancelled. With no journal at all, a leader that dies after telling one replica leaves a key that the next one reopens, and the lone tombstone then erases acknowledged facts. |
+| Sealed keys | Any one replica lets them go, and tells its peers | A nomination. There is no race to decide. |
+| Finding what is due | A paced scan, from a random place. A round takes half of the shortest lifetime, and at most a day | An index by time: another write for each change. The scan's cost is that it steps over tombstones. |
+| A group's clock | `elapsed`, which each leader continues less 3.5 s, and logs from once a second to once a minute | Each replica's own stamps: a snapshot would lose the ages. |
+| Ages across a merge of shards | The least of the sources' counts. The sweep stamps again whatever is then in the future | An offset for each run of partitions, as the design had: it needs a table that grows, and only makes expiry less late. |
+
+Reading the lock's code showed one more rule. Workflows that wait behind a fence share what it finds, because *sealed* was permanent. But that fence may be older than the waiter's request, and the key may have gone in between.
+So in a group that has had a lifetime, a waiter takes that news only from a second fence.
+
+`caller/overlaps.rs` needed no change: a key that is gone never gives a count again.
+
+Quillmart's lifetimes added about 2 allocations to a checkout's 310, by its markers. Encoding each stored name in place then took the total to 297.6.
+
+## Tests
+`becalm sim --expire` makes each lifetime 3 s, and plays the requests four times, about a lifetime apart. It adds wrong clocks, and replicas that are away for longer than that. At the end nothing that expires may be left in any store.
+It catches six of eight planted bugs within 160 seeds. The other two need a leader that dies when exactly one replica has the tombstone, so `protocols/expiry.rs` scripts them. Every other program of `becalm fuzz` has lifetimes.
+
+The only failures so far were the oracle's. It took a waiting workflow for stuck when its key expired during the last reads, and its check of rules expected a last value of every key.
+
+`bench/expiry.py` ran for 600 s at 20,000 requests a second, with lifetimes of 30 s, one replica of each role away for 200 s, and 128 MiB for each node. The machine was so overloaded by other work that requests stalled for seconds.
+
+| Measure | Result |
 | --- | --- |
-| Syntax, typing, the checker's rules, the formatter | `check/tests/programs/expiry.rs`, `resolve/tests/rejected.rs`, `syntax/tests/format.rs` |
-| No change to Quillmart's fingerprint, step ids or versions when expiry is added | `cli/tests/fingerprint.rs`. Idempotency keys follow from those ids, and were not compared directly |
-| The meaning: `World::set_time`, the phase `Gone`, and `Anomaly::LateExpiry` | `interpret/tests/expiry.rs` |
-| `run`, `explain`, 410 in the OpenAPI document, and the refusal by `build`, `up` and `sim` | `cli/tests/examples/expiry.rs` |
-| The language server, which needed no change; the editors' keywords | `cli/tests/editor.rs`. The two grammars were not tried in an editor |
-| Durable sure time, in disk format 20, and the gauge `sure_time_milliseconds` | `node/tests/protocols/sure_time.rs`. The fixtures of formats 18 and 19 open with it. It has not been through the simulator, or faults under load |
+| Disk growth in the second half | 8.1 bytes a request. That is a line through a sawtooth: compaction moves each node's disk by 80 MiB, and the tombstones alone should come to about 10 |
+| Memory growth in the second half | -9% |
+| Replay of the first 10 s, after a restart of every node | 228,435 writes, with no difference from the expected answers, and the same digests |
+| Violations | 16: three charges that no order accounted for, and 13 items that were short |
 
-Left, in order:
+Each of those three checkouts got 504 in a stall, and its client gave up after four tries. The generator asked again only at the end, 260 s later, when both the answer and the order had expired. So the run had no evidence of their outcome.
+With `--lifetime`, clients now go on until they have an answer. The checker is unchanged.
 
-1. Each group's logged counter `elapsed`, with an offset for each run of partitions. Answers need it.
-2. Stamps, nominations, the built-in workflow and tombstones, with the four rules above. Expiring a key must also clear what `caller/overlaps.rs` remembers of it. Copies of a key must carry its age,
-   since a blank disk counts from zero.
-3. `plan` and `emit`. They know nothing of expiry but its lines in `explain`, which does not yet list it as a point of coordination. The role after `at` needs Raft groups, and the durations' settings must reach the nodes.
-   **A role with data and no groups cannot gain one, and the fingerprint does not notice that.** Nor is it settled whose value of a setting counts while nodes disagree. Then delete `refuse_expiry` in `launch`, and the assertion in `Emitter::new`.
-4. The oracle, which never sets the world's time; expiry in `generate`; planted bugs.
-5. `erase`, a smaller stored answer, and the flag for adding or shortening an expiry on data. Until that flag exists, the fingerprint accepts any such edit.
-6. Quillmart, its contract, its generator and the audit. Then the soak, the rates, and expiry across a move, a split, an edit and a restore.
+## What is left
+1. `erase`, and a bound on how long deleted bytes stay in the store's tables and in the log.
+2. The outcomes that are kept for a suspended workflow's folds outlive their ordered value. So do the names in an operator's bars.
+3. A smaller stored answer.
+4. The soak at its full length, the passing rates with and without expiry, and expiry across a move and a restore on real processes.
+5. Tombstones stay for good. Keys with a date of birth could free them.

@@ -64,8 +64,8 @@ fn quillmart() {
             .map(|paths| paths.iter().find(|path| path.name == name)?.counted.map(|it| (it.hops, it.syncs)))
     };
     assert_eq!(counted("checkout"), [Some((24, 8)), Some((18, 6))]);
-    assert_eq!(counted(r#"checkout, Answer("declined") at line 118"#), [Some((24, 8)), Some((20, 6))]);
-    assert_eq!(counted("checkout, Short at line 110"), [Some((22, 7)), Some((18, 5))]);
+    assert_eq!(counted(r#"checkout, Answer("declined") at line 119"#), [Some((24, 8)), Some((20, 6))]);
+    assert_eq!(counted("checkout, Short at line 111"), [Some((22, 7)), Some((18, 5))]);
 }
 
 #[test]
