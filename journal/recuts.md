@@ -65,6 +65,9 @@ Of random programs 0 to 23 and their edits, at 30 seeds each, [one seed fails](b
 | `HeirForgetsRuleBacklog`, `RetiredSourceServes` | 139, 227 |
 | `HeirHasNoReminders`, `MergeSpreadsDoubt` | 376, 473 |
 
+On real processes, [every fixture](../crates/tools/cli/tests/fixtures/README.md) of formats 18 to 20 passed its checks after a split and a merge with its workflows in flight. The two older `recovered` ones first waited
+30 s, until their workflows with old names had left memory.
+
 The simulator never loses the map. It rolls back no machine's memory during a recut, and no machine to a source that it has erased; a scripted test does the latter.
 After the votes it neither unmounts a volume nor loses only an anchor.
 
