@@ -51,6 +51,11 @@ pub struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
+    /// The program as [`becalm_edits`] compares it with its other versions.
+    pub fn edition(self) -> becalm_edits::Edition<'a> {
+        becalm_edits::Edition::new(&self.plan(), fingerprint::versions(self.program))
+    }
+
     pub fn plan(self) -> Plan<'a> {
         becalm_plan::plan(self.program, self.checked, self.passes)
     }
@@ -66,8 +71,8 @@ pub struct Package {
     pub all_roles: Option<String>,
 }
 
-/// One binary for each role, one for the gateway, and one for nodes that roles share. Each also carries its part of the `earlier` versions, which must
-/// have the same fingerprint: a role to run their workflows, and the gateway to serve one of them if it is told to.
+/// One binary for each role, one for the gateway, and one for nodes that roles share. Each also carries its part of the `earlier` versions, whose
+/// clauses it must cover: a role to run their workflows, and the gateway to serve one of them if it is told to.
 /// The gateway's code is in the library, because a role's node runs it too if it is a front.
 pub fn package(source: Source, earlier: &[Source]) -> Package {
     let plan = source.plan();
@@ -77,7 +82,11 @@ pub fn package(source: Source, earlier: &[Source]) -> Package {
     let mut files =
         vec![("src/lib.rs".to_owned(), emitter.printer.file(quote!(#shared pub mod gateway; #(pub mod #names;)*)))];
     for (name, &source) in names.iter().zip(earlier) {
-        files.push((format!("src/{name}.rs"), library(source)));
+        let newer_services = emitter.program.services.iter().zip(emitter.globals.answers.clone()).collect();
+        files.push((
+            format!("src/{name}.rs"),
+            Emitter { newer_services, ..Emitter::new(source, &source.plan()) }.library(),
+        ));
     }
     let documents: Vec<_> = ["openapi.json".to_owned()]
         .into_iter()
@@ -117,9 +126,16 @@ pub fn library(source: Source) -> String {
     Emitter::new(source, &source.plan()).library()
 }
 
-/// Versions of a program that agree in this can run on each other's data.
+/// What data of formats 18 and 19 knows its program by.
 pub fn fingerprint(program: &Program, checked: &Checked) -> Fingerprint {
     fingerprint::of(program, checked)
+}
+
+/// The settings that rules and expiry read.
+pub fn settings_of_replicas(program: &Program) -> Vec<becalm_ir::SettingId> {
+    let of_expiry =
+        program.lifetimes().filter_map(|it| if let becalm_ir::Count::Setting(id) = it.count { Some(id) } else { None });
+    Uses::new(program).settings_of_rules().into_iter().chain(of_expiry).collect()
 }
 
 /// The version of each workflow, with the name of its request.
@@ -155,6 +171,8 @@ struct Emitter<'a> {
     scope: Scope,
     /// The modules that hold earlier versions.
     earlier: Vec<Ident>,
+    /// If this is an earlier version: the services of the newest one, each with the enum of its answers.
+    newer_services: Vec<(&'a becalm_ir::Service, Ident)>,
 }
 
 impl<'a> Emitter<'a> {
@@ -162,8 +180,20 @@ impl<'a> Emitter<'a> {
         let program = plan.program;
         let mut types = Types::new(program);
         let (globals, constants) = (Globals::new(program, &mut types.names), Constants::new(plan));
-        let (printer, scope, earlier) = Default::default();
-        Emitter { source, program, plan, uses: Uses::new(program), globals, constants, types, printer, scope, earlier }
+        let (printer, scope, earlier, newer_services) = Default::default();
+        Emitter {
+            source,
+            program,
+            plan,
+            uses: Uses::new(program),
+            globals,
+            constants,
+            types,
+            printer,
+            scope,
+            earlier,
+            newer_services,
+        }
     }
 
     fn library(mut self) -> String {
@@ -176,7 +206,7 @@ impl<'a> Emitter<'a> {
             pub static GATEWAY: &becalm_node::Program = &#gateway::PROGRAM;
             pub static ROLES: &[&becalm_node::Program] = &[#(&#roles::PROGRAM),*];
             #gap
-            pub mod shared { #shared }
+            pub mod shared { #shared use super::gateway; }
             #(#gap pub mod #names { #headers use super::{gateway, shared::*}; #items })*
         })
     }

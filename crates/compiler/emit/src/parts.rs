@@ -51,7 +51,7 @@ impl Emitter<'_> {
             #gap
             pub const ROUTE: becalm_node::RouteFn = |cx, request| becalm_data::route(ROUTES, cx, request);
             #gap
-            static ROUTES: &[Route] = &[#(#routes),*];
+            pub static ROUTES: &[Route] = &[#(#routes),*];
             #(#flows)*
         }
     }

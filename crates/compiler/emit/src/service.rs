@@ -91,6 +91,11 @@ impl<'a> Emitter<'a> {
         });
         let (tests, gap): (Vec<_>, _) = (tests.collect(), self.printer.gap());
         let (exclusions, evidence) = (self.exclusions(service), self.evidence(service));
+        let names = Vec::from_iter(variants.iter().map(|(answer, _)| answer.name.as_str()));
+        let spelt = names.iter().map(|name| Literal::byte_string(name.as_bytes()));
+        let shapes =
+            Vec::from_iter(variants.iter().map(|(it, _)| self.types.shape(&self.program.variables[it.body].ty)));
+        let newer = self.newer_answers(service);
         let bodies = variants.iter().map(|(answer, _)| self.types.rust(&self.program.variables[answer.body].ty));
         let variants = Vec::from_iter(variants.iter().map(|(_, variant)| variant));
         quote! {
@@ -104,10 +109,29 @@ impl<'a> Emitter<'a> {
                 fn write_json(&self, out: &mut Vec<u8>) {
                     match self { #(Self::#variants(it) => becalm_data::Value::write_json(it, out)),* }
                 }
+                #gap
+                fn name(&self) -> &'static str { match self { #(Self::#variants(_) => #names),* } }
+                #gap
+                fn named(name: &[u8], body: &[u8]) -> Option<Self> {
+                    match name { #(#spelt => becalm_data::parse_json(&const { #shapes }, body).map(Self::#variants),)* _ => None }
+                }
+                #newer
                 #exclusions
                 #evidence
             }
         }
+    }
+
+    /// In an earlier version, the way to the answers that the newest one has for the same service.
+    fn newer_answers(&self, service: ServiceId) -> Option<TokenStream> {
+        let own = &self.program.services[service];
+        let (newer, answers) = self.newer_services.iter().find(|(newer, _)| newer.name == own.name)?;
+        let marks = own.answers.iter().chain(&newer.answers).flat_map(|answer| &answer.in_doubt);
+        let headers = BTreeSet::from_iter(marks.map(|it| &it.header)).into_iter();
+        Some(quote! {
+            const NEWER: Option<&'static becalm_data::NewerAnswers> =
+                Some(&becalm_data::NewerAnswers::of::<crate::#answers>(&[#(#headers),*]));
+        })
     }
 
     /// The part of a service's `impl Answer` that comes from `unless`, if it has any.

@@ -50,10 +50,23 @@ impl<'a> Emitter<'a> {
             };
             quote!(Table { id: #id, name: #name, role: #role, kind: TableKind::#kind, sealed_at: #sealed_at })
         });
+        let edition = becalm_edits::Edition::new(self.plan, fingerprint::versions(program));
+        let clauses = edition.clauses.iter().map(|clause| {
+            let (subject, aspect, value) = (&clause.subject, &clause.aspect, hexadecimal(clause.value));
+            let bound = quote::format_ident!("{}", format!("{:?}", clause.bound));
+            quote!((#subject, #aspect, becalm_node::Bound::#bound, #value))
+        });
+        let (rules, text) = (hexadecimal(edition.digest_of_rules()), self.source.text);
         quote! {
             pub static SCHEMA: Schema = Schema {
                 name: #name,
                 fingerprint: &[#(#fingerprint),*],
+                edition: becalm_node::Edition {
+                    clauses: &[#(#clauses),*],
+                    rules: #rules,
+                    values_read: |request| becalm_data::values_read(gateway::ROUTES, request),
+                    source: #text,
+                },
                 version: #version,
                 settings: &[#(#settings),*],
                 services: &[#(#services),*],

@@ -192,7 +192,7 @@ impl<'a> Types<'a> {
                 quote!(Shape::Record(&[#((#names, #shapes)),*]))
             }
             Type::Enum(id) => {
-                let variants = &self.program.enums[*id].variants;
+                let variants = self.program.variants_in_use(*id);
                 let shapes = variants.iter().map(|(_, payload)| option(payload.as_ref().map(|ty| self.shape(ty))));
                 let names = variants.iter().map(|(name, _)| name);
                 quote!(Shape::Enum(&[#((#names, #shapes)),*]))
@@ -217,10 +217,14 @@ impl<'a> Types<'a> {
         let mut records: Vec<_> = self.records.clone().into_iter().collect();
         records.sort_by_key(|(_, named)| named.name.clone());
         for (ty, Named { name, members }) in records {
+            let optional = self.program.marked_members(&ty);
             let Type::Record(fields) = ty else { unreachable!("only records are kept here") };
             let spelled: Vec<_> =
                 fields.iter().zip(&members).map(|(it, field)| format!("{field}: {:?}", it.0)).collect();
-            let value = printer.verbatim(format!("becalm_data::record!({name} {{ {} }});", spelled.join(", ")));
+            let (ordinary, optional) = spelled.split_at(fields.len() - optional);
+            let optional: String = optional.iter().enumerate().map(|(index, it)| format!("; {index} {it}")).collect();
+            let value =
+                printer.verbatim(format!("becalm_data::record!({name} {{ {}{optional} }});", ordinary.join(", ")));
             let (types, gap) = (fields.iter().map(|(_, ty)| self.rust(ty)), printer.gap());
             items.extend(quote!(#gap #derive pub struct #name { #(pub #members: #types),* } #value));
         }

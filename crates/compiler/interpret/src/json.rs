@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use becalm_ir::{Enum, Program, TextRule, Type};
+use becalm_ir::{Program, TextRule, Type};
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use serde_json::{Value as Json, json};
@@ -109,7 +109,7 @@ impl Value {
                 let field = |(name, ty): &(String, Type)| object.field(name, ty, program).map_err(|it| it.within(name));
                 Value::Record(fields.iter().map(field).collect::<Result<_, _>>()?)
             }
-            Type::Enum(id) => variant(json, &program.enums[*id], program)?,
+            Type::Enum(id) => variant(json, program.variants_in_use(*id), program)?,
         })
     }
 
@@ -190,9 +190,9 @@ fn text(given: Option<&str>, rule: Option<&TextRule>) -> Result<Value, Invalid> 
     }
 }
 
-fn variant(json: &RawValue, definition: &Enum, program: &Program) -> Result<Value, Invalid> {
+fn variant(json: &RawValue, variants: &[(String, Option<Type>)], program: &Program) -> Result<Value, Invalid> {
     let (word, members) = (read::<String>(json), read::<Object>(json).map(|object| object.0).unwrap_or_default());
-    for (index, (name, payload)) in definition.variants.iter().enumerate() {
+    for (index, (name, payload)) in variants.iter().enumerate() {
         match (payload, members.as_slice()) {
             (None, _) if word.as_ref() == Some(name) => return Ok(Value::Variant(index, None)),
             (Some(ty), [(Some(given), json)]) if given == name => {
@@ -206,5 +206,5 @@ fn variant(json: &RawValue, definition: &Enum, program: &Program) -> Result<Valu
         Some(_) => format!("{{\"{name}\": …}}"),
         None => format!("\"{name}\""),
     };
-    Err(Invalid::expected(definition.variants.iter().map(spell).collect::<Vec<_>>().join(" or ")))
+    Err(Invalid::expected(variants.iter().map(spell).collect::<Vec<_>>().join(" or ")))
 }

@@ -8,6 +8,7 @@ mod budget;
 mod expiry;
 mod expr;
 mod flow;
+mod history;
 mod injective;
 mod types;
 mod walk;
@@ -15,6 +16,7 @@ mod walk;
 pub use expiry::*;
 pub use expr::*;
 pub use flow::*;
+pub use history::*;
 pub use types::*;
 pub use walk::{entry_keys, expressions, expressions_after};
 
@@ -51,6 +53,7 @@ pub struct Program {
     pub requests: Vec<Request>,
     pub rules: Vec<Rule>,
     pub variables: Vec<Variable>,
+    pub history: History,
 }
 
 #[derive(Clone, Debug)]

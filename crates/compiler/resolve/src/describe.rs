@@ -26,7 +26,11 @@ pub fn describe(program: &Program, ty: &Type) -> String {
         Type::Map(key, value) => format!("Map<{}, {}>", inner(key), inner(value)),
         Type::Record(fields) if fields.is_empty() => "{}".to_owned(),
         Type::Record(fields) => {
-            let fields: Vec<_> = fields.iter().map(|(name, ty)| format!("{name}: {}", inner(ty))).collect();
+            let ordinary = fields.len() - program.marked_members(ty);
+            let fields = Vec::from_iter(fields.iter().enumerate().map(|(index, (name, ty))| match ty {
+                Type::Option(item) if index >= ordinary => format!("{name}?: {}", inner(item)),
+                _ => format!("{name}: {}", inner(ty)),
+            }));
             format!("{{ {} }}", fields.join(", "))
         }
         Type::Enum(id) => program.enums[*id].name.clone(),

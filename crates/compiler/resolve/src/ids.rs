@@ -7,7 +7,7 @@
 //!
 //! How names are spelt and hashed here is part of the format of stored data.
 
-use becalm_ir::{Flow, Merge, Op, Outcome, Program, Span, StateId, StepId, TableId};
+use becalm_ir::{Flow, ItemKind, Merge, Op, Outcome, Program, Span, StateId, StepId, TableId};
 use becalm_syntax::Diagnostic;
 use std::collections::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -37,9 +37,12 @@ fn give(flow: &mut Flow, next: &mut impl FnMut() -> StepId) {
 
 /// The name and the place of every step, and then of every rule.
 fn step_names(program: &Program) -> Vec<(String, Span)> {
-    let steps = program.requests.iter().flat_map(|request| uncounted_names(program, &request.name, &request.flow));
+    let steps = program
+        .requests
+        .iter()
+        .flat_map(|request| uncounted_names(program, program.first_name_of_request(request), &request.flow));
     let rules = program.rules.iter().map(|rule| {
-        let [watched, target] = [rule.state, rule.merge.state].map(|state| &program.states[state].name);
+        let [watched, target] = [rule.state, rule.merge.state].map(|state| program.first_name_of_state(state));
         (format!("watch {watched} merge {target}"), rule.span)
     });
     let mut counts = HashMap::new();
@@ -65,7 +68,7 @@ fn uncounted_names(program: &Program, prefix: &str, flow: &Flow) -> Vec<(String,
 
 /// The operator and what it acts on. Expressions and the names of variables are left out, because they may be edited.
 fn operation(program: &Program, op: &Op) -> String {
-    let on_state = |operator: &str, state: &StateId| format!("{operator} {}", program.states[*state].name);
+    let on_state = |operator: &str, state: &StateId| format!("{operator} {}", program.first_name_of_state(*state));
     match op {
         Op::Let { .. } => "let".to_owned(),
         Op::Narrow { .. } => "let else".to_owned(),
@@ -105,7 +108,14 @@ pub(crate) fn collisions(program: &Program) -> impl Iterator<Item = Diagnostic> 
             )
             .hint("rename the request of the newer step, or the state, service or role that the step names")
     });
-    states.chain(steps)
+    let retired = program.history.retired.iter().filter(|it| it.kind == ItemKind::State).filter_map(|retired| {
+        let state = program.states.iter().find(|state| state.table == table(&retired.name))?;
+        let title = format!("the state `{}` has the id of the retired `{}`", state.name, retired.name);
+        let error =
+            Diagnostic::new(title, state.span, "this state").also(retired.span, "would find the data of this one");
+        Some(error.hint(format!("rename `{}`", state.name)))
+    });
+    states.chain(retired).chain(steps)
 }
 
 /// Each item whose id an earlier one has, after that earlier one.

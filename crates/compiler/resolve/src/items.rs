@@ -1,5 +1,6 @@
 //! Settings, roles, functions, states and services.
 
+use crate::history::first_name;
 use crate::names::Kind;
 use crate::types::is_scalar;
 use crate::{Cost, Resolved, Resolver, expr};
@@ -84,7 +85,8 @@ impl Resolver {
     }
 
     fn role(&mut self, item: &ast::Role) -> Resolved<Role> {
-        let ast::Role { name, key, replicas, span } = item;
+        let ast::Role { name, was, key, replicas, span } = item;
+        let name = first_name(name, was);
         // Each role becomes a program, whose name keeps neither capitals nor their exact place.
         let letters =
             |name: &str| name.bytes().filter(|byte| *byte != b'_').map(|byte| byte | 0x20).collect::<Vec<_>>();
@@ -111,6 +113,7 @@ impl Resolver {
             }
         };
         let (key_name, key) = (key.name.text.clone(), self.ty(&key.ty)?);
+        self.no_optional_fields(&key, "the key of a role", item.key.ty.span)?;
         Ok(Role { name: name.text.clone(), key_name, key, replicas: count, span: *span })
     }
 
@@ -157,7 +160,7 @@ impl Resolver {
                 && let Ok(expiry) = self.expiry(item, role, &kind)
             {
                 self.define(Kind::State, &item.name, self.program.states.len());
-                let table = crate::ids::table(&item.name.text);
+                let table = crate::ids::table(&first_name(&item.name, &item.was).text);
                 self.program.states.push(State {
                     name: item.name.text.clone(),
                     table,
@@ -207,6 +210,7 @@ impl Resolver {
                 );
             self.report(error)
         })?;
+        self.place_optional_fields(&lattice, item.ty.span)?;
         let limit = item.limit.as_ref().map(|ast::Limit { facts, ordered, span }| match usize::try_from(facts.value) {
             Ok(facts @ 1..) => Ok(Limit { facts, ordered: ordered.clone(), span: *span }),
             _ => self.fail(Diagnostic::new("a limit must be at least 1", facts.span, "")),
@@ -226,7 +230,7 @@ impl Resolver {
     }
 
     fn service(&mut self, item: &ast::Service) -> Resolved<Service> {
-        let ast::Endpoint { name, params, method, target } = &item.endpoint;
+        let ast::Endpoint { name, was, params, method, target } = &item.endpoint;
         let lacks = |what: &str| Diagnostic::new(format!("the service `{}` needs {what}", name.text), name.span, "");
         let (params, url, body) = self.scoped(|resolver| {
             let params = resolver.params(params);
@@ -248,7 +252,7 @@ impl Resolver {
         };
         let bearer = self.bearer(item.bearer.as_ref())?;
         let (params, url, (encoding, body), retry_seconds, answers) = (params?, url?, body?, retry_seconds?, answers?);
-        let (name, method) = (name.text.clone(), *method);
+        let (name, method) = (first_name(name, was).text.clone(), *method);
         Ok(Service { name, params, method, url, bearer, encoding, body, retry_seconds, answers, span: item.span })
     }
 
@@ -279,7 +283,7 @@ impl Resolver {
     }
 
     fn answer(&mut self, item: &ast::Answer) -> Resolved<Answer> {
-        let ast::Answer { status, body: ast::Typed { name, ty }, condition, unless, in_doubt, span } = item;
+        let ast::Answer { status, body: ast::Typed { name, ty, .. }, condition, unless, in_doubt, span } = item;
         let status = self.status(*status, 200..=599, "an answer");
         let BodyTest { body, condition } = self.body_test(name.span, ty, condition.as_ref())?;
         let unless = unless.as_ref().map(|it| self.body_test(it.ty.span, &it.ty, it.condition.as_ref())).transpose()?;

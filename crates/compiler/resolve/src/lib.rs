@@ -10,6 +10,7 @@ mod describe;
 mod expiry;
 mod expr;
 mod flow;
+mod history;
 mod identities;
 mod ids;
 mod items;
@@ -53,6 +54,7 @@ pub fn analyse(source: &str) -> Analysis {
         Err(diagnostics) => return Analysis { diagnostics, ..Analysis::default() },
     };
     let mut resolver = Resolver::default();
+    resolver.first_names(&module);
     // Each kind of item refers only to its own kind and those before it.
     resolver.types(&module.types);
     resolver.settings(&module.settings);

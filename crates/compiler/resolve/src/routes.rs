@@ -25,6 +25,10 @@ impl Resolver {
         for (ast::Request { endpoint, bearer, span }, line) in items.into_iter().zip(lines) {
             let request = self.scoped(|resolver| {
                 let params = resolver.params(&endpoint.params);
+                resolver.distinct_members("parameter", &endpoint.params)?;
+                let first_names = params.iter().flatten().zip(&endpoint.params);
+                let first_names = first_names.filter_map(|(&id, param)| Some((id, param.was.as_ref()?.text.clone())));
+                resolver.program.history.params.extend(first_names);
                 let path = params.clone().and_then(|params| resolver.route(endpoint, &params, &mut routes));
                 let bearer = resolver.bearer(bearer.as_ref());
                 let flow = resolver.flow(&line?)?;

@@ -79,18 +79,19 @@ impl Resolver {
         self.declare(Kind::Type, name)
     }
 
-    fn enumeration(&mut self, name: &Name, variants: &[(Name, Option<ast::Type>)], span: Span) -> Resolved<Meaning> {
+    fn enumeration(&mut self, name: &Name, variants: &[ast::Variant], span: Span) -> Resolved<Meaning> {
         if variants.is_empty() {
             return self.fail(Diagnostic::new("an enum needs a variant", span, "no value has this type"));
         }
-        self.distinct("variant", variants.iter().map(|(name, _)| name))?;
-        let typed = self.all(variants, |resolver, (name, payload)| {
+        self.distinct("variant", variants.iter().map(|variant| &variant.name))?;
+        let typed = self.all(variants, |resolver, ast::Variant { name, payload, .. }| {
             Ok((name.text.clone(), payload.as_ref().map(|ty| resolver.ty(ty)).transpose()?))
         })?;
         let id = self.program.enums.len();
+        self.declare_variants(id, variants)?;
         self.enum_sizes.push(Size::around(typed.iter().flat_map(|(_, payload)| payload).map(|ty| self.size(ty))));
         self.program.enums.push(Enum { name: name.text.clone(), variants: typed, span });
-        for (variant, _) in variants {
+        for ast::Variant { name: variant, .. } in variants {
             self.names.variants.entry(variant.text.clone()).or_default().push((id, variant.span));
         }
         self.admit(&Type::Enum(id), name.span)?;
@@ -112,7 +113,11 @@ impl Resolver {
             }
             TypeKind::Record(fields) => {
                 self.distinct("field", fields.iter().map(|field| &field.name))?;
-                let meanings = self.all(fields, |resolver, field| resolver.meaning(&field.ty))?;
+                let meanings = self.all(fields, |resolver, field| {
+                    let meaning = resolver.meaning(&field.ty)?;
+                    let optional = |ty| Meaning { ty: Type::Option(Box::new(ty)), lattice: Err(field.name.span) };
+                    Ok(if field.is_optional { optional(meaning.ty) } else { meaning })
+                })?;
                 let named = || fields.iter().map(|field| field.name.text.clone()).zip(&meanings);
                 let lattices: Result<_, Span> =
                     named().map(|(name, field)| Ok((name, field.lattice.clone()?))).collect();
@@ -121,6 +126,9 @@ impl Resolver {
             }
         };
         self.admit(&meaning.ty, ty.span)?;
+        if let TypeKind::Record(fields) = &ty.kind {
+            self.declare_record(&meaning.ty, fields)?;
+        }
         Ok(meaning)
     }
 
@@ -242,7 +250,7 @@ pub(crate) fn is_optional_scalar(ty: &Type) -> bool {
 fn mentioned(definition: &Definition) -> Vec<&Name> {
     let mut pending = match definition {
         Definition::Alias(ty) => vec![ty],
-        Definition::Enum(variants) => variants.iter().flat_map(|(_, payload)| payload).collect(),
+        Definition::Enum(variants) => variants.iter().flat_map(|variant| &variant.payload).collect(),
     };
     let mut names = Vec::new();
     while let Some(ty) = pending.pop() {

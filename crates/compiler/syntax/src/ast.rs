@@ -3,7 +3,7 @@
 //! The tree admits more than the language does (an `else` on any step, a step after `reply`), so that `resolve` can
 //! say why such a thing is wrong, where the parser could only say that it was unexpected.
 
-use becalm_ir::{BinaryOp, Encoding, Mark, Method, Span, Unit};
+use becalm_ir::{BinaryOp, Encoding, ItemKind, Mark, Method, Span, Unit};
 
 #[derive(Clone, Debug, Default)]
 pub struct Module {
@@ -16,6 +16,15 @@ pub struct Module {
     pub requests: Vec<Request>,
     pub pipelines: Vec<Pipeline>,
     pub rules: Vec<Rule>,
+    pub retired: Vec<Retired>,
+}
+
+/// `retired state name` or `retired request name`.
+#[derive(Clone, Debug)]
+pub struct Retired {
+    pub kind: ItemKind,
+    pub name: Name,
+    pub span: Span,
 }
 
 #[derive(Clone, Debug)]
@@ -30,10 +39,12 @@ pub struct Number {
     pub span: Span,
 }
 
-/// `name: Type`: a parameter, or a field of a record type.
+/// `name[?] [was first]: Type`: a parameter, or a field of a record type.
 #[derive(Clone, Debug)]
 pub struct Typed {
     pub name: Name,
+    pub is_optional: bool,
+    pub was: Option<Name>,
     pub ty: Type,
 }
 
@@ -75,12 +86,22 @@ pub struct TypeItem {
 #[derive(Clone, Debug)]
 pub enum Definition {
     Alias(Type),
-    Enum(Vec<(Name, Option<Type>)>),
+    Enum(Vec<Variant>),
+}
+
+/// `[later] name [was first] [(Type)]`.
+#[derive(Clone, Debug)]
+pub struct Variant {
+    pub is_later: bool,
+    pub name: Name,
+    pub was: Option<Name>,
+    pub payload: Option<Type>,
 }
 
 #[derive(Clone, Debug)]
 pub struct Role {
     pub name: Name,
+    pub was: Option<Name>,
     pub key: Typed,
     pub replicas: Number,
     pub span: Span,
@@ -89,6 +110,7 @@ pub struct Role {
 #[derive(Clone, Debug)]
 pub struct State {
     pub name: Name,
+    pub was: Option<Name>,
     pub role: Name,
     pub ty: Type,
     pub initial: Option<Expr>,
@@ -141,6 +163,7 @@ pub struct Function {
 #[derive(Clone, Debug)]
 pub struct Endpoint {
     pub name: Name,
+    pub was: Option<Name>,
     pub params: Vec<Typed>,
     pub method: Method,
     pub target: Expr,

@@ -15,7 +15,7 @@ pub(crate) enum Kind {
     Text,
     #[regex(r"//[^\n]*", allow_greedy = true)]
     Comment,
-    #[regex(r"\|>|=>|->|==|!=|<=|>=|\?\?|\.\.|[-+*/%<>=.,:;()\[\]{}]")]
+    #[regex(r"\|>|=>|->|==|!=|<=|>=|\?\?|\.\.|[-+*/%<>=.,:;?()\[\]{}]")]
     Symbol,
     /// A stray character, or a text that is not closed on its line.
     Invalid,

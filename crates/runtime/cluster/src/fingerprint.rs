@@ -1,4 +1,4 @@
-//! Says how two fingerprints differ, so that an edit which is refused can be named.
+//! Says how two fingerprints differ. Data of formats 18 and 19 has one, and opens only with the version that wrote it.
 
 use std::collections::BTreeMap;
 

@@ -48,6 +48,8 @@
 
 #[cfg(feature = "certificates")]
 mod certificates;
+mod clauses;
+mod deployed;
 mod error;
 mod fingerprint;
 #[cfg(feature = "folders")]
@@ -77,7 +79,9 @@ use std::time::Duration;
 use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
 
-pub use becalm_node::{MAX_GROUPS, Secret};
+pub use becalm_node::{Bound, MAX_GROUPS, Secret};
+pub use clauses::Clauses;
+pub use deployed::Deployed;
 pub use error::Error;
 pub use fingerprint::differences;
 #[cfg(feature = "folders")]
@@ -116,7 +120,7 @@ pub struct Cluster {
     /// [`default_groups`] says what more gain, and when to ask for them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub groups: Option<usize>,
-    /// The version of the program that gateways and fronts serve, of those that their build carries. By default, the
+    /// The version of the program that the nodes serve, of those that their build carries. By default, the
     /// newest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub serve: Option<String>,

@@ -4,7 +4,7 @@ use std::env::VarError;
 use std::fmt;
 use std::path::PathBuf;
 
-use becalm_node::{ExternalService, Reader, Schema, Setting, Version};
+use becalm_node::{ExternalService, Reader, Schema, Setting};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cluster, Endpoint, Error, token};
@@ -37,7 +37,7 @@ impl Cluster {
 
     /// The values of each version's settings, found by name and checked against that version's types.
     ///
-    /// The services of the version that is served must be possible to call.
+    /// The services of the version that is served must be possible to call, and so must those with a secret that only another has.
     ///
     /// A setting that only gateways and fronts read is needed only by the version that they serve. In the others it is left empty.
     pub fn resolve_settings(&self, versions: &[&Schema]) -> Result<Vec<Vec<String>>, Error> {
@@ -46,15 +46,26 @@ impl Cluster {
             return Err(Error::UnknownSetting(name.clone()));
         }
         let served = self.served(versions)?;
-        let resolve = |version: Version, setting: &Setting| {
-            if matches!(setting.reader, Reader::Gateway | Reader::Route) && version != versions[served].version {
+        let is_served = |service: &str| versions[served].services.iter().any(|it| it.name == service);
+        let resolve = |schema: &Schema, (index, setting): (usize, &Setting)| {
+            let is_needed = schema.version == versions[served].version
+                || schema
+                    .services
+                    .iter()
+                    .any(|it| !is_served(it.name) && it.secret.is_some() && it.settings.contains(&index));
+            if matches!(setting.reader, Reader::Gateway | Reader::Route) && !is_needed {
                 return Ok(String::new());
             }
             self.resolve_setting(setting).map_err(|problem| Error::Setting { name: setting.name.into(), problem })
         };
-        let values = versions.iter().map(|it| it.settings.iter().map(|setting| resolve(it.version, setting)).collect());
+        let values =
+            versions.iter().map(|it| it.settings.iter().enumerate().map(|setting| resolve(it, setting)).collect());
         let values: Vec<Vec<String>> = values.collect::<Result<_, _>>()?;
         Endpoint::check_all(&Endpoint::all_of(versions[served], &values[served]))?;
+        for (schema, values) in versions.iter().zip(&values) {
+            let others = schema.services.iter().filter(|it| !is_served(it.name) && it.secret.is_some());
+            Endpoint::check_all(&Endpoint::of(schema, others, values))?;
+        }
         Ok(values)
     }
 
@@ -71,6 +82,14 @@ impl Cluster {
 impl<'a> Endpoint<'a> {
     /// The services of a compiled program whose settings have these `values`.
     pub fn all_of(schema: &Schema, values: &'a [String]) -> Vec<Endpoint<'a>> {
+        Endpoint::of(schema, schema.services.iter(), values)
+    }
+
+    fn of(
+        schema: &Schema,
+        services: impl Iterator<Item = &'static ExternalService>,
+        values: &'a [String],
+    ) -> Vec<Endpoint<'a>> {
         let setting = |index: usize| (schema.settings[index].name, values[index].as_str());
         let endpoint = |service: &ExternalService| Endpoint {
             service: service.name,
@@ -78,7 +97,7 @@ impl<'a> Endpoint<'a> {
             settings: service.settings.iter().copied().map(setting).collect(),
             secret: service.secret.map(setting),
         };
-        schema.services.iter().map(endpoint).collect()
+        services.map(endpoint).collect()
     }
 }
 

@@ -90,6 +90,7 @@ const KEY: Setting = Setting { name: "key", check: |_| Ok(()), default: None, re
 const OLD: Schema = Schema {
     name: "",
     fingerprint: &[],
+    edition: becalm_node::Edition::NONE,
     version: 1,
     settings: &[LIMIT, KEY],
     services: &[],

@@ -281,7 +281,8 @@ impl<T: Value> Value for Set<T> {
     }
 
     fn decode(input: &mut Decoder) -> Set<T> {
-        Set(input.take())
+        let items: List<T> = input.take();
+        if input.has_skipped { items.iter().cloned().collect() } else { Set(items) }
     }
 
     fn write_json(&self, out: &mut Vec<u8>) {
@@ -382,7 +383,8 @@ impl<K: Value, V: Value> Value for Map<K, V> {
     }
 
     fn decode(input: &mut Decoder) -> Map<K, V> {
-        Map(input.take())
+        let entries: List<(K, V)> = input.take();
+        if input.has_skipped { Map::from(Vec::from_iter(entries.iter().cloned())) } else { Map(entries) }
     }
 
     fn write_json(&self, out: &mut Vec<u8>) {

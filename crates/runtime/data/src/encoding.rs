@@ -1,6 +1,6 @@
 //! The one binary form of a value.
 //!
-//! Among values of one type, equal values have equal bytes, no encoding is a prefix of another, and the order of the
+//! Among values of one type, equal values have equal bytes, no encoding is a prefix of another but for `?` fields, and the order of the
 //! bytes is the order of the values. So the runtime can compare, sort and take maxima without knowing any type. The
 //! bytes do not say their type: a reader must know it.
 //!
@@ -14,7 +14,7 @@
 //! | `Option` | `00`, or `01` and the value |
 //! | `List`, `Set` | `01` and the element, for each in order; then `00` |
 //! | `Map` | `01`, the key and the value, for each in order; then `00` |
-//! | record | its fields in order, with nothing between |
+//! | record | its fields in order, with nothing between; then its [`?` fields](crate::optional) |
 //! | enum | the variant's index as an `Int`, then its payload if it has one |
 //!
 //! A key is the encoding of its value. The identity of a `once`, and an event, are several values one after another.
@@ -34,6 +34,14 @@ use crate::budget::UNIT;
 pub trait Value: Clone + Ord {
     /// Whether a map with such keys is a JSON object.
     const IS_TEXT: bool = false;
+
+    /// Whether its one value takes no bytes.
+    const IS_EMPTY: bool = false;
+
+    /// How many records end where this value's ordinary fields do. See [`crate::optional`].
+    fn height(&self) -> u8 {
+        0
+    }
 
     fn encode(&self, out: &mut Vec<u8>);
 
@@ -80,13 +88,22 @@ impl Encoder {
 
 /// Reads values one after another.
 ///
-/// It is only given bytes that a program with the same fingerprint wrote. Anything else is a broken invariant, and
-/// panics.
-pub struct Decoder<'a>(pub(crate) &'a [u8]);
+/// It is only given bytes that some version of this program wrote. Anything else is a broken invariant, and panics.
+pub struct Decoder<'a> {
+    pub(crate) rest: &'a [u8],
+    /// Whether the bytes were transcoded from JSON, which spells a `?` field as any other `Option`.
+    pub(crate) is_from_json: bool,
+    /// Whether an unknown field has been skipped. What was sorted and distinct with it may not be without it.
+    pub(crate) has_skipped: bool,
+}
 
 impl<'a> Decoder<'a> {
     pub fn new(bytes: &'a [u8]) -> Decoder<'a> {
-        Decoder(bytes)
+        Decoder { rest: bytes, is_from_json: false, has_skipped: false }
+    }
+
+    pub(crate) fn of_transcoded(bytes: &'a [u8]) -> Decoder<'a> {
+        Decoder { is_from_json: true, ..Decoder::new(bytes) }
     }
 
     #[inline]
@@ -105,7 +122,7 @@ impl<'a> Decoder<'a> {
 
     #[inline]
     pub(crate) fn bytes(&mut self, count: usize) -> &'a [u8] {
-        self.0.split_off(..count).expect("an encoded value is complete")
+        self.rest.split_off(..count).expect("an encoded value is complete")
     }
 }
 
@@ -173,6 +190,10 @@ impl Value for i64 {
 }
 
 impl<T: Value> Value for Option<T> {
+    fn height(&self) -> u8 {
+        self.as_ref().map_or(0, T::height)
+    }
+
     fn size(&self) -> usize {
         UNIT + self.as_ref().map_or(0, T::size)
     }
@@ -202,6 +223,12 @@ impl<T: Value> Value for Option<T> {
 
 /// How emitted code holds a wide record.
 impl<T: Value> Value for Box<T> {
+    const IS_EMPTY: bool = T::IS_EMPTY;
+
+    fn height(&self) -> u8 {
+        T::height(self)
+    }
+
     fn size(&self) -> usize {
         T::size(self)
     }

@@ -142,12 +142,14 @@ impl<'a> FactReader<'a, '_> {
     /// The next part of the next fact's prefix, and that prefix up to and including it.
     fn branch<K: Value>(&self) -> Option<(K, &'a [u8])> {
         let (mut tail, path) = (Decoder::new(self.peek()?.0), self.next?.0);
-        Some((tail.take(), &path[..path.len() - tail.0.len()]))
+        Some((tail.take(), &path[..path.len() - tail.rest.len()]))
     }
 
     fn under<T>(&mut self, prefix: Option<&'a [u8]>, read: impl FnOnce(&mut FactReader) -> T) -> T {
         let outer = std::mem::replace(&mut self.prefix, prefix);
         let value = read(self);
+        // What is left is under the fields that a later version has added to a record.
+        while self.take().is_some() {}
         self.prefix = outer;
         value
     }
@@ -166,7 +168,14 @@ impl<'a> FactReader<'a, '_> {
     }
 
     pub fn set<T: Value>(&mut self) -> Set<T> {
-        Set::of_sorted(std::iter::from_fn(|| Some(T::from_bytes(self.take()?.0))).collect())
+        let mut has_skipped = false;
+        let items = Vec::from_iter(std::iter::from_fn(|| {
+            let mut input = Decoder::new(self.take()?.0);
+            let item = input.take();
+            has_skipped |= input.has_skipped;
+            Some(item)
+        }));
+        if has_skipped { Set::from(items) } else { Set::of_sorted(items) }
     }
 
     pub fn max<T: Value>(&mut self) -> Option<T> {

@@ -12,6 +12,7 @@ pub mod int;
 mod json;
 pub mod lattice;
 mod macros;
+pub mod optional;
 mod parse;
 mod route;
 mod rule;
@@ -27,10 +28,12 @@ pub use flow::{Closing, Fault};
 #[doc(hidden)]
 pub use json::close_object;
 pub use lattice::{FactPath, FactReader, Write};
+#[doc(hidden)]
+pub use macros::is_empty;
 pub use parse::parse_json;
-pub use route::{Route, Segment, route};
+pub use route::{Route, Segment, route, values_read};
 pub use rule::Rounds;
-pub use service::{Answer, Form, Service, parse_response, parse_status};
+pub use service::{Answer, Form, NewerAnswers, Service, parse_response, parse_status};
 pub use shape::Shape;
 pub use state::{Bounded, Lattice, Merged, Ordered, Read, Sealing, Taking};
 pub use text::{Show, Text};

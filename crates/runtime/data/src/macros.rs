@@ -1,25 +1,42 @@
 //! Makes values of the structs and enums that the compiler declares.
 
 /// `record!(Point { x: "x", type_: "type" })`: each field, and its name in JSON, which needs no escaping.
+/// Each `?` field follows with its index: `record!(Point { x: "x"; 0 label: "label" })`.
 #[macro_export]
 macro_rules! record {
-    ($record:ident { $($field:ident: $name:literal),* }) => {
-        #[allow(unused_variables, reason = "a record may have no fields")]
+    ($record:ident { $($field:ident: $name:literal),* $(; $index:literal $optional:ident: $optional_name:literal)* }) => {
+        #[allow(unused_variables, unused_mut, reason = "a record may have no fields")]
         impl $crate::Value for $record {
+            const IS_EMPTY: bool = true $(&& $crate::is_empty(|it: &Self| &it.$field))*;
+
+            fn height(&self) -> u8 {
+                let mut inner = 0;
+                $(if !$crate::is_empty(|it: &Self| &it.$field) {
+                    inner = $crate::Value::height(&self.$field);
+                })*
+                inner + u8::from(!Self::IS_EMPTY)
+            }
+
             #[inline]
             fn size(&self) -> usize {
                 let fields: [usize; _] = [$($crate::Value::size(&self.$field)),*];
-                $crate::budget::UNIT + fields.iter().sum::<usize>()
+                $crate::budget::UNIT + fields.iter().sum::<usize>() $(+ $crate::Value::size(&self.$optional))*
             }
 
             #[inline]
             fn encode(&self, out: &mut Vec<u8>) {
                 $($crate::Value::encode(&self.$field, out);)*
+                $($crate::optional::encode(&self.$optional, $crate::Value::height(self), $index, out);)*
             }
 
             #[inline]
             fn decode(input: &mut $crate::Decoder) -> Self {
-                Self { $($field: input.take()),* }
+                let mut record = Self { $($field: input.take(),)* $($optional: None,)* };
+                $(record.$optional = input.optional($crate::Value::height(&record), $index);)*
+                if input.is_at_optional() {
+                    input.skip_unknown($crate::Value::height(&record));
+                }
+                record
             }
 
             #[inline]
@@ -29,10 +46,20 @@ macro_rules! record {
                     out.extend_from_slice(concat!(",\"", $name, "\":").as_bytes());
                     $crate::Value::write_json(&self.$field, out);
                 })*
+                $(if let Some(value) = &self.$optional {
+                    out.extend_from_slice(concat!(",\"", $optional_name, "\":").as_bytes());
+                    $crate::Value::write_json(value, out);
+                })*
                 $crate::close_object(out, start);
             }
         }
     };
+}
+
+/// Whether a field takes no bytes. A macro that knows only its name can ask this.
+#[doc(hidden)]
+pub const fn is_empty<R, T: crate::Value>(_field: fn(&R) -> &T) -> bool {
+    T::IS_EMPTY
 }
 
 /// `variants!(Size { 0 Small: "small", 1 Exact(value): "exact" })`: each variant, its index and its name in JSON.

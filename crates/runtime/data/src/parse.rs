@@ -20,7 +20,7 @@ use crate::{Shape, Value};
 pub fn parse_json<T: Value>(shape: &Shape, json: &[u8]) -> Option<T> {
     let mut out = Vec::new();
     transcode(shape, json, &mut out).ok()?;
-    Some(T::from_bytes(&out))
+    Some(crate::Decoder::of_transcoded(&out).take())
 }
 
 /// Appends the encoding, or says in a sentence what is wrong.

@@ -48,7 +48,44 @@ pub fn route(routes: &[Route], cx: Cx, request: &Request) -> Result<Routed, Repl
     };
     let mut params = Vec::with_capacity(request.target.len() + body.len() + 16);
     route.parse(path, query, body, &mut params).map_err(|detail| problem(400, "invalid", detail.as_bytes()))?;
-    Ok(Routed { flow: (route.start)(cx, &mut Decoder::new(&params)), durable: route.durable })
+    Ok(Routed { flow: (route.start)(cx, &mut Decoder::of_transcoded(&params)), durable: route.durable })
+}
+
+/// How many values these routes find in a request, or `None` if they refuse it for anything but its token.
+pub fn values_read(routes: &[Route], request: &Request) -> Option<usize> {
+    let (path, query) = split_before(request.target, b'?');
+    let route = routes.iter().find(|route| route.method == request.method && route.fits(path))?;
+    let mut params = Vec::new();
+    route.parse(path, query, request.body?, &mut params).ok()?;
+    let in_path = route.path.iter().filter_map(|it| if let Segment::Param(_, shape) = it { Some(shape) } else { None });
+    let input = &mut Decoder::of_transcoded(&params);
+    Some(in_path.chain(route.fields.iter().map(|(_, shape)| shape)).map(|shape| count_values(shape, input)).sum())
+}
+
+/// Passes one transcoded value, and counts it and all that are in it. A `none` is no value.
+fn count_values(shape: &Shape, input: &mut Decoder) -> usize {
+    let mut items = |shapes: &[&Shape]| {
+        let item = || input.take::<bool>().then(|| shapes.iter().map(|it| count_values(it, input)).sum::<usize>());
+        std::iter::from_fn(item).sum::<usize>()
+    };
+    match shape {
+        Shape::List(item) | Shape::Set(item) => 1 + items(&[item]),
+        Shape::Map(key, value) => 1 + items(&[key, value]),
+        Shape::Option(item) if input.take() => count_values(item, input),
+        Shape::Option(_) => 0,
+        Shape::Record(fields) => 1 + fields.iter().map(|(_, shape)| count_values(shape, input)).sum::<usize>(),
+        Shape::Enum(variants) => {
+            1 + variants[input.take::<i64>() as usize].1.as_ref().map_or(0, |it| count_values(it, input))
+        }
+        Shape::Bool => one::<bool>(input),
+        Shape::Int { .. } => one::<i64>(input),
+        Shape::Text { .. } => one::<crate::Text>(input),
+    }
+}
+
+fn one<T: Value>(input: &mut Decoder) -> usize {
+    input.take::<T>();
+    1
 }
 
 /// The next segment of a path, and the rest.

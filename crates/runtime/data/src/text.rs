@@ -114,8 +114,8 @@ impl Value for Text {
 
     #[inline]
     fn decode(input: &mut Decoder) -> Text {
-        match first_special(input.0) {
-            Some(length) if input.0[length] == END => Text::of(&input.bytes(length + 1)[..length]),
+        match first_special(input.rest) {
+            Some(length) if input.rest[length] == END => Text::of(&input.bytes(length + 1)[..length]),
             _ => Text::decode_escaped(input),
         }
     }

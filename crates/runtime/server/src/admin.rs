@@ -6,6 +6,7 @@ mod access;
 mod export;
 mod guard;
 mod orders;
+mod program;
 mod reconcile;
 
 use std::cell::OnceCell;
@@ -37,6 +38,7 @@ pub struct Admin {
     access: Access,
     guard: Guard,
     pub orders: Orders,
+    versions: program::Versions,
     /// The digest of the cluster's identity, for each status.
     identity: u64,
 }
@@ -103,7 +105,14 @@ impl Admin {
         }
         let access = Access::new(setup.secrets.admin_key.clone());
         let guard = Guard::new(setup.secrets.admin_key.clone(), setup.node().name.clone());
-        Ok(Admin { server, access, guard, orders: Orders::new(setup), identity: setup.cluster_identity.digest() })
+        Ok(Admin {
+            server,
+            access,
+            guard,
+            orders: Orders::new(setup),
+            versions: program::Versions::of(setup),
+            identity: setup.cluster_identity.digest(),
+        })
     }
 
     /// A hub has no node, and is ready as soon as it listens.
@@ -143,6 +152,9 @@ impl Admin {
                 ("GET", "/status") => {
                     let body = serde_json::to_vec(&status(node.as_deref())).expect("plain data");
                     self.guard.sign(&request, Response::json(200, body))
+                }
+                ("GET", target) if let Some(rest) = target.strip_prefix("/program") => {
+                    self.guard.sign(&request, self.versions.answer(rest, disk))
                 }
                 _ if let Some(answer) = self.orders.answer(now, node.as_deref(), &request) => {
                     self.guard.sign(&request, answer)

@@ -22,7 +22,7 @@ pub fn run(setup: &NodeSetup) -> Result<Infallible> {
     os::raise_file_limit();
     os::avoid_huge_pages();
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1024));
-    let mut peers = Peers::start(setup, poll.registry())?;
+    let mut peers = Peers::start(setup, None, poll.registry())?;
     let mut admin = Admin::listen(setup, poll.registry())?;
     let (mut clock, mut batch_interval) = (Clock::new(), BatchInterval::new(Some(setup.cluster.hub_batch_ms())));
     tracing::info!(node = %setup.node().name, role = %setup.node().role, address = %setup.ip, "started");

@@ -6,6 +6,7 @@
 //!
 //! SIGTERM makes a node finish its work before it exits (`drain`). Any other signal ends it at once, which is as safe.
 
+mod activation;
 mod admin;
 
 mod allocator;

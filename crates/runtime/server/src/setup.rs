@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use becalm_cluster::{ALL_ROLES, Cluster, Endpoint, GATEWAY, Secrets};
+use becalm_cluster::{ALL_ROLES, Clauses, Cluster, Endpoint, GATEWAY, Secrets};
 use becalm_node::{Config, Layout, NodeId, Part, Program, Reader, Schema, Tuning, WIRE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::activation::{self, Carried, CarriedVersion};
 use crate::args::Args;
 use crate::disk::image::Share;
 use crate::{calls, lifetimes, net, os, pairings};
@@ -39,12 +40,17 @@ pub struct ClusterIdentity {
     /// The wire format; but in a data folder, the disk format.
     pub format: u32,
     pub cluster: String,
-    /// A digest of `declarations`.
+    /// A digest of `clauses` if there are any, and otherwise of `declarations`.
     pub fingerprint: u64,
-    /// The program's fingerprint and the values of the settings that rules read, so that a refusal can name what has
-    /// changed. Peers do not send it, because a stranger could read it, and it has no limit to its size.
+    /// The program's fingerprint and the values of the settings that rules read, as formats 18 and 19 have them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub declarations: Vec<(String, u64)>,
+    /// What a data folder's contents depend on. Only a folder's identity has any.
+    #[serde(default, skip_serializing_if = "Clauses::is_empty")]
+    pub clauses: Clauses,
+    /// Only a running node's identity has any.
+    #[serde(skip)]
+    pub carried: Carried,
     pub layout_version: u64,
     /// The number of Raft groups in each shard that has any. Older formats have none.
     #[serde(default)]
@@ -89,6 +95,10 @@ impl NodeSetup {
             groups: first.shards().map(|shard| first.groups(shard).count()).max().unwrap_or(1),
             shards: digest_of_shards(first),
             seed: secrets.seed_fingerprint(),
+            carried: Carried {
+                versions: versions.iter().zip(&settings).map(|(it, values)| carry(it, values)).collect(),
+                served,
+            },
             ..ClusterIdentity::of_program(schema, &settings[0])
         };
         let memory = args.memory.or(cluster.memory).map_or(DEFAULT_MEMORY, |size| size.0);
@@ -202,10 +212,37 @@ impl ClusterIdentity {
         ClusterIdentity { fingerprint, declarations, ..ClusterIdentity::default() }
     }
 
-    /// Two identities have the same digest unless one has an objection to the other.
+    /// What peers must have in common. They compare their programs by [`activation`].
+    pub fn without_program(&self) -> ClusterIdentity {
+        let (fingerprint, declarations, clauses, carried) = Default::default();
+        ClusterIdentity { fingerprint, declarations, clauses, carried, ..self.clone() }
+    }
+
+    /// The identity of a data folder that has these clauses.
+    pub fn with_clauses(&self, clauses: &Clauses) -> ClusterIdentity {
+        ClusterIdentity { fingerprint: activation::digest(clauses), clauses: clauses.clone(), ..self.without_program() }
+    }
+
     pub fn digest(&self) -> u64 {
-        let compared = ClusterIdentity { declarations: Vec::new(), ..self.clone() };
-        xxh3_64(&serde_json::to_vec(&compared).expect("plain data"))
+        xxh3_64(&serde_json::to_vec(&self.without_program()).expect("plain data"))
+    }
+
+    /// Names what keeps this node's program from using a folder's data, if anything does.
+    fn refused_edit(&self, folder: &ClusterIdentity) -> Option<String> {
+        match self.carried.versions.first() {
+            Some(CarriedVersion { clauses, .. }) if !folder.clauses.is_empty() => {
+                (!clauses.covers(&folder.clauses)).then(|| clauses.differences(&folder.clauses))
+            }
+            _ if folder.fingerprint == self.fingerprint
+                || self.carried.with_fingerprint(folder.fingerprint).is_some() =>
+            {
+                None
+            }
+            _ => Some(format!(
+                "{}. An earlier release wrote it, so the first build to open it must `--keep` the version that it ran",
+                becalm_cluster::differences(&folder.declarations, &self.declarations)
+            )),
+        }
     }
 
     /// Says how `other` differs from this identity, if it does, in words that end a sentence about `other`.
@@ -217,11 +254,7 @@ impl ClusterIdentity {
                 "runs a release of Becalm with wire format {}, not {}: stop the whole cluster, and start it with one release",
                 other.format, self.format
             )
-        } else if other.fingerprint != self.fingerprint {
-            let changes = match other.declarations.is_empty() {
-                true => "its code, or a setting that a rule reads, differs in a way that no edit may".into(),
-                false => becalm_cluster::differences(&other.declarations, &self.declarations),
-            };
+        } else if let Some(changes) = self.refused_edit(other) {
             format!("belongs to an incompatible program: {changes}")
         } else if other.layout_version != self.layout_version {
             format!("has version {} of the layout, not {}", other.layout_version, self.layout_version)
@@ -239,6 +272,19 @@ impl ClusterIdentity {
             return None;
         })
     }
+}
+
+/// One version of the program, with the `values` of its settings.
+fn carry(schema: &Schema, values: &[String]) -> CarriedVersion {
+    let mut clauses = Clauses::default();
+    schema
+        .edition
+        .clauses
+        .iter()
+        .for_each(|&(subject, aspect, bound, value)| clauses.insert(subject, aspect, bound, value));
+    let of_rules = schema.settings.iter().zip(values).filter(|(setting, _)| setting.reader == Reader::Rule);
+    of_rules.for_each(|(setting, value)| clauses.insert_value_of(setting.name, xxh3_64(value.as_bytes())));
+    CarriedVersion { clauses, fingerprint: ClusterIdentity::of_program(schema, values).fingerprint }
 }
 
 /// Gateways and hubs are left out. They may be added while the cluster runs, and no request needs one to be dialed.
@@ -296,6 +342,7 @@ mod tests {
         let schema = Schema {
             name: "",
             fingerprint: &[],
+            edition: becalm_node::Edition::NONE,
             version: 0,
             settings: SETTINGS,
             services: &[],
@@ -307,7 +354,7 @@ mod tests {
         assert_eq!(cluster_identity(["hello", "10"]).objection_to(&cluster_identity(["goodbye", "10"])), None);
         let objection = cluster_identity(["hello", "3"]).objection_to(&cluster_identity(["hello", "10"])).unwrap();
         assert!(
-            objection.ends_with("the value of the setting `quorum`, which a rule reads, was changed"),
+            objection.contains("the value of the setting `quorum`, which a rule reads, was changed"),
             "{objection}"
         );
     }

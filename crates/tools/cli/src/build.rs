@@ -16,6 +16,8 @@ pub struct Args {
     #[arg(long, value_name = "PATH")]
     keep: Vec<PathBuf>,
     #[command(flatten)]
+    pub consent: versions::Consent,
+    #[command(flatten)]
     pub optimise: optimise::Args,
 }
 
@@ -24,15 +26,20 @@ impl Args {
         self.dir.clone().unwrap_or_else(|| loaded.source.path.with_file_name(".becalm"))
     }
 
-    pub fn earlier(&self, loaded: &Loaded) -> anyhow::Result<Vec<Loaded>> {
-        versions::earlier(loaded, &self.keep, &self.dir(loaded))
+    pub fn earlier(&self, loaded: &Loaded, is_at_once: bool) -> anyhow::Result<Vec<Loaded>> {
+        versions::earlier(
+            loaded,
+            &self.keep,
+            &self.dir(loaded),
+            becalm_edits::Terms { is_at_once, ..self.consent.terms() },
+        )
     }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
     let dir = args.dir(&loaded);
-    let earlier = args.earlier(&loaded)?;
+    let earlier = args.earlier(&loaded, false)?;
     let source = |loaded| args.optimise.apply(loaded);
     let binaries = becalm_launch::build(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &dir)?;
     eprintln!("The emitted Rust is in {}", dir.join("rust").display());

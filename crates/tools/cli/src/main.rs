@@ -22,6 +22,8 @@ mod prepare;
 mod reconcile;
 mod resolve;
 mod resume;
+mod rollback;
+mod rollout;
 mod run;
 mod scale;
 mod settings;
@@ -32,6 +34,7 @@ mod status;
 mod stop;
 mod terminal;
 mod up;
+mod upgrade;
 mod versions;
 mod workflows;
 
@@ -76,6 +79,10 @@ enum Command {
     Agent(agent::Args),
     /// Add or remove machines, or split or merge shards, while a cluster serves
     Scale(scale::Args),
+    /// Roll an edited program out to a running cluster
+    Upgrade(upgrade::Args),
+    /// Go back to the version from before the last upgrade
+    Rollback(rollback::Args),
     /// Show how a cluster is: nodes, leaders, lagging replicas, hot keys, and whatever needs an operator
     Status(status::Args),
     /// List the requests that are past their `once` and have no answer yet
@@ -119,6 +126,8 @@ fn main() -> ExitCode {
         Command::Stop(args) => stop::run(args),
         Command::Agent(args) => agent::run(args),
         Command::Scale(args) => scale::run(args),
+        Command::Upgrade(args) => upgrade::run(args),
+        Command::Rollback(args) => rollback::run(args),
         Command::Status(args) => status::run(args),
         Command::Workflows(args) => workflows::run(args),
         Command::Cancel(args) => cancel::run(args),

@@ -24,7 +24,10 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
     let edited = args.edit.as_deref().map(load).transpose()?;
-    edited.iter().try_for_each(|edited| crate::versions::allow_edit(&loaded, edited))?;
+    edited.iter().try_for_each(|edited| crate::versions::allow_edit(&loaded, edited, Default::default()))?;
+    if let Some(changes) = edited.as_ref().and_then(|edited| crate::versions::beyond_the_simulator(&loaded, edited)) {
+        anyhow::bail!("this edit can be rolled out, but the simulator follows only edits of expressions: {changes}");
+    }
     let source = |loaded| args.optimise.apply(loaded);
     let simulated = becalm_launch::Simulated { source: source(&loaded), edit: edited.as_ref().map(source) };
     let edit = args.edit.iter().flat_map(|path| ["--edit".as_ref(), path.as_os_str()]);

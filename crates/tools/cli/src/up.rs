@@ -62,7 +62,7 @@ pub fn run(
         quiet_seconds,
         provenance: moved.then_some(Provenance::Moved).or(restored.then_some(Provenance::Restored)),
     };
-    let earlier = build.earlier(&loaded)?;
+    let earlier = build.earlier(&loaded, true)?;
     let source = |loaded| build.optimise.apply(loaded);
     becalm_launch::up(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &options)
 }

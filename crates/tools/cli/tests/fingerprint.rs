@@ -1,4 +1,4 @@
-//! Which edits a program with data may have, which of them give a workflow a new version, and how the rest are named.
+//! Which edits give a workflow a new version, and which change the fingerprint by which data of formats 18 and 19 knows its program.
 
 use becalm_emit::{Fingerprint, Passes, Source};
 
@@ -119,7 +119,7 @@ fn an_edit_that_changes_only_what_a_workflow_spends_gives_it_a_new_version() {
 }
 
 #[test]
-fn every_other_edit_is_refused_by_name() {
+fn every_other_edit_changes_the_fingerprint_by_name() {
     let (shipment, returned) = ("enum Shipment { shipment(Text) }\n", "enum Return { order(Text) }\n");
     let enums = [format!("{shipment}{returned}"), format!("{returned}{shipment}")];
     let like = "request like(item: Id, user: Int) = POST \"/items/{item}/fans\"\n";

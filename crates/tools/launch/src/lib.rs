@@ -28,8 +28,8 @@ pub use cache::{Cache, Package};
 pub use files::private_folder;
 pub use latest::Provenance;
 pub use nodes::CLUSTER_FILE;
-pub use settings::new_cluster_name;
-pub use up::{Options, up};
+pub use settings::{needed_when_carried, new_cluster_name};
+pub use up::{Options, SERVED_FILE, up};
 pub use usable::{Values, usable};
 
 /// Emits and compiles a program into `dir`, and gives the binary of each role, the gateway's, and then the one for all roles.

@@ -151,6 +151,28 @@ impl Settings {
     }
 }
 
+/// The settings without a default that nodes need for a version which they only carry.
+pub fn needed_when_carried(program: &Program) -> Vec<&becalm_ir::Setting> {
+    let keyed = program.services.iter().filter(|service| service.bearer.is_some());
+    let of_calls = keyed.flat_map(|service| service.settings_of_address(program).into_iter().chain(service.bearer));
+    let needed = of_calls.chain(becalm_emit::settings_of_replicas(program));
+    needed.map(|id| &program.settings[id]).filter(|setting| setting.default.is_none()).collect()
+}
+
+/// Those settings of `earlier` versions that the `program` has lost, with the values that they last had.
+pub fn of_carried(program: &Program, earlier: &[becalm_emit::Source], past: &Past) -> Vec<(String, SettingValue)> {
+    let needed = earlier.iter().flat_map(|it| needed_when_carried(it.program));
+    let lost = needed.filter(|setting| program.settings.iter().all(|it| it.name != setting.name));
+    let with_value = |setting: &becalm_ir::Setting| {
+        let (text, file) = (past.used.get(&setting.name)?.clone(), secret_file(&setting.name));
+        Some((
+            setting.name.clone(),
+            if setting.ty == Type::Secret { SettingValue::File { file } } else { SettingValue::Text(text) },
+        ))
+    };
+    lost.filter_map(with_value).collect()
+}
+
 /// The key and the address of a service's new calls.
 fn key_and_base<'a>(endpoint: &'a Endpoint) -> Option<(String, &'a str)> {
     let secret = Secret::parse(endpoint.secret?.1).ok()?;

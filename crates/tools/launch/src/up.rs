@@ -37,6 +37,9 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// data folder that is missing may be on a volume that is not mounted.
 const SEEDED_FILE: &str = "seeded";
 
+/// The text of the program with which the folder's cluster last came up.
+pub const SERVED_FILE: &str = "served";
+
 pub struct Options {
     /// The program's folder.
     pub folder: PathBuf,
@@ -120,6 +123,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let backup = (!is_new).then(|| Backup::of(dir, program)).transpose()?;
     let start = || {
         cluster.settings = settings.store(program, dir)?;
+        cluster.settings.extend(crate::settings::of_carried(program, earlier, &past));
         Record { listen, stand_ins, offered: settings.offered(), set_aside: settings.set_aside.clone() }.write(dir)?;
         let launcher = Launcher::new(&cluster, &binaries, dir)?;
         cluster.nodes.clear();
@@ -140,6 +144,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         eprintln!("The folder keeps the settings that it had before this command.");
     }
     if let Some((mut running, base)) = started? {
+        files::write_durably(&dir.join(SERVED_FILE), source.text.as_bytes(), files::PRIVATE)?;
         files::write_durably(&dir.join(SEEDED_FILE), b"", files::ORDINARY)?;
         let sample = [sample::request(program)];
         running.announce(source.name, &base, dir, if demo.tries.is_empty() { &sample } else { &demo.tries })?;

@@ -102,7 +102,7 @@ impl<'a> Admin<'a> {
         Ok(status.served_after_rollback)
     }
 
-    fn with_each<T: Send>(&self, request: impl Fn(&Node) -> T + Sync) -> Vec<T> {
+    pub(crate) fn with_each<T: Send>(&self, request: impl Fn(&Node) -> T + Sync) -> Vec<T> {
         let (nodes, next) = (&self.cluster.nodes, AtomicUsize::new(0));
         let work = || {
             let ids = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));

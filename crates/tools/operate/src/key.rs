@@ -33,7 +33,18 @@ pub fn encode(program: &Program, ty: &Type, value: &Typed, out: &mut Vec<u8>) {
         }
         (Type::Map(key, item), _) => items(&mut value.map().iter().map(|(k, v)| vec![(&**key, k), (&**item, v)])),
         (Type::Record(fields), _) => {
-            fields.iter().zip(value.fields()).for_each(|((_, ty), field)| encode(program, ty, field, out))
+            let (ordinary, height) = (fields.len() - program.marked_members(ty), value.height(ty, program));
+            for (index, ((_, ty), field)) in fields.iter().zip(value.fields()).enumerate() {
+                match (index.checked_sub(ordinary), ty, field) {
+                    (None, ..) => encode(program, ty, field, out),
+                    (Some(index), Type::Option(ty), Typed::Variant(_, Some(field))) => {
+                        let mut plain = Vec::new();
+                        encode(program, ty, field, &mut plain);
+                        becalm_data::optional::put(plain, height, index as u8, out);
+                    }
+                    _ => {}
+                }
+            }
         }
         (Type::Option(inner), Typed::Variant(_, payload)) => {
             payload.is_some().encode(out);
@@ -73,7 +84,7 @@ pub(crate) fn value(program: &Program, ty: &Type, input: &mut &[u8]) -> Option<T
     Some(match ty {
         Type::Bool => Typed::Bool(byte(input)? == 1),
         Type::Int(_) => Typed::Int(int(input)?),
-        Type::Text(_) => Typed::Text(text(input)?),
+        Type::Text(_) => Typed::Text(String::from_utf8(unescaped(input)?).ok()?),
         Type::Secret => return None,
         Type::Option(inner) => Typed::option(match byte(input)? {
             0 => None,
@@ -85,7 +96,19 @@ pub(crate) fn value(program: &Program, ty: &Type, input: &mut &[u8]) -> Option<T
             Typed::Map(items(input, |input| Some((value(program, key, input)?, value(program, item, input)?)))?)
         }
         Type::Record(fields) => {
-            Typed::Record(fields.iter().map(|(_, ty)| value(program, ty, input)).collect::<Option<_>>()?)
+            let (ordinary, optional) = fields.split_at(fields.len() - program.marked_members(ty));
+            let mut values: Vec<_> = ordinary.iter().map(|(_, ty)| value(program, ty, input)).collect::<Option<_>>()?;
+            values.resize(fields.len(), Typed::option(None));
+            while let [0xFF, height @ 0x80..=0xFF, index, ref rest @ ..] = **input
+                && !height == Typed::Record(values.clone()).height(ty, program)
+            {
+                *input = rest;
+                // A field that this version lacks makes the value illegible, so that no export silently leaves it out.
+                let (_, Type::Option(ty)) = optional.get(usize::from(!index))? else { return None };
+                values[ordinary.len() + usize::from(!index)] =
+                    Typed::option(Some(whole(program, ty, &unescaped(input)?)?));
+            }
+            Typed::Record(values)
         }
         Type::Enum(id) => {
             let index = usize::try_from(int(input)?).ok()?;
@@ -110,11 +133,11 @@ pub(crate) fn int(input: &mut &[u8]) -> Option<i64> {
     (0..length).try_fold(sign, |int: i64, _| Some(int << 8 | i64::from(byte(input)?)))
 }
 
-fn text(input: &mut &[u8]) -> Option<String> {
+fn unescaped(input: &mut &[u8]) -> Option<Vec<u8>> {
     let mut bytes = Vec::new();
     loop {
         match byte(input)? {
-            0 => return String::from_utf8(bytes).ok(),
+            0 => return Some(bytes),
             1 => bytes.push(byte(input)?.checked_sub(1)?),
             other => bytes.push(other),
         }
@@ -155,6 +178,6 @@ mod tests {
             assert_eq!(int(&mut &number.to_bytes()[..]), Some(number));
         }
         let awkward = "a\0\u{1}é";
-        assert_eq!(text(&mut &Text::from(awkward).to_bytes()[..]).unwrap(), awkward);
+        assert_eq!(unescaped(&mut &Text::from(awkward).to_bytes()[..]).unwrap(), awkward.as_bytes());
     }
 }

@@ -15,6 +15,7 @@ pub mod key;
 pub mod machine;
 pub mod place;
 pub mod reconcile;
+pub mod rollout;
 pub mod status;
 pub mod workflows;
 

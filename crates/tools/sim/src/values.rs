@@ -29,7 +29,7 @@ pub fn value(random: &mut Random, leaves: &impl Leaves, program: &Program, name:
             Value::Record(fields.iter().map(|(name, ty)| value(random, leaves, program, name, ty)).collect())
         }
         Type::Enum(id) => {
-            let variants = &program.enums[*id].variants;
+            let variants = program.variants_in_use(*id);
             let index = random.below(variants.len());
             Value::Variant(index, variants[index].1.as_ref().map(|ty| Box::new(inner(random, ty))))
         }

@@ -86,8 +86,19 @@ impl<'a> Digester<'a> {
 
     fn declarations(&mut self) -> Fingerprint {
         let program = self.program;
-        let Program { settings, aliases: _, enums, roles, states, functions, services, requests, rules, variables: _ } =
-            program;
+        let Program {
+            settings,
+            aliases: _,
+            enums,
+            roles,
+            states,
+            functions,
+            services,
+            requests,
+            rules,
+            variables: _,
+            history: _,
+        } = program;
         for function in functions {
             let digest = self.function(function);
             self.functions.push(digest);
@@ -194,7 +205,7 @@ impl<'a> Digester<'a> {
     }
 
     fn state_name(&self, state: StateId) -> u64 {
-        text(&self.program.states[state].name)
+        text(self.program.first_name_of_state(state))
     }
 
     fn bind(&mut self, variable: VarId) -> u64 {
@@ -213,7 +224,19 @@ impl<'a> Digester<'a> {
         self.variables[variable]
     }
 
+    /// A `?` changes how an event is encoded, and a variant's `was` or `later` how a service's response is read.
     fn ty(&self, ty: &Type) -> u64 {
+        let (digest, marked) = (self.unmarked_type(ty), self.program.marked_members(ty) as u64);
+        match ty {
+            Type::Enum(id) if marked > 0 || self.program.members(ty).iter().any(|it| it.was.is_some()) => {
+                list([self.enumeration(&self.program.enums[*id]), marked])
+            }
+            _ if marked > 0 => list([digest, marked]),
+            _ => digest,
+        }
+    }
+
+    fn unmarked_type(&self, ty: &Type) -> u64 {
         match ty {
             Type::Bool => text("Bool"),
             Type::Int(range) => node("Int", range.iter().flat_map(|&(least, most)| [least as u64, most as u64])),

@@ -236,8 +236,16 @@ impl Resolver {
             let index = resolver.field_index(fields, name)?;
             Ok((index, resolver.check(value, &fields[index].1)?))
         })?;
+        let ordinary = fields.len() - self.program.marked_members(ty);
+        for (index, (_, ty)) in fields.iter().enumerate().skip(ordinary) {
+            if values.iter().all(|(given, _)| *given != index) {
+                let unwritten = Span { start: span.end, end: span.end };
+                values.push((index, self.finish((ExprKind::Variant(0, None), ty.clone()), unwritten)?));
+            }
+        }
         if values.len() < fields.len() {
-            let missing = fields.iter().filter(|(field, _)| written.iter().all(|(name, _)| name.text != *field));
+            let missing =
+                fields[..ordinary].iter().filter(|(field, _)| written.iter().all(|(name, _)| name.text != *field));
             let title = format!("this record lacks {}", listed(missing.map(|(name, _)| name)));
             return self.fail(Diagnostic::new(title, span, format!("expected {}", self.show(ty))));
         }
@@ -276,6 +284,14 @@ impl Resolver {
                 if left.len() == right.len() && left.iter().all(|field| right.contains(field)) =>
             {
                 error.hint("the fields are the same, but their order differs, and it decides how records compare")
+            }
+            (Type::Record(left), Type::Record(right))
+                if right.starts_with(left) && left.len() + self.program.marked_members(expected) >= right.len() =>
+            {
+                let ty = crate::describe(&self.program, expected);
+                error.hint(format!(
+                    "a record may leave out `?` fields only where its type is known: write `let name: {ty} = …`"
+                ))
             }
             _ => error,
         })

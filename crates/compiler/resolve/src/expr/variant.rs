@@ -64,6 +64,11 @@ impl Resolver {
             (None, None, ..) => self.only_enum_with(name)?,
         };
         let (index, payload) = self.variant_of(&ty, name)?;
+        if let Some(variant) = self.program.members(&ty).get(index).filter(|it| it.is_marked) {
+            let error = Diagnostic::new(format!("`{}` cannot be made yet", name.text), name.span, "this makes it")
+                .also(variant.span, "but it is `later`");
+            return self.fail(error.hint("roll this version out without making it, and take `later` away in the next"));
+        }
         let payload = match (payload, args) {
             (None, []) => None,
             (Some(ty), [payload]) => Some(Box::new(self.check(payload, &ty)?)),

@@ -4,7 +4,7 @@ use super::{Parsed, Parser};
 use crate::Diagnostic;
 use crate::ast::*;
 use crate::lexer::Kind;
-use becalm_ir::{Encoding, Method};
+use becalm_ir::{Encoding, ItemKind, Method};
 
 const ITEMS: &str = "a program is made of setting, type, enum, role, state, request, service, fn, stream and watch \
                      items, and of pipelines such as `name |> reply {}`";
@@ -22,6 +22,7 @@ impl Parser<'_> {
             () if self.eat("service") => module.services.push(self.service(start)?),
             () if self.eat("request") => module.requests.push(self.request(start)?),
             () if self.eat("watch") => module.rules.push(self.rule(start)?),
+            () if self.eat("retired") => module.retired.push(self.retired(start)?),
             () if self.eat("stream") => {
                 let stream = Some(self.name()?);
                 module.pipelines.push(Pipeline { stream, source: self.name_after("=")?, steps: self.steps()? });
@@ -39,8 +40,20 @@ impl Parser<'_> {
         Ok(())
     }
 
+    fn retired(&mut self, start: usize) -> Parsed<Retired> {
+        let Some(kind) = [ItemKind::State, ItemKind::Request].into_iter().find(|kind| self.eat(kind.word())) else {
+            let error = self.unexpected("`state` or `request`");
+            return self.fail(error.hint("a role must stay, and anything else can simply be deleted"));
+        };
+        Ok(Retired { kind, name: self.name()?, span: self.since(start) })
+    }
+
+    fn was(&mut self) -> Parsed<Option<Name>> {
+        self.after("was", |parser| parser.word("the first name"))
+    }
+
     fn setting(&mut self, start: usize) -> Parsed<Setting> {
-        let Typed { name, ty } = self.param()?;
+        let Typed { name, ty, .. } = self.param()?;
         Ok(Setting { name, ty, default: self.after("=", Self::expr)?, span: self.since(start) })
     }
 
@@ -53,23 +66,28 @@ impl Parser<'_> {
     fn enumeration(&mut self, start: usize) -> Parsed<TypeItem> {
         let name = self.name()?;
         self.expect("{")?;
-        let payload = |parser: &mut Self| parser.ty().and_then(|ty| parser.expect(")").map(|()| ty));
-        let variants = self.until("}", |parser| Ok((parser.name()?, parser.attached("(").after("(", payload)?)))?;
+        let variants = self.until("}", Self::variant)?;
         Ok(TypeItem { name, definition: Definition::Enum(variants), span: self.since(start) })
     }
 
+    fn variant(&mut self) -> Parsed<Variant> {
+        let is_later = self.ahead(1).kind == Kind::Word && self.ahead(1).text != "was" && self.eat("later");
+        let payload = |parser: &mut Self| parser.ty().and_then(|ty| parser.expect(")").map(|()| ty));
+        Ok(Variant { is_later, name: self.name()?, was: self.was()?, payload: self.attached("(").after("(", payload)? })
+    }
+
     fn role(&mut self, start: usize) -> Parsed<Role> {
-        let name = self.name()?;
+        let (name, was) = (self.name()?, self.was()?);
         self.expect("by")?;
         let key = self.param()?;
         if !(self.eat(",") && self.eat("replicas")) {
             return self.expected("`, replicas 3` or `, replicas 5`");
         }
-        Ok(Role { name, key, replicas: self.number("3 or 5")?, span: self.since(start) })
+        Ok(Role { name, was, key, replicas: self.number("3 or 5")?, span: self.since(start) })
     }
 
     fn state(&mut self, start: usize) -> Parsed<State> {
-        let (name, role) = (self.name()?, self.name_after("at")?);
+        let (name, was, role) = (self.name()?, self.was()?, self.name_after("at")?);
         self.expect(":")?;
         let (ty, initial) = (self.ty()?, self.after("=", Self::expr)?);
         let limit_start = self.start();
@@ -80,7 +98,7 @@ impl Parser<'_> {
         let seal_note = self.after("sealed", |parser| parser.expect("with").and_then(|()| parser.ty()))?;
         let sealed_for = if seal_note.is_some() { self.after("for", Self::duration)? } else { None };
         let expires = self.idle_expiry()?;
-        Ok(State { name, role, ty, initial, limit, seal_note, sealed_for, expires, span: self.since(start) })
+        Ok(State { name, was, role, ty, initial, limit, seal_note, sealed_for, expires, span: self.since(start) })
     }
 
     fn function(&mut self, start: usize) -> Parsed<Function> {
@@ -96,13 +114,18 @@ impl Parser<'_> {
     }
 
     fn endpoint(&mut self) -> Parsed<Endpoint> {
-        let (name, params) = (self.name()?, self.params()?);
+        let (name, was) = (self.name()?, self.was()?);
+        self.attached("(").expect("(")?;
+        let params = self.until(")", |parser| {
+            let (name, was) = (parser.name()?, parser.was()?);
+            Ok(Typed { was, ..parser.typed(name)? })
+        })?;
         self.expect("=")?;
         let Some(method) = Method::ALL.into_iter().find(|method| method.name() == self.peek().text) else {
             return self.expected("GET, POST, PUT, PATCH or DELETE");
         };
         self.advance();
-        Ok(Endpoint { name, params, method, target: self.text("an address in quotes")? })
+        Ok(Endpoint { name, was, params, method, target: self.text("an address in quotes")? })
     }
 
     fn service(&mut self, start: usize) -> Parsed<Service> {
@@ -185,8 +208,18 @@ impl Parser<'_> {
     }
 
     fn typed(&mut self, name: Name) -> Parsed<Typed> {
+        if self.at("?") {
+            let error = Diagnostic::new("only a field of a record can have a `?`", self.peek().span, "");
+            return self.fail(error.hint(format!("write `{}: Option<…>`", name.text)));
+        }
         self.expect(":")?;
-        Ok(Typed { name, ty: self.ty()? })
+        Ok(Typed { name, is_optional: false, was: None, ty: self.ty()? })
+    }
+
+    fn declared_field(&mut self) -> Parsed<Typed> {
+        let name = self.word("the name of a field")?;
+        let (is_optional, was) = (self.attached("?").eat("?"), self.was()?);
+        Ok(Typed { is_optional, was, ..self.typed(name)? })
     }
 
     pub(super) fn ty(&mut self) -> Parsed<Type> {
@@ -197,8 +230,7 @@ impl Parser<'_> {
 
     fn type_kind(&mut self) -> Parsed<TypeKind> {
         if self.eat("{") {
-            let field = |parser: &mut Self| parser.word("the name of a field").and_then(|name| parser.typed(name));
-            return self.until("}", field).map(TypeKind::Record);
+            return self.until("}", Self::declared_field).map(TypeKind::Record);
         }
         let name = self.word("a type")?;
         if self.attached("(").eat("(") {

@@ -1,6 +1,7 @@
 //! What the runtime shows to emitted code on one side, and to the server and the simulator on the other.
 
 mod coroutine;
+mod edition;
 mod host;
 mod last_read;
 mod layout;
@@ -15,6 +16,7 @@ mod status;
 mod work;
 
 pub use coroutine::*;
+pub use edition::*;
 pub use host::*;
 pub(crate) use last_read::{LastRead, Seen};
 pub use layout::*;

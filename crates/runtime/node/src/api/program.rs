@@ -19,8 +19,9 @@ pub type Version = u64;
 #[derive(Debug)]
 pub struct Schema {
     pub name: &'static str,
-    /// Each declaration that may not be edited once there is data, as a message names it, with its digest.
+    /// What data of formats 18 and 19 knows the program by: each declaration, as a message names it, with its digest.
     pub fingerprint: &'static [(&'static str, u64)],
+    pub edition: crate::Edition,
     pub version: Version,
     pub settings: &'static [Setting],
     pub services: &'static [ExternalService],
@@ -88,7 +89,7 @@ pub struct Role {
 }
 
 /// One `state` of the program.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Table {
     pub id: TableId,
     pub name: &'static str,
@@ -110,7 +111,7 @@ pub enum TableKind {
 pub struct Program {
     pub schema: &'static Schema,
     pub part: Part,
-    /// The same part of earlier programs with this fingerprint, for the workflows whose code has since been edited.
+    /// The same part of earlier versions, to be served until an edit has gone out, and to finish their workflows.
     pub earlier: &'static [&'static Program],
 }
 

@@ -27,6 +27,8 @@ use crate::wire::{
 use crate::{Bytes, Facts, FactsRef, FencingToken, Incarnation, NodeId, Outcome, Shard, TableId, Time};
 
 pub struct Quorum {
+    /// What a merge carries as its limit.
+    limit: usize,
     shard: Shard,
     table: TableId,
     key: Bytes,
@@ -141,6 +143,11 @@ impl Quorum {
             decider: None,
             interrupted: None,
             has_reread: false,
+            limit: if let crate::TableKind::Lattice { limit: Some(limit) } = env.known_table(table).kind {
+                limit
+            } else {
+                0
+            },
             tally: Default::default(),
         }
     }
@@ -164,8 +171,9 @@ impl Quorum {
     pub fn as_coordinator(env: &Env, key: KeyRef, request: ToReplica, allowed: u8) -> Option<Quorum> {
         let KeyRef { table, key } = Some(key).filter(|key| env.table(key.table).is_some())?;
         let (stage, facts) = match request {
-            ToReplica::Merge { facts, suppliers: None } => {
-                return Some(Quorum::merge(env, Merger::Forwarder(allowed), table, key.into(), facts.to_facts()));
+            ToReplica::Merge { facts, limit, suppliers: None } => {
+                let merge = Quorum::merge(env, Merger::Forwarder(allowed), table, key.into(), facts.to_facts());
+                return Some(Quorum { limit, ..merge });
             }
             ToReplica::Check { facts, waits_for_thaw } => {
                 let check = Quorum::new(env, table, key.into(), Stage::Check { waits_for_thaw }, facts.to_facts());
@@ -291,9 +299,9 @@ impl Quorum {
             &Stage::Merge { forced } if let Some(founding) = self.founding => {
                 ToReplica::Claim { facts, founding, suppliers: forced.then(|| self.suppliers()) }
             }
-            Stage::Merge { forced: false } => ToReplica::Merge { facts, suppliers: None },
+            Stage::Merge { forced: false } => ToReplica::Merge { facts, limit: self.limit, suppliers: None },
             Stage::Merge { forced: true } | Stage::ReadRepair => {
-                ToReplica::Merge { facts, suppliers: Some(self.suppliers()) }
+                ToReplica::Merge { facts, limit: self.limit, suppliers: Some(self.suppliers()) }
             }
             &Stage::Check { waits_for_thaw } => ToReplica::Check { facts, waits_for_thaw },
             Stage::Reserve { reserver: Reserver::Replica, forced: false } => ToReplica::HasReserved { facts },

@@ -18,8 +18,10 @@ use crate::{Call, Config, LackedKey, Pairing, Program, Settings};
 /// The secrets of this node, with the addresses of the version that its cluster file serves.
 #[derive(Default)]
 pub struct Credentials {
-    /// One for each service that has a secret. No edit can change which those are, or their order.
+    /// One for each service that has a secret in any version. Those of the served version come first, in its order.
     keyrings: Vec<Keyring>,
+    /// How many the oldest version has.
+    first_count: usize,
     /// What a gateway sends with every event for a workflow: the digest of its key for each of those services, then that
     /// of each account's name, and then that of each address's base. Journals of format 18 have only the keys.
     pub digests: Vec<SecretDigest>,
@@ -59,18 +61,26 @@ impl Credentials {
         let Some((served, settings)) = program.versions().zip(&config.settings).find(|it| is_served(it.0)) else {
             return credentials;
         };
-        for service in served.schema.services {
-            let Some(index) = service.secret else { continue };
-            let (text, setting) = (settings[index].as_str(), served.schema.settings[index].name);
+        let oldest = program.versions().last().unwrap_or(program);
+        credentials.first_count = oldest.schema.services.iter().filter(|it| it.secret.is_some()).count();
+        let versions = [(served, settings)].into_iter().chain(program.versions().zip(&config.settings));
+        for ((version, settings), service) in
+            versions.flat_map(|it| it.0.schema.services.iter().map(move |service| (it, service)))
+        {
+            let is_known = credentials.keyrings.iter().any(|it| it.service == service.name);
+            let Some(index) = service.secret.filter(|_| !is_known) else { continue };
+            let (text, setting) = (settings[index].as_str(), version.schema.settings[index].name);
             let digest = |word: &str| secret_digest(config.layout.seed, service.name, word);
             let secret = Secret::parse(text).expect("settings are checked at start-up");
             let url = (service.address)(settings).unwrap_or_default();
             let base = base_of(&url, service.settings.iter().map(|&index| settings[index].as_str()));
             let present = secret.account_for(&url, base).expect("settings are checked at start-up");
             let (key, address) = (digest(&present.key), digest(&base.to_ascii_lowercase()));
-            credentials.digests.push(key);
-            names.push(digest(present.name.as_ref().unwrap_or(&present.key)));
-            bases.push(address);
+            if std::ptr::eq(version, served) {
+                credentials.digests.push(key);
+                names.push(digest(present.name.as_ref().unwrap_or(&present.key)));
+                bases.push(address);
+            }
 
             let (is_bare, paired) = (secret.is_bare(), config.bare_addresses.get(service.name));
             if is_bare && paired.is_some_and(|addresses| !addresses.iter().any(|it| it == base)) {
@@ -89,8 +99,10 @@ impl Credentials {
     pub fn settings_of_flows(&self, config: &Config, program: &Program) -> Vec<Rc<Settings>> {
         let of_version = |(version, values): (&Program, &Vec<String>)| {
             let mut values = values.clone();
-            let secrets = version.schema.services.iter().filter_map(|service| service.secret);
-            secrets.zip(&self.keyrings).for_each(|(index, keyring)| values[index].clone_from(&keyring.present));
+            for service in version.schema.services {
+                let keyring = self.keyrings.iter().find(|it| it.service == service.name);
+                service.secret.zip(keyring).into_iter().for_each(|(index, it)| values[index].clone_from(&it.present));
+            }
             values.into()
         };
         program.versions().zip(&config.settings).map(of_version).collect()
@@ -150,13 +162,23 @@ impl Credentials {
 
     /// The keyring of a service that has a secret, with those of the `pinned` digests that are for it: the key's, the
     /// name's and the base's.
+    ///
+    /// The gateway may have had other services, or another order of them. Each digest covers its service's name, so they are
+    /// found by the account that they stand for. If this node lacks that, their place matters only to the report.
     fn pins_of<'a>(
         &self,
         service: &str,
         pinned: &'a [SecretDigest],
     ) -> Option<(&Keyring, [Option<&'a SecretDigest>; 3])> {
         let at = self.keyrings.iter().position(|it| it.service == service)?;
-        Some((&self.keyrings[at], [0, 1, 2].map(|part| pinned.get(part * self.keyrings.len() + at))))
+        let keyring = &self.keyrings[at];
+        let is_known = |index: usize| keyring.key_of(pinned.get(index), None).is_some();
+        let third = pinned.len() / 3;
+        let has_only_keys = !pinned.len().is_multiple_of(3)
+            || pinned.len() == self.first_count && !(0..third).any(|at| is_known(at) && is_known(third + at));
+        let count = if has_only_keys { pinned.len() } else { third };
+        let at = (0..count).find(|&at| is_known(at) || is_known(count + at)).unwrap_or(at.min(count.saturating_sub(1)));
+        Some((keyring, [0, 1, 2].map(|part| pinned.get(part * count + at))))
     }
 }
 

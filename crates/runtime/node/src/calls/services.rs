@@ -85,7 +85,9 @@ impl Ticket {
         match abridger.and_then(|abridge| abridge(status, &body)) {
             Some(abridged) => Ok((status, abridged)),
             None if (self.resolves)(status, &body) => Ok((status, body)),
-            None => Err(FailedAttempt::FitsNoAnswer { status }),
+            // The abridger also translates a response that fits only an answer of a newer version.
+            None => (self.abridger.and_then(|translate| Some((status, translate(status, &body)?))))
+                .ok_or(FailedAttempt::FitsNoAnswer { status }),
         }
     }
 

@@ -39,7 +39,7 @@ impl Replica {
             {
                 return env.outbox.send_durably(to, &Message::FromReplica(correlation_id, FromReplica::Outdated));
             }
-            ToReplica::Claim { facts, suppliers, .. } => (ToReplica::Merge { facts, suppliers }, true),
+            ToReplica::Claim { facts, suppliers, .. } => (ToReplica::Merge { facts, limit: 0, suppliers }, true),
             _ => (request, false),
         };
         if !matches!(
@@ -54,7 +54,14 @@ impl Replica {
         let slot = &mut Slot::of(&key);
         let (mut full, mut merged, mut count) = (false, MergeResult::Unchanged, Count::default());
         match request {
-            ToReplica::Merge { facts, suppliers } => {
+            ToReplica::Merge { facts, limit: of_sender, suppliers } => {
+                let limit = limit.map(|own| {
+                    if of_sender == 0 || of_sender == own {
+                        own
+                    } else {
+                        of_sender.min(self.limit_at(&key).unwrap_or(own))
+                    }
+                });
                 // The last incarnation may have said that the key was full. It is full here again only once this
                 // replica has the copies of all its peers.
                 let limit = limit.map(|limit| if is_catching_up { 0 } else { limit });

@@ -32,6 +32,9 @@ const TICK: Micros = 25 * MILLISECOND;
 const START_LIMIT: Micros = 500 * MILLISECOND;
 
 pub struct Gateway {
+    /// The version that is served and the newest one, if they differ. A request of which the newest understands more may have
+    /// taken effect at another gateway, so this one must neither call it invalid nor carry out a part of it.
+    readers: Option<[crate::Edition; 2]>,
     pub version: Version,
     route: RouteFn,
     settings: Rc<Settings>,
@@ -89,6 +92,7 @@ impl Gateway {
         };
         Gateway {
             version: schema.version,
+            readers: (schema.version != program.schema.version).then(|| [schema, program.schema].map(|it| it.edition)),
             route: part.route(),
             settings: settings.clone(),
             tasks: env.new_map(),
@@ -114,6 +118,14 @@ impl Gateway {
     pub fn request(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, request: &Request, waited: Micros) {
         env.counts.requests += 1;
         let cx = Cx::new(self.settings.clone());
+        if self.readers.is_some_and(|[served, newest]| (newest.values_read)(request) > (served.values_read)(request)) {
+            covered("request was for a newer version");
+            return respond(
+                env,
+                id,
+                Reply::refused("This request is for a version that is not served here. Nothing was stored."),
+            );
+        }
         let routed = match (self.route)(cx.clone(), request) {
             Ok(routed) => routed,
             Err(reply) => return respond(env, id, reply),

@@ -44,12 +44,13 @@ impl Node {
     pub fn start(now: Time, program: &'static Program, config: Config, disk: Option<Recovered>) -> Node {
         assert_eq!(config.settings.len(), program.versions().count(), "each version has settings of its own");
         let mut env = Env::new(now, program.schema, config);
+        let served = env.serve(program);
         env.credentials = Credentials::new(&env.config, program);
         env.settings = env.credentials.settings_of_flows(&env.config, program);
         env.lifetimes = crate::Lifetimes::new(program, env.config.version, &env.config.settings);
         let placed = env.shard_and_index(env.config.node).map(|(shard, _)| shard.tier);
         let mut rollback_detector = RollbackDetector::new(env.config.node, env.config.layout.nodes);
-        let storage_node = match (&program.part, placed, disk) {
+        let storage_node = match (&served.part, placed, disk) {
             (Part::Gateway { .. }, None, None) => None,
             (part, Some(tier), Some(disk)) => {
                 let rules_of = |role| part.rules_of(role).expect("a node's program has every role of its tier");

@@ -22,7 +22,13 @@ pub fn build(estate: &Estate, replica_index: usize, digests: &[u64], writer: &mu
         (entries, next) = match meta {
             Meta::Identity => (vec![meta.entry(&identity)], Some(Meta::Digests(0))),
             Meta::Digests(_) => (digest_entries(digests), Some(Meta::RuleBacklog)),
-            Meta::RuleBacklog => (vec![meta.entry(&estate.rule_backlog(writer))], Some(Meta::FrozenKeys)),
+            Meta::RuleBacklog => (vec![meta.entry(&estate.rule_backlog(writer))], Some(Meta::Rules)),
+            // If the sources had different rules, the heir runs its own on every key.
+            Meta::Rules => {
+                let all = Vec::<u64>::from_iter(estate.all(meta));
+                let agree = all.len() == estate.sources.len() && all.iter().all(|it| *it == all[0]);
+                (Vec::from_iter(agree.then(|| meta.entry(&all[0]))), Some(Meta::FrozenKeys))
+            }
             Meta::FrozenKeys => (vec![meta.entry(&estate.frozen_keys(writer))], Some(Meta::Group(0))),
             Meta::Group(_) => (groups::build(estate, writer), Some(Meta::LastSeen)),
             Meta::LastSeen => (vec![meta.entry(&estate.last_seen())], Some(Meta::HasReservations)),

@@ -37,6 +37,8 @@ pub enum Meta {
     Recut,
     /// Present once any lattice's key has gone.
     HasTombstones,
+    /// A digest of the rules that the backlog is for. Data that has never had any rules lacks this.
+    Rules,
 }
 
 impl Meta {
@@ -54,6 +56,7 @@ impl Meta {
             Meta::SureTime => 73,
             Meta::Recut => 72,
             Meta::HasTombstones => 74,
+            Meta::Rules => 80,
             Meta::Digests(part) => 128 + part,
         };
         [Space::Meta as u8, tag]

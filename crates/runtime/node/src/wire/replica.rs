@@ -40,6 +40,9 @@ pub enum ToReplica<'a> {
     Merge {
         #[serde(borrow)]
         facts: FactsRef<'a>,
+        /// The limit of the sender's version, or 0 if there is none. A late copy of a merge that was told `full` must be
+        /// refused again, though the limit has been raised since.
+        limit: usize,
         /// The replicas that have these facts already, if any is known to. The merge is then *forced*, as in read
         /// repair: it ignores the size limit.
         suppliers: Option<Suppliers>,

@@ -56,10 +56,22 @@ impl AnchorFile {
     /// Opens a file that must exist. It holds no anchor if it is blank, damaged or another node's, or if it was written
     /// elsewhere than `here`. It is then left as it is until the first commit.
     pub fn open(path: &Path, owner: u64, here: Option<Origin>) -> io::Result<(AnchorFile, Option<Found>)> {
+        AnchorFile::open_as(path, [owner; 2], here)
+    }
+
+    /// The same for a node that writes its anchors as `owner`, and has written them as `former`.
+    pub fn open_as(
+        path: &Path,
+        [owner, former]: [u64; 2],
+        here: Option<Origin>,
+    ) -> io::Result<(AnchorFile, Option<Found>)> {
         let mut bytes = fs::read(path)?;
         let origin = Origin::decode(&bytes.split_off(bytes.len().min(2 * COPY_BYTES)));
         let is_copy = origin.zip(here).is_some_and(|(origin, here)| origin.differs_from(&here));
-        let mut found = bytes.chunks(COPY_BYTES).filter_map(|copy| decode(copy, owner)).max_by_key(|it| it.writes);
+        let mut found = bytes
+            .chunks(COPY_BYTES)
+            .filter_map(|copy| decode(copy, owner).or_else(|| decode(copy, former)))
+            .max_by_key(|it| it.writes);
         if found.take_if(|_| is_copy).is_some() {
             tracing::warn!(
                 "the anchor {} is a copy, as from a backup, so it counts as blank; only if it and the data were moved \

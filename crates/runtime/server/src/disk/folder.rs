@@ -3,9 +3,10 @@
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result, bail};
-use becalm_cluster::LOCK_FILE;
+use becalm_cluster::{Clauses, LOCK_FILE};
 use becalm_node::{DISK, Position};
 
 use super::anchor::Found;
@@ -19,7 +20,7 @@ use super::segment::Segment;
 
 pub struct Folder {
     path: PathBuf,
-    label: Label,
+    label: Mutex<Label>,
     pub aside: Aside,
     _lock: File,
 }
@@ -38,8 +39,12 @@ impl Folder {
         if image::is_in(path).with_context(|| format!("cannot read the data folder {name}"))? {
             bail!("{name} holds an image that has not been installed, so it is no data folder. Nothing was changed");
         }
-        let mut folder =
-            Folder { path: path.into(), label: identity.first_label(), aside: Aside::of(path), _lock: lock };
+        let folder = Folder {
+            path: path.into(),
+            label: Mutex::new(identity.first_label()),
+            aside: Aside::of(path),
+            _lock: lock,
+        };
         let label = match folder.read_label() {
             Err(error) if is_damage(&error) => return Ok(folder),
             found => match found.with_context(|| format!("cannot tell whose the data folder {name} is"))? {
@@ -55,24 +60,40 @@ impl Folder {
                 "the data folder {name} {objection}; but nothing was ever written to it, so it is now this node's"
             );
         } else {
-            folder.label = label.upgraded();
-            if label.format() == DISK {
+            let writer =
+                identity.cluster_identity.carried.with_fingerprint(label.identity().cluster_identity.fingerprint);
+            *folder.locked_label() = writer.map_or(label.upgraded(), |clauses| label.upgraded().with_clauses(clauses));
+            if label.format() == DISK && writer.is_none() {
                 return Ok(folder);
             }
             // Every format since the oldest has only added to it, so this one rename is the whole upgrade.
             tracing::info!(from = label.format(), to = DISK, "upgrading the disk format of the data folder");
         }
-        folder.replace_identity().with_context(|| format!("cannot use the data folder {name}"))?;
+        folder
+            .replace_identity(&folder.locked_label())
+            .with_context(|| format!("cannot use the data folder {name}"))?;
         Ok(folder)
     }
 
-    pub fn label(&self) -> &Label {
-        &self.label
+    pub fn label(&self) -> Label {
+        self.locked_label().clone()
+    }
+
+    fn locked_label(&self) -> MutexGuard<'_, Label> {
+        self.label.lock().expect("no holder panics")
+    }
+
+    /// Gives the folder other clauses, unless it has been quarantined.
+    pub fn save_clauses(&self, clauses: &Clauses) -> io::Result<()> {
+        let mut label = self.locked_label();
+        fs::metadata(self.path.join("identity"))?;
+        let next = label.with_clauses(clauses);
+        self.replace_identity(&next).map(|()| *label = next)
     }
 
     /// See [`Label::owner`].
     pub fn owner(&self) -> u64 {
-        self.label.owner()
+        self.locked_label().owner()
     }
 
     /// Whether the folder is as a first start leaves it, with no batch, no table, and nothing that was kept aside. A blank
@@ -94,9 +115,9 @@ impl Folder {
     }
 
     /// The new identity is written beside the old one, so that a crash leaves one of them whole.
-    fn replace_identity(&self) -> io::Result<()> {
+    fn replace_identity(&self, label: &Label) -> io::Result<()> {
         let draft = self.path.join("identity.new");
-        fs::write(&draft, self.label.encode())?;
+        fs::write(&draft, label.encode())?;
         sync(&draft)?;
         fs::rename(draft, self.path.join("identity"))?;
         sync(&self.path)
@@ -120,6 +141,7 @@ impl Folder {
 
     /// Removes the folder's identity, so that what the folder holds is set aside at the next start.
     pub fn quarantine(&self) -> io::Result<()> {
+        let _no_save_meanwhile = self.locked_label();
         unless_missing(fs::remove_file(self.path.join("identity")))?;
         sync(&self.path)
     }
@@ -129,6 +151,6 @@ impl Folder {
     fn empty(&self, reason: &io::Error, anchor: Option<&Found>) -> io::Result<()> {
         self.quarantine()?;
         self.aside.take_data(reason, anchor)?;
-        fs::write(self.path.join("identity"), self.label.encode())
+        fs::write(self.path.join("identity"), self.locked_label().encode())
     }
 }

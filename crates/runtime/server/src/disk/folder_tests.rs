@@ -29,6 +29,7 @@ fn identity() -> Identity {
         groups: 4,
         shards: 5,
         seed: "s".into(),
+        ..ClusterIdentity::default()
     };
     Identity { cluster_identity, node: "a".into(), id: 6 }
 }

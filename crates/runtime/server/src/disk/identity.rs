@@ -5,6 +5,7 @@
 
 use std::io;
 
+use becalm_cluster::Clauses;
 use becalm_node::{DISK, NodeId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -44,7 +45,15 @@ pub enum Found {
 impl Identity {
     /// The label of a folder that this node starts empty.
     pub fn first_label(&self) -> Label {
-        Label { identity: self.in_format(DISK), owner: Some(self.first_owner()) }
+        let label = Label { identity: self.in_format(DISK), owner: Some(self.first_owner()) };
+        self.cluster_identity.carried.served().map_or(label.clone(), |clauses| label.with_clauses(clauses))
+    }
+
+    /// What seeds the checksum of the anchors that this node writes, where [`Label::owner`] would not do: a node that has
+    /// lost its folder cannot compute that again once the program has been edited. This function must never change.
+    pub fn anchor_seed(&self) -> u64 {
+        let ClusterIdentity { cluster, seed, .. } = &self.cluster_identity;
+        xxh3_64(&serde_json::to_vec(&(cluster, seed, &self.node, self.id)).expect("plain data"))
     }
 
     /// The digest that format 18 computed at each start. A node that has lost its folder takes it again, so that it still
@@ -62,7 +71,8 @@ impl Identity {
         let (ours, theirs) = (self.in_format(label.format()), &label.identity);
         let whose =
             || format!("belongs to `{}` (node {}), not `{}` (node {})", theirs.node, theirs.id, self.node, self.id);
-        (ours != *theirs).then(|| ours.cluster_identity.objection_to(&theirs.cluster_identity).unwrap_or_else(whose))
+        let is_anothers = (&ours.node, ours.id) != (&theirs.node, theirs.id);
+        ours.cluster_identity.objection_to(&theirs.cluster_identity).or_else(|| is_anothers.then(whose))
     }
 }
 
@@ -84,6 +94,15 @@ impl Label {
     /// The same label in this release's format, after which earlier releases refuse the folder.
     pub fn upgraded(&self) -> Label {
         Label { identity: self.identity.in_format(DISK), owner: Some(self.owner()) }
+    }
+
+    pub fn clauses(&self) -> &Clauses {
+        &self.identity.cluster_identity.clauses
+    }
+
+    pub fn with_clauses(&self, clauses: &Clauses) -> Label {
+        let cluster_identity = self.identity.cluster_identity.with_clauses(clauses);
+        Label { identity: Identity { cluster_identity, ..self.identity.clone() }, owner: Some(self.owner()) }
     }
 
     pub fn encode(&self) -> Vec<u8> {

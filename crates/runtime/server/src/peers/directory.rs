@@ -10,11 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use super::refusal;
 use super::tls::Tls;
+use crate::activation::Activation;
+use crate::disk::Disk;
 use crate::setup::{ClusterIdentity, NodeSetup};
 use crate::{net, os};
 
 pub struct PeerDirectory {
     pub(super) hello: Hello,
+    pub(super) activation: Activation,
     pub(super) address: SocketAddr,
     pub(super) members: Vec<Arc<Member>>,
     pub(super) key: Key,
@@ -46,6 +49,9 @@ pub(super) struct Hello {
     /// Differs on every connection. Older formats have none, and are read far enough to say so.
     #[serde(default)]
     pub nonce: String,
+    /// The digests of the clauses of the versions that the sender accepts.
+    #[serde(default)]
+    pub accepts: Vec<u64>,
     /// The version of the sender's map.
     #[serde(default)]
     pub map: u64,
@@ -55,13 +61,14 @@ pub(super) struct Hello {
 }
 
 impl PeerDirectory {
-    pub fn new(setup: &NodeSetup) -> anyhow::Result<PeerDirectory> {
+    pub fn new(setup: &NodeSetup, disk: Option<&Disk>) -> anyhow::Result<PeerDirectory> {
         let cluster = &setup.cluster;
         let nodes =
             cluster.nodes.iter().map(|node| (node.name.clone(), cluster.machine_of(node).endpoint(node.peer_port)));
         let tls = cluster.tls.as_ref().map(|folder| Tls::load(folder, &setup.node().certificate())).transpose()?;
         let (address, key) = (setup.address(setup.node().peer_port), setup.secrets.peer_key.clone());
         let mut directory = PeerDirectory::of(nodes, setup.id, address, setup.cluster_identity.clone(), key, tls);
+        directory.activation = Activation::new(&setup.cluster_identity.carried, disk.map(Disk::clauses));
         directory.follow(cluster, &setup.layout);
         Ok(directory)
     }
@@ -105,9 +112,10 @@ impl PeerDirectory {
             Arc::new(Member { certificate: name.clone(), name, endpoint, ..Member::default() })
         };
         let members: Vec<_> = nodes.map(member).collect();
-        let cluster_identity = ClusterIdentity { declarations: Vec::new(), ..cluster_identity };
+        let activation = Activation::new(&cluster_identity.carried, None);
         let hello = Hello {
-            cluster_identity,
+            cluster_identity: cluster_identity.without_program(),
+            accepts: Vec::new(),
             id,
             name: members[id as usize].name.clone(),
             process: os::random(),
@@ -115,7 +123,7 @@ impl PeerDirectory {
             map: 0,
             generations: Vec::new(),
         };
-        PeerDirectory { hello, address, members, key, tls, resolver: None }
+        PeerDirectory { hello, activation, address, members, key, tls, resolver: None }
     }
 
     /// Where a node was last known to be. A host name is looked up again for next time, as its machine may have moved.
@@ -154,6 +162,15 @@ impl PeerDirectory {
             return Ok(hello);
         };
         Err(refusal(format!("calls itself `{}`, and {}", hello.name.escape_debug(), objection.escape_debug())))
+    }
+
+    /// Refuses a peer, which has proved who it is, unless it accepts a version of the program that this node does.
+    pub(super) fn agree_on_program(&self, name: &str, accepts: &[u64]) -> io::Result<()> {
+        let reason = "has an incompatible program: its build or this one lacks a version that has been served, or a setting that a rule reads differs";
+        self.activation
+            .agree(accepts)?
+            .then_some(())
+            .ok_or_else(|| refusal(format!("calls itself `{name}`, and {reason}")))
     }
 
     /// Every release keeps `charter.format` in its hello, whatever else it changes.

@@ -21,7 +21,7 @@ pub struct Handshake {
 
 pub enum Step {
     Send(Vec<u8>),
-    Open(Hello),
+    Open(Box<Hello>),
 }
 
 impl Handshake {
@@ -31,7 +31,11 @@ impl Handshake {
         // when it is back. Signing the addresses defeats that. On a network they may be translated, and TLS does it.
         let (caller, called) = if dialed.is_some() { (local, remote) } else { (remote, local) };
         let ends = if called.ip().is_loopback() { format!("{caller} {called}") } else { String::new() };
-        let hello = Hello { nonce: becalm_cluster::nonce(), ..directory.hello.clone() };
+        let hello = Hello {
+            nonce: becalm_cluster::nonce(),
+            accepts: directory.activation.accepted(),
+            ..directory.hello.clone()
+        };
         Handshake { dialed, ends, our_hello: serde_json::to_vec(&hello).expect("plain data"), their_hello: None }
     }
 
@@ -50,6 +54,6 @@ impl Handshake {
         if !directory.key.has_signed(&[side(!we_called), ends, &their_hello, &self.our_hello], frame) {
             return Err(refusal(format!("calls itself `{}`, but cannot prove that it has the `peer_key`", hello.name)));
         }
-        Ok(Step::Open(hello))
+        Ok(Step::Open(Box::new(hello)))
     }
 }

@@ -31,6 +31,9 @@ pub enum Stage {
     Open(NodeId),
 }
 
+/// Begins a frame that has no envelopes, but the versions that its sender accepts. No envelope begins so.
+const ANNOUNCEMENT: u8 = 0xFF;
+
 pub struct Link {
     pub socket: Socket,
     pub stage: Stage,
@@ -106,6 +109,13 @@ impl Link {
         Ok(())
     }
 
+    /// Says which versions of the program this node now accepts.
+    pub fn announce(&mut self, accepted: &[u64]) -> io::Result<()> {
+        self.write_frame(&Vec::from_iter(
+            [ANNOUNCEMENT].into_iter().chain(accepted.iter().flat_map(|it| it.to_le_bytes())),
+        ))
+    }
+
     fn write_frame(&mut self, contents: &[u8]) -> io::Result<()> {
         let mut bytes = Vec::new();
         frame::put(&mut bytes, contents);
@@ -145,12 +155,18 @@ impl Link {
         {
             match handshake.receive(frame, directory)? {
                 Step::Send(proof) => self.write_frame(&proof)?,
-                Step::Open(theirs) => hello = Some(self.open(now, theirs, directory)?),
+                Step::Open(theirs) => hello = Some(self.open(now, *theirs, directory)?),
             }
         }
         if let Stage::Open(from) = self.stage {
             while let Some(frame) = frame::take(&mut rest, MAX_PACKET + envelope::OVERHEAD)? {
-                deliver(from, frame)?;
+                match frame {
+                    [ANNOUNCEMENT, accepted @ ..] => {
+                        let accepted = Vec::from_iter(accepted.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it)));
+                        directory.agree_on_program(&directory.members[from as usize].name, &accepted)?;
+                    }
+                    _ => deliver(from, frame)?,
+                }
             }
         }
         // A long frame grows in place.
@@ -168,6 +184,7 @@ impl Link {
         if directory.compare_generations(&hello, hello.id).is_ne() {
             return Ok(hello);
         }
+        directory.agree_on_program(&hello.name, &hello.accepts)?;
         self.stage = Stage::Open(hello.id);
         // The handshake took at least a round trip.
         let limit = Duration::from_micros(SILENCE_LIMIT + (4 * (now - self.began)).min(2 * SECOND));

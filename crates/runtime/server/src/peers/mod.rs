@@ -108,10 +108,10 @@ fn refusal(reason: impl Into<String>) -> io::Error {
 }
 
 impl Peers {
-    pub fn start(setup: &NodeSetup, registry: &Registry) -> anyhow::Result<Peers> {
+    pub fn start(setup: &NodeSetup, disk: Option<&crate::disk::Disk>, registry: &Registry) -> anyhow::Result<Peers> {
         let map = Map::of(&setup.cluster, &setup.layout, setup.id);
         Peers::listen(
-            PeerDirectory::new(setup)?,
+            PeerDirectory::new(setup, disk)?,
             map,
             Micros::from(setup.cluster.hub_batch_ms()) * MILLISECOND,
             registry,
@@ -210,6 +210,7 @@ impl Peers {
 
     pub fn flush(&mut self, now: Time, registry: &Registry) {
         self.next_attempt = Time::MAX;
+        self.announce_activation(now);
         let (mut waiting, mut unreached) = (std::mem::take(&mut self.router.waiting), 0);
         waiting.retain(|&to| {
             self.router.counts.packets_dropped += self.router.contacts[to as usize].queue.expire(now);
@@ -225,6 +226,20 @@ impl Peers {
         (self.router.waiting, self.unreached) = (waiting, unreached);
         if now >= self.next_sweep {
             self.sweep(now);
+        }
+    }
+
+    /// Tells every peer if this node has come to accept fewer versions. A link that is being opened has had the old hello.
+    fn announce_activation(&mut self, now: Time) {
+        let Some(accepted) = self.directory.activation.take_news() else { return };
+        for link_id in Vec::from_iter(self.links.iter().map(|(link_id, _)| link_id)) {
+            match self.links[link_id].stage {
+                Stage::Connecting => {}
+                Stage::Greeting => self.close(link_id),
+                Stage::Open(_) => {
+                    self.links[link_id].announce(&accepted).unwrap_or_else(|error| self.fail(now, link_id, &error))
+                }
+            }
         }
     }
 

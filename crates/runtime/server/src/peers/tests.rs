@@ -153,7 +153,18 @@ fn strangers_are_refused() {
     let secure = || tls(ours.path(), "b");
     for (cluster_identity, tls_a, tls_b) in [
         (ClusterIdentity { cluster: "other".into(), ..ClusterIdentity::default() }, None, None),
-        (ClusterIdentity { fingerprint: 1, ..ClusterIdentity::default() }, None, None),
+        (
+            ClusterIdentity {
+                carried: crate::activation::Carried {
+                    versions: [crate::activation::CarriedVersion { clauses: Default::default(), fingerprint: 1 }]
+                        .into(),
+                    served: 0,
+                },
+                ..ClusterIdentity::default()
+            },
+            None,
+            None,
+        ),
         (ClusterIdentity { layout_version: 1, ..ClusterIdentity::default() }, None, None),
         (ClusterIdentity { seed: "other".into(), ..ClusterIdentity::default() }, None, None),
         (ClusterIdentity::default(), None, secure()),

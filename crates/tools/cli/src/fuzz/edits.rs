@@ -7,7 +7,7 @@ use anyhow::Result;
 use becalm_generate::{Edit, edit};
 
 use crate::load::{Loaded, Source, load};
-use crate::versions::allow_edit;
+use crate::versions::beyond_the_simulator;
 
 /// How many edits are tried on each program. More would leave little of it as it was.
 const TRIES: u64 = 40;
@@ -24,7 +24,9 @@ pub fn apply(first: &Loaded, number: u64, tally: &mut Tally) -> Result<Loaded> {
         let Some(Edit { kind, text }) = edit(&latest.source.text, &latest.program, seed) else { continue };
         let [accepted, refused, invalid] = tally.0.entry(kind).or_default();
         match (Source { path: path.clone(), text }).load_quietly() {
-            Some(next) if allow_edit(first, &next).is_ok() => (edited, *accepted) = (Some(next), *accepted + 1),
+            Some(next) if beyond_the_simulator(first, &next).is_none() => {
+                (edited, *accepted) = (Some(next), *accepted + 1)
+            }
             Some(_) => *refused += 1,
             None => *invalid += 1,
         }

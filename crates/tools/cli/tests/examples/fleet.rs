@@ -78,8 +78,12 @@ impl Fleet {
 
     /// For Quillmart, with its provider at this address.
     pub fn plan_quillmart(provider: &str) -> Fleet {
+        Fleet::plan_quillmart_with(provider, "--nodes gateway=3")
+    }
+
+    pub fn plan_quillmart_with(provider: &str, nodes: &str) -> Fleet {
         let settings = format!("--set payments_url={provider} --set-file admin_token=token --set-env payments_key=KEY");
-        let fleet = Fleet::plan_with_settings(QUILLMART, &format!("--nodes gateway=3 {settings}"));
+        let fleet = Fleet::plan_with_settings(QUILLMART, &format!("{nodes} {settings}"));
         std::os::unix::fs::symlink(build(QUILLMART, "quillmart"), fleet.path("bin")).unwrap();
         fleet
     }

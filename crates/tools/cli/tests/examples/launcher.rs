@@ -78,7 +78,7 @@ fn an_edited_rule_changes_the_answer_and_keeps_the_data() {
     copy_quillmart(folder.path(), "edited.calm", |text| text.replace("units", "on_hand"));
     let refusal = up_command(folder.path(), dir.path(), &[]).output().unwrap();
     assert!(!refusal.status.success());
-    assert!(String::from_utf8_lossy(&refusal.stderr).contains("incompatible program: state `on_hand` was added"));
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("state `units` is gone, but its data is not"));
 }
 
 #[test]
@@ -147,7 +147,7 @@ fn the_removal_of_a_role_is_refused_and_can_be_undone() {
 
     write(&["Left"]);
     let refusal = up_command(folder.path(), dir.path(), &[]).output().unwrap();
-    assert!(!refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains("with the role `right`"));
+    assert!(!refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains("role `Right` is gone"));
     write(&["Left", "Right"]);
     let cluster = Cluster::up(folder.path(), dir.path(), &[]);
     Client(cluster.address).eventually("GET /right/k", json!({"words": ["kept"]}));

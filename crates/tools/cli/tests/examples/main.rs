@@ -25,6 +25,7 @@ mod intruders;
 mod late_fault;
 mod launcher;
 #[cfg(target_os = "linux")]
+mod live_edits;
 mod on_the_path;
 #[cfg(target_os = "linux")]
 mod operations;

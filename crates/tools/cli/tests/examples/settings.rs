@@ -169,10 +169,11 @@ fn up_remembers_nothing_of_a_start_that_the_nodes_refuse() {
     let [live, sandbox] = [live, sandbox].map(|bank| format!("url={}", bank.url));
     for (first, paid) in [(&[][..], "stub west"), (&[&live, "key=live"], "live west")] {
         drop(shop.up(first));
-        shop.write("till.calm", PROGRAM.replace("/pay/", "/buy/"));
+        let file = || fs::read_to_string(shop.0.path().join("dir/cluster.toml")).unwrap();
+        shop.write("dir/cluster.toml", file().replace("version = 1\n", "version = 2\n"));
         let said = shop.refusal_of_up(&[&sandbox, "key=sandbox", "region=south"]);
-        assert!(said.contains("incompatible program"), "{said}");
-        shop.write("till.calm", PROGRAM);
+        assert!(said.contains("has version 1 of the layout"), "{said}");
+        shop.write("dir/cluster.toml", file().replace("version = 2\n", "version = 1\n"));
         assert_eq!(pay(&shop.up(&[]), &paid[..4]), paid);
     }
 }

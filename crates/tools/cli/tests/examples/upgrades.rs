@@ -93,5 +93,5 @@ fn status_names_each_replica_that_lacks_a_served_version_and_a_restart_can_cure_
 fn a_build_that_could_not_run_on_the_data_is_refused_by_name() {
     let built = tempfile::tempdir().unwrap();
     let said = build(built.path(), |text| text.replace("merge count into", "merge count + 1 into"));
-    assert!(said.contains("cannot run on the data of") && said.contains("request `supply` was changed"), "{said}");
+    assert!(said.contains("cannot run on the data of") && said.contains("could be counted twice"), "{said}");
 }

@@ -67,9 +67,7 @@ impl<'p> Wire<'p> {
                 let first = if *int < 0 { 8 - width } else { 0xF7 + width };
                 [&[first as u8], &int.to_be_bytes()[8 - width..]].concat()
             }
-            (Value::Text(text), _) => {
-                text.bytes().flat_map(|byte| if byte < 2 { vec![1, byte + 1] } else { vec![byte] }).chain([0]).collect()
-            }
+            (Value::Text(text), _) => escape(text.as_bytes()),
             (_, Type::List(item) | Type::Set(item)) => {
                 sequence(value.elements().into_iter().map(|element| self.encode(element, item)).collect())
             }
@@ -77,7 +75,16 @@ impl<'p> Wire<'p> {
                 sequence(map.iter().map(|(k, v)| [self.encode(k, key), self.encode(v, item)].concat()).collect())
             }
             (Value::Record(values), Type::Record(fields)) => {
-                values.iter().zip(fields).flat_map(|(value, (_, ty))| self.encode(value, ty)).collect()
+                let (ordinary, height) = (fields.len() - self.0.marked_members(ty), value.height(ty, self.0));
+                let field = |(index, (value, (_, ty))): (usize, (&Value, &(String, Type)))| match (value, ty) {
+                    _ if index < ordinary => self.encode(value, ty),
+                    (Value::Variant(_, Some(value)), Type::Option(ty)) => {
+                        [vec![0xFF, 0xFF - height, 0xFF - (index - ordinary) as u8], escape(&self.encode(value, ty))]
+                            .concat()
+                    }
+                    _ => Vec::new(),
+                };
+                values.iter().zip(fields).enumerate().flat_map(field).collect()
             }
             (Value::Variant(_, None), Type::Option(_)) => vec![0],
             (Value::Variant(_, Some(payload)), Type::Option(item)) => [vec![1], self.encode(payload, item)].concat(),
@@ -116,16 +123,7 @@ impl<'p> Wire<'p> {
                 };
                 Value::Int(input.split_off(..width.into())?.iter().fold(high, |int, &low| int << 8 | i64::from(low)))
             }
-            Type::Text(_) | Type::Secret => {
-                let mut text = Vec::new();
-                loop {
-                    match byte(input)? {
-                        0 => break Value::Text(String::from_utf8(text).ok()?),
-                        1 => text.push(byte(input)?.checked_sub(1)?),
-                        plain => text.push(plain),
-                    }
-                }
-            }
+            Type::Text(_) | Type::Secret => Value::Text(String::from_utf8(unescape(input)?).ok()?),
             Type::Option(item) => Value::option(if byte(input)? == 1 { Some(self.take(input, item)?) } else { None }),
             Type::List(item) => Value::List(sequence(input, &[item])?),
             Type::Set(item) => Value::Set(sequence(input, &[item])?.into_iter().collect()),
@@ -133,7 +131,19 @@ impl<'p> Wire<'p> {
                 Value::Map(sequence(input, &[key, item])?.chunks(2).map(|kv| (kv[0].clone(), kv[1].clone())).collect())
             }
             Type::Record(fields) => {
-                Value::Record(fields.iter().map(|(_, ty)| self.take(input, ty)).collect::<Option<_>>()?)
+                let (ordinary, optional) = fields.split_at(fields.len() - self.0.marked_members(ty));
+                let mut values: Vec<_> = ordinary.iter().map(|(_, ty)| self.take(input, ty)).collect::<Option<_>>()?;
+                for ((_, field), index) in optional.iter().zip(0..=u8::MAX) {
+                    let Type::Option(field) = field else { unreachable!("a `?` field is an option") };
+                    let mark = [0xFF, 0xFF - Value::Record(values.clone()).height(ty, self.0), 0xFF - index];
+                    let is_present = input.strip_prefix(&mark).map(|rest| *input = rest).is_some();
+                    values.push(Value::option(if is_present {
+                        Some(self.decode(&unescape(input)?, field)?)
+                    } else {
+                        None
+                    }));
+                }
+                Value::Record(values)
             }
             Type::Enum(id) => {
                 let index = self.take(input, INT)?.int() as usize;
@@ -210,4 +220,19 @@ impl<'p> Wire<'p> {
 
 fn flipped(bytes: &[u8]) -> Vec<u8> {
     bytes.iter().map(|byte| !byte).collect()
+}
+
+fn escape(bytes: &[u8]) -> Vec<u8> {
+    bytes.iter().flat_map(|&byte| if byte < 2 { vec![1, byte + 1] } else { vec![byte] }).chain([0]).collect()
+}
+
+fn unescape(input: &mut &[u8]) -> Option<Vec<u8>> {
+    let mut bytes = Vec::new();
+    loop {
+        match *input.split_off_first()? {
+            0 => return Some(bytes),
+            1 => bytes.push(input.split_off_first()?.checked_sub(1)?),
+            plain => bytes.push(plain),
+        }
+    }
 }

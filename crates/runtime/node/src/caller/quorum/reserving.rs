@@ -161,7 +161,7 @@ impl Quorum {
     ) {
         if self.waits_beside_a_full_replica() {
             covered("filled a replica that waited for its reservations");
-            let repair = ToReplica::Merge { facts, suppliers: Some(self.suppliers_among(supplier)) };
+            let repair = ToReplica::Merge { facts, limit: self.limit, suppliers: Some(self.suppliers_among(supplier)) };
             // Their replies to this must not pass for votes.
             self.post(env, CorrelationId { sub_request: u32::MAX, ..correlation_id }, self.frozen, repair);
         }

@@ -47,6 +47,8 @@ type RuleIndex = usize;
 pub(super) struct NoRoom;
 
 pub struct RuleEvaluator {
+    /// What checkpoints have as [`Meta::Rules`].
+    pub digest: Option<u64>,
     rules: Vec<(&'static Rule, Vec<RuleInput>)>,
     /// The keys whose rules have yet to be run or saved, each with the facts that no job has taken up yet.
     listed: HashMap<Bytes, Unseen>,
@@ -103,8 +105,16 @@ struct Pass {
 
 impl RuleEvaluator {
     pub(super) fn recover(env: &Env, disk: &mut Disk, rules: &[&'static Rule]) -> RuleEvaluator {
-        let (listed, [spilled, owing], sweep): (Vec<Bytes>, _, _) = disk.meta(Meta::RuleBacklog).unwrap_or_default();
+        let mut backlog: Option<(Vec<Bytes>, _, sweep::SavedSweep)> = disk.meta(Meta::RuleBacklog);
+        // The log lists every key that has changed since the checkpoint. A new rule must run on the others too.
+        if let Some((.., sweep)) =
+            backlog.as_mut().filter(|_| env.rules != 0 && disk.meta(Meta::Rules) != Some(env.rules))
+        {
+            sweep.next_hash = Some(disk.keys.hashes().start);
+        }
+        let (listed, [spilled, owing], sweep) = backlog.unwrap_or_default();
         let mut evaluator = RuleEvaluator {
+            digest: (env.rules != 0 || disk.meta::<u64>(Meta::Rules).is_some()).then_some(env.rules),
             rules: rules.iter().map(|&rule| (rule, (rule.inputs)())).collect(),
             listed: env.new_map(),
             queue: VecDeque::new(),

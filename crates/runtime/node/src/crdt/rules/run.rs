@@ -128,7 +128,7 @@ impl Evaluation {
         // A rule cannot be edited once there is data, so more memory is the operator's way to let a stalled one go on.
         let budget = (tuning.flow_bytes / 2).clamp(RULE_BUDGET, GREATEST_BUDGET);
         let slice = RuleSlice { from: &from, work: COST_OF_A_BYTE * tuning.chunk_bytes, budget };
-        let (derived, progress) = (rule.derive)(&env.settings[0], key, &self.facts, slice);
+        let (derived, progress) = (rule.derive)(&env.settings[env.served], key, &self.facts, slice);
         effort.bytes += self.facts.view().bytes().len() + derived.iter().map(write_bytes).sum::<usize>();
         if progress.rest.is_some() || progress.is_over_budget {
             effort.bytes += tuning.chunk_bytes;

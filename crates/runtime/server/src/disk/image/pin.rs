@@ -238,7 +238,7 @@ impl DiskState {
                 let link = |run: &Vec<Table>| run.iter().map(|table| self.link_table(table, folder)).collect();
                 let manifest = Manifest {
                     format: DISK,
-                    label: self.folder.label().clone(),
+                    label: self.folder.label(),
                     share: self.options.share.clone(),
                     run,
                     checkpoint: mark.position,

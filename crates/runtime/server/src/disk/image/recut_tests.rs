@@ -16,6 +16,7 @@ use crate::mailbox::{Mailbox, Report};
 static SCHEMA: Schema = Schema {
     name: "test",
     fingerprint: &[],
+    edition: becalm_node::Edition::NONE,
     version: 1,
     settings: &[],
     services: &[],

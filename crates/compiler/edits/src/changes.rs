@@ -1,0 +1,109 @@
+//! Says what an accepted edit means for stored data, for clients and for the workflows in flight.
+
+use becalm_ir::{Answer, Op, Program, Request, Service};
+
+use crate::Edition;
+use crate::clauses::{Bound, Topic};
+use crate::meaning::Meanings;
+use crate::repeats::same_route;
+
+/// One sentence for each change.
+pub fn changes(old: &Edition, new: &Edition) -> Vec<String> {
+    let mut all = stored(old, new);
+    for request in &new.program.requests {
+        match old.request(new.program.first_name_of_request(request)) {
+            Some(before) => all.extend(of_request((old, before), (new, request))),
+            None => all.push(format!("request `{}` is new", request.name)),
+        }
+    }
+    let gone = old.program.requests.iter().filter(|it| new.request(old.program.first_name_of_request(it)).is_none());
+    all.extend(gone.map(|request| format!("request `{}` is gone", request.name)));
+    for service in &new.program.services {
+        match old.program.services.iter().find(|it| it.name == service.name) {
+            Some(before) => all.extend(of_service((old.program, before), (new.program, service))),
+            None => all.push(format!("service `{}` is new", service.name)),
+        }
+    }
+    let added = new.program.settings.iter().filter(|it| old.program.settings.iter().all(|old| old.name != it.name));
+    all.extend(
+        added.filter(|it| it.default.is_none()).map(|it| format!("setting `{}` is new, and needs a value", it.name)),
+    );
+    all.extend(crate::expiry::shortened(old, new).into_iter().map(|error| error.title));
+    all.dedup();
+    all
+}
+
+fn stored(old: &Edition, new: &Edition) -> Vec<String> {
+    let sentences = new.clauses.iter().filter(|it| it.bound != Bound::WhileUsed).filter_map(|clause| {
+        let (subject, name) = (&clause.subject, &clause.spelt);
+        let is_known = || old.clauses.iter().any(|it| it.subject == *subject);
+        Some(match (old.clause_like(clause), &clause.topic) {
+            (Some(was), Topic::Limit) if was.value < clause.value => {
+                format!("{subject} has room for {} facts under a key, and had for {}", clause.value, was.value)
+            }
+            (Some(_), _) => return None,
+            (None, Topic::Retired) => {
+                format!("{subject} is retired: what it has stored stays on disk, where nothing reads it")
+            }
+            (None, Topic::Rule) => {
+                format!("a new rule merges into {subject}: it will also run on every key that `{name}` has now")
+            }
+            (None, Topic::Home) => format!("{subject} is new, and starts empty"),
+            (None, Topic::Place) => format!("{subject} is new"),
+            (None, Topic::LatticeField) if is_known() => format!("{subject} gains `{name}`, which starts empty"),
+            (None, Topic::OptionalField(..)) if is_known() => {
+                format!("{subject} gains `{name}?`, which is `none` in what is stored")
+            }
+            (None, Topic::Variant(..)) if is_known() => format!("{subject} gains the variant `{name}`"),
+            (None, Topic::Decider) if is_known() => format!("{subject} is sealed for the first time"),
+            (None, _) => return None,
+        })
+    });
+    let renamed = new.program.states.iter().filter_map(|state| {
+        let before = old.program.states.iter().find(|it| it.table == state.table && it.name != state.name)?;
+        Some(format!("state `{}` is now called `{}`, and keeps its data", before.name, state.name))
+    });
+    sentences.chain(renamed).collect()
+}
+
+fn of_request((old, before): (&Edition, &Request), (new, after): (&Edition, &Request)) -> Vec<String> {
+    let params = |program: &Program, request: &Request| {
+        Vec::from_iter(
+            request.params.iter().map(|&id| (program.variables[id].name.clone(), program.variables[id].ty.clone())),
+        )
+    };
+    let token = |program: &Program, request: &Request| request.bearer.map(|id| program.settings[id].name.clone());
+    let mut onces = after.flow.all_steps().into_iter().filter(|it| matches!(it.op, Op::Once { .. }));
+    let is_edited = onces.any(|once| old.workflows.get(&once.id).is_some_and(|it| *it != new.workflows[&once.id]));
+    let changes = [
+        (before.name != after.name, "has a new name, and keeps its answers"),
+        (!same_route(before, after), "has another route: clients of the old one will get 404"),
+        (token(old.program, before) != token(new.program, after), "has another token"),
+        (
+            params(old.program, before) != params(new.program, after),
+            "has other parameters: a request that does not fit them will get 400, even if it is a repeat",
+        ),
+        (is_edited, "has another workflow: those in flight finish as they began, and stored answers stay"),
+    ];
+    changes.into_iter().filter(|it| it.0).map(|(_, what)| format!("request `{}` {what}", after.name)).collect()
+}
+
+fn of_service((old, before): (&Program, &Service), (new, after): (&Program, &Service)) -> Vec<String> {
+    let kind = |program: &Program, answer: &Answer| (answer.name.clone(), program.variables[answer.body].ty.erased());
+    let tests = |program: &Program, service: &Service| {
+        let mut meanings = Meanings::new(program);
+        let test = |it: &Answer| (it.status, kind(program, it), it.condition.as_ref().map(|it| meanings.expr(it)));
+        Vec::from_iter(service.answers.iter().map(test))
+    };
+    let (known, name) = (tests(old, before), &after.name);
+    let added = tests(new, after).into_iter().filter(|it| !known.contains(it)).map(|(status, kind, _)| {
+        let effect = match known.iter().any(|it| it.1 == kind) {
+            true => "which also ends the calls in flight that get it",
+            false => "which cannot end a call in flight: for that, give it the name and type of an answer that the old version has",
+        };
+        format!("service `{name}` gains `answer {status} {}`, {effect}", kind.0)
+    });
+    let retry = (before.retry_seconds != after.retry_seconds)
+        .then(|| format!("service `{name}` has another `retry for`: calls in flight keep the old one"));
+    added.chain(retry).collect()
+}

@@ -1,0 +1,63 @@
+//! An expiry that is new or shorter deletes data, and no rollback brings that back.
+
+use becalm_ir::{Count, Duration, Program, Type};
+use becalm_syntax::Diagnostic;
+
+use crate::Edition;
+
+pub fn shortened(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
+    let before = lifetimes(old.program);
+    let sooner = lifetimes(new.program).into_iter().filter_map(|(id, what, after)| {
+        let (after, (.., before)) = (after?, before.iter().find(|it| it.0 == id)?);
+        let spelt = spell(new.program, after);
+        let is_no_shorter = |it: Duration| {
+            let (was, now) = (seconds(old.program, it), seconds(new.program, after));
+            now[0] >= was[1] || spell(old.program, it) == spelt && now[2] >= was[2]
+        };
+        let label =
+            before.map_or("they are kept for ever now".into(), |it| format!("this was {}", spell(old.program, it)));
+        (!before.is_some_and(is_no_shorter)).then(|| {
+            Diagnostic::new(format!("this will delete {what} {spelt}"), after.span, label)
+                .explain("That includes those which are stored already, and no rollback brings them back.")
+                .hint("if that is what you want, give `--accept-expiry`")
+        })
+    });
+    sooner.collect()
+}
+
+/// All that could expire: what it is known by in every version, the words for it, and how long it is kept.
+fn lifetimes(program: &Program) -> Vec<((u8, u32), String, Option<Duration>)> {
+    let mut all = Vec::new();
+    for state in &program.states {
+        let (id, name, idle) = (state.table.into(), &state.name, state.expiry.idle.as_ref().map(|it| it.after));
+        all.push(((0, id), format!("the keys of `{name}` that have been idle for"), idle));
+        all.push(((1, id), format!("the keys of `{name}` that have been sealed for"), state.expiry.sealed));
+    }
+    for request in &program.requests {
+        let what = format!("the answers of `{}` that are older than", request.name);
+        let onces = request.flow.all_steps().into_iter().filter(|it| matches!(it.op, becalm_ir::Op::Once { .. }));
+        all.extend(onces.map(|step| ((2, step.id), what.clone(), step.op.kept_for())));
+    }
+    all
+}
+
+/// The least, the most and the default.
+fn seconds(program: &Program, duration: Duration) -> [i64; 3] {
+    let counts = match duration.count {
+        Count::Literal(count) => [count; 3],
+        Count::Setting(id) => {
+            let setting = &program.settings[id];
+            let Type::Int(Some((least, most))) = setting.ty else { unreachable!("a duration's setting has a range") };
+            [least, most, setting.default.as_ref().and_then(|it| it.parse().ok()).unwrap_or(most)]
+        }
+    };
+    counts.map(|count| count * duration.unit.seconds())
+}
+
+fn spell(program: &Program, duration: Duration) -> String {
+    match duration.count {
+        Count::Literal(1) => format!("1 {}", duration.unit.name()),
+        Count::Literal(count) => format!("{count} {}s", duration.unit.name()),
+        Count::Setting(id) => format!("`{}` {}s", program.settings[id].name, duration.unit.name()),
+    }
+}

@@ -1,0 +1,107 @@
+//! Judges an edit of a program that has data. It asks two questions.
+//!
+//! 1. **Would the new version misread what is stored?** All that stored data depends on is a set of [`Clause`]s, which only
+//!    grows. Data folders keep them, so nodes ask this question too, however old the data is.
+//! 2. **Can the two versions run side by side?** A request may be tried under one and repeated under the other (`repeats`),
+//!    and each reads what the other writes (`mixing`). Only the compiler asks this, of the versions that one build carries.
+
+mod changes;
+mod clauses;
+mod expiry;
+mod meaning;
+mod mixing;
+mod refusals;
+mod repeats;
+mod shapes;
+
+use std::collections::BTreeMap;
+
+use becalm_ir::{Flow, Op, Program, Request, Step, StepId};
+use becalm_plan::Plan;
+use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
+
+pub use changes::changes;
+pub use clauses::{Bound, Clause};
+
+/// One version of a program.
+pub struct Edition<'a> {
+    pub program: &'a Program,
+    /// Sorted by subject and aspect.
+    pub clauses: Vec<Clause>,
+    /// The version of each workflow, by its `once`.
+    workflows: BTreeMap<StepId, u64>,
+}
+
+impl<'a> Edition<'a> {
+    pub fn new(plan: &Plan<'a>, workflows: BTreeMap<StepId, u64>) -> Edition<'a> {
+        Edition { program: plan.program, clauses: clauses::of(plan, &workflows), workflows }
+    }
+
+    /// Differs between versions whose rules differ. It is 0 for a program with none.
+    pub fn digest_of_rules(&self) -> u64 {
+        let rules = self.clauses.iter().filter(|it| matches!(it.topic, clauses::Topic::Rule));
+        rules.fold(0, |sum, clause| sum.wrapping_add(clause.value))
+    }
+
+    fn clause_like(&self, other: &Clause) -> Option<&Clause> {
+        self.clauses.binary_search_by(|it| it.name().cmp(&other.name())).ok().map(|index| &self.clauses[index])
+    }
+
+    fn request(&self, first_name: &str) -> Option<&'a Request> {
+        self.program.requests.iter().find(|it| self.program.first_name_of_request(it) == first_name)
+    }
+}
+
+/// How an edit goes out, and what its operator has agreed to.
+#[derive(Clone, Copy, Default)]
+pub struct Terms {
+    /// Every node stops before any starts, so nothing of the old version runs again but its workflows.
+    pub is_at_once: bool,
+    /// A request that is repeated across the edit may take effect twice, or be refused after it has taken effect.
+    pub accepts_repeats: bool,
+    /// Keys or answers may expire sooner than the old version says.
+    pub accepts_expiry: bool,
+}
+
+/// Why `new` may not follow `old`, as errors in the text of `new`. There are none if it may.
+pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
+    let mut errors = refusals::uncovered(old, new);
+    // The other tests take it that types have only grown.
+    if errors.is_empty() {
+        errors.extend(refusals::new_roles(old, new));
+        errors.extend(mixing::conflicts(old, new, terms.is_at_once));
+        errors.extend(repeats::taken_routes(old, new));
+        errors.extend(repeats::hazards(old, new).into_iter().filter(|_| !terms.accepts_repeats));
+        errors.extend(expiry::shortened(old, new).into_iter().filter(|_| !terms.accepts_expiry));
+    }
+    errors.sort_by_key(|error| error.primary.span);
+    errors.dedup();
+    errors.truncate(MAX_DIAGNOSTICS);
+    errors
+}
+
+/// A step, with the steps on the way to it. Each of those comes with the index of the arm taken, if any.
+type Visit<'a, 'v> = dyn FnMut(&'a Step, &[(&'a Step, Option<usize>)]) + 'v;
+
+/// Visits each step of a flow before those that follow it.
+fn walk<'a>(flow: &'a Flow, visit: &mut Visit<'a, '_>) {
+    fn go<'a>(flow: &'a Flow, way: &mut Vec<(&'a Step, Option<usize>)>, visit: &mut Visit<'a, '_>) {
+        let before = way.len();
+        for step in &flow.steps {
+            visit(step, way);
+            for (index, arm) in step.arms.iter().enumerate() {
+                way.push((step, Some(index)));
+                go(&arm.flow, way, visit);
+                way.pop();
+            }
+            way.push((step, None));
+        }
+        way.truncate(before);
+    }
+    go(flow, &mut Vec::new(), visit);
+}
+
+/// The `once` that has been passed on this way, if any.
+fn once_on<'a>(way: &[(&'a Step, Option<usize>)]) -> Option<&'a Step> {
+    way.iter().map(|(step, _)| *step).find(|step| matches!(step.op, Op::Once { .. }))
+}

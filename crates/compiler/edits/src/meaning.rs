@@ -1,0 +1,193 @@
+//! Digests of what expressions and steps compute from a request's parameters.
+//!
+//! They see through `let`s, and go by first names. They leave out types, so they stay the same when a record gains a `?`
+//! field, an enum a variant or a lattice a field. Data folders keep some of them, so what is computed here must never change.
+
+use std::collections::BTreeMap;
+
+use becalm_ir::{
+    BinaryOp, Clause, Expr, ExprKind, Merge, Op, PathPart, Pattern, Program, Request, Rule, Step, StepId, VarId,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::shapes::first_names;
+
+pub struct Meanings<'a> {
+    program: &'a Program,
+    variables: Vec<u64>,
+    functions: Vec<u64>,
+    /// How many loops enclose the present expression, which tells the variables of two loops over one collection apart.
+    depth: u64,
+    pub steps: BTreeMap<StepId, u64>,
+}
+
+impl<'a> Meanings<'a> {
+    pub fn new(program: &'a Program) -> Meanings<'a> {
+        let variables = vec![0; program.variables.len()];
+        let mut this = Meanings { program, variables, functions: Vec::new(), depth: 0, steps: BTreeMap::new() };
+        for function in &program.functions {
+            function.params.iter().zip(0..).for_each(|(&id, index)| this.variables[id] = node("argument", [index]));
+            let digest = this.expr(&function.body);
+            this.functions.push(digest);
+        }
+        this
+    }
+
+    /// Digests each step of a request, as it is for a client that leaves out the optional parameters which `is_absent` names.
+    pub fn request(&mut self, request: &Request, is_absent: impl Fn(VarId) -> bool) {
+        for &id in &request.params {
+            let given = node("parameter", [text(self.program.first_name_of_param(id))]);
+            self.variables[id] = if is_absent(id) { none() } else { given };
+        }
+        request.flow.all_steps().into_iter().for_each(|step| self.step(step));
+    }
+
+    pub fn rule(&mut self, rule: &Rule) -> u64 {
+        self.variables[rule.key] = text("key");
+        self.variables[rule.name] = text("watched");
+        node(self.program.first_name_of_state(rule.state), [self.merge(&rule.merge)])
+    }
+
+    fn step(&mut self, step: &Step) {
+        let program = self.program;
+        let mut on = |verb: &str, state: usize, clauses: &[Clause], own: &[VarId]| {
+            own.iter().for_each(|&id| self.variables[id] = text("own"));
+            let operands = self.within(clauses, |this| this.exprs(step.op.expressions()));
+            node(verb, [text(program.first_name_of_state(state)), operands])
+        };
+        let (digest, results) = match &step.op {
+            Op::Read { state, clauses, name, .. } => (on("read", *state, clauses, &[*name]), vec![*name]),
+            Op::Take { state, clauses, name, .. } => (on("take", *state, clauses, &[]), vec![*name]),
+            Op::Seal { state, name, .. } => (on("seal", *state, &[], &[]), vec![*name]),
+            Op::Fold { state, before, after, .. } => (on("fold", *state, &[], &[*before]), vec![*before, *after]),
+            Op::Close { state, path, item, name, .. } => {
+                (node("", [on("close", *state, &[], &[*item]), self.path(path)]), vec![*name])
+            }
+            Op::Let { name, value } => {
+                self.variables[*name] = self.expr(value);
+                (self.variables[*name], vec![])
+            }
+            Op::Narrow { pattern, value } => {
+                let value = self.expr(value);
+                (self.pattern(pattern, value), vec![])
+            }
+            Op::Merge(merge) => (self.merge(merge), vec![]),
+            Op::Once { identity, key, .. } => (node("once", [self.expr(&key.value), self.exprs(identity)]), vec![]),
+            Op::Call { service, args, name } => {
+                (node(&program.services[*service].name, [self.exprs(args)]), vec![*name])
+            }
+            Op::If { condition } => (node("if", [self.expr(condition)]), vec![]),
+            Op::Commit { .. } | Op::Release { .. } => (text("settle"), vec![]),
+        };
+        let bound = results.into_iter().chain(step.arms.iter().filter_map(|arm| arm.binds));
+        bound.zip(0..).for_each(|(id, index)| self.variables[id] = node("result", [digest, index]));
+        self.steps.insert(step.id, digest);
+    }
+
+    fn merge(&mut self, Merge { value, state, key, path, identity, clauses }: &Merge) -> u64 {
+        let fact = |this: &mut Self| {
+            node("", [this.expr(&key.value), this.path(path), this.expr(value), this.exprs(identity)])
+        };
+        node("merge", [text(self.program.first_name_of_state(*state)), self.within(clauses, fact)])
+    }
+
+    fn path(&mut self, path: &[PathPart]) -> u64 {
+        let part = |part: &PathPart| match part {
+            PathPart::Field(index) => *index as u64,
+            PathPart::Entry(key) => self.expr(key),
+        };
+        node("path", path.iter().map(part))
+    }
+
+    pub fn expr(&mut self, Expr { kind, ty, span: _ }: &Expr) -> u64 {
+        match kind {
+            ExprKind::Bool(value) => node("bool", [u64::from(*value)]),
+            ExprKind::Int(value) => node("int", [*value as u64]),
+            ExprKind::Text(value) => node("text", [text(value)]),
+            ExprKind::Format(parts) => node("format", [self.exprs(parts)]),
+            ExprKind::Var(id) => self.variables[*id],
+            ExprKind::Setting(id) => node("setting", [text(&self.program.settings[*id].name)]),
+            ExprKind::Field(record, index) => {
+                node("field", [self.expr(record), text(first_names(self.program, &record.ty)[*index])])
+            }
+            ExprKind::Record(values) => {
+                let (names, ordinary) = (first_names(self.program, ty), values.len() - self.program.marked_members(ty));
+                let fields = values.iter().map(|value| self.expr(value)).enumerate();
+                let stored = fields.filter(|&(index, value)| index < ordinary || value != none());
+                node("record", stored.map(|(index, value)| node(names[index], [value])))
+            }
+            ExprKind::List(items) => node("list", [self.exprs(items)]),
+            ExprKind::Variant(index, payload) => node("variant", [*index as u64, self.exprs(payload.as_deref())]),
+            ExprKind::Not(inner) => node("not", [self.expr(inner)]),
+            ExprKind::Negate(inner) => node("negate", [self.expr(inner)]),
+            ExprKind::Binary(op, left, right) => match (self.expr(left), self.expr(right)) {
+                (left, right) if *op == BinaryOp::OrElse && left == none() => right,
+                (left, right) => node(&format!("{op:?}"), [left, right]),
+            },
+            ExprKind::If(test, then, otherwise) => node("if", [self.expr(test), self.expr(then), self.expr(otherwise)]),
+            ExprKind::Match(value, arms) => {
+                let value = self.expr(value);
+                node("match", arms.iter().flat_map(|(pattern, arm)| [self.pattern(pattern, value), self.expr(arm)]))
+            }
+            ExprKind::Let(name, value, body) => {
+                self.variables[*name] = self.expr(value);
+                self.expr(body)
+            }
+            ExprKind::Call(id, args) => node("call", [self.functions[*id], self.exprs(args)]),
+            ExprKind::Builtin(builtin, args) => node(&format!("{builtin:?}"), [self.exprs(args)]),
+            ExprKind::ListOf(item, clauses) => node("list of", [self.within(clauses, |this| this.expr(item))]),
+            ExprKind::MapOf(key, value, clauses) => {
+                node("map of", [self.within(clauses, |it| it.exprs([&**key, value]))])
+            }
+            ExprKind::TallyOf(key, value, clauses) => {
+                node("tally", [self.within(clauses, |it| it.exprs([&**key, value]))])
+            }
+        }
+    }
+
+    fn exprs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> u64 {
+        node("", exprs.into_iter().map(|expr| self.expr(expr)))
+    }
+
+    fn pattern(&mut self, pattern: &Pattern, value: u64) -> u64 {
+        let Pattern::Variant(index, name) = pattern else { return node("any", [value]) };
+        let payload = node("payload", [value, *index as u64]);
+        name.iter().for_each(|&id| self.variables[id] = payload);
+        payload
+    }
+
+    /// Digests some clauses, and then what is computed under them.
+    fn within(&mut self, clauses: &[Clause], inner: impl FnOnce(&mut Self) -> u64) -> u64 {
+        let (outer, mut digests) = (self.depth, Vec::new());
+        for clause in clauses {
+            let input = self.expr(clause.input());
+            match clause {
+                Clause::Let(name, _) => self.variables[*name] = input,
+                Clause::If(_) => digests.push(node("if", [input])),
+                Clause::Each(..) | Clause::EachEntry(..) => {
+                    for id in clause.bound() {
+                        self.depth += 1;
+                        self.variables[id] = node("item", [input, self.depth]);
+                    }
+                    digests.push(node("for", [input]));
+                }
+            }
+        }
+        digests.push(inner(self));
+        self.depth = outer;
+        node("", digests)
+    }
+}
+
+fn none() -> u64 {
+    node("variant", [0, node("", [])])
+}
+
+/// The digest of a tree, from its label and the digests of its children.
+pub fn node(label: &str, children: impl IntoIterator<Item = u64>) -> u64 {
+    xxh3_64(&Vec::from_iter([text(label)].into_iter().chain(children).flat_map(u64::to_le_bytes)))
+}
+
+pub fn text(text: &str) -> u64 {
+    xxh3_64(text.as_bytes())
+}

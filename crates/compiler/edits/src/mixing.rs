@@ -1,0 +1,129 @@
+//! No version may write what another that is live can neither read nor safely skip. What breaks that rule takes two edits:
+//! the first declares the thing and handles it, and the second makes it.
+
+use becalm_ir::{Expr, ExprKind, Merge, Op, Program, Span, StateId, StateKind, Type};
+use becalm_syntax::Diagnostic;
+
+use crate::clauses::{Topic, subject_of_state};
+use crate::{Edition, once_on, walk};
+
+const LIVE: &str =
+    "The old version runs beside the new one during a rollout, after a rollback, and until its workflows have ended.";
+
+pub fn conflicts(old: &Edition, new: &Edition, is_at_once: bool) -> Vec<Diagnostic> {
+    let (live, mut errors) = (live_steps(old, new, is_at_once), changed_secrets(old, new));
+    let uses = |subject: &str, test: fn(&Op) -> bool| {
+        live.iter().any(|op| test(op) && state_of(op).is_some_and(|it| subject_of_state(old.program, it) == subject))
+    };
+    // A rule is given the key as well as the value.
+    let watches = |subject: &str| {
+        let role = |state: StateId| format!("role `{}`", old.program.roles[old.program.states[state].role].name);
+        let mut watched = old.program.rules.iter().map(|rule| rule.state).filter(|_| !is_at_once);
+        watched.any(|state| subject_of_state(old.program, state) == subject || role(state) == subject)
+    };
+    // Nothing decodes what is under a field that it does not know.
+    let knows_place = |clause: &crate::Clause| {
+        let first = clause.aspect.split_once(" of ").map(|(_, place)| format!("variant 1 of {place}"));
+        old.clauses.iter().any(|it| it.subject == clause.subject && Some(&it.aspect) == first.as_ref())
+    };
+    for clause in new.clauses.iter().filter(|it| old.clause_like(it).is_none() || matches!(it.topic, Topic::Decider)) {
+        let (subject, name) = (&clause.subject, clause.spelt.trim_end_matches("(…)"));
+        errors.extend(match &clause.topic {
+            &Topic::Variant(id, index) if knows_place(clause) && (uses(subject, |op| !matches!(op, Op::Merge(_))) || watches(subject)) => {
+                let makes = |expr: &Expr| expr.ty == Type::Enum(id) && matches!(expr.kind, ExprKind::Variant(it, _) if it == index);
+                let source = source_of(new.program, &Type::Enum(id), makes).filter(|_| index < new.program.variants_in_use(id).len());
+                source.map(|source| {
+                    Diagnostic::new(format!("the old version could not read `{name}` in {subject}"), clause.span, "this is new")
+                        .also(source, "and this can bring it about")
+                        .explain(LIVE)
+                        .hint(format!("take two edits: first declare it as `later {name}`, and roll that out; then take `later` away, and use it"))
+                })
+            }
+            Topic::OptionalField(ty, index) if uses(subject, |op| matches!(op, Op::Fold { .. })) => {
+                let is_kept = |value: &Expr| match &value.kind {
+                    ExprKind::Field(record, field) => record.ty == *ty && field == index,
+                    kind => matches!(kind, ExprKind::Variant(0, None)),
+                };
+                let makes = |it: &Expr| it.ty == *ty && matches!(&it.kind, ExprKind::Record(values) if !is_kept(&values[*index]));
+                source_of(new.program, ty, makes).map(|source| {
+                    Diagnostic::new(format!("a fold of the old version would drop `{name}` from {subject}"), clause.span, "this is new")
+                        .also(source, "and this can give it a value")
+                        .explain(LIVE)
+                        .hint("take two edits: first declare the field but leave it out of every record, and roll that out; then use it")
+                })
+            }
+            Topic::Decider if uses(subject, |_| true) && !can_be_sealed(old.program, subject) => Some(
+                Diagnostic::new(format!("the old version does not expect {subject} to be sealed"), clause.span, "this seals it")
+                    .explain(LIVE)
+                    .hint("take two edits: first add `sealed with` and the `sealed` arms, and roll that out; then add the `seal`"),
+            ),
+            _ => None,
+        });
+    }
+    errors
+}
+
+/// The steps that may yet run as the old version has them. A workflow whose version is unchanged runs on the new code.
+fn live_steps<'a>(old: &Edition<'a>, new: &Edition, is_at_once: bool) -> Vec<&'a Op> {
+    let mut live = Vec::new();
+    for request in &old.program.requests {
+        walk(&request.flow, &mut |step, way| {
+            let is_outdated =
+                once_on(way).is_some_and(|once| new.workflows.get(&once.id) != old.workflows.get(&once.id));
+            live.extend((!is_at_once || is_outdated).then_some(&step.op));
+        });
+    }
+    live
+}
+
+fn state_of(op: &Op) -> Option<StateId> {
+    let (Op::Merge(Merge { state, .. })
+    | Op::Read { state, .. }
+    | Op::Close { state, .. }
+    | Op::Seal { state, .. }
+    | Op::Fold { state, .. }) = op
+    else {
+        return None;
+    };
+    Some(*state)
+}
+
+fn can_be_sealed(program: &Program, subject: &str) -> bool {
+    let has_note = |id: StateId| matches!(program.states[id].kind, StateKind::Lattice { seal_note: Some(_), .. });
+    (0..program.states.len()).any(|id| has_note(id) && subject_of_state(program, id) == subject)
+}
+
+/// Where the program `makes` a certain value of a type, or takes any value of that type from outside.
+fn source_of(program: &Program, ty: &Type, makes: impl Fn(&Expr) -> bool) -> Option<Span> {
+    let initials = program
+        .states
+        .iter()
+        .filter_map(|it| if let StateKind::Ordered { initial, .. } = &it.kind { Some(initial) } else { None });
+    let all = (program.requests.iter().flat_map(|it| becalm_ir::expressions(&it.flow.steps, &it.flow.end)))
+        .chain(program.rules.iter().flat_map(|rule| rule.merge.expressions()))
+        .chain(program.functions.iter().map(|function| &function.body))
+        .chain(initials);
+    let answers = program.services.iter().flat_map(|it| &it.answers).map(|answer| answer.body);
+    let outside = program
+        .requests
+        .iter()
+        .flat_map(|it| it.params.iter().copied())
+        .chain(answers)
+        .map(|id| &program.variables[id]);
+    let given = outside.filter(|it| program.any_part(&it.ty, &mut |part| part.erased() == *ty)).map(|it| it.span);
+    all.flat_map(Expr::subexpressions).filter(|it| makes(it)).map(|it| it.span).chain(given).next()
+}
+
+/// A workflow is pinned to an account of its service's secret, which a node looks for in one setting.
+fn changed_secrets(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
+    let changed = new.program.services.iter().filter_map(|service| {
+        let before = old.program.services.iter().find(|it| it.name == service.name)?.bearer.map(|id| &old.program.settings[id].name);
+        (before != service.bearer.map(|id| &new.program.settings[id].name)).then(|| {
+            let label = before.map_or("it had none".into(), |name| format!("it had `bearer {name}`"));
+            Diagnostic::new(format!("the service `{}` has another secret", service.name), service.span, label)
+                .explain("Calls in flight must go on under the account that they began with.")
+                .hint("give the service a new name too, with no `was`; to change only the key, change the setting's value")
+        })
+    });
+    changed.collect()
+}

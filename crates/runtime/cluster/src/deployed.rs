@@ -1,0 +1,16 @@
+//! What a node answers to `GET /program`.
+
+use becalm_node::Version;
+use serde::{Deserialize, Serialize};
+
+use crate::Clauses;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deployed {
+    pub name: String,
+    /// The versions in the node's build, the newest first. `GET /program/VERSION` gives the text of each.
+    pub carries: Vec<Version>,
+    pub serves: Version,
+    /// Those of the node's data folder, if it has one.
+    pub clauses: Clauses,
+}

@@ -1,0 +1,56 @@
+//! Replicas that restart with a new rule, or with a higher limit.
+
+use becalm_node::{Edition, Program, SECOND, Schema, Table, TableKind};
+
+use crate::cluster::{Cluster, GATE, SETS};
+use crate::deltas::WATCHED_SETS;
+use crate::program::{GATEWAY, ROLES, SCHEMA};
+use crate::rule_sweeps::{KEYS, TARGET, always_checkpointed, consequences, derive, two_shards};
+
+static UNWATCHED: Program = Program { part: ROLES[0].part, ..WATCHED_SETS };
+static WATCHED: Program = Program {
+    schema: &Schema { edition: Edition { rules: 1, ..Edition::NONE }, ..*WATCHED_SETS.schema },
+    ..WATCHED_SETS
+};
+
+#[test]
+fn a_rule_runs_on_the_keys_that_were_checkpointed_while_it_was_not_served() {
+    let mut cluster = two_shards(always_checkpointed);
+    let restart = |cluster: &mut Cluster, program| {
+        cluster.edited_sets = Some(program);
+        [SETS, TARGET].concat().into_iter().for_each(|node| cluster.start(node));
+        cluster.wait(10 * SECOND);
+    };
+    restart(&mut cluster, &WATCHED);
+    restart(&mut cluster, &UNWATCHED);
+    derive(&mut cluster, 0);
+    cluster.quiesce();
+    assert_eq!(consequences(&mut cluster), 0);
+    restart(&mut cluster, &WATCHED);
+    assert_eq!(consequences(&mut cluster), KEYS);
+}
+
+static ROOMY: Schema =
+    Schema { tables: &[Table { kind: TableKind::Lattice { limit: Some(5) }, ..SCHEMA.tables[0] }], ..SCHEMA };
+static ROOMY_SETS: Program = Program { schema: &ROOMY, ..ROLES[0] };
+static ROOMY_GATEWAY: Program = Program { schema: &ROOMY, ..GATEWAY };
+
+#[test]
+fn a_late_copy_of_a_merge_that_was_told_full_is_refused_under_a_raised_limit() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask("add k a,b,c"), "Done");
+    cluster.disconnect(&[GATE], &SETS);
+    let add = cluster.send_checked("add k z");
+    cluster.wait(SECOND / 100);
+    let copies = std::mem::take(&mut cluster.lost);
+    cluster.cut_links.clear();
+    assert!(!copies.is_empty() && cluster.answer(add) == "Full");
+
+    cluster.edited_sets = Some(&ROOMY_SETS);
+    SETS.into_iter().for_each(|node| cluster.start(node));
+    cluster.quiesce();
+    cluster.deliver_again(copies);
+    cluster.edited_gateway = Some(&ROOMY_GATEWAY);
+    cluster.start(GATE);
+    assert_eq!([cluster.ask("add k d"), cluster.ask("read k")], ["Done", "open abcd"]);
+}

@@ -1,0 +1,34 @@
+//! Tells an operator which versions of the program a node has, and gives their texts.
+
+use becalm_cluster::Deployed;
+use becalm_node::Schema;
+
+use crate::disk::Disk;
+use crate::http::Response;
+use crate::setup::NodeSetup;
+
+pub struct Versions {
+    schemas: Vec<&'static Schema>,
+    served: usize,
+}
+
+impl Versions {
+    pub fn of(setup: &NodeSetup) -> Versions {
+        Versions { schemas: setup.program.versions().map(|it| it.schema).collect(), served: setup.served }
+    }
+
+    /// `rest` is what follows `/program` in the request's target.
+    pub fn answer(&self, rest: &str, disk: Option<&Disk>) -> Response<'static> {
+        let body = match self.schemas.iter().find(|it| rest == format!("/{:016x}", it.version)) {
+            Some(schema) => serde_json::to_vec(schema.edition.source),
+            None if rest.is_empty() => serde_json::to_vec(&Deployed {
+                name: self.schemas[0].name.into(),
+                carries: self.schemas.iter().map(|it| it.version).collect(),
+                serves: self.schemas[self.served].version,
+                clauses: disk.map(|disk| disk.clauses().0).unwrap_or_default(),
+            }),
+            None => return Response::problem(404, "not_found", "This node's build has no such version."),
+        };
+        Response::json(200, body.expect("plain data"))
+    }
+}

@@ -1,0 +1,24 @@
+//! `becalm rollback`: serves the version from before the last `becalm upgrade` again. The new binaries stay, since they
+//! finish the workflows that the new version has begun, and know what it has stored.
+
+use anyhow::{Context, Result};
+use becalm_operate::admin::{Admin, TIMEOUT};
+
+pub use crate::rollout::Args;
+use crate::rollout::Running;
+
+pub fn run(rollout: Args) -> Result<()> {
+    let cluster = rollout.cluster.load()?;
+    let admin = Admin::new(&cluster, TIMEOUT)?;
+    let running = Running::ask(&admin, &cluster)?;
+    // An upgrade may have been interrupted. The latest build carries the newest version of every other.
+    let builds = || running.nodes.iter().map(|(_, it)| &it.carries);
+    let latest = builds().max_by_key(|build| builds().filter(|other| build.contains(&other[0])).count());
+    let latest = latest.expect("some node has answered");
+    let previous = *latest.get(1).context("the nodes' build carries no earlier version")?;
+    let bin = rollout.build(&latest.iter().map(|&it| running.load(it)).collect::<Result<Vec<_>>>()?)?;
+    println!("Having every node serve version {previous:016x}");
+    rollout.pass(&admin, &bin, latest[0], previous)?;
+    println!("Every node serves version {previous:016x}.");
+    Ok(())
+}

@@ -1,0 +1,118 @@
+//! `becalm upgrade`: rolls an edited program out in two passes. The first gives every node the new version, and the second
+//! has every node serve it.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use becalm_cluster::Cluster;
+use becalm_edits::Terms;
+use becalm_operate::admin::{Admin, TIMEOUT};
+
+use crate::load::{Loaded, load};
+use crate::rollout::{self, Running, version_of};
+use crate::versions::{self, BYGONE, REMEMBERED};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    #[command(flatten)]
+    rollout: rollout::Args,
+    /// The edited program: a .calm file, or a folder with exactly one
+    path: PathBuf,
+    #[command(flatten)]
+    consent: versions::Consent,
+}
+
+pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
+    let (cluster, edited) = (rollout.cluster.load()?, load(&path)?);
+    let admin = Admin::new(&cluster, TIMEOUT)?;
+    let (running, new) = (Running::ask(&admin, &cluster)?, version_of(&edited));
+    let old = match Vec::from_iter(running.served().into_iter().filter(|&it| it != new))[..] {
+        [] => None,
+        [old] => Some(old),
+        _ => bail!("the nodes serve several other versions: finish that upgrade first, or run `becalm rollback`"),
+    };
+    let begun = running.nodes.iter().find(|(_, it)| it.carries[0] == new);
+    let versions = match (begun, old) {
+        (Some((_, deployed)), _) => deployed.carries.iter().map(|&it| running.load(it)).collect::<Result<_>>()?,
+        (None, Some(old)) => plan(&running, edited, old, consent.terms())?,
+        (None, None) => {
+            println!("The nodes serve version {new:016x} already.");
+            return Ok(());
+        }
+    };
+    check_settings(&cluster, &versions)?;
+    let bin = rollout.build(&versions)?;
+    if let Some(old) = old.filter(|_| !running.served().contains(&new)) {
+        println!("Giving every node version {new:016x}, while {old:016x} is served");
+        rollout.pass(&admin, &bin, new, old)?;
+    }
+    println!("Having every node serve version {new:016x}");
+    rollout.pass(&admin, &bin, new, new)?;
+    println!("Every node serves version {new:016x}.");
+    Ok(())
+}
+
+/// Judges the edit, and gives the versions to build: the edited one, the `old` one that is served, and earlier ones.
+fn plan(running: &Running, edited: Loaded, old: u64, terms: Terms) -> Result<Vec<Loaded>> {
+    let served = running.load(old)?;
+    versions::allow_edit(&served, &edited, terms)?;
+    let changes = becalm_edits::changes(&served.to_emit().edition(), &edited.to_emit().edition());
+    let (mut in_flight, mut versions) = (workflows_in_flight(running.admin)?, vec![edited, served]);
+    let workflows =
+        |it: &Loaded| Vec::from_iter(becalm_emit::workflow_versions(&it.program).into_iter().map(|it| it.1));
+    versions.iter().flat_map(workflows).for_each(|it| _ = in_flight.remove(&it));
+    let mut seen = BTreeSet::from_iter(versions.iter().map(version_of));
+    for &version in running.nodes.iter().flat_map(|(_, it)| &it.carries).filter(|&&it| seen.insert(it)) {
+        let earlier = running.load(version)?;
+        let is_needed = workflows(&earlier).iter().filter(|it| in_flight.remove(it)).count() > 0;
+        let clauses = versions::clauses(&earlier);
+        // What a version has declared stays, even if it has been rolled back.
+        if is_needed || running.nodes.iter().any(|(_, it)| it.clauses.clone().without_values() == clauses) {
+            versions::allow_edit(&earlier, &versions[0], BYGONE)?;
+        }
+        if is_needed || versions.len() <= REMEMBERED && versions::refusals(&earlier, &versions[0], BYGONE).is_empty() {
+            versions.push(earlier);
+        }
+    }
+    let own = versions::clauses(&versions[0]);
+    for (node, stored) in running.nodes.iter().map(|(node, it)| (node, it.clauses.clone().without_values())) {
+        ensure!(
+            own.covers(&stored),
+            "this program cannot run on the data of `{}`: {}",
+            node.name,
+            own.differences(&stored)
+        );
+    }
+    changes.iter().for_each(|change| println!("- {change}"));
+    Ok(versions)
+}
+
+fn workflows_in_flight(admin: &Admin) -> Result<BTreeSet<u64>> {
+    let (leaders, mut versions) = (admin.leaders(), BTreeSet::new());
+    if let Some(node) = leaders.leaderless.first() {
+        bail!("a group of `{}` has no leader, so its workflows cannot be listed: see `becalm status`", node.name);
+    }
+    for (leader, groups) in &leaders.nodes {
+        let workflows = admin.workflows(leader, groups).context("nothing was changed")?;
+        versions.extend(workflows.values().map(|it| it.version));
+    }
+    Ok(versions)
+}
+
+/// A node would refuse to start for either of these reasons, half way through the rollout.
+fn check_settings(cluster: &Cluster, versions: &[Loaded]) -> Result<()> {
+    for setting in versions[0].program.settings.iter().filter(|it| it.default.is_none()) {
+        ensure!(
+            cluster.settings.contains_key(&setting.name),
+            "add the setting `{}` to the cluster file first",
+            setting.name
+        );
+    }
+    for name in cluster.settings.keys() {
+        let is_declared = versions.iter().flat_map(|it| &it.program.settings).any(|it| it.name == *name);
+        ensure!(is_declared, "take the setting `{name}` out of the cluster file first: no version has it any more");
+    }
+    Ok(())
+}

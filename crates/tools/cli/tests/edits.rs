@@ -1,0 +1,186 @@
+//! Which edits a program with data may have, and what the author is told to write instead of the others.
+
+use becalm_edits::Terms;
+use becalm_emit::{Passes, Source};
+
+const PROGRAM: &str = r#"
+setting key: Secret
+setting other_key: Secret
+setting quorum: Int = 10
+enum Mood { glad, sad }
+enum Speed { slow, fast }
+type Entry = { id: Int, mood: Mood }
+type Tab = { total: Int }
+role Desk by id: Text(1..64), replicas 3
+role Wall by wall: Text, replicas 3
+state entries at Wall: { all: Set<Entry>, best: Max<{ score: Int, by: { name: Text } }> } limit 100 ordered "first come"
+state fans at Wall: Set<Int>
+state popular at Wall: Flag
+state visits at Wall: Counter
+state tabs at Desk: Ordered<Tab> = { total: 0 }
+service charge(cents: Int) = POST "http://bank/charge" { bearer key json { cents } retry for 23 hours answer 200 paid: {} }
+request post(wall: Text, id: Int(1..9)) = POST "/walls/{wall}"
+post |> merge { id, mood: glad } into entries[wall].all else full => error 413 "full" "Full." |> reply {}
+request show(wall: Text) = GET "/walls/{wall}"
+show |> read entries[wall] as seen |> read fans[wall] as all |> reply so far seen.all
+request visit(wall: Text, id: Int) = POST "/visits/{wall}"
+visit |> merge 1 into visits[wall] by id |> reply {}
+request pay(id: Text, attempt: Int, cents: Int, speed: Speed) = POST "/pay/{id}"
+pay
+  |> if cents < 0 => error 400 "negative" "No."
+  |> once attempt at Desk[id] ordered "the first counts"
+  |> fold tabs[id] from before to after = { total: cents } ordered "the last counts"
+  |> call charge(cents) as receipt
+  |> reply speed
+watch fans[wall] as votes |> merge count(votes) >= quorum into popular[wall]
+"#;
+
+/// The edit replaces every `old` with `new`. Several edits are separated by `;;`.
+fn edited(text: &str, (old, new): (&str, &str)) -> String {
+    old.split(";;").zip(new.split(";;")).fold(text.to_owned(), |text, (old, new)| {
+        assert!(text.contains(old), "there is no `{old}`");
+        text.replace(old, new)
+    })
+}
+
+/// Each refusal's title, the text that it points at, and its hint.
+fn refusals(before: &str, after: &str, terms: Terms) -> String {
+    let [old, new] = [before, after].map(|text| {
+        let program = becalm_resolve::resolve(text).unwrap_or_else(|errors| panic!("{errors:?} in\n{text}"));
+        (becalm_check::check(&program).unwrap_or_else(|errors| panic!("{errors:?} in\n{text}")), program)
+    });
+    let [old, new] = [&old, &new]
+        .map(|(checked, program)| Source { name: "p", text: "", program, checked, passes: Passes::ALL }.edition());
+    let errors = becalm_edits::refusals(&old, &new, terms).into_iter();
+    errors
+        .map(|it| {
+            format!("{} <{}> {}\n", it.title, &after[it.primary.span.start..it.primary.span.end], it.hint.unwrap())
+        })
+        .collect()
+}
+
+#[test]
+fn ordinary_edits_are_accepted() {
+    for edit in [
+        ("watch", "request ping() = GET \"/ping\"\nping |> reply {}\nwatch"),
+        ("state fans", "state more at Desk: Bounded\nstate fans"),
+        ("state fans at Wall: Set<Int>\n;;state tabs", ";;state fans at Wall: Set<Int>\nstate tabs"),
+        ("1..64;;1..9;;limit 100", "1..80;;1..99;;limit 200"),
+        ("mood: Mood }", "mood: Mood, note?: Text }"),
+        ("mood: Mood };;1..9));;mood: glad", "mood: Mood, note?: Text };;1..9), note: Option<Text>);;mood: glad, note"),
+        ("name: Text } }> }", "name: Text }, at?: Int }>, pinned: Flag }"),
+        ("mood: Mood;;mood: glad", "feeling was mood: Mood;;feeling: glad"),
+        ("glad;;{ happy", "happy;;{ happy was glad"),
+        ("Mood;;Entry", "Feeling;;Post"),
+        ("sad }", "sad, angry }"),
+        ("fast }", "fast, urgent }"),
+        ("fans;;state likers", "likers;;state likers was fans"),
+        ("Desk;;role Till", "Till;;role Till was Desk"),
+        ("service charge;;call charge", "service bill was charge;;call bill"),
+        ("request pay;;\npay\n", "request buy was pay;;\nbuy\n"),
+        ("attempt: Int;;once attempt", "round was attempt: Int;;once round"),
+        ("\"/pay/{id}\"", "\"/v2/pay/{id}\" bearer other_key"),
+        ("23 hours;;paid: {}", "20 hours;;paid: {} answer 201 paid: {}"),
+        ("  |> call", "  |> if cents == 0 => reply 0 |> merge cents into fans[id] |> call"),
+        ("  |> if cents < 0 => error 400 \"negative\" \"No.\"\n", ""),
+        ("id: Int) =;;merge 1 into", "id: Int, weight: Option<Int>) =;;merge weight ?? 1 into"),
+        ("watch", "watch fans[wall] as votes |> merge 7 in votes into popular[wall]\nwatch"),
+        ("popular;;quorum into;;watch", "famous;;quorum + 1 - 1 into;;retired state popular\n//"),
+    ] {
+        assert_eq!(refusals(PROGRAM, &edited(PROGRAM, edit), Terms::default()), "", "{edit:?}");
+    }
+}
+
+#[test]
+fn an_edit_that_would_misread_data_or_repeat_an_effect_is_refused_at_its_place_with_what_to_write() {
+    for (old, new, said) in [
+        (
+            "mood: Mood };;mood: glad",
+            "mood: Mood, note: Option<Text> };;mood: glad, note: none",
+            "<note: Option<Text>> write `note?: T`",
+        ),
+        ("mood: Mood;;mood: glad", "feeling: Mood;;feeling: glad", "write `feeling was mood"),
+        ("id: Int, mood: Mood", "mood: Mood, id: Int", "put them back: id, mood"),
+        ("score: Int", "score: Text", "the type of `entries.best.score` has changed <score: Text>"),
+        ("name: Text }", "name: Text, age?: Int }", "<age?: Int> put it back"),
+        ("{ all: Set", "{ pinned: Flag, all: Set", "put new ones last"),
+        ("glad, sad", "sad, glad", "variant 1 of `entries.all.mood` has changed"),
+        ("glad, sad", "glad", "put `sad` back"),
+        ("slow, fast", "fast, slow", "variant 1 of `Speed` has changed"),
+        ("sad };;mood: glad", "sad, angry };;mood: angry", "`later angry`"),
+        ("limit 100", "limit 99", "write `limit 100` or more"),
+        ("visits", "views", "`was visits`"),
+        ("{ total: 0 }", "{ total: 1 }", "another initial value <{ total: 1 }>"),
+        ("total: Int;;total: cents", "total: Int, tip?: Int;;total: cents, tip: some(1)", "would drop `tip`"),
+        ("Text, replicas 3", "Text, replicas 5", "another number of replicas"),
+        ("state fans at Wall", "state fans at Desk", "is at another role"),
+        ("state fans", "state left at Wall: Bounded\nstate fans", "has no Raft groups <state left at Wall: Bounded>"),
+        ("state entries", "role Guest by guest: Text, replicas 3\nstate entries", "role `Guest` is new"),
+        ("role Desk", "role Guest by guest: Text, replicas 3\nrole Desk", "has moved among the roles"),
+        ("once attempt", "once cents", "has another key or identity"),
+        ("attempt: Int", "attempt: Text", "(identity 1)` has changed"),
+        ("request pay;;\npay\n", "request buy;;\nbuy\n", "`was pay`"),
+        (
+            "request pay;;\npay\n",
+            "retired request pay\nrequest buy;;\nbuy\n",
+            "this route was that of the request `pay`",
+        ),
+        ("cents < 0", "cents < 1", "could go another way than its first try <if cents < 1"),
+        ("merge 1 into", "merge 2 into", "could be counted twice <merge 2 into"),
+        ("mood: glad", "mood: sad", "could leave a second element"),
+        ("mood: Mood };;mood: glad", "mood: Mood, note?: Text };;mood: glad, note: some(\"x\")", "a second element"),
+        ("  |> call", "  |> call charge(1) as fee |> call", "declare a second service"),
+        ("bearer key", "bearer other_key", "has another secret"),
+        (">= quorum", "> quorum", "write `retired state popular`"),
+        ("Int = 10", "Int = 3", "has another default"),
+        (
+            "Desk[id] ordered",
+            "Desk[id] for 90 days ordered",
+            "will delete the answers of `pay` that are older than 90 days",
+        ),
+    ] {
+        let refusals = refusals(PROGRAM, &edited(PROGRAM, (old, new)), Terms::default());
+        assert!(refusals.contains(said), "`{old}` to `{new}`: {refusals}");
+    }
+}
+
+#[test]
+fn what_an_old_version_cannot_read_goes_out_in_two_edits() {
+    for (first, second) in [
+        (("sad }", "sad, later angry }"), ("later angry;;\nwatch", "angry;;\nfn cross() -> Mood = angry\nwatch")),
+        (("total: Int", "total: Int, tip?: Int"), ("total: cents", "total: cents, tip: some(1)")),
+    ] {
+        let declared = edited(PROGRAM, first);
+        let used = edited(&declared, second);
+        assert_eq!(refusals(PROGRAM, &declared, Terms::default()) + &refusals(&declared, &used, Terms::default()), "");
+        assert!(refusals(PROGRAM, &used, Terms::default()).contains("take two edits"));
+    }
+}
+
+#[test]
+fn an_operator_can_accept_repeats_and_expiry_but_no_misreading() {
+    let terms = Terms { accepts_repeats: true, accepts_expiry: true, is_at_once: true };
+    let accepted = edited(PROGRAM, ("merge 1 into;;Desk[id] ordered", "merge 2 into;;Desk[id] for 90 days ordered"));
+    assert_eq!(refusals(PROGRAM, &accepted, terms), "");
+    assert_ne!(refusals(PROGRAM, &edited(PROGRAM, ("once attempt", "once cents")), terms), "");
+}
+
+#[test]
+fn the_words_for_edits_are_formatted_and_their_misuse_is_rejected() {
+    let text = "type A = { a was b: Int, c? was d: Text }\nenum E { x was y(Int), later z }\nretired state s\n";
+    assert_eq!(becalm_syntax::format(&text.replace('?', " ?")).unwrap(), text);
+    for (text, said) in [
+        ("type A = { a?: Int, b: Int }", "comes after the other fields"),
+        ("type A = { a?: Int }", "needs an ordinary field"),
+        ("type A = { a: Int, b?: Int } type B = { a: Int, b: Option<Int> }", "declared in two ways"),
+        ("type A = { a was b: Int, b: Int }", "has been used for another field"),
+        ("role R by k: { a: Int, b?: Int }, replicas 3", "cannot have a `?` field"),
+        ("role R by k: Int, replicas 3 state s at R: Min<{ a: Int, b?: Int }>", "cannot have a `?` field"),
+        ("role R by k: Int, replicas 3 state s at R: Flag retired state s", "has been used for another state"),
+        ("enum E { a, later b } fn f() -> E = b", "cannot be made yet"),
+        ("request r(a?: Int) = POST \"/\"", "only a field of a record"),
+    ] {
+        let errors = becalm_resolve::resolve(text).unwrap_err();
+        assert!(errors[0].title.contains(said), "{text}: {errors:?}");
+    }
+}

@@ -1,0 +1,302 @@
+//! Quillmart is edited under load with `becalm upgrade`, and taken back with `becalm rollback`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+
+use crate::client::{Client, TOKEN};
+use crate::cluster::Cluster;
+use crate::fleet::{Fleet, MACHINES, MAIL_KEY, printed};
+
+const QUILLMART: &str = include_str!("../../../../../examples/quillmart/quillmart.calm");
+
+/// A note on each line, coupons, refunds through a service that is declared before the first one, an index of each
+/// customer's orders, a rule, a higher limit, a new name, and an answer for a status that the provider was not known to give.
+const FIRST: &[(&str, &str)] = &[
+    ("qty: Int(1..999) }", "qty: Int(1..999), note?: Text(1..200) }"),
+    ("qty: Int(1..999)) =", "qty: Int(1..999), note: Option<Text(1..200)>) ="),
+    ("merge { id, sku, qty }", "merge { id, sku, qty, note }"),
+    ("removed: line.id in so_far.removed }", "removed: line.id in so_far.removed, note: line.note }"),
+    ("limit 1024", "limit 2048"),
+    ("request checkout(", "request purchase was checkout("),
+    ("sealed_cart = checkout", "sealed_cart = purchase"),
+    ("seen: Option<Set<Id>>)\n", "seen: Option<Set<Id>>, customer: Option<Id>)\n"),
+    ("  |> reply order", "  |> merge cart into orders[who] for who in customer\n  |> reply order"),
+    ("  answer 402", "  answer 404 declined: { error: { type: Text } }\n  answer 402"),
+    (
+        "// ---- Carts",
+        r#"state percent_off at Stock: Max<Int>
+           state orders at Cart: Set<Id>
+           state listed at Stock: Flag
+           watch price[sku] as latest |> each it in latest |> merge true into listed[sku]
+           request is_listed(sku: Id) = GET "/listed/{sku}"
+           is_listed |> read listed[sku] as it |> reply so far it
+           request set_coupon(code: Id, percent: Int(1..90)) = PUT "/coupons/{code}" bearer admin_token
+           set_coupon |> merge percent into percent_off[code] |> reply {}
+           request history(customer: Id) = GET "/customers/{customer}"
+           history |> read orders[customer] as carts |> reply so far carts
+           service give_back(charge: Text) = POST "{payments_url}/v1/refunds" {
+             bearer payments_key form { charge } retry for 23 hours answer 200 done: { id: Text }
+           }
+           request refund(cart: Id, charge: Text) = POST "/carts/{cart}/refunds" bearer admin_token
+           refund |> once charge at Checkout[cart] |> call give_back(charge) as done |> reply done"#,
+    ),
+];
+
+/// Checkout takes a coupon.
+const SECOND: &[(&str, &str)] = &[
+    ("customer: Option<Id>)\n", "customer: Option<Id>, coupon: Option<Id>)\n"),
+    (
+        "  |> let total_cents = sum(",
+        "  |> read percent_off[coupon ?? cart] as off ordered \"a new coupon may be missed\"\n  |> let total_cents = (100 - (off ?? 0)) * sum(",
+    ),
+    ("for cents in line.price_cents])", "for cents in line.price_cents]) / 100"),
+];
+
+fn edited(text: &str, edits: &[(&str, &str)]) -> String {
+    edits.iter().fold(text.to_owned(), |text, (old, new)| {
+        assert!(text.contains(old), "there is no `{old}`");
+        text.replacen(old, new, 1)
+    })
+}
+
+/// The bodies that were sent under each idempotency key.
+type Ledger = Arc<Mutex<BTreeMap<String, BTreeSet<String>>>>;
+
+fn provider() -> (String, Ledger) {
+    let (listener, ledger) = (TcpListener::bind("127.0.0.1:0").unwrap(), Ledger::default());
+    let (url, shared) = (format!("http://{}", listener.local_addr().unwrap()), ledger.clone());
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|stream| _ = respond(&stream, &shared)));
+    (url, ledger)
+}
+
+fn respond(mut stream: &TcpStream, ledger: &Ledger) -> Option<()> {
+    stream.set_read_timeout(Some(Duration::from_secs(1))).ok()?;
+    let mut reader = BufReader::new(stream);
+    let head: Vec<_> = reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
+    let header = |name: &str| head.iter().find_map(|line| line.strip_prefix(name));
+    let mut body = vec![0; header("content-length: ")?.parse().ok()?];
+    reader.read_exact(&mut body).ok()?;
+    let (key, body) = (header("idempotency-key: ")?, String::from_utf8(body).ok()?);
+    let (status, answer) = match () {
+        () if header("authorization: ") != Some(&format!("Bearer {MAIL_KEY}")) => (401, json!({})),
+        () if body.contains("pm_unknown") => (404, json!({"error": {"type": "missing"}})),
+        () => {
+            ledger.lock().unwrap().entry(key.into()).or_default().insert(body);
+            (200, json!({"id": key, "status": "succeeded"}))
+        }
+    };
+    let answer = answer.to_string();
+    write!(stream, "HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{answer}", answer.len()).ok()
+}
+
+/// Sends a request to every gateway, and again until some answer is definite. All definite answers must be the same.
+fn everywhere(fleet: &Fleet, request: &str) -> Value {
+    let began = Instant::now();
+    loop {
+        let answers = MACHINES.map(|machine| fleet.client(machine).attempt(request));
+        let definite = Vec::from_iter(answers.iter().filter(|(status, _)| !matches!(status, 503 | 504)));
+        if let Some((_, body)) = definite.first() {
+            assert!(definite.iter().all(|it| it.0 == 200 && it.1 == *body), "{request}: {answers:?}");
+            return body.clone();
+        }
+        assert!(began.elapsed() < Duration::from_secs(60), "{request}: {answers:?}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Buys one cart after another, and gives each with its order. It tries a line with a note whether or not that is served.
+fn shop(fleet: &Fleet, shopper: usize, is_over: &AtomicBool) -> Vec<(String, Value)> {
+    let buy = |number: usize| {
+        let cart = format!("c{shopper}-{number}");
+        everywhere(fleet, &format!(r#"POST /carts/{cart}/lines {{"id": "a", "sku": "pen", "qty": 1}}"#));
+        let noted = format!(r#"POST /carts/{cart}/lines {{"id": "b", "sku": "pen", "qty": 1, "note": "gift"}}"#);
+        let statuses = MACHINES.map(|machine| fleet.client(machine).attempt(&noted).0);
+        assert!(statuses.iter().all(|it| [200, 503, 504].contains(it)), "{statuses:?}");
+        let checkout = |id: usize| format!(r#"POST /carts/{cart}/checkouts {{"id": "k{id}", "payment_method": "pm"}}"#);
+        let order = (0..20).map(|id| everywhere(fleet, &checkout(id))).find(|it| it["status"] == "confirmed").unwrap();
+        let lines = order["lines"].as_array().unwrap().len();
+        assert!(
+            if lines == 2 { statuses != [503; 3] } else { lines == 1 && !statuses.contains(&200) },
+            "{statuses:?} {order}"
+        );
+        (cart, order)
+    };
+    (0..).take_while(|_| !is_over.load(Ordering::Relaxed)).map(buy).collect()
+}
+
+/// Runs `upgrade` or `rollback`. Each restart runs `first`, and then stops and starts the machine's nodes.
+fn roll(fleet: &Fleet, words: &str, first: &str) -> (bool, String) {
+    let becalm = env!("CARGO_BIN_EXE_becalm");
+    let restart = format!(
+        r#"m=m${{BECALM_ADDRESS##*.}}; {first}
+        "{becalm}" stop --dir $m && "{becalm}" start "$BECALM_CLUSTER" --machine $BECALM_MACHINE --bin "$BECALM_BIN" --dir $m"#
+    );
+    let mut command = Command::new(becalm);
+    command.env("BECALM_CACHE", Path::new(env!("CARGO_TARGET_TMPDIR")).join("cache")).env("KEY", MAIL_KEY);
+    let output = command
+        .args(words.split(' '))
+        .args(["--restart", &restart, "--wait", "90"])
+        .current_dir(&fleet.dir)
+        .output()
+        .unwrap();
+    (output.status.success(), printed(&output))
+}
+
+struct EndsTheLoad<'a>(&'a AtomicBool);
+
+impl Drop for EndsTheLoad<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+#[test]
+fn quillmart_is_edited_twice_under_load_and_rolled_back_and_every_request_takes_effect_once() {
+    edit_under_load("--nodes gateway=3");
+}
+
+#[test]
+fn quillmart_is_edited_and_rolled_back_under_load_on_fronts_that_have_all_roles() {
+    edit_under_load("--nodes cart+checkout+stock=3 --groups 3 --fronts");
+}
+
+fn edit_under_load(nodes: &str) {
+    let ((url, ledger), is_over) = (provider(), AtomicBool::new(false));
+    let fleet = &Fleet::plan_quillmart_with(&url, nodes);
+    fleet.launch();
+    everywhere(fleet, r#"PUT /items/pen {"price_cents": 100, "version": 1}"#);
+    everywhere(fleet, r#"POST /items/pen/restocks {"id": "r", "qty": 100000000}"#);
+    let orders = std::thread::scope(|scope| {
+        let (is_over, load) = (&is_over, EndsTheLoad(&is_over));
+        let shoppers = Vec::from_iter((0..8).map(|shopper| scope.spawn(move || shop(fleet, shopper, is_over))));
+        let discounted = edit_twice_and_roll_back(fleet);
+        drop(load);
+        Vec::from_iter(shoppers.into_iter().flat_map(|it| it.join().unwrap()).chain([discounted]))
+    });
+    let ledger = ledger.lock().unwrap().clone();
+    assert_eq!(ledger.len(), orders.len() + 1, "one charge for each order, and one refund");
+    for (cart, order) in &orders {
+        let bodies = Vec::from_iter(&ledger[order["charge_id"].as_str().unwrap()]);
+        assert!(
+            matches!(bodies[..], [body] if body.starts_with(&format!("amount={}&", order["total_cents"]))),
+            "{bodies:?}"
+        );
+        assert_eq!(fleet.client(1).ok(&format!("GET /carts/{cart}"))["order"], *order);
+    }
+    let sold: usize = orders.iter().map(|(_, order)| order["lines"].as_array().unwrap().len()).sum();
+    fleet.client(1).eventually("GET /items/pen", json!({"price_cents": 100, "available": 100_000_000 - sold}));
+    println!("{} orders of {sold} lines", orders.len());
+}
+
+/// Gives the one cart that it has bought, with its order.
+fn edit_twice_and_roll_back(fleet: &Fleet) -> (String, Value) {
+    let (client, first) = (fleet.client(1), edited(QUILLMART, FIRST));
+    let write = |text: &str| std::fs::write(fleet.path("edited"), text).unwrap();
+    let succeeds = |(is_done, said): (bool, String)| assert!(is_done, "{said}");
+    let stuck = r#"POST /carts/stuck/checkouts {"id": "k", "payment_method": "pm_unknown"}"#;
+    client.ok(r#"POST /carts/stuck/lines {"id": "a", "sku": "pen", "qty": 1}"#);
+    client.assert_waits(stuck);
+
+    write(&first.replace("note?: Text(1..200)", "note: Option<Text(1..200)>"));
+    let (is_done, said) = roll(fleet, "upgrade . edited", "");
+    assert!(!is_done && said.contains("write `note?: T` as the last field"), "{said}");
+    write(&first);
+    // The second pass is interrupted with its second machine killed.
+    let (is_done, said) =
+        roll(fleet, "upgrade . edited", "echo >> count; if [ $(wc -l < count) = 5 ]; then exit 1; fi");
+    assert!(!is_done && said.contains("also ends the calls in flight") && said.contains("run this again"), "{said}");
+    fleet.stop(2);
+    std::thread::sleep(Duration::from_secs(3));
+    succeeds(roll(fleet, "upgrade . edited", ""));
+    assert_eq!(client.ok(stuck)["reason"], "payment_declined");
+    client.eventually("GET /listed/pen", json!(true));
+    client.ok(r#"PUT /coupons/half {"percent": 50}"#);
+
+    write(&edited(&first, SECOND));
+    succeeds(roll(fleet, "upgrade . edited", ""));
+    client.ok(r#"POST /carts/last/lines {"id": "a", "sku": "pen", "qty": 1, "note": "wrap it"}"#);
+    assert_eq!(client.ok("GET /carts/last")["lines"][0]["note"], "wrap it");
+    let checkout =
+        r#"POST /carts/last/checkouts {"id": "k", "payment_method": "pm", "customer": "ann", "coupon": "half"}"#;
+    let order = everywhere(fleet, checkout);
+    assert_eq!(order["total_cents"], 50);
+
+    succeeds(roll(fleet, "rollback .", ""));
+    assert_eq!(client.attempt(checkout).0, 503);
+    assert_eq!(client.ok(&checkout.replace(r#", "coupon": "half""#, "")), order);
+    assert_eq!(client.ok("GET /customers/ann"), json!(["last"]));
+    everywhere(fleet, &format!(r#"POST /carts/last/refunds {{"charge": {}}}"#, order["charge_id"]));
+
+    fleet.stop(3);
+    let said = printed(&fleet.start(3));
+    assert!(said.contains("stopped at once"), "the first build lacks the version that is served: {said}");
+    ("last".into(), order)
+}
+
+const ROOMS: &str = r#"
+    role Room by room: Text, replicas 3
+    state said at Room: Map<Text, { words: Set<{ n: Int, text: Text }> }>
+    state visited at Room: Flag
+    request say(room: Text, n: Int, text: Text) = POST "/rooms/{room}"
+    say |> merge { n, text } into said[room]["all"].words |> merge true into visited[room] |> reply {}
+    request show(room: Text) = GET "/rooms/{room}"
+    show |> read said[room] as all |> reply so far all"#;
+
+#[test]
+fn up_takes_an_edited_program_and_build_refuses_what_the_data_beside_it_would() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, dir) = (folder.path().join("rooms.calm"), folder.path().join("dir"));
+    let up = |text: &str, settings: &[String]| {
+        std::fs::write(&path, text).unwrap();
+        Cluster::up(folder.path(), &dir, settings)
+    };
+    let mut cluster = up(ROOMS, &[]);
+    Client(cluster.address).ok(r#"POST /rooms/a {"n": 1, "text": "hi"}"#);
+    cluster.stop("TERM");
+
+    let second = edited(
+        &ROOMS.replace("said", "talk"),
+        &[
+            ("state talk", "setting token: Secret state talk was said"),
+            ("text: Text }> }>", "body was text: Text, by?: Text }>, is_pinned: Flag }>"),
+            ("state visited at Room: Flag", "retired state visited"),
+            (
+                "text: Text) = POST \"/rooms/{room}\"",
+                "text: Text, by: Option<Text>) = POST \"/rooms/{room}\" bearer token",
+            ),
+            ("{ n, text }", "{ n, body: text, by }"),
+            ("visited[room]", "talk[room][\"all\"].is_pinned"),
+        ],
+    );
+    let mut cluster = up(&second, &[format!("token={TOKEN}")]);
+    let client = Client(cluster.address);
+    client.ok(r#"POST /rooms/a {"n": 1, "text": "hi"}"#);
+    client.ok(r#"POST /rooms/a {"n": 2, "text": "yo", "by": "ann"}"#);
+    let words = json!([{"n": 1, "body": "hi"}, {"n": 2, "body": "yo", "by": "ann"}]);
+    assert_eq!(client.ok("GET /rooms/a"), json!({"all": {"words": words, "is_pinned": true}}));
+    cluster.stop("TERM");
+
+    std::fs::write(&path, ROOMS).unwrap();
+    let build = || {
+        printed(
+            &Command::new(env!("CARGO_BIN_EXE_becalm"))
+                .arg("build")
+                .arg(&path)
+                .arg("--dir")
+                .arg(&dir)
+                .output()
+                .unwrap(),
+        )
+    };
+    assert!(build().contains("state `visited` has been retired"), "{}", build());
+    std::fs::remove_dir_all(dir.join("versions")).and_then(|()| std::fs::remove_file(dir.join("served"))).unwrap();
+    assert!(build().contains("cannot run on the data in"), "{}", build());
+}
