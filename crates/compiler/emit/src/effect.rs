@@ -188,11 +188,14 @@ impl Emitter<'_> {
         after: VarId,
     ) -> TokenStream {
         let (key, event) = (self.sent(&place.key.value), self.event(event));
-        let arm = operation.arm(&Outcome::Expired);
-        let expired = arm.map_or(quote!(return Err(Fault::Expired)), |arm| self.arm(arm));
+        let expired = operation.arm(&Outcome::Expired).map(|arm| self.arm(arm));
         let (before, after) = (self.bind(before, Kind::Place), self.bind(after, Kind::Place));
         let (state, step) = (&self.globals.states[place.state], self.constants.step(operation.step));
-        quote!(let Some((#before, #after)) = #state.fold(&cx, #step, #key, #event).await? else { #expired };)
+        let outcome = quote!(#state.fold(&cx, #step, #key, #event).await);
+        match expired {
+            Some(arm) => quote!(let (#before, #after) = match #outcome { Err(Fault::Expired) => { #arm } it => it? };),
+            None => quote!(let (#before, #after) = #outcome?;),
+        }
     }
 
     /// An expression that encodes these values for another machine.

@@ -199,11 +199,11 @@ impl<K: Value, V: Value> Ordered<K, V> {
         }
     }
 
-    /// The value before and after, unless the key is gone. `event` holds the variables and settings that the update uses.
-    pub async fn fold(&self, cx: &Cx, step: StepId, key: &K, event: Encoder) -> Result<Option<(V, V)>, Fault> {
+    /// The value before and after. `event` holds the variables and settings that the update uses.
+    pub async fn fold(&self, cx: &Cx, step: StepId, key: &K, event: Encoder) -> Result<(V, V), Fault> {
         match perform(cx, step, Op::Fold { table: self.table, key: key.to_bytes(), event: event.finish() }).await {
-            Outcome::Folded { before, after } => Ok(Some((self.outcome(&before)?, V::from_bytes(&after)))),
-            Outcome::Expired => Ok(None),
+            Outcome::Folded { before, after } => Ok((self.outcome(&before)?, V::from_bytes(&after))),
+            Outcome::Expired => Err(Fault::Expired),
             Outcome::RuntimeError => Err(Fault::InUpdate),
             other => unexpected(other),
         }
