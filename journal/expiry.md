@@ -82,7 +82,7 @@ Quillmart's lifetimes added about 2 allocations to a checkout's 310, by its mark
 `becalm sim --expire` makes each lifetime 3 s, and plays the requests four times, about a lifetime apart. It adds wrong clocks, and replicas that are away for longer than that. At the end nothing that expires may be left in any store.
 It catches six of eight planted bugs within 160 seeds. The other two need a leader that dies when exactly one replica has the tombstone, so `protocols/expiry.rs` scripts them. Every other program of `becalm fuzz` has lifetimes.
 
-The only failures so far were the oracle's. It took a waiting workflow for stuck when its key expired during the last reads, and its check of rules expected a last value of every key.
+The only failures so far were the simulator's own. Its copy of an heir missed the head of a long value behind a stamp. The oracle took a waiting workflow for stuck when its key expired during the last reads, and its check of rules expected a last value of every key.
 
 `bench/expiry.py` ran for 600 s at 20,000 requests a second, with lifetimes of 30 s, one replica of each role away for 200 s, and 128 MiB for each node. The machine was so overloaded by other work that requests stalled for seconds.
 
@@ -95,6 +95,9 @@ The only failures so far were the oracle's. It took a waiting workflow for stuck
 
 Each of those three checkouts got 504 in a stall, and its client gave up after four tries. The generator asked again only at the end, 260 s later, when both the answer and the order had expired. So the run had no evidence of their outcome.
 With `--lifetime`, clients now go on until they have an answer. The checker is unchanged.
+
+A second run with those clients had no violation, 0.8% less memory at its end, and no difference in a replay of 227,249 writes. Its disks grew by 17.2 bytes a request.
+So runs this short put the growth between 8 and 18 bytes, and do not show that it is under the target of 9.
 
 ## What is left
 1. `erase`, and a bound on how long deleted bytes stay in the store's tables and in the log.

@@ -113,7 +113,8 @@ impl Disk {
         let last = Map::from_iter(sources.iter().flat_map(|(_, disk)| own(&disk.store.borrow())));
 
         // A real store knows which keys were written. The head of a long value may be, and yet be the same.
-        let is_head = |value: &[u8]| value.starts_with(&[0x80, 0]);
+        // In a state that expires, it comes after a stamp.
+        let is_head = |value: &[u8]| matches!(value, [0x80, 0, ..] | [0x81, 0, _, _, _, _, 0x80, 0, ..]);
         let mut builder = HeirBuilder::new(layout, node, tuning).expect("the node is an heir");
         let mut store = Shared(Rc::new(early.clone().into()));
         builder.count_all(&store);
