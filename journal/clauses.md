@@ -38,7 +38,7 @@ what a `none` does in the budget.
 - **A new answer for a call in flight.** Letting the new workflow take the journal over fails, since a new arm renumbers later steps. So the response is translated when it arrives, and logged under the name of an answer that the old version has. Every build replays that.
 
 ## Not done
-- New roles, and a first Raft group at a role.
+- Nodes of its own for a new role, and a first Raft group at a role. A new role joins the first tier if that has several roles, which leaves the layout, its digest and the map as they are.
 - The data of a retired state is not deleted.
 - The simulator's oracle has one set of states and steps, so it follows none of the new kinds of edit. They are tested by the compiler's tests and on real processes.
 - Format 12 was not looked at.

@@ -39,10 +39,14 @@ pub fn uncovered(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
     errors
 }
 
+/// A new role joins the nodes of the first one, if other roles share those already.
 pub fn new_roles<'a>(old: &Edition, new: &'a Edition) -> impl Iterator<Item = Diagnostic> + 'a {
-    new.program.roles.iter().skip(old.program.roles.len()).map(|role| {
-        Diagnostic::new(format!("role `{}` is new", role.name), role.span, "it has no nodes")
-            .explain("A cluster's roles are fixed when it is founded.")
+    let (known, added) = new.program.roles.split_at(old.program.roles.len());
+    let peers =
+        move |replicas: usize| known.iter().filter(move |it| it.replicas == replicas && known[0].replicas == replicas);
+    added.iter().filter(move |role| peers(role.replicas).count() < 2).map(|role| {
+        Diagnostic::new(format!("role `{}` is new, and no nodes can take it", role.name), role.span, "")
+            .explain("A new role joins the nodes of the first role. Those must have as many replicas, and several roles already.")
             .hint("put its states and its `once`s at a role that has the same type of key; each state has keys of its own")
     })
 }

@@ -78,6 +78,7 @@ pub fn package(source: Source, earlier: &[Source]) -> Package {
     let plan = source.plan();
     let mut emitter = Emitter::new(source, &plan);
     emitter.earlier = (1..=earlier.len()).map(|age| format_ident!("earlier_{age}")).collect();
+    emitter.earlier_roles = earlier.iter().map(|it| it.program.roles.len()).collect();
     let ((parts, shared), names) = (emitter.modules(), emitter.earlier.clone());
     let mut files =
         vec![("src/lib.rs".to_owned(), emitter.printer.file(quote!(#shared pub mod gateway; #(pub mod #names;)*)))];
@@ -171,6 +172,8 @@ struct Emitter<'a> {
     scope: Scope,
     /// The modules that hold earlier versions.
     earlier: Vec<Ident>,
+    /// How many roles each of those has.
+    earlier_roles: Vec<usize>,
     /// If this is an earlier version: the services of the newest one, each with the enum of its answers.
     newer_services: Vec<(&'a becalm_ir::Service, Ident)>,
 }
@@ -180,7 +183,7 @@ impl<'a> Emitter<'a> {
         let program = plan.program;
         let mut types = Types::new(program);
         let (globals, constants) = (Globals::new(program, &mut types.names), Constants::new(plan));
-        let (printer, scope, earlier, newer_services) = Default::default();
+        let (printer, scope, earlier, earlier_roles, newer_services) = Default::default();
         Emitter {
             source,
             program,
@@ -192,6 +195,7 @@ impl<'a> Emitter<'a> {
             printer,
             scope,
             earlier,
+            earlier_roles,
             newer_services,
         }
     }

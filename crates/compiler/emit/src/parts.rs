@@ -61,7 +61,8 @@ impl Emitter<'_> {
         let (workflows, flows): (Vec<_>, Vec<_>) = planned.workflows.iter().map(|it| self.workflow(it)).unzip();
         let (folds, updates): (Vec<_>, Vec<_>) = planned.updates.iter().map(|it| self.update(it)).unzip();
         let (rules, derivations): (Vec<_>, Vec<_>) = planned.rules.iter().map(|it| self.rule(it)).unzip();
-        let (versions, module) = (&self.earlier, &self.globals.roles[role]);
+        let having = self.earlier.iter().zip(&self.earlier_roles).filter(|&(_, &roles)| role < roles);
+        let (versions, module) = (Vec::from_iter(having.map(|(name, _)| name)), &self.globals.roles[role]);
         let (role, gap) = (self.constants.role(role), self.printer.gap());
         quote! {
             #gap
@@ -84,7 +85,7 @@ impl Emitter<'_> {
     pub fn all_roles(&mut self) -> TokenStream {
         let (header, gap, roles) = (self.preamble("All roles"), self.printer.gap(), &self.globals.roles);
         let paths = roles.iter().map(|role| format!("{role}.rs"));
-        let program = |version: TokenStream, earlier: &[TokenStream]| {
+        let program = |version: TokenStream, roles: &[Ident], earlier: &[TokenStream]| {
             quote! {
                 becalm_node::Program {
                     schema: #version gateway::PROGRAM.schema,
@@ -93,8 +94,13 @@ impl Emitter<'_> {
                 }
             }
         };
-        let earlier: Vec<_> = self.earlier.iter().map(|name| program(quote!(::shared::#name::), &[])).collect();
-        let program = program(quote!(), &earlier);
+        let earlier: Vec<_> = self
+            .earlier
+            .iter()
+            .zip(&self.earlier_roles)
+            .map(|(name, &count)| program(quote!(::shared::#name::), &roles[..count], &[]))
+            .collect();
+        let program = program(quote!(), roles, &earlier);
         quote! {
             #header
             use ::shared::gateway;

@@ -22,6 +22,8 @@ pub enum Error {
     AnotherMap { map: String, file: String },
     #[error("the map is of a program with other roles")]
     MapOfOtherRoles,
+    #[error("the new role `{0}` needs Raft groups, and the nodes of the first role, which it joins, have none")]
+    NoGroupsForRole(String),
     #[error("the cluster file has no node `{0}`")]
     UnknownNode(String),
     #[error("node `{node}` is on the machine `{machine}`, which the file does not list")]

@@ -15,6 +15,10 @@ impl Cluster {
     pub fn layout_of(&self, schema: &Schema, seed: u64) -> Result<Layout, Error> {
         let roles: Vec<_> = schema.roles.iter().map(|role| (role.name, role.replicas)).collect();
         let layout = self.layout(&roles)?;
+        let has_groups = schema.is_any_coordinated(layout.roles_in(0));
+        if let Some(role) = schema.roles[layout.tier_of.len()..].iter().find(|role| role.coordinated && !has_groups) {
+            return Err(Error::NoGroupsForRole(role.name.into()));
+        }
         if self.map.is_some() {
             return Ok(Layout { seed, ..layout });
         }
@@ -30,6 +34,7 @@ impl Cluster {
     ///
     /// This says which nodes are in each shard. To place keys, use [`Cluster::layout_of`].
     pub fn layout(&self, roles: &[(&str, usize)]) -> Result<Layout, Error> {
+        let roles = self.founding_roles(roles);
         if let Some(map) = &self.map {
             let node_of = |tier: TierId| &self.nodes[map.first.tiers[usize::from(tier)][0][0] as usize];
             let fits = roles.len() == map.first.tier_of.len()
@@ -47,6 +52,16 @@ impl Cluster {
             |role| tiers.iter().position(|tier| tier.has_role(role)).expect("every role has a tier") as TierId;
         let layout = Layout::new(self.version, 0, shards, self.nodes.len(), |_| self.groups());
         Ok(layout.with_roles_in(roles.iter().map(|&(role, _)| tier_of(role)).collect()))
+    }
+
+    /// The program's `roles`, less those that edits have added. Those come last and no node names them. They run in the first
+    /// tier, which must have as many replicas, and several roles, so that its nodes have the binary with all of them.
+    pub fn founding_roles<'r, 'n>(&self, roles: &'r [(&'n str, usize)]) -> &'r [(&'n str, usize)] {
+        let node_of = |role: &str| self.nodes.iter().find(|node| node.has_role(role));
+        let host = roles.first().filter(|(role, _)| node_of(role).is_some_and(|node| roles_in(&node.role).count() > 1));
+        let is_added =
+            |(role, replicas): &&(&str, usize)| host.is_some_and(|it| it.1 == *replicas) && node_of(role).is_none();
+        &roles[..roles.len() - roles.iter().rev().take_while(is_added).count()]
     }
 
     /// Lines the nodes up by zone and machine, and deals them out like cards: a run of neighbours no longer than the

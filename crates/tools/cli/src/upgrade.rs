@@ -43,6 +43,13 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
         }
     };
     check_settings(&cluster, &versions)?;
+    let roles = Vec::from_iter(versions[0].program.roles.iter().map(|role| (role.name.as_str(), role.replicas)));
+    let founded = versions.iter().map(|it| it.program.roles.len()).min().unwrap_or_default();
+    if let Some((role, _)) = cluster.founding_roles(&roles).get(founded) {
+        bail!(
+            "`{role}` is new, and only nodes that several roles share can take a new one: put its states at another role"
+        );
+    }
     let bin = rollout.build(&versions)?;
     if let Some(old) = old.filter(|_| !running.served().contains(&new)) {
         println!("Giving every node version {new:016x}, while {old:016x} is served");

@@ -44,7 +44,10 @@ impl Sizes {
         for tier in &tiers {
             let (name, replicas) = (tier.name.clone(), tier.replicas);
             let had = before.map(|cluster| cluster.nodes.iter().filter(|node| tier.includes(&node.role)).count());
-            ensure!(had != Some(0), "this folder has the data of a program without `{name}`: use another --dir");
+            ensure!(
+                had != Some(0),
+                "this folder has the data of a program without `{name}`, and only nodes that several roles share can take a new one: put its states at another role, or use another --dir"
+            );
             let count = tier.take_count(&mut asked)?.or(had).unwrap_or(replicas * usual_shards(tier, cores));
             let whole_shards = count > 0 && count.is_multiple_of(replicas);
             ensure!(
@@ -104,6 +107,7 @@ fn tiers(program: &Program, options: &Options, before: Option<&Cluster>) -> Resu
         let usual = Placement::unless_given(&sized, options.fronts.as_ref());
         return Ok(options.placement.unwrap_or(usual).tiers(&roles, &sized)?);
     };
+    let roles = before.founding_roles(&roles).to_vec();
     let asked = options.placement.unwrap_or(Placement::Separate).tiers(&roles, &sized)?;
     let had = Tier::all(&roles, before.nodes.iter().map(|node| node.role.as_str()))?;
     if let Some(tier) = asked.iter().find(|tier| !had.iter().any(|it| it.includes(&tier.name))) {

@@ -110,15 +110,21 @@ impl Layout {
 
     /// Whether this shard's nodes do the work of this role, which need not be one of the program's.
     pub fn hosts(&self, shard: Shard, role: RoleId) -> bool {
-        self.tier_of.get(usize::from(role)) == Some(&shard.tier)
+        self.tier_with(role) == shard.tier
     }
 
+    /// A role that an edit has added since the founding is in the first tier.
+    pub fn tier_with(&self, role: RoleId) -> TierId {
+        self.tier_of.get(usize::from(role)).copied().unwrap_or(0)
+    }
+
+    /// The roles with which a tier was founded.
     pub fn roles_in(&self, tier: TierId) -> impl Iterator<Item = RoleId> {
         self.tier_of.iter().zip(0..).filter(move |&(&own, _)| own == tier).map(|(_, role)| role)
     }
 
     pub fn group_of(&self, role: RoleId, key: &[u8]) -> GroupId {
-        self.group_in(self.tier_of[usize::from(role)], key)
+        self.group_in(self.tier_with(role), key)
     }
 
     pub fn group_in(&self, tier: TierId, key: &[u8]) -> GroupId {

@@ -54,7 +54,11 @@ impl Node {
             (Part::Gateway { .. }, None, None) => None,
             (part, Some(tier), Some(disk)) => {
                 let rules_of = |role| part.rules_of(role).expect("a node's program has every role of its tier");
-                let rules = &Vec::from_iter(env.config.layout.roles_in(tier).flat_map(rules_of));
+                let rules = &Vec::from_iter(
+                    (0..served.schema.roles.len() as crate::RoleId)
+                        .filter(|&role| env.config.layout.tier_with(role) == tier)
+                        .flat_map(rules_of),
+                );
                 Some(Box::new(StorageNode::recover(&mut env, program, rules, disk, &mut rollback_detector)))
             }
             _ => panic!("a node has a disk and a role's program exactly if the layout puts it in a shard"),

@@ -50,6 +50,13 @@ const FIRST: &[(&str, &str)] = &[
     ),
 ];
 
+/// The index, the refunds and the rule's target are at a role of their own.
+const NEW_ROLE: &[(&str, &str)] = &[
+    ("state orders at Cart", "role Customer by customer: Id, replicas 3\nstate orders at Customer"),
+    ("listed at Stock", "listed at Customer"),
+    ("once charge at Checkout", "once charge at Customer"),
+];
+
 /// Checkout takes a coupon.
 const SECOND: &[(&str, &str)] = &[
     ("customer: Option<Id>)\n", "customer: Option<Id>, coupon: Option<Id>)\n"),
@@ -160,15 +167,16 @@ impl Drop for EndsTheLoad<'_> {
 
 #[test]
 fn quillmart_is_edited_twice_under_load_and_rolled_back_and_every_request_takes_effect_once() {
-    edit_under_load("--nodes gateway=3");
+    edit_under_load("--nodes gateway=3", &[]);
 }
 
 #[test]
 fn quillmart_is_edited_and_rolled_back_under_load_on_fronts_that_have_all_roles() {
-    edit_under_load("--nodes cart+checkout+stock=3 --groups 3 --fronts");
+    edit_under_load("--nodes cart+checkout+stock=3 --groups 3 --fronts", NEW_ROLE);
 }
 
-fn edit_under_load(nodes: &str) {
+/// `more` is a part of the first edit.
+fn edit_under_load(nodes: &str, more: &[(&str, &str)]) {
     let ((url, ledger), is_over) = (provider(), AtomicBool::new(false));
     let fleet = &Fleet::plan_quillmart_with(&url, nodes);
     fleet.launch();
@@ -177,7 +185,7 @@ fn edit_under_load(nodes: &str) {
     let orders = std::thread::scope(|scope| {
         let (is_over, load) = (&is_over, EndsTheLoad(&is_over));
         let shoppers = Vec::from_iter((0..8).map(|shopper| scope.spawn(move || shop(fleet, shopper, is_over))));
-        let discounted = edit_twice_and_roll_back(fleet);
+        let discounted = edit_twice_and_roll_back(fleet, edited(&edited(QUILLMART, FIRST), more));
         drop(load);
         Vec::from_iter(shoppers.into_iter().flat_map(|it| it.join().unwrap()).chain([discounted]))
     });
@@ -197,8 +205,8 @@ fn edit_under_load(nodes: &str) {
 }
 
 /// Gives the one cart that it has bought, with its order.
-fn edit_twice_and_roll_back(fleet: &Fleet) -> (String, Value) {
-    let (client, first) = (fleet.client(1), edited(QUILLMART, FIRST));
+fn edit_twice_and_roll_back(fleet: &Fleet, first: String) -> (String, Value) {
+    let client = fleet.client(1);
     let write = |text: &str| std::fs::write(fleet.path("edited"), text).unwrap();
     let succeeds = |(is_done, said): (bool, String)| assert!(is_done, "{said}");
     let stuck = r#"POST /carts/stuck/checkouts {"id": "k", "payment_method": "pm_unknown"}"#;
