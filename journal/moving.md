@@ -44,5 +44,7 @@ A majority of lost ledgers is mended only when every voter answers again.
 ## Wrong guesses
 - **The map has no seed, and I gave its layout to the builder of heirs as it was.** Stored keys carry their hash, so lattices were split correctly, and a split passed under load. But holds
   are placed by hashing their keys. Heirs took holds of other partitions, their leaders proposed entries that every follower refused, and the groups stopped for good. `Heirs` now checks the seed against its images.
+- **Each machine kept its heirs fresh by its own timer,** and the vote needed all to be idle at once. A merge of 3 million carts on an overloaded machine waited 87 s for its vote,
+  where the split had waited 21. I did not prove the cause, but nothing made those idle times meet. Rounds now follow the map's versions, so all machines do them together.
 - **Nobody dialed a retired node.** A retired front still awaits answers from heirs that have no link to it, so its drain took 9.5 s, and those requests failed.
 - **An agent with a new address started its nodes before the map had it.** On loopback the old address still worked, so they stayed there.

@@ -98,6 +98,8 @@ pub struct OpenRecut {
     pub recut: Recut,
     /// The heirs' nodes, in the order of their ids, which follow the map's.
     pub nodes: Vec<Node>,
+    /// How often the heirs have caught up with their sources since anything last kept those from voting.
+    pub rounds: usize,
     /// Whether the sources are to vote in `recut.attempt`. Every other attempt up to this map's version is aborted.
     pub is_closing: bool,
 }

@@ -1,4 +1,6 @@
 //! A machine's part in a recut: it writes its heirs while their sources serve, and finishes them once those have retired.
+//!
+//! The heirs catch up once for each version of the map, so the planner can have all machines do so together, just before the vote.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,11 +14,8 @@ use becalm_server::image::{HeirFolder, Heirs, Image};
 use crate::messages::Job;
 use crate::{Agent, folders, with_each};
 
-/// The heirs catch up with their sources until a round takes no longer than this, or for this many rounds.
-const QUICK_ROUND: Duration = Duration::from_millis(500);
-const MOST_ROUNDS: usize = 4;
-/// They do so again if the other machines take this long, since all that comes meanwhile is copied while requests wait.
-const STALE_AFTER: Duration = Duration::from_secs(5);
+/// What the sources have checkpointed since the last round began is copied while requests wait. This long is short enough.
+const FRESH_FOR: Duration = Duration::from_secs(1);
 /// How long a node may take over a checkpoint or an image.
 const NODE_PATIENCE: Duration = Duration::from_secs(50);
 
@@ -121,23 +120,22 @@ impl<'a> Writer<'a> {
         if self.agent.state().ledger.has_furnished(self.estate.heirs[0], &self.nodes[0]) {
             return Ok(());
         }
-        let (mut draft, mut seen, mut stale_at) = (None, 0, Instant::now());
+        let (mut draft, mut seen, mut copied_at, mut began) = (None, 0, 0, Instant::now());
         loop {
             // The tending closes the sources only while this says that they are copied, so no long round delays a switch.
             let mut state = self.agent.state();
-            let stage = self.stage(state.cluster.map.as_deref().expect("a recut is in a map"));
-            let must_copy = match stage {
-                Stage::Copying => Instant::now() >= stale_at,
-                _ => draft.is_none(),
-            };
-            state.jobs.entry(self.estate.job()).or_default().is_copied = !must_copy;
+            let map = state.cluster.map.clone().expect("a recut is in a map");
+            let stage = self.stage(&map);
+            let must_copy = draft.is_none() || matches!(stage, Stage::Copying) && copied_at < map.version;
+            let progress = state.jobs.entry(self.estate.job()).or_default();
+            (progress.copied_at, progress.is_fresh) = ((!must_copy).then_some(copied_at), began.elapsed() < FRESH_FOR);
             drop(state);
             match stage {
                 Stage::Dropped => return Ok(()),
                 Stage::Committed(layout) => return self.finish(&layout, draft),
                 _ if must_copy => {
-                    draft = Some(self.copy(draft)?);
-                    stale_at = Instant::now() + STALE_AFTER;
+                    (copied_at, began) = (map.version, Instant::now());
+                    draft = Some(self.copy(&map, draft)?);
                 }
                 _ => self.agent.await_change(&mut seen, Duration::from_millis(100)),
             }
@@ -160,23 +158,12 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn copy(&self, draft: Option<(Heirs, Vec<Image>)>) -> Result<(Heirs, Vec<Image>)> {
-        let (mut heirs, mut images) = match draft {
-            Some(draft) => draft,
-            None => {
-                let layout = self.layout_of(self.cluster.map.as_ref().expect("a recut is in a map"));
-                let images = self.with_sources(|node| self.pin_a_new_checkpoint(node))?;
-                (self.begin(&layout.after(self.recut).map_err(|why| anyhow!(why))?, &images)?, images)
-            }
+    fn copy(&self, map: &Map, draft: Option<(Heirs, Vec<Image>)>) -> Result<(Heirs, Vec<Image>)> {
+        let images = self.with_sources(|node| self.pin_a_new_checkpoint(node))?;
+        let heirs = match draft {
+            Some((heirs, _)) => heirs.advance(&Vec::from_iter(&images))?,
+            None => self.begin(&self.layout_of(map).after(self.recut).map_err(|why| anyhow!(why))?, &images)?,
         };
-        for _ in 0..MOST_ROUNDS {
-            let began = Instant::now();
-            images = self.with_sources(|node| self.pin_a_new_checkpoint(node))?;
-            heirs = heirs.advance(&Vec::from_iter(&images))?;
-            if began.elapsed() <= QUICK_ROUND {
-                break;
-            }
-        }
         Ok((heirs, images))
     }
 

@@ -86,8 +86,10 @@ pub enum Job {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
-    /// Whether only the tails of the heirs' sources are left to copy.
-    pub is_copied: bool,
+    /// The version of the map at which the heirs last began to catch up with their sources, unless they are still at it.
+    pub copied_at: Option<u64>,
+    /// Whether they began so lately that little has come since.
+    pub is_fresh: bool,
     pub error: Option<String>,
 }
 

@@ -24,6 +24,9 @@ const VOTING_LIMIT: Duration = Duration::from_millis(1200);
 /// The least time between two attempts, in which the groups work off what has waited.
 const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(3);
 
+/// Heirs that cannot get close behind their sources in this many rounds will get no closer.
+const MOST_ROUNDS: usize = 5;
+
 #[derive(Default)]
 struct Timers {
     /// Since when each agent that does not answer has been silent.
@@ -106,16 +109,8 @@ impl Agent {
         if let Ok(Some(what)) = &replaced {
             news.push(what.clone());
         } else if let Some(open) = &mut edited.recut {
-            let is_copied =
-                |estate: &Estate| survey.job(map, estate.sources[0], estate.job()).is_some_and(|it| it.is_copied);
-            let estates = Estate::all(map, &open.recut);
-            let sources = Vec::from_iter(estates.iter().flat_map(|estate| estate.sources.clone()));
-            let has_rested =
-                timers.attempt.is_none_or(|(attempt, at)| attempt < open.since || at.elapsed() > BETWEEN_ATTEMPTS);
-            if has_rested && estates.iter().all(is_copied) && survey.obstacle_at(map, &sources).is_none() {
-                (open.is_closing, open.recut.attempt) = (true, map.version + 1);
-                news.push("the sources are to vote".into());
-            }
+            pace_recut(map, open, survey, timers);
+            news.extend(open.is_closing.then(|| format!("the sources are to vote, after {} rounds", open.rounds)));
         } else if edited.goal.is_some() {
             for step in plan::next_steps(&edited)? {
                 if step.has_room_in(&edited) && survey.obstacle_to(&edited, &step).is_none() {
@@ -171,5 +166,21 @@ impl Agent {
             self.log(format_args!("map {}: {news}", outcome.map.version));
         }
         Ok(())
+    }
+}
+
+/// Once every machine has ended a round of copying, begins the next, or else the vote.
+fn pace_recut(map: &Map, open: &mut OpenRecut, survey: &Survey, timers: &Timers) {
+    let estates = Estate::all(map, &open.recut);
+    let sources = Vec::from_iter(estates.iter().flat_map(|estate| estate.sources.clone()));
+    let mut jobs = estates.iter().map(|estate| survey.job(map, estate.sources[0], estate.job()));
+    let has_rested = timers.attempt.is_none_or(|(attempt, at)| attempt < open.since || at.elapsed() > BETWEEN_ATTEMPTS);
+    if !has_rested || survey.obstacle_at(map, &sources).is_some() {
+        open.rounds = 0;
+    } else if jobs.clone().all(|job| job.is_some_and(|job| job.copied_at == Some(map.version))) {
+        match open.rounds >= MOST_ROUNDS || jobs.all(|job| job.is_some_and(|job| job.is_fresh)) {
+            true => (open.is_closing, open.recut.attempt) = (true, map.version + 1),
+            false => open.rounds += 1,
+        }
     }
 }

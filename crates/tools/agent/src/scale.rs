@@ -85,7 +85,7 @@ impl Scaler {
         let (goal, began, all) = (self.map.goal.clone(), Instant::now(), Forecast::of(&self.map)?);
         let densities = Forecast::densities(&self.map, &self.spaces(&self.map));
         let (mut shown, mut shown_at, mut last_goal) = (all.steps.len(), began, goal);
-        let mut pace = 1.0;
+        let (mut pace, mut stepped_at) = (1.0, began);
         while self.map.is_changing() {
             std::thread::sleep(LOOK_EVERY);
             let hosts = plan::hosts(&self.map);
@@ -97,15 +97,15 @@ impl Scaler {
                 // The first estimate is corrected by how long the steps so far have taken.
                 let [whole, rest] = [&all, &left].map(|it| it.time(&densities).as_secs_f64());
                 if rest < whole && left.steps.len() != shown {
-                    pace = began.elapsed().as_secs_f64() / (whole - rest);
+                    (pace, stepped_at) = (began.elapsed().as_secs_f64() / (whole - rest), Instant::now());
                 }
                 let why = is_slow.then(|| self.explain(&survey)).flatten().map(|why| format!("; waiting: {why}"));
                 let (done, steps) = (all.steps.len().saturating_sub(left.steps.len()), all.steps.len());
-                println!(
-                    "{done} of {steps} steps are done, about {:.0} s left{}",
-                    rest * pace,
-                    why.unwrap_or_default()
-                );
+                let estimate = match rest * pace - stepped_at.elapsed().as_secs_f64() {
+                    seconds if seconds >= 0.5 => format!(", about {seconds:.0} s left"),
+                    _ => String::new(),
+                };
+                println!("{done} of {steps} steps are done{estimate}{}", why.unwrap_or_default());
                 (shown, shown_at) = (left.steps.len(), Instant::now());
                 self.save()?;
             }

@@ -159,7 +159,8 @@ impl Agent {
         }
         let open = map.recut.as_ref().and_then(|open| Some((open, Estate::of_source(map, &open.recut, id)?)));
         let attempt = open.as_ref().filter(|(open, _)| open.is_closing).map(|(open, _)| open.recut.attempt);
-        let is_copied = |estate: &Estate| self.state().jobs.get(&estate.job()).is_some_and(|job| job.is_copied);
+        let is_copied =
+            |estate: &Estate| self.state().jobs.get(&estate.job()).is_some_and(|job| job.copied_at.is_some());
         if matches!(standing.recut, RecutState::Closing | RecutState::Prepared(_)) {
             admin.order(node, &Order::Reopen { attempt: attempt.map_or(map.version, |attempt| attempt - 1) })?;
         }

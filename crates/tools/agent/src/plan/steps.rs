@@ -191,7 +191,7 @@ fn open_recut(map: &mut Map, sources: &[Shard], firsts: &[Partition]) -> Result<
     let (since, heirs) = (map.version + 1, firsts.iter().enumerate().map(heir).collect());
     let recut = Recut { attempt: since, sources: sources.into(), heirs, groups, votes: Vec::new() };
     layout.after(&recut).map_err(|why| anyhow!(why))?;
-    map.recut = Some(OpenRecut { since, recut, nodes: Vec::new(), is_closing: false });
+    map.recut = Some(OpenRecut { since, recut, nodes: Vec::new(), rounds: 0, is_closing: false });
     for (heir, index) in (0..firsts.len()).flat_map(|heir| (0..replicas).map(move |index| (heir, index))) {
         let replica = |shard: &Shard| &map.nodes[layout.replicas(*shard)[index] as usize];
         let source = replica(&sources[0]);
