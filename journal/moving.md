@@ -45,6 +45,19 @@ A majority of lost ledgers is mended only when every voter answers again.
 - **The map has no seed, and I gave its layout to the builder of heirs as it was.** Stored keys carry their hash, so lattices were split correctly, and a split passed under load. But holds
   are placed by hashing their keys. Heirs took holds of other partitions, their leaders proposed entries that every follower refused, and the groups stopped for good. `Heirs` now checks the seed against its images.
 - **Each machine kept its heirs fresh by its own timer,** and the vote needed all to be idle at once. A merge of 3 million carts on an overloaded machine waited 87 s for its vote,
-  where the split had waited 21. I did not prove the cause, but nothing made those idle times meet. Rounds now follow the map's versions, so all machines do them together.
+  where the split had waited 21. Nothing made those idle times meet, so rounds now follow the map's versions. But I was wrong to blame them: the next merge took 78 s.
 - **Nobody dialed a retired node.** A retired front still awaits answers from heirs that have no link to it, so its drain took 9.5 s, and those requests failed.
 - **An agent with a new address started its nodes before the map had it.** On loopback the old address still worked, so they stayed there.
+
+## What was measured
+Quillmart under `up`, combined, with 3 million carts (2.1 GiB in all), and the development build of the agent. These are single runs on 32 cores that other work kept at
+a load of 80 to 170, and the generator itself lagged by seconds. So they show that the history is clean, and not how long requests wait on a machine with room.
+
+| Flash sale | 1 shard to 4 | From the commit until the heirs are finished | 4 to 1 | The same | Attempts checked; violations |
+| --- | --- | --- | --- | --- | --- |
+| None | 11 s | 0.27 to 0.40 s | 18 s | 0.26 to 0.35 s | |
+| 20,000 requests a second, with timers for rounds | 25 s | 0.58 to 0.84 s | 92 s | 0.27 to 0.54 s | 2,296,477; 0 |
+| 8,000 a second | 33 s | 2.4 to 3.0 s | 83 s | 0.24 to 0.45 s | 1,010,965; 0 |
+
+Both runs missed the limits on latency, and in both the traffic had ended before the merge was committed. In the last, refusals began about when the copying did, which
+has no throttle and the nodes' own priority. Its merge took only two rounds, so the time goes on the first copy, which has one thread for each heir.
