@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
 use std::process::Child;
-use std::sync::{LazyLock, Mutex, PoisonError};
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use becalm_cluster::{Duty, Map};
@@ -17,12 +16,6 @@ use tempfile::TempDir;
 
 use super::scaling::{FLASH, PROGRAM, await_map, await_that, becalm, fails, signal, spawn, succeeds, under_load};
 use super::{MACHINE, parse, provider};
-
-static BIN: LazyLock<PathBuf> = LazyLock::new(|| {
-    let scratch = Path::new(env!("CARGO_TARGET_TMPDIR"));
-    assert!(becalm(scratch, "build --dir machines").arg(PROGRAM).status().unwrap().success());
-    scratch.join("machines/bin")
-});
 
 #[test]
 fn three_machines_grow_to_six_and_shrink_again_while_sources_and_destinations_lose_power() {
@@ -185,8 +178,9 @@ impl Fleet {
         let (_claim, network) = networks.filter_map(claim).next().expect("a free loopback network");
         let dir = TempDir::with_prefix_in("machines-", env!("CARGO_TARGET_TMPDIR")).unwrap();
         let fleet = Fleet { dir, network, _claim, agents: Mutex::default() };
-        std::os::unix::fs::symlink(&*BIN, fleet.dir.path().join("bin")).unwrap();
+        std::os::unix::fs::symlink("built/bin", fleet.dir.path().join("bin")).unwrap();
         std::os::unix::fs::symlink(PROGRAM, fleet.dir.path().join("program")).unwrap();
+        assert!(becalm(fleet.dir.path(), "build program --dir built").status().unwrap().success());
         fleet.write_list(&[1, 2, 3], &[]);
         fleet.succeeds(&format!(
             "cluster program --machines machines --nodes gateway=3 {placement} --memory 128MiB --first-port 16600 --http-port \
