@@ -75,7 +75,9 @@ fn a_spare_replaces_a_dead_machine_which_is_kept_out_when_it_returns() {
         await_map(&fleet.dir.path().join("m2/machine.map"), |map| map.members[0].duty == Duty::Gone);
         assert!(fleet.succeeds("status . --ready --wait 120").contains("12 of 12 nodes"));
         signal("CONT", &format!("-{agent}"));
-        await_that(|| fleet.folders(1) == 0 && fleet.log(1).matches("has ended").count() == 4);
+        // Until its agent has the new map, that starts again each node that its peers have sent away.
+        let have_all_ended = |log: String| log.matches("has ended").count() == log.matches("started `").count();
+        await_that(|| fleet.folders(1) == 0 && have_all_ended(fleet.log(1)));
         // The spare's replicas now have to serve.
         fleet.cut_power(3);
     });
