@@ -51,6 +51,7 @@ The simulator found the first three.
 - **"Two workflows of one shard will hardly ever have the same number."** Heirs of one split begin in the same term, so after they merge again it is common. Operators' commands now send the partition,
   and a page of the listing never ends between two such workflows.
 - **"A key whose stored bytes are unchanged has the same digest."** The head of a long value can stay the same while its parts change.
+  The server's store says which keys were written. The simulator's must know a head by its bytes, and at first missed one behind a stamp.
 - **"All that waits for a shard goes through the caller."** An export asks for listings by itself, and would have asked a retired shard for ever.
 
 ## Tests
@@ -61,9 +62,9 @@ Of random programs 0 to 23 and their edits, at 30 seeds each, [one seed fails](b
 | Planted bug | The first seed that finds it |
 | --- | --- |
 | `HeirForgetsWatermarks`, `HeirLacksTheTail`, `HeirNumbersBeginAgain` | 0, 1, 4 |
-| `HeirForgetsDedupRecords`, `WritesAfterVote`, `RestartForgetsCommit` | 23, 46, 51 |
-| `HeirForgetsRuleBacklog`, `RetiredSourceServes` | 139, 227 |
-| `HeirHasNoReminders`, `MergeSpreadsDoubt` | 376, 473 |
+| `HeirForgetsDedupRecords`, `WritesAfterVote`, `RestartForgetsCommit` | 23, 11, 51 |
+| `HeirForgetsRuleBacklog`, `RetiredSourceServes` | 144, 454 |
+| `HeirHasNoReminders`, `MergeSpreadsDoubt` | 259, 1369 |
 
 On real processes, [every fixture](../crates/tools/cli/tests/fixtures/README.md) of formats 18 to 20 passed its checks after a split and a merge with its workflows in flight. The two older `recovered` ones first waited
 30 s, until their workflows with old names had left memory.
