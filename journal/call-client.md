@@ -13,7 +13,7 @@ Lookups have threads of their own. With 256 calls or more in flight, turns begin
 one read asks whether the service has closed it.
 
 One behaviour differs. hyper raced IPv4 against IPv6 after 300 ms. Now addresses are tried one at a time, with the families in turn, beginning with the one that last worked.
-A silent address delays a connection by its share of 3 s.
+A silent address delays a connection by its share of 3 s, and is then tried last ([682](bugs/682-dead-address-is-always-first.md)).
 
 ## What it gained
 These are samples from one run of each build, of 5 s under `checkout-heavy` at 8,000/s. Other work overloaded the machine, and both runs missed the rate. Neither history broke a promise.

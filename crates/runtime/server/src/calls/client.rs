@@ -4,6 +4,8 @@
 //! node tries again, so the node knows of every attempt that a service may have received.
 
 mod pool;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,6 +35,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 /// Waking costs about as much as a call. So with this many in flight, turns begin no more often than [`BUSY_TURN`].
 const MANY_CALLS: usize = 256;
 const BUSY_TURN: Duration = Duration::from_millis(1);
+const TOO_LATE: &str = "the call has reached its time limit";
 
 pub struct Client {
     settings: Settings,
@@ -189,6 +192,10 @@ impl Client {
         let (request, uri) = attempt.unsent.take().expect("a call is sent only once");
         assert_eq!(attempt.pool, connection.pool, "a call goes only to its own origin");
         (attempt.carrier, connection.usage) = (Some(index), Usage::Carrying(id));
+        // The process may have been paused since time limits were last checked.
+        if attempt.deadline <= Instant::now() {
+            return self.fail(id, TOO_LATE.into());
+        }
         request.encode(&uri, &mut self.write_buffer);
         let sent = connection.stream.send(&self.write_buffer);
         self.write_buffer.clear();
@@ -257,6 +264,7 @@ impl Client {
         self.budget.hold(attempt.service, &mut attempt.counted, 0);
         self.line.remove(&(attempt.deadline, id));
         self.pools[attempt.pool].forget(id);
+        attempt.dialed.filter(|_| attempt.unsent.is_some()).into_iter().for_each(|index| self.demote_address(index));
         attempt.dialed.into_iter().chain(attempt.carrier).for_each(|index| _ = self.close(index));
         Some(attempt.reader)
     }
@@ -268,7 +276,7 @@ impl Client {
     /// Ends whatever has reached its time limit.
     pub fn sweep(&mut self, now: Instant) {
         let late = Vec::from_iter(self.attempts.iter().filter(|(_, it)| it.deadline <= now).map(|(&id, _)| id));
-        late.into_iter().for_each(|id| self.fail(id, "the call has reached its time limit".into()));
+        late.into_iter().for_each(|id| self.fail(id, TOO_LATE.into()));
         for index in 0..self.connections.capacity() {
             if self.connections.get(index).and_then(Connection::deadline).is_some_and(|deadline| deadline <= now) {
                 self.discard(index, "connecting has taken too long".into());

@@ -12,14 +12,14 @@ use super::response::MAX_RESPONSE;
 use super::tests::call_to;
 use super::*;
 
-const ANSWER: &[u8] = b"HTTP/1.1 200 \r\nContent-Length: 0\r\n\r\n";
+pub const ANSWER: &[u8] = b"HTTP/1.1 200 \r\nContent-Length: 0\r\n\r\n";
 
-fn calls(max_calls: usize, verifier: Arc<Verifier>) -> (Calls, Receiver<Report>) {
+pub fn calls(max_calls: usize, verifier: Arc<Verifier>) -> (Calls, Receiver<Report>) {
     let (mailbox, reports) = Mailbox::new(mio::Poll::new().unwrap().registry()).unwrap();
     (Calls::with_verifier([127, 0, 0, 1].into(), max_calls, mailbox, verifier), reports)
 }
 
-fn read_request(stream: &mut impl Read) {
+pub fn read_request(stream: &mut impl Read) {
     let mut head = Vec::new();
     while !head.ends_with(b"\r\n\r\n") {
         let mut byte = [0];
@@ -38,20 +38,30 @@ fn is_soon(mut is_true: impl FnMut() -> bool) -> bool {
     (0..1000).inspect(|_| std::thread::sleep(Duration::from_millis(10))).any(|_| is_true())
 }
 
-/// A call takes whichever connection is ready first, so it may not need the one that it began to make.
-#[test]
-fn a_handshake_that_hangs_ends_with_the_call_that_began_it() {
+/// A service's side of TLS, and a verifier that trusts it.
+pub fn certified() -> (Arc<ServerConfig>, Arc<Verifier>) {
     let (key, mut roots) = (KeyPair::generate().unwrap(), RootCertStore::empty());
-    let certificate = CertificateParams::new(["127.0.0.1".into()]).unwrap().self_signed(&key).unwrap().der().clone();
+    let certificate = CertificateParams::new(["127.0.0.1".into(), "service".into()])
+        .unwrap()
+        .self_signed(&key)
+        .unwrap()
+        .der()
+        .clone();
     roots.add(certificate.clone()).unwrap();
     let config = ServerConfig::builder_with_provider(crate::net::cryptography()).with_safe_default_protocol_versions();
     let config = config.unwrap().with_no_client_auth().with_single_cert(vec![certificate], key.into()).unwrap();
-    let (listener, (mut calls, reports)) =
-        (TcpListener::bind("127.0.0.1:0").unwrap(), calls(100, Verifier::new(roots)));
+    (config.into(), Verifier::new(roots))
+}
+
+/// A call takes whichever connection is ready first, so it may not need the one that it began to make.
+#[test]
+fn a_handshake_that_hangs_ends_with_the_call_that_began_it() {
+    let (config, verifier) = certified();
+    let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls(100, verifier));
     let url = format!("https://{}/", listener.local_addr().unwrap());
 
     calls.start(1, "key".into(), call_to(url.clone()), &[]).unwrap();
-    let mut working = StreamOwned::new(ServerConnection::new(config.into()).unwrap(), listener.accept().unwrap().0);
+    let mut working = StreamOwned::new(ServerConnection::new(config).unwrap(), listener.accept().unwrap().0);
     read_request(&mut working);
     calls.start(2, "key".into(), call_to(url), &[]).unwrap();
     let (hanging, _) = listener.accept().unwrap();
@@ -189,6 +199,33 @@ fn a_call_goes_on_to_a_hosts_next_address_if_one_refuses_or_is_silent() {
     read_request(&mut stream);
     stream.write_all(ANSWER).unwrap();
     assert!(matches!(reports.recv(), Ok(Report::Called(1, Some(_)))));
+}
+
+/// A balancer may take connections for a server that is gone.
+#[test]
+fn an_address_that_never_finishes_a_handshake_is_not_tried_first_again() {
+    static ADDRESSES: std::sync::OnceLock<Vec<std::net::SocketAddr>> = std::sync::OnceLock::new();
+    let [closing, hanging, working] = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    ADDRESSES.get_or_init(|| [&closing, &hanging, &working].map(|it| it.local_addr().unwrap()).into());
+    let (config, verifier) = certified();
+    let (mut calls, reports) = calls(8, verifier);
+    calls.settings.resolver = |_, _| Ok(ADDRESSES.get().unwrap().clone());
+    let accept = |listener: &TcpListener| {
+        let mut accepted = None;
+        listener.set_nonblocking(true).unwrap();
+        assert!(is_soon(|| listener.accept().map(|(stream, _)| accepted = Some(stream)).is_ok()), "it is not tried");
+        accepted.inspect(|stream| _ = stream.peek(&mut [0]).unwrap()).unwrap()
+    };
+    calls.start(1, "key".into(), call_to("https://service/".into()), &[]).unwrap();
+    drop(accept(&closing));
+    let _hung = accept(&hanging);
+    calls.abandon(1);
+    assert_eq!(reports.recv(), Ok(Report::Called(1, None)));
+    calls.start(2, "key".into(), call_to("https://service/".into()), &[]).unwrap();
+    let mut stream = StreamOwned::new(ServerConnection::new(config).unwrap(), accept(&working));
+    read_request(&mut stream);
+    stream.write_all(ANSWER).unwrap();
+    assert!(matches!(reports.recv(), Ok(Report::Called(2, Some(_)))));
 }
 
 #[test]

@@ -160,6 +160,11 @@ impl Reader {
         let (headers, is_http_1_1) = (&*head.headers, head.version == Some(1));
         let says = |option: &[u8]| items(headers, "connection").any(|item| item.eq_ignore_ascii_case(option));
         self.keeps_connection = status != 101 && !says(b"close") && (is_http_1_1 || says(b"keep-alive"));
+        if status == 204 {
+            // A service that announces a body may send it all the same.
+            self.keeps_connection &= matches!(content_length(headers), Ok(None | Some(0)))
+                && values(headers, "transfer-encoding").count() == 0;
+        }
         self.response.status = status;
         self.response.headers = self.wanted.iter().copied().filter(|line| has_header(headers, line)).collect();
         self.expected = match (status, items(headers, "transfer-encoding").last()) {
@@ -248,6 +253,20 @@ mod tests {
             "HTTP/1.1 200 \r\n\r\n{}",
         ] {
             assert_eq!(read(response), Some(("{}".into(), false)), "{response}");
+        }
+    }
+
+    /// The next call would take that body for the start of its response.
+    #[test]
+    fn a_connection_is_not_used_again_if_a_status_that_has_no_body_announces_one() {
+        for (header, is_usable) in
+            [("Content-Length: 0", true), ("Content-Length: 2", false), ("Transfer-Encoding: chunked", false)]
+        {
+            assert_eq!(
+                read(&format!("HTTP/1.1 204 \r\n{header}\r\n\r\n")),
+                Some((String::new(), is_usable)),
+                "{header}"
+            );
         }
     }
 

@@ -29,26 +29,32 @@ pub struct Pool {
     is_looking_up: bool,
     /// Whether the last connection was made by IPv6. A host's addresses of the other family may be out of reach.
     was_ipv6: Option<bool>,
+    /// The addresses to which the last try to connect failed, the latest last. They are tried after the others.
+    failed: Vec<SocketAddr>,
 }
 
 pub struct Connection {
     pub stream: Stream,
     pub pool: usize,
     pub usage: Usage,
+    address: SocketAddr,
 }
 
 pub enum Usage {
     Connecting { dial: Dial, deadline: Instant },
-    Handshaking(CallId),
+    Handshaking(Dial),
     Carrying(CallId),
     Idle { since: Instant },
 }
 
 /// A call's search for an address that takes a connection.
+#[derive(Default)]
 pub struct Dial {
     call: CallId,
     untried: std::vec::IntoIter<SocketAddr>,
     limit_for_each: Duration,
+    /// This is the one to log, since a bad certificate says more than that the next address refused.
+    handshake_failure: Option<Failure>,
 }
 
 impl Dial {
@@ -57,6 +63,7 @@ impl Dial {
             call,
             limit_for_each: CONNECT_LIMIT / addresses.len().clamp(1, 6) as u32,
             untried: addresses.into_iter(),
+            handshake_failure: None,
         }
     }
 }
@@ -64,6 +71,14 @@ impl Dial {
 impl Pool {
     pub fn forget(&mut self, id: CallId) {
         self.waiting.remove(&id);
+    }
+
+    /// The order in which to try the host's addresses.
+    fn order(&mut self, addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
+        self.failed.retain(|failed| addresses.contains(failed));
+        let mut addresses = alternate_families(addresses, self.was_ipv6);
+        addresses.sort_by_key(|address| self.failed.iter().position(|failed| failed == address));
+        addresses
     }
 }
 
@@ -83,7 +98,7 @@ impl Client {
         self.pools.iter().position(is_it).unwrap_or_else(|| {
             let (origin, idle, waiting) =
                 (Origin { has_tls, host: host.into(), port }, BTreeSet::new(), BTreeSet::new());
-            self.pools.push(Pool { origin, idle, waiting, is_looking_up: false, was_ipv6: None });
+            self.pools.push(Pool { origin, idle, waiting, is_looking_up: false, was_ipv6: None, failed: Vec::new() });
             self.pools.len() - 1
         })
     }
@@ -123,7 +138,7 @@ impl Client {
     pub(super) fn handle_lookup(&mut self, Lookup { pool, addresses }: Lookup) {
         let pool = &mut self.pools[pool];
         pool.is_looking_up = false;
-        let addresses = addresses.map(|addresses| alternate_families(addresses, pool.was_ipv6));
+        let addresses = addresses.map(|addresses| pool.order(addresses));
         for id in Vec::from_iter(pool.waiting.iter().copied().filter(|id| self.attempts[id].dialed.is_none())) {
             match &addresses {
                 Ok(addresses) => self.dial(Dial::new(id, addresses.clone()), None),
@@ -145,13 +160,14 @@ impl Client {
                 Ok(stream) => {
                     let deadline = self.now + dial.limit_for_each;
                     let usage = Usage::Connecting { dial, deadline };
-                    attempt.dialed = Some(self.connections.insert(Connection { stream, pool: attempt.pool, usage }));
+                    attempt.dialed =
+                        Some(self.connections.insert(Connection { stream, pool: attempt.pool, usage, address: to }));
                     return self.sweep_by(deadline);
                 }
                 Err(error) => failure = Some(error.into()),
             }
         }
-        self.fail(dial.call, failure.unwrap_or_else(|| "the host has no address".into()));
+        self.fail(dial.call, dial.handshake_failure.or(failure).unwrap_or_else(|| "the host has no address".into()));
     }
 
     /// The node limits its calls to the files that it can spare, but idle connections have files too, and those to one
@@ -169,14 +185,13 @@ impl Client {
     }
 
     fn establish(&mut self, index: usize) -> Result<(), Failure> {
-        let Connection { stream, pool, usage } = &mut self.connections[index];
+        let Connection { stream, pool, usage, address } = &mut self.connections[index];
         let pool = &mut self.pools[*pool];
         if let Usage::Connecting { dial, .. } = usage {
             if !stream.is_connected()? {
                 return Ok(());
             }
-            pool.was_ipv6 = Some(stream.socket.stream.local_addr()?.is_ipv6());
-            *usage = Usage::Handshaking(dial.call);
+            *usage = Usage::Handshaking(std::mem::take(dial));
             if pool.origin.has_tls {
                 stream.tls =
                     Some(ClientConnection::new(self.tls.clone(), pool.origin.host.clone().try_into()?)?.into());
@@ -186,7 +201,9 @@ impl Client {
         if stream.socket.is_readable() {
             self.ready.push(index);
         }
-        if let (&mut Usage::Handshaking(id), false) = (usage, stream.is_handshaking()) {
+        if let (&mut Usage::Handshaking(Dial { call: id, .. }), false) = (usage, stream.is_handshaking()) {
+            pool.was_ipv6 = Some(address.is_ipv6());
+            pool.failed.retain(|failed| failed != address);
             self.attempts.get_mut(&id).expect("a handshake ends with its call").dialed = None;
             if pool.waiting.remove(&id) { self.send(id, index) } else { self.release(index) }
         }
@@ -210,16 +227,26 @@ impl Client {
 
     /// Closes a connection that carries no call. A call that was waiting for it tries the next address, or ends.
     pub(super) fn discard(&mut self, index: usize, failure: Failure) {
-        let dial = match self.close(index) {
-            Usage::Connecting { dial, .. } => dial,
-            Usage::Handshaking(id) => Dial::new(id, Vec::new()),
+        self.demote_address(index);
+        let (dial, failure) = match self.close(index) {
+            Usage::Connecting { dial, .. } => (dial, Some(failure)),
+            Usage::Handshaking(dial) => (Dial { handshake_failure: Some(failure), ..dial }, None),
             Usage::Idle { .. } => return,
             Usage::Carrying(_) => unreachable!("such a connection is closed by ending its call"),
         };
         let attempt = self.attempts.get_mut(&dial.call).expect("a connection that is being made ends with its call");
         attempt.dialed = None;
         if attempt.unsent.is_some() {
-            self.dial(dial, Some(failure));
+            self.dial(dial, failure);
+        }
+    }
+
+    /// Notes a connection that is given up while it is being made, so that later calls do not wait for the same address.
+    pub(super) fn demote_address(&mut self, index: usize) {
+        let Connection { pool, address, ref usage, .. } = self.connections[index];
+        if matches!(usage, Usage::Connecting { .. } | Usage::Handshaking(_)) {
+            self.pools[pool].failed.retain(|&failed| failed != address);
+            self.pools[pool].failed.push(address);
         }
     }
 
