@@ -940,4 +940,15 @@ This checker wrote none of these changes, and judged them by reading. It ran non
 | The runbook's test waits for the digests | Wrong. It relied on a write that the survivor need not have had. | Yes. The wait comes before the survivor stops, so the later writes are still lost. No assertion changed, and nothing is sent again. |
 | `ask` in `half_done.calm` | Wrong. No request took both merges. | Yes. Flaws 0 to 3 do what they did, and 4 adds the path with both merges. Each old case is drawn a little less often, and a seed's requests may differ. |
 | `a_watermark_that_passes_suspended_folds_…` | Wrong. It depended on one moment. | Yes in its assertions, which are made at six moments. But the scene differs: the nodes are run again with little memory, so default tuning is no longer tried. |
-| The count of hops leaves out a request that went to a former leader | Wrong. The plan's figures are for leaders that are known. | **No, it is a little looser.** The mark is of the whole world, so any node's resend excuses the request that is being timed, and nothing limits how many are excused. That no term begins after the start is argued, and not asserted. To be as strict, the run should wait until every node knows every leader, and then excuse nothing. |
+| The count of hops leaves out a request that went to a former leader | Wrong. The plan's figures are for leaders that are known. | **No, it is a little looser.** The mark is of the whole world, so any node's resend excuses the request that is being timed, and nothing limits how many are excused. That no term begins after the start is argued, and not asserted. To be as strict, the run should wait until every node knows every leader, and then excuse nothing. **Since** it does: each replica pings the others three seconds before the first request, and each request waits until every node knows every leader. Only its author has checked that. |
+
+### The tests of the new client for calls
+This checker wrote neither [the client](call-client.md) nor these changes, and ran the tests.
+
+| Change | Is the new one as strict? |
+| --- | --- |
+| `a_call_that_is_never_answered_…` | **No.** It also checks that nothing ends early, but it calls `sweep` by hand, so a loop that never woke would pass. `the_loop_wakes_by_itself_…` now shows that. |
+| The order of a backlog | Yes. The arrivals and the orders are the same. |
+| `an_abandoned_call_keeps_no_port` | Stricter. It abandons the call as a node does. |
+| `a_connection_keeps_no_memory_…` | Yes. The responses and the bound are the same. It subtracts the one read buffer, which does not grow with the connections. |
+| `a_name_whose_lookups_hang_…` | Stricter. It makes whole calls, and counts the lookups. |

@@ -4,7 +4,7 @@ use super::Node;
 use crate::storage::Disk;
 use crate::storage::key::{Space, split};
 use crate::stored::{Answer, Name, Phase, StoredValue};
-use crate::{Bytes, Expiring, TableId, Term};
+use crate::{Bytes, Expiring, GroupId, NodeId, TableId, Term};
 
 impl Node {
     /// Tells the simulator how far this node has applied a group's log, and a digest of the group's whole state
@@ -32,6 +32,17 @@ impl Node {
     pub fn reuse_numbers(&mut self, count: u64) {
         let members = self.storage_node.iter_mut().flat_map(|storage_node| &mut storage_node.members);
         members.flat_map(|member| &mut member.leader).for_each(|leader| leader.numbers_mut().reuse(count));
+    }
+
+    /// Has this node ping every replica, whose answers name their leaders. An idle node would never hear of those.
+    pub fn ask_for_leaders(&mut self) {
+        let shards = Vec::from_iter(self.env.config.layout.shards());
+        shards.into_iter().for_each(|shard| self.caller.peers.ping(&mut self.env, shard));
+    }
+
+    /// Tells the simulator which node this one takes for a group's leader.
+    pub fn presumed_leader(&self, group: GroupId) -> Option<NodeId> {
+        self.caller.peers.leader(group)
     }
 
     /// Tells the simulator whether this node has a key frozen.

@@ -6,6 +6,7 @@ use std::cmp::Reverse;
 use becalm_node::sim_hooks::take_coverage;
 use becalm_node::{GroupId, MILLISECOND, Micros, NodeId, RequestId, Run, SECOND, Shard, Status};
 
+use super::rollback::Step;
 use super::{Event, Purpose, World};
 use crate::Violation;
 use crate::history::Entry;
@@ -19,8 +20,6 @@ const LIVENESS_TIMEOUT: Micros = 150 * SECOND;
 const QUIET_PERIOD: Micros = 3 * SECOND;
 /// What nodes do once a second, or once in a term, that takes a sync or a Raft entry, which a request may then have to wait behind.
 const HOUSEKEEPING: [&str; 3] = ["clock saved", "watermark asked for", "term saved"];
-/// What a request does only if its key is nearly full, or if its node has yet to hear of the handovers at the start.
-const DETOURS: [&str; 2] = ["counts left no room", "request had gone to a former leader"];
 
 impl World<'_> {
     pub fn run(&mut self, measure_idling: bool) -> Result<(), Violation> {
@@ -78,25 +77,48 @@ impl World<'_> {
     }
 
     /// Sends the requests one at a time and with no fault, each after any that does not wait has been answered. Returns
-    /// the attempts that met some [`HOUSEKEEPING`], or made one of the [`DETOURS`].
+    /// the attempts that met some [`HOUSEKEEPING`], or whose key was nearly full.
     pub fn run_one_by_one(&mut self) -> Result<Vec<RequestId>, Violation> {
         self.nodes().for_each(|node| self.start(node));
         self.converge("a new cluster forms")?;
         // A shard's groups hand over their leads to the replicas that they prefer.
-        self.poll_after(3 * QUIET_PERIOD)?;
+        self.poll_after(2 * QUIET_PERIOD)?;
+        let replicas = Vec::from_iter(self.layout.shards().flat_map(|shard| self.layout.replicas(shard)).copied());
+        replicas.into_iter().for_each(|node| self.ask_for_leaders(node));
+        // After this, no replica counts as lately heard because of that.
+        self.poll_after(QUIET_PERIOD)?;
         let mut disturbed = Vec::new();
         for request in &self.scenario.fault_phase.requests {
             // A gateway that has not heard from a shard lately pings it before it writes. One that has just started has.
             self.scenario.gateways().for_each(|node| self.restart(self.machines[node as usize].process));
             self.wait("a new gateway becomes ready", LIVENESS_TIMEOUT, |world| world.unready(world.nodes()))?;
+            self.wait("leaders become known", LIVENESS_TIMEOUT, |world| world.unknown_leader())?;
             self.schedule_request(request, vec![self.now]);
             self.poll_after(10 * MILLISECOND)?;
-            if take_coverage().keys().any(|path| HOUSEKEEPING.contains(path) || DETOURS.contains(path)) {
+            if take_coverage().keys().any(|path| HOUSEKEEPING.contains(path) || *path == "counts left no room") {
                 disturbed.push(self.clients.attempts);
             }
         }
         self.converge("replicas converge")?;
         Ok(disturbed)
+    }
+
+    fn ask_for_leaders(&mut self, id: NodeId) {
+        let machine = &mut self.machines[id as usize];
+        machine.node.as_mut().expect("no node is down").ask_for_leaders();
+        machine.record(self.now, || Step::AskForLeaders);
+        self.flush(id);
+    }
+
+    fn unknown_leader(&self) -> Option<String> {
+        let mut groups = self.layout.shards().flat_map(|shard| self.layout.groups(shard));
+        groups.find_map(|(group, _)| {
+            let leads = |&node: &NodeId| self.status(node).is_some_and(|status| status.leads.contains(&group.index));
+            let leader = self.layout.replicas(group.shard).iter().copied().find(leads);
+            let presumed = |node: NodeId| self.machines[node as usize].node.as_ref()?.presumed_leader(group);
+            let node = self.nodes().find(|&node| presumed(node) != leader)?;
+            Some(format!("node {node} takes {:?} for the leader of {group:?}, which is {leader:?}", presumed(node)))
+        })
     }
 
     fn run_fault_phase(&mut self) -> Result<(), Violation> {

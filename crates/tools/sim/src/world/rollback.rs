@@ -57,6 +57,7 @@ pub enum Step {
     Resume(u64),
     Abandon(u64, becalm_node::Abandonment),
     LeaveNumbers(u64),
+    AskForLeaders,
     Layout(Arc<Layout>),
     Checkpoint,
     Close(u64),
@@ -212,6 +213,7 @@ impl Step {
             Step::Close(attempt) => node.handle(now, Input::Close { attempt }),
             Step::Reopen(attempt) => node.handle(now, Input::Reopen { attempt }),
             Step::InPartition(partition, step) => step.repeat(now, Some(partition), node, disk),
+            Step::AskForLeaders => node.ask_for_leaders(),
             Step::LeaveNumbers(left) => node.leave_numbers(left),
         }
     }
