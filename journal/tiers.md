@@ -46,6 +46,7 @@ The conformance suite passes on `up --combine`, and `verify/check` has runs with
 ## Making it the default
 **Panics.** A flow that panics is parked like one whose version is missing, and a leader that panics is deposed. Both are rebuilt from the group's state, and
 change it only by whole entries. A panic in Raft, in a lattice, in a rule or in a front's request still ends the process.
+So does stored data that does not decode, or a panic in what a leader shares with its node ([680](bugs/680-undecodable-data-only-deposes.md)).
 
 **Overload.** New workflows have a share of a shared node, which binds only while that node is short of time (`flow_control/precedence.rs`).
 - Credits by class were rejected on paper. A workflow gives its credit back at admission, so even the least grant admits tens of thousands a second.

@@ -239,3 +239,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 450 | [A take of which half a snapshot had kept a part passed for remembered](450-half-a-hold-passes-for-whole.md) | Fixed |
 | 451 | [A repeated take was told that it held counters which half a snapshot had dropped](451-repeated-take-passes-for-held.md) | Fixed |
 | 480 | [Sure time counted late packets](480-sure-time-counts-late-packets.md) | Fixed |
+| 680 | [Stored data that did not decode only deposed its leader](680-undecodable-data-only-deposes.md) | Fixed |
+| 681 | [A call could be sent after its time limit](681-call-sent-after-its-limit.md) | Fixed |
+| 682 | [A host's dead address was always tried first](682-dead-address-is-always-first.md) | Fixed |
+| 683 | [The body of a 204 could reach the next call](683-body-of-a-204-reaches-the-next-call.md) | Fixed |

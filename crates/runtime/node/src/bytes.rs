@@ -6,6 +6,8 @@ use std::ops::{Deref, DerefMut};
 
 use serde::{Deserialize, Serialize};
 
+use crate::fatal::FatalOnPanic;
+
 /// A value of the program, which the runtime moves and compares but never looks into.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -136,6 +138,7 @@ pub(crate) fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl It
 #[cold]
 #[track_caller]
 pub(crate) fn undecodable(what: &str) -> ! {
+    let _fatal = FatalOnPanic;
     panic!(
         "stored data does not decode as {what}, although its checksum is right. Keep the data folder as it is, \
          and see `Data that does not decode` in the manual's page on upgrades"

@@ -9,6 +9,7 @@ use super::window::URGENT;
 use super::work::{Exchange, SubRequest};
 use super::{Caller, ENOUGH_TRIES, Owner, RESEND_DELAY, RpcId, WAIT_LEASE};
 use crate::env::Env;
+use crate::fatal::FatalOnPanic;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::CorrelationId;
 use crate::{Credits, Micros, Outcome, RequestId, Shard, Time};
@@ -292,6 +293,7 @@ impl Caller {
 
     /// Moves an RPC's queued sub-requests ahead of all ordinary work. A standing queue may otherwise never come to them.
     pub fn hurry(&mut self, now: Time, rpc: RpcId) {
+        let _fatal = FatalOnPanic;
         let all = self.rpcs.get(rpc).into_iter().flat_map(|it| it.work.sub_requests.iter().zip(0..));
         for (sub_request, index) in all.filter(|it| it.0.sending.is_queued) {
             self.windows.enqueue(now, sub_request.target, URGENT, None, CorrelationId::new(rpc, index));

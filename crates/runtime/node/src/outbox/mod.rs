@@ -11,6 +11,7 @@ pub use lanes::{Place, RESEND};
 pub use pace::{FIRST_WINDOW, MAX_WINDOW};
 
 use crate::bytes::{encode, put};
+use crate::fatal::FatalOnPanic;
 use crate::flow_control::{Charge, Holder, Memory, Room};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{CorrelationId, FromReplica, Lane, Message};
@@ -88,6 +89,7 @@ impl Outbox {
     }
 
     pub fn send(&mut self, to: NodeId, message: &Message) {
+        let _fatal = FatalOnPanic;
         if let Some(receipt) = self.receipt_for(to, message) {
             self.send(to, &receipt);
         }

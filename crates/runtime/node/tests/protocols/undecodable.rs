@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use becalm_node::{NodeId, SECOND};
+use becalm_node::{NodeId, SECOND, expect_panics};
 
 use crate::cluster::{Cluster, Data, FLOWS, SETS};
 use crate::suspension::{begin, cramped, suspended};
@@ -15,8 +15,9 @@ const JOURNAL: Kind = (2, 4);
 const REMINDER: Kind = (2, 7);
 const LATTICE_K: Kind = (1, b'k');
 
-/// A cluster in which a suspended workflow holds the key `stuck` at its call.
+/// A cluster in which a suspended workflow holds the key `stuck` at its call. Its nodes contain panics, as real ones do.
 fn with_a_suspended_call() -> Cluster {
+    expect_panics();
     let mut cluster = cramped(1);
     cluster.stuck = Some("stuck");
     begin(&mut cluster, ["buy stuck 1".into()].into_iter());
