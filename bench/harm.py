@@ -4,12 +4,14 @@ Every function here acts only on the nodes of this machine, and passes over the 
 serves a cluster on one machine, and also a cluster of many machines, each of which follows it at the same time.
 """
 
+import hmac
 import json
 import os
 import signal
 import socket
 import subprocess
 import time
+import tomllib
 import urllib.request
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -44,6 +46,7 @@ class Node:
     address: str
     admin: str
     http: str | None
+    secrets: Path
     # Only for a node of this machine: the folder that its command line names, and how to start it under a command such as `env`.
     home: Path | None = None
     launch: Callable[[list], None] | None = None
@@ -57,7 +60,10 @@ class Node:
                     return int(entry.name)
 
     def metric(self, name):
-        lines = (fetch(f"{self.admin}/metrics") or "").splitlines()
+        key = tomllib.loads(self.secrets.read_text())["admin_key"]
+        token = hmac.new(key.encode(), len(b"metrics").to_bytes(8, "little") + b"metrics", "sha256").hexdigest()
+        request = urllib.request.Request(f"{self.admin}/metrics", headers={"Authorization": f"Bearer {token}"})
+        lines = (fetch(request) or "").splitlines()
         return next((int(line.split()[1]) for line in lines if line.startswith(f"becalm_{name} ")), 0)
 
     def is_ready(self):

@@ -60,7 +60,7 @@ class OneMachine(Stage):
         def launch(under):
             subprocess.Popen(["taskset", "-c", cores, *under, *argv], stdout=self.log, stderr=self.log)
 
-        return harm.Node(name, role.lower(), address, admin, http, folder, launch)
+        return harm.Node(name, role.lower(), address, admin, http, folder / "cluster.secrets", folder, launch)
 
     def fillers(self):
         return [("0/1", self.load_cores, [])]
@@ -102,7 +102,7 @@ class OneOfMany(Stage):
 
     def node(self, name, role, _shard, machine, _zone, http):
         address = self.addresses[machine]
-        node = harm.Node(name, role, address, f"http://{address}:7001", None if http == "-" else http)
+        node = harm.Node(name, role, address, f"http://{address}:7001", None if http == "-" else http, self.cluster / "cluster.secrets")
         if self.args.machine in (machine, address):
             command = [ROOT / "bench" / "machines" / "node", address, self.args.state, self.args.out]
             node.home = self.args.state.resolve()

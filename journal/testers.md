@@ -59,7 +59,7 @@ The manual also had no way out for a call that began with one provider's key and
 
 **Seen only by reading:**
 - A workflow that has made a call cannot be ended while its version is missing. If that source is lost, its holds stay for ever.
-- A plain `cancel` with another shard's node can meet the same number there. That may be a key in doubt or a forgotten take.
+- A plain `cancel` with another shard's node can meet the same number there. That may be a key in doubt or a forgotten take ([640](bugs/640-cancel-in-the-wrong-shard.md), since fixed).
 - `bench/postgres` takes any 402, and any 400 but `rate_limit`, for a decline, even at a retry.
 - A crash between the writes of `up` seems to leave either a refusal that names the secret, or calls to a stub's dead address. It was not tried.
 

@@ -7,8 +7,16 @@ The metrics show the amount of business. They have no key, value or secret.
 ## Cause
 [The token](336-admin-port-in-the-clear.md) is asked only of other machines, and only in a cluster with `tls`.
 
-## Why it is open
-No fix has been tried. To ask it of everyone is simple, but stops every local scraper, and `becalm up` has no TLS to carry the token.
+## Fix
+`/metrics` always needs the token, and `becalm deploy prometheus` always writes it. Without TLS it travels in the clear, but only root can watch the loopback, and a cluster that sets `trust_network` has vouched for its network.
+
+| Option | Why not |
+| --- | --- |
+| Admit a local client whose socket belongs to the node's own user | Prometheus has a user of its own, so it needs the token anyway. It would be a second rule, for Linux alone. |
+| A Unix socket | Prometheus cannot scrape one. |
+
+## Cost
+A scraper with no token gets 401 until it is given one. Each scrape takes one HMAC.
 
 ## Test
-`a_user_of_the_nodes_own_machine_needs_the_token_for_the_metrics` is expected to fail.
+`a_user_of_the_nodes_own_machine_needs_the_token_for_the_metrics`, which failed before. `intruders.rs` and the audit's `forged_commands` ask real processes.

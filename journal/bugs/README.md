@@ -234,7 +234,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 433 | [A replica with a new disk can send a bare secret to another provider](433-new-disk-forgets-a-bare-secrets-address.md) | **Partly open** |
 | 434 | [`becalm up` serves an old copy of its folder as if nothing were lost](434-up-believes-an-old-copy.md) | Fixed |
 | 435 | [A changed setting can make a retry store a second fact, or be refused](435-setting-before-once.md) | **Partly open** |
-| 436 | [Any user of a node's machine can read its metrics](436-local-users-read-metrics.md) | **Open** |
+| 436 | [Any user of a node's machine can read its metrics](436-local-users-read-metrics.md) | Fixed |
 | 437 | [After a forced recovery, a checkout of a sealed cart was told `contended`](437-contended-for-a-sealed-cart.md) | **Partly open** |
 | 450 | [A take of which half a snapshot had kept a part passed for remembered](450-half-a-hold-passes-for-whole.md) | Fixed |
 | 451 | [A repeated take was told that it held counters which half a snapshot had dropped](451-repeated-take-passes-for-held.md) | Fixed |
@@ -243,3 +243,4 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 681 | [A call could be sent after its time limit](681-call-sent-after-its-limit.md) | Fixed |
 | 682 | [A host's dead address was always tried first](682-dead-address-is-always-first.md) | Fixed |
 | 683 | [The body of a 204 could reach the next call](683-body-of-a-204-reaches-the-next-call.md) | Fixed |
+| 640 | [A plain `cancel` at the wrong shard ended another workflow](640-cancel-in-the-wrong-shard.md) | Fixed |

@@ -1,6 +1,7 @@
 """Starts a cluster, does harm to it, and keeps a timeline of that harm."""
 
 import contextlib
+import hmac
 import json
 import os
 import select
@@ -12,7 +13,7 @@ import tomllib
 from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import urlsplit
-from urllib.request import ProxyHandler, build_opener
+from urllib.request import ProxyHandler, Request, build_opener
 
 from client import ADMIN_TOKEN
 from provider import KEY
@@ -53,8 +54,15 @@ class Node:
                                           env={**os.environ, **self.environment})
         self.process = os.pidfd_open(self.child.pid)
 
+    def scraper_headers(self) -> dict[str, str]:
+        secrets = Path(self.argv[self.argv.index("--cluster") + 1]).with_name("cluster.secrets")
+        key = tomllib.loads(secrets.read_text())["admin_key"]
+        token = hmac.new(key.encode(), len(b"metrics").to_bytes(8, "little") + b"metrics", "sha256").hexdigest()
+        return {"Authorization": f"Bearer {token}"}
+
     def metric(self, name):
-        with build_opener(ProxyHandler({})).open(f"{self.admin}/metrics", timeout=5) as page:
+        request = Request(f"{self.admin}/metrics", headers=self.scraper_headers())
+        with build_opener(ProxyHandler({})).open(request, timeout=5) as page:
             return sum(float(line.split()[-1]) for line in page.read().decode().splitlines() if line.startswith(name))
 
     def resident_bytes(self):
@@ -235,7 +243,8 @@ class Cluster:
         """Cancels what is listed in this row. If it has effects, this names them, and releases its holds, or `commits` its takes and marks its keys."""
         named = ["--abandon", row["effects_digest"], "--mark-sealed" if commits else "--reopen"] if row["effects_digest"] else []
         verdicts = [f"--{'commit' if commits else 'release'}={number + 1}" for number in range(len(row["takes"]))] if named else []
-        return self.command("cancel", row["node"], row["workflow"], *named, *verdicts, *(["--unsold"] if row["units"] else []))
+        return self.command("cancel", row["node"], row["workflow"], "--partition", row["partition"], *named, *verdicts,
+                            *(["--unsold"] if row["units"] else []))
 
     def resolve(self, key, ask):
         """Gives a call the answer that `ask` finds. Until its quiet time is over that is refused, so it asks again."""

@@ -179,7 +179,7 @@ class Commands(Recoveries):
         self.check_out(carts, "first", 0, patience=4)
         waiting = sum(row["may_be_cancelled"] for row in c.workflows())
         self.expect(waiting == CARTS, f"{waiting} of {CARTS} checkouts may be cancelled")
-        self.forget(carts, lambda row: c.command("cancel", row["node"], row["workflow"]), bring_back_stock)
+        self.forget(carts, lambda row: c.command("cancel", row["node"], row["workflow"], "--partition", row["partition"]), bring_back_stock)
 
     ALL = [*Recoveries.ALL, forgotten_declines, forgotten_second_payments, second_payments_after_a_backup, forgotten_cancels]
     NEED_AN_EDIT = {"forgotten_second_payments", "second_payments_after_a_backup", "forgotten_cancels"}

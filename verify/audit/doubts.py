@@ -45,7 +45,7 @@ class Doubts(Reconciling):
         with c.change("a payment is never answered"):
             self.ask("checkout", [cart], order, 0, patience=5)
         [row] = (it for it in c.workflows(tries=3) if cart_of(it) == cart)
-        self.expect(not c.command("cancel", row["node"], row["workflow"]) and not c.end(row),
+        self.expect(not c.command("cancel", row["node"], row["workflow"], "--partition", row["partition"]) and not c.end(row),
                     "a checkout that has called can be neither cancelled nor abandoned")
         self.soon(lambda: c.status()["stuck_calls"], "its call is listed", 80)
         halted = time.monotonic()

@@ -162,7 +162,7 @@ class Operations(Faults):
         self.expect(awaiting_version, f"{len(awaiting_version)} workflows are listed as awaiting their version")
         self.expect("workflows_awaiting_version" in c.status()["problems"], "status says that some are awaiting their version")
         called = [w for w in awaiting_version if not w["may_be_cancelled"]][:5]
-        self.expect(called and not any(c.command("cancel", w["node"], w["workflow"]) or c.end(w) for w in called),
+        self.expect(called and not any(c.command("cancel", w["node"], w["workflow"], "--partition", w["partition"]) or c.end(w) for w in called),
                     "a workflow awaiting its version that has made its call cannot be cancelled")
         self.roll("their version is back", self.edition(2), loses_version=True)
         self.half_upgraded()

@@ -54,7 +54,8 @@ class Strangers(Commands):
                 admitted += [f"{node.name} {target} {how}" for how, headers in tries.items()
                              if ask(node, method, target, **headers)[0] != 401]
             admitted += [f"{node.name} with {header}" for header in ({"Origin": "http://a.example"}, {"Host": "a.example"})
-                         if ask(node, "GET", "/metrics", **header)[0] < 400]
+                         if ask(node, "GET", "/metrics", **header, **node.scraper_headers())[0] < 400]
+            self.expect(ask(node, "GET", "/metrics")[0] == 401, f"{node.name} shows its metrics only for the token")
             command = signed(key, node, "POST", "/cancel")  # Its body names no workflow.
             first, second = (ask(node, "POST", "/cancel", **command)[0] for _ in range(2))
             self.expect(first != 401 and second == 401, f"{node.name} takes a signed command once: {first}, and then {second}")
@@ -110,7 +111,7 @@ class Strangers(Commands):
         places = {f"becalm {' '.join(words)}": subprocess.run([c.becalm, *words, c.folder], stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
                   for words in (["status"], ["status", "--json"], ["workflows"], ["workflows", "--json"])}
         self.provider.release()
-        places |= {f"the metrics of {name}": ask(node, "GET", "/metrics")[1] for name, node in c.nodes.items()}
+        places |= {f"the metrics of {name}": ask(node, "GET", "/metrics", **node.scraper_headers())[1] for name, node in c.nodes.items()}
         places |= {"the command lines": " ".join(word for node in c.nodes.values() for word in node.argv).encode()}
         files = [c.folder / "cluster.toml", c.folder / "cluster.json", c.folder.with_name("up.log"),
                  *(path for part in ("logs", "rust", "bin", "data") for path in (c.folder / part).rglob("*"))]

@@ -43,7 +43,7 @@
 //!
 //! All but gateways and hubs need `--data` and `--anchor`, which must have been prepared: see [`Storage`]. A node
 //! listens on its machine's address and also connects from it, so a firewall rule on that address cuts it off. The
-//! admin port serves `GET /metrics` and `/ready` to anyone, and the rest to whoever signs an [`AdminRequest`]. Logs go
+//! admin port serves `/ready` to anyone, `/metrics` for a token, and the rest to whoever signs an [`AdminRequest`]. Logs go
 //! to standard error.
 
 #[cfg(feature = "certificates")]

@@ -22,7 +22,7 @@ pub struct Args {
     /// The numbers that it shows
     #[arg(required = true)]
     workflows: Vec<u64>,
-    /// Their partition, if a merge has left the shard with several workflows that have one number
+    /// Their partition. Without it, every leader must answer, and no other workflow may have any of the numbers
     #[arg(long)]
     partition: Option<u16>,
     /// End one workflow that has changed something, if its effects are still the ones listed under this digest

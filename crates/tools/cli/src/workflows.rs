@@ -13,7 +13,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 /// The table's columns, which both people and `awk` read. Only `key` and `in_words` can have spaces.
-const COLUMNS: [&str; 11] = [
+const COLUMNS: [&str; 12] = [
     "node",
     "workflow",
     "waits_for",
@@ -25,6 +25,7 @@ const COLUMNS: [&str; 11] = [
     "key",
     "effects_digest",
     "in_words",
+    "partition",
 ];
 
 #[derive(clap::Args)]

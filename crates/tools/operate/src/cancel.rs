@@ -11,7 +11,10 @@ use serde_json::json;
 
 use crate::admin::Admin;
 use crate::effects::describe;
-use crate::workflows::{BETWEEN_LOOKS, ENDING_LIMIT, IF_INTERRUPTED, look_twice};
+use crate::workflows::{BETWEEN_LOOKS, ENDING_LIMIT, IF_INTERRUPTED, Leaders, look_twice};
+
+const ADD_THE_PARTITION: &str = "nothing was cancelled. `becalm workflows` gives each workflow's `partition`: add \
+                                 `--partition` with that of the one that you mean";
 
 /// Workflows by their numbers, each with its group's leader.
 type Listed<'a> = BTreeMap<u64, (&'a Node, WorkflowSummary)>;
@@ -38,6 +41,9 @@ impl<'a> Admin<'a> {
     pub fn cancel(&self, scope: Scope, numbers: &[u64], are_unsold: bool, program: Option<&Program>) -> Result<()> {
         let listed = self.find_all(scope, numbers)?;
         listed.values().try_for_each(|(_, summary)| check_cancellable(summary, are_unsold, program))?;
+        if scope.partition.is_none() {
+            self.check_unique(&listed)?;
+        }
         self.end(scope, &listed, None, program)
     }
 
@@ -123,6 +129,26 @@ impl<'a> Admin<'a> {
         }
     }
 
+    /// Each shard numbers its own workflows, so with a node of the wrong shard, a number could name another.
+    fn check_unique(&self, listed: &Listed) -> Result<()> {
+        let Leaders { nodes, leaderless } = self.leaders();
+        let mut seen = BTreeMap::new();
+        for (leader, groups) in nodes {
+            let workflows = self.workflows(leader, &groups).context(ADD_THE_PARTITION)?;
+            for (number, _) in workflows.into_keys().filter(|(number, _)| listed.contains_key(number)) {
+                if let Some(first) = seen.insert(number, &leader.name) {
+                    bail!("`{first}` and `{}` both have a workflow {number}, so {ADD_THE_PARTITION}", leader.name);
+                }
+            }
+        }
+        match leaderless.first() {
+            Some(Node { name, .. }) => {
+                bail!("no leader says whether the shard of `{name}` has the same numbers, so {ADD_THE_PARTITION}")
+            }
+            None => Ok(()),
+        }
+    }
+
     fn find_all(&self, scope: Scope, numbers: &[u64]) -> Result<Listed<'a>> {
         let listed = self.workflows_among(scope, numbers, (0..MAX_GROUPS as u8).collect())?;
         match numbers.iter().find(|number| !listed.contains_key(number)) {
@@ -167,8 +193,7 @@ fn add_named<L: Copy>(
         if let Some((_, first)) = found.insert(number, (leader, summary)).filter(|(_, first)| first.partition != second)
         {
             bail!(
-                "since a merge, partitions {} and {second} both have a workflow {number}, so nothing was cancelled. \
-                 `becalm workflows --json` gives each one's `partition`: add `--partition` with the one that you mean",
+                "since a merge, partitions {} and {second} both have a workflow {number}, so {ADD_THE_PARTITION}",
                 first.partition
             );
         }

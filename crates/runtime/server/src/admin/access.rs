@@ -1,7 +1,7 @@
 //! What the admin port refuses before it looks for a signature, so that a cluster with TLS shows the network nothing.
 //!
 //! Only `/ready` is answered to another machine in the clear, since probes have no credential. The metrics show the
-//! amount of business, so over TLS they need a token. That is not the `admin_key`, which would let a scraper give commands.
+//! amount of business, so they always need a token. That is not the `admin_key`, which would let a scraper give commands.
 
 use becalm_cluster::Key;
 use becalm_node::Request;
@@ -24,7 +24,7 @@ impl Access {
                 let detail = "From another machine, all but /ready takes HTTPS. See `becalm deploy prometheus`.";
                 Some(Response::problem(400, "invalid", detail))
             }
-            (Privacy::Encrypted, "/metrics") if !token.is_some_and(|token| self.key.is_metrics_token(token)) => {
+            (_, "/metrics") if !token.is_some_and(|token| self.key.is_metrics_token(token)) => {
                 Some(Response::problem(401, "unauthorized", "Send the token that `becalm deploy prometheus` writes."))
             }
             _ => None,
@@ -48,7 +48,7 @@ mod tests {
         assert_eq!(refusal(Privacy::Exposed, "/ready", ""), None);
         for target in ["/metrics", "/challenge", "/status", "/workflows?from=0", "/resolve"] {
             assert_eq!(refusal(Privacy::Exposed, target, &token), Some(400), "{target}");
-            assert_eq!(refusal(Privacy::NotNeeded, target, ""), None, "{target}");
+            assert_eq!(refusal(Privacy::NotNeeded, target, &token), None, "{target}");
         }
     }
 
@@ -59,9 +59,7 @@ mod tests {
         assert_eq!(refusals, [None, Some(401), Some(401), Some(401)]);
     }
 
-    // Expected to fail: see docs/known-issues.md.
     #[test]
-    #[should_panic(expected = "the metrics are open")]
     fn a_user_of_the_nodes_own_machine_needs_the_token_for_the_metrics() {
         assert_eq!(refusal(Privacy::NotNeeded, "/metrics", ""), Some(401), "the metrics are open");
     }

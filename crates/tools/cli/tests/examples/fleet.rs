@@ -145,6 +145,12 @@ impl Fleet {
         format!("{}:{}", self.address(machine), PEER_PORT + 1)
     }
 
+    /// What `desk-N` answers a scraper that has the token.
+    pub fn metrics(&self, machine: usize) -> String {
+        let key = Cluster::load(&self.path("cluster.toml")).unwrap().load_secrets().unwrap().admin_key;
+        exchange(&self.admin(machine), "GET /metrics", &format!("Authorization: Bearer {}", key.metrics_token()), "")
+    }
+
     /// All that `desk-N` says of itself to an operator.
     pub fn signed_status(&self, machine: usize) -> String {
         let (address, node) = (self.admin(machine), &format!("desk-{machine}"));

@@ -28,8 +28,7 @@ fn each_front_leads_a_group_and_takes_any_request() {
     await_one_group_each(&fleet);
     assert!(fleet.ok("status . --wait 60").contains("desk-1 (group 0), desk-2 (group 1), desk-3 (group 2)"));
     for machine in MACHINES {
-        let (client, metrics) =
-            (fleet.client(machine), exchange(&fleet.admin(machine), "GET /metrics", "Host: localhost", ""));
+        let (client, metrics) = (fleet.client(machine), fleet.metrics(machine));
         assert!(metrics.contains("becalm_groups 3\n") && metrics.contains("becalm_groups_led 1\n"), "{metrics}");
         assert!(client.ok("GET /openapi.json")["paths"].is_object());
         for desk in 0..DESKS {
@@ -106,7 +105,7 @@ fn every_group_is_recovered_from_the_last_front() {
 fn anyone_may_ask_whether_a_front_is_ready_without_a_status_being_made() {
     let fleet = running();
     let statuses = || -> u64 {
-        let metrics = exchange(&fleet.admin(1), "GET /metrics", "Host: localhost", "");
+        let metrics = fleet.metrics(1);
         metrics.lines().find_map(|line| line.strip_prefix("becalm_statuses_total ")).unwrap().parse().unwrap()
     };
     let before = statuses();

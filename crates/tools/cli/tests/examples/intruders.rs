@@ -64,8 +64,8 @@ fn neither_a_web_page_nor_a_local_user_can_resolve_a_call() {
             assert_eq!(status(request, &host, body), "401");
             assert_eq!(status(request, &format!("{host}\r\nAuthorization: Bearer "), body), "401");
         }
-        for request in ["GET /ready", "GET /metrics"] {
-            assert_eq!([status(request, &host, ""), status(request, "Host: rebound.example", "")], ["200", "403"]);
+        for (request, answer) in [("GET /ready", "200"), ("GET /metrics", "401")] {
+            assert_eq!([status(request, &host, ""), status(request, "Host: rebound.example", "")], [answer, "403"]);
         }
     }
     let (file, key) = (with_another(&fleet, "admin_key", WRONG_KEY), stuck["idempotency_key"].as_str().unwrap());

@@ -8,7 +8,6 @@ use serde_json::{Value, json};
 
 use crate::client::{Client, TOKEN};
 use crate::fleet::{Fleet, MACHINES, PROGRAM, printed};
-use crate::intruders::exchange;
 use crate::operations::{send, wait_for};
 use crate::service::Service;
 
@@ -50,7 +49,7 @@ fn a_cluster_leaves_it_unanswered_with_its_holds_until_an_operator_ends_it() {
     assert!(fleet.ok("workflows .").contains(&format!("\toperator\t1\t{key}\tfalse\t")));
     let status = fleet.becalm("status .");
     assert!(!status.status.success() && printed(&status).contains("errored after an external call"));
-    let metrics = MACHINES.map(|machine| exchange(&fleet.admin(machine), "GET /metrics", "Host: localhost", ""));
+    let metrics = MACHINES.map(|machine| fleet.metrics(machine));
     assert!(metrics.concat().contains("becalm_errored_workflows 1\n"));
 
     let leader = MACHINES.into_iter().find(|machine| listed["node"] == format!("desk-{machine}")).unwrap();

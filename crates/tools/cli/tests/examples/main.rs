@@ -44,6 +44,7 @@ mod starting;
 mod tiers;
 #[cfg(target_os = "linux")]
 mod upgrades;
+mod workflow_numbers;
 
 use std::net::TcpListener;
 use std::process::Command;

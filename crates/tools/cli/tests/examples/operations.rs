@@ -8,7 +8,6 @@ use serde_json::{Value, json};
 
 use crate::client::TOKEN;
 use crate::fleet::{Fleet, MACHINES, MAIL_KEY, printed};
-use crate::intruders::exchange;
 
 const TICKETS: u64 = 1_000_000;
 const CLIENTS: u64 = 4;
@@ -197,7 +196,7 @@ fn a_stuck_call_is_shown_and_resolved_and_no_secret_is() {
         let key = wait_for(|| Some(fleet.status()["stuck_calls"][0]["idempotency_key"].as_str()?.to_owned()));
         assert!(printed(&fleet.becalm("status .")).contains(&format!("{key} at desk-")));
         assert!(!fleet.becalm("status .").status.success());
-        let metrics = MACHINES.map(|machine| exchange(&fleet.admin(machine), "GET /metrics", "Host: localhost", ""));
+        let metrics = MACHINES.map(|machine| fleet.metrics(machine));
         assert!(metrics.concat().contains("becalm_stuck_calls 1\n"));
         assert_no_secret_shows(&fleet);
 
@@ -330,7 +329,7 @@ fn assert_no_secret_shows(fleet: &Fleet) {
             let pid = read(&format!("m{machine}/pids/{role}-{machine}"));
             shown.extend([fleet.log(machine, role), read(&format!("/proc/{}/cmdline", pid.trim()))]);
         }
-        let metrics = exchange(&fleet.admin(machine), "GET /metrics", "Host: localhost", "");
+        let metrics = fleet.metrics(machine);
         for text in [metrics, fleet.signed_status(machine)] {
             assert!(text.contains("packets_sent"), "{text}");
             shown.push(text);

@@ -251,7 +251,7 @@ impl Shop {
 
     /// One attempt at `METHOD TARGET [BODY]`, always at the same gateway.
     fn attempt(&self, request: &str) -> (u16, Value) {
-        let (status, body) = exchange(&self.gateway()["http"], request).expect("the gateway answers");
+        let (status, body) = exchange(&self.gateway()["http"], "token", request).expect("the gateway answers");
         (status, serde_json::from_str(&body).unwrap())
     }
 
@@ -300,15 +300,17 @@ fn metric(node: &Value, name: &str) -> u64 {
 }
 
 fn metric_if_up(node: &Value, name: &str) -> Option<u64> {
-    let (_, text) = exchange(&node["admin"], "GET /metrics")?;
+    let cluster = becalm_cluster::Cluster::load(node["argv"][2].as_str().unwrap().as_ref()).unwrap();
+    let token = cluster.load_secrets().unwrap().admin_key.metrics_token();
+    let (_, text) = exchange(&node["admin"], &token, "GET /metrics")?;
     text.lines().find_map(|line| line.strip_prefix(&format!("becalm_{name} "))?.parse().ok())
 }
 
-fn exchange(url: &Value, request: &str) -> Option<(u16, String)> {
+fn exchange(url: &Value, token: &str, request: &str) -> Option<(u16, String)> {
     let (mut words, address) = (request.splitn(3, ' '), url.as_str()?.strip_prefix("http://")?);
     let [method, target, body] = [(); 3].map(|()| words.next().unwrap_or_default());
     let head = format!(
-        "Host: {address}\r\nConnection: close\r\nAuthorization: Bearer token\r\nContent-Type: application/json"
+        "Host: {address}\r\nConnection: close\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json"
     );
     let (mut stream, mut response) = (TcpStream::connect(address).ok()?, String::new());
     let request = format!("{method} {target} HTTP/1.1\r\n{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len());

@@ -21,15 +21,15 @@ pub fn files(cluster: &Cluster, endpoint: impl Fn(&Node) -> String) -> Result<Ve
         if cluster.tls.is_some() {
             let tls = json!({"ca_file": "/etc/prometheus/becalm/ca.pem", "server_name": certificate_name(&node.certificate())});
             jobs += &format!("    scheme: https\n    tls_config: {tls}\n");
-            jobs += &format!("    authorization: {}\n", json!({"credentials_file": "/etc/prometheus/becalm/token"}));
         }
+        jobs += &format!("    authorization: {}\n", json!({"credentials_file": "/etc/prometheus/becalm/token"}));
     }
     let mut files = vec![("becalm/jobs.yml".into(), jobs)];
     if let Some(authority) = cluster.tls.as_ref().map(|folder| folder.join("ca.pem")) {
         let text =
             std::fs::read_to_string(&authority).with_context(|| format!("cannot read {}", authority.display()))?;
         files.push(("becalm/ca.pem".into(), text));
-        files.push((TOKEN_FILE.into(), cluster.load_secrets()?.admin_key.metrics_token()));
     }
+    files.push((TOKEN_FILE.into(), cluster.load_secrets()?.admin_key.metrics_token()));
     Ok(files)
 }
