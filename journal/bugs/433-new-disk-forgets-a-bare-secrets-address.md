@@ -24,5 +24,10 @@ The file stays, since a follower must say at its start that its secret is half c
 One stored name, a read at each election, and a write at the first election with each pair. A call with a bare key looks through the group's pairs. Speed was not measured.
 The first start after format 18 still takes a bare key to be for its present address, since nothing was remembered then. So does a shard that is founded with no data.
 
+## Why the rest cannot be fixed
+In both cases the nodes' disks and settings are the same, byte for byte, whether the bare key is for that address or not. Only the provider could tell, and to ask it is to send the key.
+So the only whole fix is to send no bare key at all, which would stop the calls of every cluster that has one, though nearly all are right. A [bound secret](../../docs/operations/secrets.md#rotating-a-key) has no such gap.
+`a_group_that_has_known_no_pair_sends_no_bare_key_to_the_address_of_another` is expected to fail.
+
 ## Test
 `a_replica_with_a_new_disk_sends_no_bare_key_to_the_address_of_another`, on real processes, and `a_group_keeps_a_half_changed_bare_key_from_being_sent_…`.

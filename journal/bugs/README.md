@@ -235,7 +235,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 434 | [`becalm up` serves an old copy of its folder as if nothing were lost](434-up-believes-an-old-copy.md) | Fixed |
 | 435 | [A changed setting can make a retry store a second fact, or be refused](435-setting-before-once.md) | **Partly open** |
 | 436 | [Any user of a node's machine can read its metrics](436-local-users-read-metrics.md) | Fixed |
-| 437 | [After a forced recovery, a checkout of a sealed cart was told `contended`](437-contended-for-a-sealed-cart.md) | **Partly open** |
+| 437 | [After a forced recovery, a checkout of a sealed cart was told `contended`](437-contended-for-a-sealed-cart.md) | Fixed |
 | 450 | [A take of which half a snapshot had kept a part passed for remembered](450-half-a-hold-passes-for-whole.md) | Fixed |
 | 451 | [A repeated take was told that it held counters which half a snapshot had dropped](451-repeated-take-passes-for-held.md) | Fixed |
 | 480 | [Sure time counted late packets](480-sure-time-counts-late-packets.md) | Fixed |

@@ -198,7 +198,9 @@ fn a_call_is_retried_once_its_key_can_be_reached_and_its_key_is_locked_meanwhile
     recover(&mut cluster);
     (cluster.stuck, cluster.calls) = (None, Vec::new());
     cluster.wait(200 * SECOND);
-    assert_eq!((cluster.ask("buy k 2"), charges(&cluster)), ("Busy".into(), 0));
+    assert_eq!((cluster.ask("buy k 2"), charges(&cluster)), ("Unavailable".into(), 0));
+    // A rival that had got the lock would be listed until it had reopened the key.
+    assert_eq!(cluster.workflows(cluster.leader(FLOWS)).len(), 1, "the rival has got the lock");
     cluster.cut_off.clear();
     cluster.wait(200 * SECOND);
     assert_eq!((charges(&cluster), cluster.ask("read k")), (1, "sealed a".into()));
@@ -290,5 +292,28 @@ fn a_rival_is_told_sealed_and_not_busy_if_the_holders_commit_was_forgotten() {
             assert_eq!(cluster.workflows(cluster.leader(FLOWS)).len(), 1, "the holder is back at its call");
             assert_eq!(cluster.ask("buy k 2"), expected);
         }
+    }
+}
+
+#[test]
+fn a_rival_is_not_told_busy_while_nobody_can_say_whether_the_key_is_sealed() {
+    for (has_committed, once_reached) in [(true, "Sealed"), (false, "Busy")] {
+        let mut cluster = running(&DECLINABLE);
+        cluster.stuck = Some("k");
+        assert_eq!(cluster.ask("buy k 1"), "504");
+        cluster.cut_off.insert(FLOWS[2]);
+        if has_committed {
+            cluster.stuck = None;
+            cluster.wait(70 * SECOND);
+            assert_eq!(cluster.ask("read k"), "sealed a");
+        }
+        cluster.stuck = Some("k");
+        cluster.cut_off.extend([SETS[0], SETS[1]]);
+        recover(&mut cluster);
+        cluster.wait(200 * SECOND);
+        assert_eq!(cluster.ask("buy k 2"), "Unavailable");
+        cluster.cut_off.clear();
+        cluster.wait(10 * SECOND);
+        assert_eq!(cluster.ask("buy k 3"), once_reached);
     }
 }

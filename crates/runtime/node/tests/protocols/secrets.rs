@@ -289,3 +289,12 @@ fn a_group_lets_a_bare_key_change_with_its_address_and_back() {
     restart_unaware(&mut cluster, "old", "second");
     withheld(&mut cluster, "three");
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "another provider has got the key")]
+fn a_group_that_has_known_no_pair_sends_no_bare_key_to_the_address_of_another() {
+    let mut cluster = paired_under("second");
+    cluster.ask("one");
+    assert!(!cluster.keys_sent.contains(&"old second".into()), "another provider has got the key");
+}

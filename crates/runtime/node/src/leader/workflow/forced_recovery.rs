@@ -69,7 +69,7 @@ impl Workflow {
     }
 
     /// A lock that is held says `busy`, but its holder may have committed in what was forgotten. So the key is read, and
-    /// the seal ends as `Sealed` if it is. Otherwise, or if its replicas do not answer in time, the seal is `Busy`.
+    /// the seal ends as `Sealed` if it is. Otherwise it is `Busy`, or `Unavailable` if its replicas do not answer in time.
     pub(super) fn peek_at_locked_key(&mut self, cx: &mut Context, step: StepId, (table, key): (TableId, Bytes)) {
         let read = Op::Read { table, keys: vec![key], may_give_up: false };
         let rpc = cx.caller.begin(cx.env, Owner::Step(self.id), Work::of(cx.env, step, read, None));
