@@ -233,7 +233,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 432 | [Abandoning a workflow reopens a key whose payment is kept](432-abandon-reopens-a-paid-key.md) | Fixed |
 | 433 | [A replica with a new disk can send a bare secret to another provider](433-new-disk-forgets-a-bare-secrets-address.md) | **Partly open** |
 | 434 | [`becalm up` serves an old copy of its folder as if nothing were lost](434-up-believes-an-old-copy.md) | Fixed |
-| 435 | [A changed setting can make a retry store a second fact, or be refused](435-setting-before-once.md) | **Partly open** |
+| 435 | [A changed setting can make a retry store a second fact, or be refused](435-setting-before-once.md) | Fixed |
 | 436 | [Any user of a node's machine can read its metrics](436-local-users-read-metrics.md) | Fixed |
 | 437 | [After a forced recovery, a checkout of a sealed cart was told `contended`](437-contended-for-a-sealed-cart.md) | Fixed |
 | 450 | [A take of which half a snapshot had kept a part passed for remembered](450-half-a-hold-passes-for-whole.md) | Fixed |

@@ -76,7 +76,7 @@ impl<'a> Checker<'a> {
             }
             path.forks.extend(racy.then(|| fork(Branch::Main, None)));
             if let Some(merged) = path.merged.filter(|_| racy) {
-                self.warn_of_switches(merged, &path);
+                self.note_switches(merged, &path);
             }
             path.merged = path.merged.or(matches!(step.op, Op::Merge(_)).then_some(step.span));
             path.go_on_from(step);

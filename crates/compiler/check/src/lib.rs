@@ -27,6 +27,7 @@ use becalm_ir::{Program, RoleId, StateId, StepId, VarId};
 use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 pub use growth::{Loss, Monotonicity, Shape};
+pub use retry::unmarked_settings;
 pub use stream::{Bound, Duplication, Location, Order, StreamKey, StreamType};
 pub use warnings::warnings;
 
@@ -48,6 +49,7 @@ pub fn check(program: &Program) -> Result<Checked, Vec<Diagnostic>> {
     let mut checker = Checker::new(program);
     checker.sizes();
     checker.limits();
+    program.settings.iter().flat_map(|setting| &setting.ordered).for_each(|mark| checker.reason(mark));
     for request in &program.requests {
         if checker.errors.len() < MAX_DIAGNOSTICS {
             checker.request(request);
@@ -80,21 +82,22 @@ struct Checker<'a> {
     effects: BTreeMap<StepId, Vec<retry::Effect>>,
     streams: BTreeMap<StepId, StreamType>,
     errors: Vec<Diagnostic>,
-    warnings: Vec<Diagnostic>,
+    /// The uses of settings in which a retry that saw another value would do harm.
+    racy_settings: Vec<Diagnostic>,
 }
 
 impl<'a> Checker<'a> {
     fn new(program: &'a Program) -> Self {
         Checker {
             program,
-            values: values::Values::new(program),
+            values: values::Values::new(program, BTreeSet::new()),
             feeds: rules::Feeds::new(program),
             origins: BTreeMap::new(),
             locks: BTreeMap::new(),
             effects: BTreeMap::new(),
             streams: BTreeMap::new(),
             errors: Vec::new(),
-            warnings: Vec::new(),
+            racy_settings: Vec::new(),
         }
     }
 

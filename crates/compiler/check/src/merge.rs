@@ -31,7 +31,7 @@ impl<'a> Checker<'a> {
         let operands = address(merge).chain([&merge.value]).chain(merge.clauses.iter().map(Clause::input));
         let inputs = self.values.inputs(operands);
         if stream.may_repeat() {
-            self.warn_of_settings(step, merge, inputs.setting, path);
+            self.note_settings(step, merge, inputs.setting, path);
         }
 
         let by_data = inputs.racy_reads.iter().map(|racy_read| (*racy_read, None));

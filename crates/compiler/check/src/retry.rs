@@ -3,17 +3,32 @@
 //! Before its `once` nothing is logged, so a retry takes its racy reads anew. It may also meet other settings, because
 //! they change by restarting one machine at a time.
 
-use becalm_ir::{Clause, Expr, Key, Lattice, Merge, Op, Outcome, PathPart, Span, StateId, Step, StepId};
-use becalm_syntax::Diagnostic;
+use becalm_ir::{Clause, Expr, Key, Lattice, Merge, Op, Outcome, PathPart, Program, Span, StateId, Step, StepId};
+use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 use crate::Checker;
 use crate::flow::Path;
 use crate::growth::Monotonicity;
 use crate::merge::{address, target};
-use crate::values::Number;
+use crate::values::{Number, Values};
 
 const RUNS_TWICE: &str = "A retry would be taken for a new event: it would run, and make its calls, a second time.";
 const NEW_SETTING: &str = "a retry may come to a machine where this setting is different";
+const OR_MARK_IT: &str = "or accept this with `ordered \"reason\"` after the setting's declaration";
+
+/// Gives an error for each use of an unmarked setting that a retry may find changed, in a program that has passed
+/// [`check`](crate::check). It is no part of that, since a version with workflows in flight must build as it is.
+pub fn unmarked_settings(program: &Program) -> Vec<Diagnostic> {
+    let marked = (0..program.settings.len()).filter(|&id| program.settings[id].ordered.is_some());
+    let mut checker = Checker { values: Values::new(program, marked.collect()), ..Checker::new(program) };
+    program.requests.iter().for_each(|request| checker.request(request));
+    let mut errors = checker.racy_settings;
+    errors.sort_by_key(|error| error.primary.span);
+    // A named stream is walked once for each use.
+    errors.dedup_by_key(|error| error.primary.span);
+    errors.truncate(MAX_DIAGNOSTICS);
+    errors
+}
 
 /// A step before `once` at which a retry could have gone another way, and the way that this path went.
 #[derive(Clone)]
@@ -74,29 +89,29 @@ impl<'a> Checker<'a> {
             self.errors.push(error.explain(RUNS_TWICE));
         }
         self.on_one_branch(step.span, None, path);
-        self.warn_of_switches(step.span, path);
+        self.note_switches(step.span, path);
     }
 
-    /// Warns of each setting that could make a retry of this merge store other facts, or none.
-    pub(crate) fn warn_of_settings(&mut self, step: &Step, merge: &Merge, setting: Option<Span>, path: &Path) {
-        self.warn_of_switches(step.span, path);
+    /// Notes each setting that could make a retry of this merge store other facts, or none.
+    pub(crate) fn note_settings(&mut self, step: &Step, merge: &Merge, setting: Option<Span>, path: &Path) {
+        self.note_switches(step.span, path);
         if let Some(setting) = setting.filter(|_| *target(self.program, merge) != Lattice::Counter) {
-            let warning = Diagnostic::new(
+            let error = Diagnostic::new(
                 "a changed setting would make a retry store a second fact",
                 step.span,
                 "each try merges its own",
             )
             .also(setting, NEW_SETTING)
             .explain("Nothing that was merged is taken back, so whatever counts these facts would count both.")
-            .hint("put `once` before this merge; or store the fact without the setting, and apply that on reading");
-            self.warnings.push(warning);
+            .hint(format!("put `once` before this merge; or apply the setting on reading; {OR_MARK_IT}"));
+            self.racy_settings.push(error);
         }
     }
 
-    /// Warns of each setting that could turn a retry away from `here`, where its first try has taken effect.
-    pub(crate) fn warn_of_switches(&mut self, here: Span, path: &Path) {
+    /// Notes each setting that could turn a retry away from `here`, where its first try has taken effect.
+    pub(crate) fn note_switches(&mut self, here: Span, path: &Path) {
         for (fork, setting) in path.forks.iter().filter_map(|fork| Some((fork, fork.setting?))) {
-            let warning = Diagnostic::new(
+            let error = Diagnostic::new(
                 "a changed setting could refuse a request that has taken effect",
                 fork.span,
                 "a retry can go another way here",
@@ -104,8 +119,8 @@ impl<'a> Checker<'a> {
             .also(setting, NEW_SETTING)
             .also(here, "although its first try has come here")
             .explain("Its client would be told that nothing was done, and might send the request again as a new one.")
-            .hint("put `once` before this test, so that a retry is given the first answer");
-            self.warnings.push(warning);
+            .hint(format!("put `once` before this test, so that a retry is given the first answer; {OR_MARK_IT}"));
+            self.racy_settings.push(error);
         }
     }
 

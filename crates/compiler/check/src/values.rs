@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use becalm_ir::{Clause, Expr, ExprKind, Pattern, Program, Span, StateId, Type, VarId};
+use becalm_ir::{Clause, Expr, ExprKind, Pattern, Program, SettingId, Span, StateId, Type, VarId};
 
 use crate::growth::{Growth, Loss, Monotonicity, Shape};
 
@@ -44,18 +44,21 @@ pub struct Values<'a> {
     inputs: Vec<Inputs>,
     /// For each function, a place where it uses a setting.
     settings: Vec<Option<Span>>,
+    /// The settings that are treated as constants.
+    ignored: BTreeSet<SettingId>,
     /// For a variable bound by `let`: its expression, past any other such variables, and that expression's number.
     definitions: HashMap<VarId, (&'a Expr, Number)>,
     numbers: HashMap<(String, Type, Vec<Number>), Number>,
 }
 
 impl<'a> Values<'a> {
-    pub fn new(program: &'a Program) -> Self {
+    pub fn new(program: &'a Program, ignored: BTreeSet<SettingId>) -> Self {
         let mut values = Values {
             growth: Growth::new(program),
             variation: Growth::ignoring_choices(program),
             inputs: vec![Inputs::default(); program.variables.len()],
             settings: Vec::new(),
+            ignored,
             definitions: HashMap::new(),
             numbers: HashMap::new(),
         };
@@ -150,7 +153,7 @@ impl<'a> Values<'a> {
 
     pub fn setting(&self, expr: &Expr) -> Option<Span> {
         expr.subexpressions().find_map(|part| match part.kind {
-            ExprKind::Setting(_) => Some(part.span),
+            ExprKind::Setting(id) if !self.ignored.contains(&id) => Some(part.span),
             ExprKind::Var(variable) => self.inputs[variable].setting,
             ExprKind::Call(function, _) => self.settings[function],
             _ => None,

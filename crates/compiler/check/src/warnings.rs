@@ -1,5 +1,5 @@
-//! Warnings: arithmetic that can stop an event half way, after it has changed something; answers that can hide a call
-//! which has taken effect; and settings that a retry may find changed.
+//! Warnings: arithmetic that can stop an event half way, after it has changed something, and answers that can hide a call
+//! which has taken effect.
 //!
 //! These reject nothing. No program can exclude going over its budget, and one with live data may not be free to move
 //! its steps. Only the author knows when a service looks up its keys.
@@ -7,16 +7,11 @@
 use becalm_ir::{Answer, BinaryOp, Builtin, End, Expr, ExprKind, Flow, Op, Program, Span, Step};
 use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
-use crate::Checker;
-
 /// Gives the warnings of a program that has passed [`check`](crate::check), in the order of the text.
 pub fn warnings(program: &Program) -> Vec<Diagnostic> {
     let mut walk = Walk { program, in_functions: vec![None; program.functions.len()], warnings: Vec::new() };
     program.requests.iter().for_each(|request| walk.flow(&request.flow, Path::default()));
     walk.warnings.extend(program.services.iter().flat_map(|service| &service.answers).filter_map(unmarked_refusal));
-    let mut checker = Checker::new(program);
-    program.requests.iter().for_each(|request| checker.request(request));
-    walk.warnings.extend(checker.warnings);
     walk.warnings.sort_by_key(|warning| warning.primary.span);
     // A named stream is walked once for each use.
     walk.warnings.dedup_by_key(|warning| warning.primary.span);

@@ -70,6 +70,8 @@ pub struct Setting {
     pub ty: Type,
     /// The default value, as it would be written after `--set name=`.
     pub default: Option<String>,
+    /// The author accepts that a retry may see another value, where no `once` keeps the first.
+    pub ordered: Option<Mark>,
     pub span: Span,
 }
 

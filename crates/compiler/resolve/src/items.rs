@@ -32,7 +32,7 @@ impl Resolver {
             return self.fail(Diagnostic::new("a setting cannot have this type", item.ty.span, label));
         }
         let default = item.default.as_ref().map(|default| self.default(default, &ty)).transpose()?;
-        Ok(Setting { name: item.name.text.clone(), ty, default, span: item.span })
+        Ok(Setting { name: item.name.text.clone(), ty, default, ordered: item.ordered.clone(), span: item.span })
     }
 
     fn default(&mut self, default: &ast::Expr, ty: &Type) -> Resolved<String> {

@@ -73,6 +73,7 @@ pub struct Setting {
     pub name: Name,
     pub ty: Type,
     pub default: Option<Expr>,
+    pub ordered: Option<Mark>,
     pub span: Span,
 }
 

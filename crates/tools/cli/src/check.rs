@@ -1,6 +1,6 @@
 //! `becalm check`: says whether a program is well formed, and safe to split.
 
-use crate::load::load;
+use crate::load::{load, load_leniently};
 use crate::versions;
 use std::path::PathBuf;
 
@@ -18,7 +18,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
     loaded.source.warn(&becalm_check::warnings(&loaded.program));
-    if let Some(old) = args.against.as_deref().map(load).transpose()? {
+    if let Some(old) = args.against.as_deref().map(load_leniently).transpose()? {
         versions::allow_edit(&old, &loaded, args.consent.terms())?;
         becalm_edits::changes(&old.to_emit().edition(), &loaded.to_emit().edition())
             .iter()

@@ -1,6 +1,6 @@
 //! `becalm cluster`: writes a cluster file and the cluster's own secrets, and prints where each node is.
 
-use crate::load::{Source, load};
+use crate::load::{Source, load, load_leniently};
 use crate::up::count;
 use crate::{https, settings, shape};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -90,7 +90,7 @@ impl Existing {
     /// The one at `path`; or without that, the one in the cluster's folder, if there is one.
     pub fn program(&self, path: Option<&Path>) -> Result<Option<Program>> {
         if let Some(path) = path {
-            return Ok(Some(load(path)?.program));
+            return Ok(Some(load_leniently(path)?.program));
         }
         let folder = if self.given.ends_with(".becalm") { self.given.join("..") } else { self.given.clone() };
         let source = Source::read(&folder).ok().filter(|_| folder.is_dir());

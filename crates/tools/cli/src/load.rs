@@ -23,6 +23,13 @@ pub struct Loaded {
 
 /// Reads, resolves and checks a program. Its errors are printed, and the one returned only counts them.
 pub fn load(path: &Path) -> Result<Loaded> {
+    let loaded = load_leniently(path)?;
+    let errors = becalm_check::unmarked_settings(&loaded.program);
+    if errors.is_empty() { Ok(loaded) } else { Err(loaded.source.reject(&errors)) }
+}
+
+/// Asks for no marks on settings. It is for a program that has already been deployed, or has been generated.
+pub fn load_leniently(path: &Path) -> Result<Loaded> {
     let source = Source::read(path)?;
     let program = becalm_resolve::resolve(&source.text).map_err(|errors| source.reject(&errors))?;
     let checked = becalm_check::check(&program).map_err(|errors| source.reject(&errors))?;

@@ -9,7 +9,7 @@ use becalm_cluster::Clauses;
 use becalm_edits::Terms;
 use becalm_launch::{SERVED_FILE, private_folder};
 
-use crate::load::{Loaded, Source, load};
+use crate::load::{Loaded, Source, load_leniently};
 
 /// Each makes the build longer, and a workflow seldom outlasts more edits than this.
 pub const REMEMBERED: usize = 3;
@@ -37,7 +37,7 @@ pub const BYGONE: Terms = Terms { is_at_once: true, accepts_repeats: true, accep
 /// Returns the earlier versions: those that were `named`, the one that the data in `dir` was last used with, and the last few
 /// that were built there. It refuses an edit that may not follow the first two kinds, and otherwise records it for later builds.
 pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path, terms: Terms) -> Result<Vec<Loaded>> {
-    let mut versions = named.iter().map(|path| load(path)).collect::<Result<Vec<_>>>()?;
+    let mut versions = named.iter().map(|path| load_leniently(path)).collect::<Result<Vec<_>>>()?;
     versions.iter().try_for_each(|version| allow_edit(version, present, terms))?;
     becalm_cluster::own_folder(dir)?;
     let path = |age: usize| dir.join("versions").join(format!("{age}.calm"));

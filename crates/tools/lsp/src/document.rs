@@ -25,7 +25,10 @@ impl Document {
         let mut plan = Explanation::default();
         if analysis.diagnostics.is_empty() {
             match becalm_check::check(&analysis.program) {
-                Ok(checked) => plan = explain(&becalm_plan::plan(&analysis.program, &checked, Passes::ALL), &text),
+                Ok(checked) => {
+                    plan = explain(&becalm_plan::plan(&analysis.program, &checked, Passes::ALL), &text);
+                    analysis.diagnostics = becalm_check::unmarked_settings(&analysis.program);
+                }
                 Err(errors) => analysis.diagnostics = errors,
             }
         }

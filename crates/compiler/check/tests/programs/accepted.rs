@@ -207,15 +207,3 @@ programs! { accept;
         go |> if n > 0 => once id at Desk[key] ordered "first" |> reply 1
            |> once id at Other[key] ordered "first" |> reply 2"#
 }
-
-// Expected to fail: see docs/known-issues.md.
-#[test]
-#[should_panic(expected = "a retry can store a second fact")]
-fn a_setting_is_not_merged_into_a_set_before_once_without_a_mark() {
-    let source = r#"setting price: Int = 1
-        role Till by id: Text, replicas 3
-        state sales at Till: Set<Int>
-        request sell(id: Text) = POST "/{id}"
-        sell |> merge price into sales[id] |> reply {}"#;
-    assert!(crate::check(source).1.is_err(), "a retry can store a second fact");
-}

@@ -6,6 +6,7 @@ mod expiry;
 mod rejected_coordination;
 mod rejected_disguises;
 mod rejected_growth;
+mod settings;
 mod stream_types;
 mod warnings;
 

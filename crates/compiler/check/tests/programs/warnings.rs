@@ -59,34 +59,3 @@ fn an_unmarked_answer_that_a_service_may_give_without_looking_up_its_key_is_warn
     }
     assert!(!is_warned_of("402 refused: {}"));
 }
-
-#[test]
-fn a_setting_that_a_retry_may_find_changed_is_warned_of_unless_it_follows_the_once() {
-    let titles = |steps: &str| {
-        let (program, checked) = check(&format!(
-            r#"setting rate: Int = 1
-            role Till by id: Text, replicas 3
-            state rates at Till: Set<Int>
-            state sales at Till: Counter
-            fn scaled(n: Int) -> Int = n - rate
-            request go(id: Text) = POST "/{{id}}"
-            go |> {steps} |> reply 1"#
-        ));
-        checked.expect("a warning rejects nothing");
-        String::from_iter(becalm_check::warnings(&program).into_iter().map(|warning| warning.title))
-    };
-    let (once, switch) = ("once id at Till[id]", r#"if rate == 0 => error 403 "closed" "It is closed.""#);
-    for stores in ["merge rate into rates[id]", "let n = scaled(2) |> merge n into rates[id]"] {
-        assert!(titles(stores).contains("a second fact"), "{stores}");
-        assert_eq!(titles(&format!("{once} |> {stores}")), "");
-    }
-    for effect in [once, "merge 1 into rates[id]", "merge 1 into sales[id] by id"] {
-        assert!(titles(&format!("{switch} |> {effect}")).contains("could refuse"), "{effect}");
-    }
-    assert!(titles(&format!("merge 1 into rates[id] |> {switch}")).contains("could refuse"));
-    for harmless in
-        [switch.into(), format!("{once} |> {switch} |> merge 1 into rates[id]"), format!("let n = rate |> {once}")]
-    {
-        assert_eq!(titles(&harmless), "", "{harmless}");
-    }
-}

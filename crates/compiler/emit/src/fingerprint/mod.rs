@@ -134,7 +134,7 @@ impl<'a> Digester<'a> {
         node(name, [text(key_name), self.ty(key), *replicas as u64])
     }
 
-    fn setting(&self, Setting { name, ty, default, span: _ }: &Setting) -> u64 {
+    fn setting(&self, Setting { name, ty, default, ordered: _, span: _ }: &Setting) -> u64 {
         node(name, [self.ty(ty), list(default.as_deref().map(text))])
     }
 

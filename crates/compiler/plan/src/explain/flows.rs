@@ -11,6 +11,9 @@ use crate::{Action, Block, Destination, GATEWAY, Handler, Mechanism, Message, Op
 pub fn describe(plan: &Plan, source: &Source) -> Explanation {
     let Plan { program, checked, .. } = plan;
     let mut describer = Describer { plan, program, checked, source, found: Explanation::default() };
+    for setting in &program.settings {
+        describer.race(setting.span, format!("setting {}", setting.name), &setting.ordered);
+    }
     for state in &program.states {
         if let StateKind::Lattice { limit: Some(limit), .. } = &state.kind {
             let operator = format!("limit {} on {}", limit.facts, state.name);

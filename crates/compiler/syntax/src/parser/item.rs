@@ -54,7 +54,13 @@ impl Parser<'_> {
 
     fn setting(&mut self, start: usize) -> Parsed<Setting> {
         let Typed { name, ty, .. } = self.param()?;
-        Ok(Setting { name, ty, default: self.after("=", Self::expr)?, span: self.since(start) })
+        Ok(Setting {
+            name,
+            ty,
+            default: self.after("=", Self::expr)?,
+            ordered: self.mark("ordered")?,
+            span: self.since(start),
+        })
     }
 
     fn alias(&mut self, start: usize) -> Parsed<TypeItem> {

@@ -6,7 +6,7 @@ use std::fmt;
 use anyhow::Result;
 use becalm_generate::{Edit, edit};
 
-use crate::load::{Loaded, Source, load};
+use crate::load::{Loaded, Source, load_leniently};
 use crate::versions::beyond_the_simulator;
 
 /// How many edits are tried on each program. More would leave little of it as it was.
@@ -32,7 +32,7 @@ pub fn apply(first: &Loaded, number: u64, tally: &mut Tally) -> Result<Loaded> {
         }
     }
     std::fs::write(&path, &edited.as_ref().unwrap_or(first).source.text)?;
-    load(&path)
+    load_leniently(&path)
 }
 
 impl fmt::Display for Tally {

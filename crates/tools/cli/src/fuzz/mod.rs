@@ -15,7 +15,7 @@ use anyhow::{Result, ensure};
 use becalm_generate::{Coverage, generate, with_lifetimes};
 use becalm_launch::Simulated;
 
-use crate::load::{Loaded, load};
+use crate::load::{Loaded, load_leniently};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Result<()> {
     let write_and_load = |number| {
         let path = args.dir.join(format!("p{number}.calm"));
         fs::write(&path, program_with_number(number))?;
-        load(&path)
+        load_leniently(&path)
     };
     let programs: Vec<Loaded> = (args.from..args.from + args.programs).map(write_and_load).collect::<Result<_>>()?;
     let mut tally = edits::Tally::default();

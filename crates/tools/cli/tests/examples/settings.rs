@@ -222,3 +222,29 @@ fn a_node_checks_its_settings_and_remembers_which_address_a_bare_key_is_for() {
     assert_eq!(Client(cluster.address).attempt("POST /pay/new").0, 504);
     assert!(!bank.has_seen("/charges/new", "of-another-provider"));
 }
+
+#[test]
+fn an_unmarked_setting_before_once_is_not_built_and_its_mark_may_be_added_to_a_program_with_data() {
+    let folder = tempfile::tempdir().unwrap();
+    for (name, mark) in [("old.calm", ""), ("new.calm", r#"ordered "it changes only at night""#)] {
+        let text = format!(
+            r#"setting price: Int = 1 {mark}
+            role Till by id: Text, replicas 3
+            state sales at Till: Set<Int>
+            request sell(id: Text) = POST "/{{id}}"
+            sell |> merge price into sales[id] |> reply 1"#
+        );
+        std::fs::write(folder.path().join(name), text).unwrap();
+    }
+    let becalm = |words: &str| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_becalm"));
+        let output = command.args(words.split(' ')).current_dir(&folder).output().unwrap();
+        (output.status.success(), crate::fleet::printed(&output))
+    };
+    for (has_passed, said) in ["check old.calm", "build old.calm"].map(becalm) {
+        assert!(!has_passed && said.contains("a second fact"), "{said}");
+    }
+    let (has_passed, said) = becalm("check new.calm --against old.calm");
+    assert!(has_passed, "{said}");
+    assert!(becalm("explain new.calm").1.contains("it changes only at night"));
+}
