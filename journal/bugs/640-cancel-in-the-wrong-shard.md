@@ -1,14 +1,13 @@
 # 640. A plain `cancel` at the wrong shard ended another workflow
 
 ## How it showed
-[By reading](../testers.md#calls-in-doubt-pinned-accounts-and-named-effects), and then on two shards of real processes.
+[By reading](../testers.md#calls-in-doubt-pinned-accounts-and-named-effects), and then on real processes.
 
 ## Cause
-Each shard numbers its workflows from the same start, so equal numbers are common. `cancel` looked only in the shard of the node that was named.
+Leaders that are in the same term number their workflows alike, so equal numbers are common. `cancel` looked only in the shard of the node that was named.
 
 ## Fix
 Without `--partition`, `cancel` lists the workflows of every leader. It refuses if a number occurs twice, or if some group has no leader that answers. `--abandon` needs no such check, since its digest names the request.
-`becalm workflows` shows the partition, in its last column so that `awk` finds the others where they were.
 
 To ask for the partition always was rejected: it would break commands that are not ambiguous, and one command could no longer cancel the workflows of many partitions.
 

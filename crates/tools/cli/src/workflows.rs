@@ -13,7 +13,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 /// The table's columns, which both people and `awk` read. Only `key` and `in_words` can have spaces.
-const COLUMNS: [&str; 12] = [
+const COLUMNS: [&str; 11] = [
     "node",
     "workflow",
     "waits_for",
@@ -25,7 +25,6 @@ const COLUMNS: [&str; 12] = [
     "key",
     "effects_digest",
     "in_words",
-    "partition",
 ];
 
 #[derive(clap::Args)]

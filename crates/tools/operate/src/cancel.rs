@@ -13,7 +13,7 @@ use crate::admin::Admin;
 use crate::effects::describe;
 use crate::workflows::{BETWEEN_LOOKS, ENDING_LIMIT, IF_INTERRUPTED, Leaders, look_twice};
 
-const ADD_THE_PARTITION: &str = "nothing was cancelled. `becalm workflows` gives each workflow's `partition`: add \
+const ADD_THE_PARTITION: &str = "nothing was cancelled. `becalm workflows --json` gives each one's `partition`: add \
                                  `--partition` with that of the one that you mean";
 
 /// Workflows by their numbers, each with its group's leader.

@@ -3,7 +3,7 @@
 mod output;
 
 use crate::cluster::Existing;
-use crate::load::load;
+use crate::load::load_leniently;
 use anyhow::{Context, Result, ensure};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::export::{END_OF_EXPORT, Export, line};
@@ -36,7 +36,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let given = &args.cluster.given;
     ensure!(args.program.is_some() || given.is_dir(), "name the program that the cluster runs, with `--program`");
-    let loaded = load(args.program.as_ref().unwrap_or(given))?;
+    let loaded = load_leniently(args.program.as_ref().unwrap_or(given))?;
     let (program, cluster) = (&loaded.program, args.cluster.load()?);
     let state = program.states.iter().find(|state| state.name == args.state).with_context(|| {
         let names = Vec::from_iter(program.states.iter().map(|state| format!("`{}`", state.name)));

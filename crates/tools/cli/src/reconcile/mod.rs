@@ -4,7 +4,7 @@ mod corrections;
 mod sheet;
 
 use crate::cluster::Existing;
-use crate::load::{Loaded, load};
+use crate::load::{Loaded, load_leniently};
 use crate::terminal::printable;
 use anyhow::{Result, bail, ensure};
 use becalm_operate::admin::{Admin, TIMEOUT};
@@ -124,7 +124,7 @@ impl Bulk {
     fn load_program(&self) -> Result<Loaded> {
         let given = &self.cluster.given;
         ensure!(self.program.is_some() || given.is_dir(), "name the program that the cluster runs, with `--program`");
-        load(self.program.as_ref().unwrap_or(given))
+        load_leniently(self.program.as_ref().unwrap_or(given))
     }
 }
 

@@ -5,11 +5,12 @@ use serde_json::Value;
 use crate::fleet::Fleet;
 use crate::operations::wait_for;
 
-const DESKS: usize = 24;
+const DESKS: usize = 48;
 
 #[test]
 fn a_number_that_two_shards_have_is_cancelled_only_with_its_partition_and_a_node_of_its_shard() {
-    let fleet = Fleet::plan_with("--nodes desk=6");
+    // A number includes the term, so there are enough shards for two of them to be in the same one.
+    let fleet = Fleet::plan_with("--nodes desk=18");
     fleet.launch();
     std::thread::scope(|scope| {
         for desk in 0..DESKS {
