@@ -108,8 +108,9 @@ impl Fleet {
         std::fs::write(fleet.path("machines"), machines.concat()).unwrap();
         std::fs::write(fleet.path("token"), TOKEN).unwrap();
         std::os::unix::fs::symlink(program, fleet.path("program.calm")).unwrap();
+        let placement = if options.contains("--combine") { "" } else { "--separate" };
         fleet.ok(&format!(
-            "cluster . --machines machines --separate {options} --memory 128MiB --quiet-seconds 2 \
+            "cluster . --machines machines {placement} {options} --memory 128MiB --quiet-seconds 2 \
              --first-port {PEER_PORT} --http-port {HTTP_PORT}"
         ));
         fleet.ok("certs .");

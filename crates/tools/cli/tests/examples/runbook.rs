@@ -53,8 +53,17 @@ fn replicas_agree(fleet: &Fleet) -> bool {
 
 #[test]
 fn an_operator_who_follows_the_manual_after_losing_two_machines_charges_no_cart_twice_and_oversells_nothing() {
+    follow_the_manual("--nodes gateway=3", 3);
+}
+
+#[test]
+fn the_manuals_steps_for_two_lost_machines_also_work_where_roles_share_their_nodes() {
+    follow_the_manual("--nodes gateway=3 --combine", 1);
+}
+
+fn follow_the_manual(options: &str, shards: usize) {
     let charges = Charges::default();
-    let fleet = Fleet::plan_quillmart(&provider(charges.clone()));
+    let fleet = Fleet::plan_quillmart_with(&provider(charges.clone()), options);
     fleet.launch();
     let shop = fleet.client(1);
     let fill = |cart: &str| shop.ok(&format!(r#"POST /carts/{cart}/lines {{"id": "a", "sku": "vase", "qty": 1}}"#));
@@ -82,7 +91,7 @@ fn an_operator_who_follows_the_manual_after_losing_two_machines_charges_no_cart_
     }
 
     MACHINES.into_iter().for_each(|machine| fleet.start_prepared(machine));
-    for shard in 0..3 {
+    for shard in 0..shards {
         let founder = wait_for(|| fleet.status()["shards"][shard]["recover_from"].as_str().map(String::from));
         fleet.ok(&format!("force-recover cluster.toml {founder} --accept-loss"));
     }
