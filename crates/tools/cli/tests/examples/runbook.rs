@@ -134,7 +134,9 @@ fn follow_the_manual(options: &str, shards: usize) {
     assert!(reconcile("lower cluster.toml units counts.csv").contains("\"vase\" 4 3\tlowered\tit had 4"));
 
     let (all_but_one, _) = resume.trim().rsplit_once(' ').unwrap();
-    assert!(fleet.fails(all_but_one).contains("which you have not named"));
+    let refusal = if shards == 1 { "required arguments" } else { "which you have not named" };
+    assert!(fleet.fails(all_but_one).contains(refusal));
+    fleet.fails(&format!("{all_but_one} 0123456789abcdef"));
     fleet.ok(&resume);
     fleet.await_health();
 
