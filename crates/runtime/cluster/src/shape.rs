@@ -13,7 +13,7 @@ pub enum Placement {
 }
 
 impl Placement {
-    /// What a new cluster has if neither is asked for. `sized` are the names that were given a number of nodes. Whoever
+    /// What `up` makes if neither is asked for. `sized` are the names that were given a number of nodes. Whoever
     /// sizes a role, or makes fronts of it, means that role's own nodes.
     pub fn unless_given(sized: &[&str], fronts: Option<&Fronts>) -> Placement {
         let is_role = |name: &&str| ![GATEWAY, HUB].iter().any(|other| name.eq_ignore_ascii_case(other));
@@ -54,7 +54,7 @@ pub enum Fronts {
 }
 
 impl Fronts {
-    /// What a new cluster has if `--fronts` is not given. Whoever asks for gateways gets only those.
+    /// What `up` makes if `--fronts` is not given. Whoever asks for gateways gets only those.
     pub fn unless_given(gateways: Option<usize>) -> Fronts {
         match gateways {
             None => DEFAULT_FRONTS,

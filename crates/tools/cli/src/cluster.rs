@@ -125,8 +125,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let roles: Vec<_> = loaded.program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
     let sized = Vec::from_iter(args.nodes.iter().map(|(name, _)| name.as_str()));
-    let usual = Placement::unless_given(&sized, args.shape.fronts.as_ref());
-    let tiers = args.shape.placement().unwrap_or(usual).tiers(&roles, &sized)?;
+    let tiers = args.shape.placement().unwrap_or(Placement::Separate).tiers(&roles, &sized)?;
     cluster.groups.get_or_insert(default_groups(&tiers));
     place(
         &mut cluster,

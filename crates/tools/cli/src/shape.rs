@@ -6,13 +6,13 @@ use clap::builder::RangedU64ValueParser;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// Let all roles that keep the same number of replicas share their nodes. It cannot change later [default, unless --nodes or --fronts names a role]
+    /// Let all roles that keep the same number of replicas share their nodes. It cannot change later [default for `up`, unless --nodes or --fronts names a role]
     #[arg(long, overrides_with = "separate")]
     combine: bool,
-    /// Give each role nodes and a program of its own. It cannot change later
-    // Roles then share no core, memory or disk, and each can be sized by itself. It is off because storage nodes then
-    // take half as much CPU again. Turn it on for a large cluster, or where one role must outlive the loss of another's
-    // nodes. The figures are in `journal/tiers.md`.
+    /// Give each role nodes and a program of its own. It cannot change later [default for `cluster`]
+    // Roles then share no core, memory or disk, and each can be sized by itself. It is off in `up` because storage nodes
+    // then take half as much CPU again. Turn it on where one role must outlive the loss of another's nodes. The figures
+    // are in `journal/tiers.md`.
     #[arg(long)]
     separate: bool,
     /// The Raft groups of each shard, from 1 to 8, whose leaders are spread over its nodes. It cannot change later

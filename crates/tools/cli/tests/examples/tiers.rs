@@ -78,11 +78,11 @@ fn shared_nodes_keep_their_tiers_their_data_and_their_workflows_through_an_edit(
 }
 
 #[test]
-fn a_new_cluster_file_has_one_tier_with_a_leader_on_each_node_unless_roles_are_kept_apart() {
+fn a_new_cluster_file_keeps_roles_apart_or_has_one_tier_with_a_leader_on_each_node() {
     let folder = tempdir().unwrap();
     write_program(folder.path(), PROGRAM);
     fs::write(folder.path().join("machines"), "127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n").unwrap();
-    for (options, role, groups) in [("usual.toml", "notes+desk+tickets", 3), ("apart.toml --separate", "desk", 1)] {
+    for (options, role, groups) in [("shared.toml --combine", "notes+desk+tickets", 3), ("usual.toml", "desk", 1)] {
         let places = becalm(folder.path(), &format!("cluster . --machines machines --out {options}"));
         assert_eq!(places.matches(&format!("\t{role}\t")).count(), 3, "{places}");
         let file = fs::read_to_string(folder.path().join(options.split(' ').next().unwrap())).unwrap();
