@@ -952,3 +952,7 @@ This checker wrote neither [the client](call-client.md) nor these changes, and r
 | `an_abandoned_call_keeps_no_port` | Stricter. It abandons the call as a node does. |
 | `a_connection_keeps_no_memory_…` | Yes. The responses and the bound are the same. It subtracts the one read buffer, which does not grow with the connections. |
 | `a_name_whose_lookups_hang_…` | Stricter. It makes whole calls, and counts the lookups. |
+
+## The first payment that is withheld
+`stuck_payments` withholds 3% of new payments, and required `status` to list one 66 s later. On `2c9b21cc` none was drawn for 7.6 s, and `status` listed the first one a minute after that, as it should.
+The scenario now counts from the first that is withheld, and fails if none is within 20 s. Its limits are the same.

@@ -68,5 +68,23 @@ Three groups were kept so that no one thread limits workflows. To win back their
 **Link-time optimisation** took 97 s and 7 minutes of CPU for each edit of Quillmart, since each of five binaries optimises the whole runtime again. A prototype had gained 6% by it and
 one codegen unit together. So it is left to a variable, and only the runtime's crates, which are compiled once, have one codegen unit. What that gains alone was not measured.
 
+## Beside Redis, on a machine of their own
+Eight cores, 300,000 carts, 4 s of warm-up and 8 s measured, three runs of each, alternating. The first run of `e0cf7427`, and the Redis run beside it, were disturbed by the host.
+
+| | 130,000/s | CPU µs a request | 160,000/s | CPU µs a request |
+| --- | --- | --- | --- | --- |
+| `e0cf7427`, separate | 2 of 3 pass | 49.2, 52.2 | 0 of 3 | 44.8, 44.3 |
+| `2c9b21cc`, combined, three groups | 3 of 3 | 39.6, 42.0, 40.8 | 3 of 3 | 35.3, 40.5, 37.2 |
+| The same with one group | | | 3 of 3 | 33.2, 38.4, 35.9 |
+| [Redis](redis.md) | | | 2 of 3 | 38.6, 38.2 |
+
+So Becalm is about level with Redis, and far from twice as fast. Both commits predate Quillmart's lifetimes.
+
+At 190,000/s, in runs of 7 s, three shapes of `e0cf7427` and `4fcafeec` each missed three runs of three, with every core busy at about 41 µs: combined with three groups and five gateways,
+the same with turns of 2 ms at storage nodes, and six fronts with two gateways. We had guessed that the longer turns would pass.
+
+## Only `up` combines unasked
+`becalm cluster` did too at first. That renamed the nodes in every script that follows the manual, and a cluster of many machines gains least by sharing. So it keeps roles apart unless told otherwise.
+
 ## Not tried
-HTTP on the shared nodes, more than one shard on eight cores, and any number of cores but eight. `becalm explain` does not show tiers.
+Any number of cores but eight. `becalm explain` does not show tiers.

@@ -251,7 +251,9 @@ class Operations(Faults):
         c = self.cluster
         c.wanted.append("payments that settled after over a minute")
         with c.change("payments withheld, for less than a minute", 50, well=True, only_a_delay=True):
+            before = self.provider.keys_withheld.value
             self.provider.withhold(0.03, inf)
+            self.soon(lambda: self.provider.keys_withheld.value > before, "a payment is withheld, from which the minute counts")
         with c.change("payments withheld for about a minute", 16, only_a_delay=True):
             pass
         with c.change("payments stuck", 6, well=False, only_a_delay=True):

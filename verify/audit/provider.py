@@ -30,6 +30,7 @@ class Controls:
         self.delay = multiprocessing.RawValue("d")  # Seconds that are added to every answer.
         self.refuses_retries = multiprocessing.RawValue("d")  # This share of them get a 400 before their key is looked up.
         self.refusals_after_a_charge = multiprocessing.RawValue("i")
+        self.keys_withheld = multiprocessing.RawValue("i")
         self.has_two_accounts = multiprocessing.RawValue("b")  # Whether each secret has keys of its own.
 
     def withhold(self, share, *spans):
@@ -91,6 +92,7 @@ class Provider:
             self.books[key] = form, None
             if controls.share.value and self.rng.random() < controls.share.value:
                 self.withheld[key] = now, now + self.rng.choice(controls.spans), self.rng.random() < 0.5
+                controls.keys_withheld.value += 1
         if now - self.met.setdefault((door, key), now) > controls.remembers:
             self.met[door, key] = now
             self.by_key.pop((door, key), None)
