@@ -10,6 +10,7 @@ import socket
 import subprocess
 import time
 import tomllib
+from collections.abc import Collection
 from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -96,18 +97,25 @@ class Cluster:
         self.states, self.troubles, self.notes = [], [], []
         self.wanted = ["cards that needed authentication"]  # What the record must show, or a fault had no effect.
         self.editions, self.versions = {}, {}  # For each edition: the folder of its binaries, and its name in `serve`.
-        self.mounts, self.polls = [], []
+        self.mounts, self.polls, self.former_roles = [], [], {}
 
     def launch(self, program, port, provider_url, options):
         self.start(program, ROLES, ["--listen", f"127.0.0.1:{port}", "--set-env", "admin_token=ADMIN_TOKEN", "--set",
                                     f"payments_url={provider_url}", "--set-env", "payments_key=PAYMENTS_KEY", *options])
 
     def start(self, program, roles, options):
-        command = [self.becalm, "up", program, "--dir", self.folder, *options]
+        self.up_command = [self.becalm, "up", program, "--dir", self.folder, *options]
+        self.run_up()
+        self.wait_until_healthy()
+        self.groups = max((len(shard["leaders"]) for shard in self.status()["shards"]), default=1)
+        self.shards = {role: self.find_shards(role) for role in roles}
+        self.states.append(self.state("calm"))
+
+    def run_up(self) -> None:
         environment = {**os.environ, "ADMIN_TOKEN": ADMIN_TOKEN, "PAYMENTS_KEY": KEY}
         log = self.folder.with_name("up.log")
         with open(log, "w") as out:
-            self.up = subprocess.Popen(command, env=environment, stdout=out, stderr=out, start_new_session=True)
+            self.up = subprocess.Popen(self.up_command, env=environment, stdout=out, stderr=out, start_new_session=True)
         while " is up at " not in log.read_text():
             if self.up.poll() is not None:
                 raise SystemExit(f"the cluster did not start:\n{log.read_text()[-2000:]}")
@@ -115,10 +123,12 @@ class Cluster:
         self.nodes = {n["name"]: Node(n) for n in json.loads((self.folder / "cluster.json").read_text())["nodes"]}
         self.gateways, self.hubs = self.of("gateway"), self.of("hub")
         self.fronts = [name for name, node in self.nodes.items() if node.is_front]
-        self.wait_until_healthy()
-        self.groups = max((len(shard["leaders"]) for shard in self.status()["shards"]), default=1)
-        self.shards = {role: self.find_shards(role) for role in roles}
-        self.states.append(self.state("calm"))
+
+    def forget(self, names: Collection[str]) -> None:
+        """Ends these processes for good. The timeline keeps their roles."""
+        self.kill(names)
+        self.down.difference_update(names)
+        self.former_roles.update({name: self.nodes.pop(name).role for name in names})
 
     def of(self, *roles):
         return [name for name, node in self.nodes.items() if set(node.role.split("+")) & set(roles)]
@@ -134,7 +144,7 @@ class Cluster:
     def state(self, name):
         return {"name": name, "from": time.monotonic(), "to": float("inf"), "down": sorted(self.down),
                 "unsure": sorted(self.unsure), "cuts": [list(cut) for cut in self.cuts], "one_way": self.one_way,
-                "paused": sorted(name for name in self.down if not self.nodes[name].exited())}
+                "shards": self.shards, "paused": sorted(name for name in self.down if not self.nodes[name].exited())}
 
     @contextlib.contextmanager
     def change(self, name, then_wait=0, **marks):
@@ -146,7 +156,7 @@ class Cluster:
         time.sleep(then_wait)
 
     def timeline(self):
-        return {"roles": {name: node.role for name, node in self.nodes.items()}, "shards": self.shards,
+        return {"roles": self.former_roles | {name: node.role for name, node in self.nodes.items()}, "shards": self.shards,
                 "states": self.states, "troubles": self.troubles, "notes": self.notes, "wanted": self.wanted,
                 "polls": self.polls}
 

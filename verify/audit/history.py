@@ -175,7 +175,7 @@ class World:
             unsure = node in state["unsure"] or (cut and state["one_way"])
             return node not in state["down"] and (unsure_count if unsure else not cut)
 
-        return [sum(map(counts, shard)) for shard in self.shards[role]]
+        return [sum(map(counts, shard)) for shard in state.get("shards", self.shards)[role]]
 
     def quorate(self, role, start, end):
         """Whether each shard of the role had a majority of sound replicas in touch with each other, at all of these times."""
@@ -184,7 +184,7 @@ class World:
             return not cut and not {a, b} & {*state["down"], *state["unsure"]}
 
         return all(any(all(sound(state, *pair) for pair in combinations(some, 2)) for some in combinations(shard, self.majority))
-                   for state in self.during(start, end) for shard in self.shards[role])
+                   for state in self.during(start, end) for shard in state.get("shards", self.shards)[role])
 
     def touched(self, start, end):
         return {node for state in self.during(start, end)

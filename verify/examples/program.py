@@ -12,6 +12,7 @@ class Program:
     writes = ()  # The kinds that are retried and replayed. Pretending that the first was refused must cause a finding.
     lies = {}  # For some kinds of request, a field of the reply. Changing it must cause a finding.
     waits = ()  # The kinds that may wait for as long as the gateway lets them, so clients soon hang up.
+    rests = 0  # Seconds without requests, before the last ones.
 
     def __init__(self, rng):
         self.rng, self.began = rng, time.monotonic()
