@@ -34,6 +34,7 @@ pub fn run(setup: &NodeSetup) -> Result<Infallible> {
         for order in std::mem::take(&mut admin.orders.queue) {
             match order {
                 Order::Follow(path) => _ = admin.orders.follow(&path, &mut peers),
+                Order::Take(piece) => _ = admin.orders.take(piece, &mut peers),
                 Order::Stop => os::exit(),
                 _ => {}
             }

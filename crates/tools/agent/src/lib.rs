@@ -14,6 +14,7 @@ mod messages;
 mod moves;
 pub mod plan;
 mod planner;
+mod relaying;
 pub mod scale;
 mod serving;
 mod tending;
@@ -91,6 +92,7 @@ impl Agent {
         }
         agent.spawn("agent-tending", |agent| agent.tend_for_ever());
         agent.spawn("agent-planner", |agent| agent.plan_for_ever());
+        agent.spawn("agent-relay", |agent| agent.relay_for_ever());
         Ok(agent)
     }
 

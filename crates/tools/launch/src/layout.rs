@@ -48,7 +48,18 @@ impl Sizes {
                 had != Some(0),
                 "this folder has the data of a program without `{name}`, and only nodes that several roles share can take a new one: put its states at another role, or use another --dir"
             );
-            let count = tier.take_count(&mut asked)?.or(had).unwrap_or(replicas * usual_shards(tier, cores));
+            // The command that made the folder still starts it after `becalm scale`.
+            let at_first = before.and_then(|cluster| cluster.map.as_ref()).map(|map| {
+                map.first
+                    .tiers
+                    .iter()
+                    .flatten()
+                    .flatten()
+                    .filter(|&&id| tier.includes(&map.nodes[id as usize].role))
+                    .count()
+            });
+            let count = tier.take_count(&mut asked)?.filter(|&count| Some(count) != at_first);
+            let count = count.or(had).unwrap_or(replicas * usual_shards(tier, cores));
             let whole_shards = count > 0 && count.is_multiple_of(replicas);
             ensure!(
                 whole_shards,

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use becalm_cluster::{Cluster, Map, Order, Standing};
+use becalm_cluster::{Cluster, Error, Map, MapPiece, Order, Standing};
 use becalm_node::{Layout, Node, NodeId, Request, Time};
 
 use crate::http::Response;
@@ -21,13 +21,15 @@ pub struct Orders {
     cluster: Cluster,
     layout: Arc<Layout>,
     id: NodeId,
+    /// The start of a map that another machine's agent is sending.
+    gathered: Option<MapPiece>,
 }
 
 impl Orders {
     pub fn new(setup: &NodeSetup) -> Orders {
         let (cluster, layout) = (setup.cluster.clone(), setup.layout.clone());
         let addresses = digest_of_addresses(&cluster);
-        Orders { queue: Vec::new(), image: None, addresses, cluster, layout, id: setup.id }
+        Orders { queue: Vec::new(), image: None, addresses, cluster, layout, id: setup.id, gathered: None }
     }
 
     /// Answers a signed request, if it is one of an agent's.
@@ -68,9 +70,18 @@ impl Orders {
     /// Takes the map in a file, and returns the layout that the node is to have. The process ends if the map has placed it
     /// anew, since its agent then starts it at the right address, or another machine's does.
     pub fn follow(&mut self, path: &Path, peers: &mut Peers) -> Arc<Layout> {
+        self.adopt(Map::load(path), peers)
+    }
+
+    /// The same for a map that comes in pieces.
+    pub fn take(&mut self, piece: MapPiece, peers: &mut Peers) -> Arc<Layout> {
+        let map = piece.gather(&mut self.gathered).filter(|_| !self.cluster.nodes[self.id as usize].has_disk());
+        self.adopt(Ok(map), peers)
+    }
+
+    fn adopt(&mut self, read: Result<Option<Map>, Error>, peers: &mut Peers) -> Arc<Layout> {
         let joined = |read: Map| self.cluster.map.as_ref().map_or(read.clone(), |own| own.joined(&read));
-        let read =
-            Map::load(path).and_then(|map| map.map(|map| self.cluster.following(joined(map).into())).transpose());
+        let read = read.and_then(|map| map.map(|map| self.cluster.following(joined(map).into())).transpose());
         let cluster = match read {
             Ok(Some(cluster)) => cluster,
             Ok(None) => return self.layout.clone(),

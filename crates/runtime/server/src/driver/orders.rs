@@ -48,6 +48,7 @@ impl Driver {
             Order::Follow(path) => {
                 self.node.handle(now, Input::Layout(self.admin.orders.follow(&path, &mut self.peers)))
             }
+            Order::Take(piece) => self.node.handle(now, Input::Layout(self.admin.orders.take(piece, &mut self.peers))),
             Order::Stop => signal_hook::low_level::raise(SIGTERM)?,
             _ if self.disk.is_none() => {}
             Order::Checkpoint => self.node.handle(now, Input::Checkpoint),

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::net::TcpListener;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::process::Child;
 use std::sync::{Mutex, PoisonError};
@@ -130,6 +131,35 @@ fn another_planner_takes_over_when_the_first_loses_power_during_a_vote_and_after
         }
         assert!(fleet.succeeds("scale .").contains("3 of cart, 3 of checkout, 3 of stock"));
         fleet.cut_power(3);
+    });
+}
+
+#[test]
+fn a_gateway_finds_the_heirs_although_its_machines_agent_is_paused() {
+    with_fleet("--combine --groups 3", |fleet| {
+        // The fourth machine has only a gateway, so the vote does not need its agent.
+        fleet.list(&[1, 2, 3, 4], &[]);
+        fleet.start(4, "");
+        fleet.succeeds("scale . --machines machines --shards 1 --gateways 4");
+        assert!(!fleet.dir.path().join("m4/data").exists());
+        let agent = fleet.agents.lock().unwrap()[&4].id().to_string();
+        let (_command, map) = (spawn(fleet.dir.path(), "scale . --shards 2"), fleet.dir.path().join("m1/machine.map"));
+        let is_voting = |map: &Map| map.recut.as_ref().is_some_and(|open| open.is_closing);
+        // An attempt may be aborted, and the next waits for every agent.
+        while Map::load(&map).unwrap().unwrap().recuts.is_empty() {
+            signal("CONT", &agent);
+            await_map(&map, |map| is_voting(map) || !map.recuts.is_empty());
+            signal("STOP", &agent);
+            await_map(&map, |map| !is_voting(map));
+        }
+        await_that(|| fleet.log(1).contains("deleted the data"));
+        await_that(|| {
+            let mut gateway = TcpStream::connect((fleet.address(4), 16680)).unwrap();
+            gateway.write_all(b"GET /carts/any HTTP/1.1\r\nHost: shop\r\n\r\n").unwrap();
+            BufReader::new(gateway).lines().next().unwrap().unwrap().contains("200")
+        });
+        signal("CONT", &agent);
+        fleet.succeeds("scale .");
     });
 }
 

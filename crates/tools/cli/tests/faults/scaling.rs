@@ -92,7 +92,7 @@ fn a_change_outlasts_the_death_of_every_process_at_each_of_its_stages() {
     for (moment, gateways) in moments.into_iter().zip([2, 4, 3]) {
         await_map(&dir.join("cluster.map"), moment);
         shop.up.kill().and_then(|()| shop.up.wait()).unwrap();
-        shop.up = up(dir, &format!("--nodes=gateway={gateways}"));
+        shop.up = up(dir, &format!("--nodes=cart=3 --nodes=gateway={gateways}"));
     }
     assert!(succeeds(dir, "scale .").contains("2 of cart, 2 of checkout, 2 of stock"));
     assert_eq!(listing(dir).len(), 18 + 3);
