@@ -128,7 +128,7 @@ class Scaler:
                 command.kill()
                 command.wait()
             self.bring_back()
-        has_ended = self.succeeds(self.spawn("--shards", shards))
+        has_ended = self.succeeds(self.spawn("--shards", shards)) and c.wait_until_healthy()
         self.find_heirs()
         if not has_ended:
             return False
@@ -157,8 +157,6 @@ class RecutFaults(Faults):
             with c.change("recut", 2):
                 if not scaler.scale(shards, harm, stage):
                     return
-            if not c.wait_until_healthy():
-                return
 
     def faults_in_copies(self) -> None:
         self.harm_recuts("copying")
