@@ -2,15 +2,17 @@
 
 import contextlib
 import json
+import os
 import random
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable
 from typing import Any
 
 from cluster import Cluster, Node
-from faults import Faults, wipe
+from faults import Faults
 
 PATIENCE = 90  # Seconds, for a change with nothing failing.
 
@@ -92,8 +94,13 @@ class Scaler:
 
     def disk_lost(self, shard: list[str]) -> None:
         self.cluster.kill(shard[:1])
-        with contextlib.suppress(FileNotFoundError):  # The agent may have deleted a source's data already.
-            wipe(self.cluster.nodes[shard[0]])
+        node = self.cluster.nodes[shard[0]]
+        # Each goes in one step, since the agent may be deleting a source's data too.
+        with tempfile.TemporaryDirectory(dir=self.cluster.folder.parent, ignore_cleanup_errors=True) as lost:
+            for name, path in ("data", node.data), ("anchor", node.anchor):
+                with contextlib.suppress(FileNotFoundError):
+                    os.rename(path, f"{lost}/{name}")
+        node.prepare()
 
     def agent_paused(self, shard: list[str]) -> None:
         self.cluster.up.send_signal(signal.SIGSTOP)

@@ -7,9 +7,9 @@ EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
 
 
 class Program:
-    source = None
+    source: Path
     routes = {}  # For each kind of request: its route, and the statuses that the program gives.
-    writes = ()  # The kinds that are retried and replayed. Pretending that the first was refused must cause a finding.
+    writes: tuple[str, ...] = ()  # The kinds that are retried and replayed. Pretending that the first was refused must cause a finding.
     lies = {}  # For some kinds of request, a field of the reply. Changing it must cause a finding.
     waits = ()  # The kinds that may wait for as long as the gateway lets them, so clients soon hang up.
     rests = 0  # Seconds without requests, before the last ones.

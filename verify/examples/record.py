@@ -4,6 +4,7 @@ import bisect
 from collections import defaultdict
 from dataclasses import dataclass, field
 from math import inf
+from typing import Any
 
 NEVER_SENT, REFUSED, UNKNOWN = -1, 503, 504  # A dropped connection is recorded as UNKNOWN.
 NOT_FINAL = (NEVER_SENT, REFUSED, UNKNOWN)
@@ -16,7 +17,7 @@ class Attempt:
     t0: float
     t1: float = inf
     status: int = NEVER_SENT
-    reply: object = None
+    reply: Any = None
     is_last: bool = False  # Sent when the faults had ended, and all work was done.
 
     @property
