@@ -135,7 +135,9 @@ class Scaler:
                 command.kill()
                 command.wait()
             self.bring_back()
-        has_ended = self.succeeds(self.spawn("--shards", shards)) and c.wait_until_healthy()
+        has_ended = self.succeeds(self.spawn("--shards", shards))
+        if has_ended and not (has_ended := c.is_safe_to_stop(wait=60)):
+            c.troubles.append(f"not ready within a minute of a recut: {c.status()['problems']}")
         self.find_heirs()
         if not has_ended:
             return False
@@ -164,6 +166,8 @@ class RecutFaults(Faults):
             with c.change("recut", 2):
                 if not scaler.scale(shards, harm, stage):
                     return
+            if not c.wait_until_healthy():
+                return
 
     def faults_in_copies(self) -> None:
         self.harm_recuts("copying")

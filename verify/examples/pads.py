@@ -11,6 +11,7 @@ from record import NEVER_SENT, NOT_FINAL, REFUSED, Attempt, Record, sure
 
 GONE = 410
 LIFETIME, SEALED_LIFETIME = 6, 12
+YOUNG = "young-"
 Request = tuple[str, dict[str, Any]]
 
 
@@ -28,7 +29,7 @@ def gone_at(record: Record, attempts: list[Attempt], what: str) -> float:
     for a in attempts:
         if a.status not in (GONE, *NOT_FINAL):
             record.need(a.t0 < gone, f"{what} came back", a, gone)
-            record.need(not a.is_last, f"{what} never went", a)
+            record.need(not a.is_last or a.args["pad"].startswith(YOUNG), f"{what} never went", a)
     return gone
 
 
@@ -49,9 +50,12 @@ class Pads(Program):
         return op, {"pad": pad, **{"write": {"note": self.fresh()}, "view": {}, "file": {}}.get(op, {"id": self.fresh()})}
 
     def last_requests(self, record: Record) -> Iterator[Request]:
+        young = YOUNG + self.fresh()  # The writes go first, so its view comes just after its note.
+        yield "view", {"pad": young}
         yield from (("view", {"pad": pad}) for pad, in grouped(record.successes("write"), "pad"))
         yield from (("visit", a.args) for a in record.successes("visit")[::4])
         yield from (("revise", {**a.args, "id": self.fresh()}) for a in record.successes("revise")[::4])
+        yield "write", {"pad": young, "note": self.fresh()}
 
     def check(self, record: Record) -> None:
         self.check_notes(record)
