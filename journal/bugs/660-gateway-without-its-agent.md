@@ -15,7 +15,7 @@ A replica, and so a front, still takes a map only from its machine's file, since
 This follows from the code, and was not run.
 
 ## Test
-`a_gateway_finds_the_heirs_although_its_machines_agent_is_paused`, in `cli/tests/faults/machines.rs`.
+`a_gateway_finds_the_heirs_although_its_machines_agent_is_paused`, in `cli/tests/faults/machines.rs`. It failed before the fix.
 
 ## Cost
 Three requests to each gateway's admin port, whenever a node is added, moved or retired.

@@ -41,6 +41,8 @@ impl Agent {
         let furnished = self.furnish(cluster, map).and(self.tend_moves(map));
         self.tend_heirs(cluster, map);
         let admin = Admin::new(cluster, NODE_TIMEOUT)?;
+        // A volume may have been mounted or prepared since.
+        stopped.retain(|&id| !self.storage(&cluster.nodes[id as usize]).data.exists());
         let here = cluster.nodes.iter().zip(0..).filter(|(node, id)| self.hosts(node) && !stopped.contains(id));
         let ids = Vec::from_iter(here.map(|(_, id)| id));
         let standings =

@@ -120,6 +120,33 @@ fn a_change_that_waits_for_a_paused_replica_says_so_refuses_another_and_can_be_c
     shop.run(&provider, 3, RACING);
 }
 
+#[test]
+fn a_split_ends_although_a_source_loses_its_disk_after_the_vote_and_is_started_blank() {
+    let provider = provider();
+    let shop = Shop::placed(&provider.url(), &["--combine"]);
+    shop.fill("--carts 5000");
+    let dir = shop.folder.path();
+    let (source, _command) = (listing(dir).remove(0), spawn(dir, "scale . --shards 2"));
+    let [mut prepare, mut start] = ["prepare", "argv"].map(|field| {
+        let mut argv = source[field].as_array().unwrap().iter().map(|word| word.as_str().unwrap());
+        let mut command = Command::new(argv.next().unwrap());
+        command.args(argv).stderr(Stdio::null());
+        command
+    });
+    await_map(&dir.join("cluster.map"), |map| !map.recuts.is_empty());
+    signal("KILL", &source["pid"].to_string());
+    std::fs::rename(source["data"].as_str().unwrap(), dir.join("lost")).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    // The source is running again before the agent can take its new anchor.
+    signal("STOP", &shop.up.id().to_string());
+    let (prepared, _source) = (prepare.status().unwrap(), Guard(start.spawn().unwrap()));
+    std::thread::sleep(Duration::from_secs(2));
+    signal("CONT", &shop.up.id().to_string());
+    assert!(prepared.success() && succeeds(dir, "scale .").contains("2 of cart"));
+    assert_eq!(dir.join("data").read_dir().unwrap().count(), 6);
+    shop.run(&provider, 3, RACING);
+}
+
 impl Shop {
     /// With one shard of each tier.
     fn placed(provider: &str, placement: &[&str]) -> Shop {
