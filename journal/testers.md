@@ -102,3 +102,37 @@ after a third of the sales, and the others later lost their disks. Payments were
 - `resume` does not refuse after `lower` has said `too_many_held`. That has since been fixed too ([427](bugs/427-resume-after-a-refused-count.md)).
 
 **Not tried:** `ledger` and `auction`, hubs, clients' traffic during the steps, a kill during `resume`, and a replica that is away across it.
+
+## Splits, merges, agents and expiry
+From `2c9b21cc` on, with the audit's shoppers and checker on real processes. The 32 cores had a load of 90 to 370, so nothing here measures a pause.
+
+**Found:** [660](bugs/660-gateway-without-its-agent.md), [661](bugs/661-up-refuses-its-own-command.md) and [662](bugs/662-blank-source-is-never-stopped.md). No run had a wrong answer or lost a write.
+
+| What was tried | Seed | Attempts | Result |
+| --- | --- | --- | --- |
+| Eight harms during the copy, and during the vote | 66001, 66002 | 76,374; 87,098 | Held |
+| The same as the heirs start | 66004 | 42,552 | Stopped by 661, and then held |
+| The same after the commit, five times | 66003 | | Stopped once by 661, once by 662, and three times by races in the new harness |
+| Separate roles, during the vote and as the heirs start | 66006 | 191,810 | Held |
+| Payments stuck from one shard to three, two and one | 66005 | 59,697 | Held |
+| Floods, and a slow and a dead provider, on shared nodes | 66007 | 197,963 | Held |
+| Lifetimes of 6 s: replicas away and old disks; recuts on shared nodes; on separate ones | 66012, 66011, 66013 | 32,460; 53,201; 62,500 | Held. The second was first stopped by 661 and by the harness |
+| Three machines with agents: each lost its whole disk at another stage | | 28,895 | Held |
+| A move's destination lost its disk, or died before a cancel; its source died | | 30,786 | Held |
+| Agents paused at a commit; a machine died at one, and was removed | | 35,327; 36,109 | 660. After the fix the gateway served, and the script then gave up on a slow copy |
+| Spares replaced machines that died in a vote and after a commit | | 52,759 | Held |
+| A machine restored from before one recut, and from before two | | | It caught up. The second needed another `prepare` once its agent had the map |
+| `verify/check 66100`: `recuts-before` | 66174 | 102,475 | Held |
+| `recuts-after` | 66175 | 93,121 | Timed: `status` saw slow disks before the first fault |
+| `recuts-stuck` | 66177 | 96,299 | Broken: the harness waited for plain `status` beside stuck calls. Also 4 *adds-go-on*, with the recorder 1.6 s or more behind, 2 *status* and 5 *held-view* |
+| `pads-recuts` | 66180 | 24,476 | No wrong answer, but a planted lie was missed. It now has a sure place |
+
+**Found, and not fixed:**
+- A cart that a payment holds across a recut is no longer read at once: five views of one waited 2 s each. Heirs begin as restarted replicas do, so the manual and P17 now say so, and *held-view* excuses it.
+- After `scale --cancel`, that command and a repeated `scale` can report the new shape before the heirs of a committed recut run.
+- Under `up`, if a retired source is dead, `scale` says only that some heir has a peer that lags.
+- With agents, copies of a few tens of MB took 6 to 80 s, and under `up` mostly 1 s. Starved cores are the suspect; it was not diagnosed.
+
+**P37, P50 and P63** had lost their notes on shared nodes. The notes are back: no run can take a shared tier's checkout and stock away and leave its carts, and its roles still share memory and disk.
+
+**Not tried:** recuts with fronts, hubs, five replicas, wrong clocks, full disks or large data; a forced recovery or an upgrade during one; exports and live edits.
