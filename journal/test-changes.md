@@ -956,3 +956,4 @@ This checker wrote neither [the client](call-client.md) nor these changes, and r
 ## The first payment that is withheld
 `stuck_payments` withholds 3% of new payments, and required `status` to list one 66 s later. On `2c9b21cc` none was drawn for 7.6 s, and `status` listed the first one a minute after that, as it should.
 The scenario now counts from the first that is withheld, and fails if none is within 20 s. Its limits are the same.
+A checker who did not write this read it, and found it as strict: `status` must still pass for the first 50 s, and fail from 66 s on.

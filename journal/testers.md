@@ -126,6 +126,8 @@ From `2c9b21cc` on, with the audit's shoppers and checker on real processes. The
 | `recuts-after` | 66175 | 93,121 | Timed: `status` saw slow disks before the first fault |
 | `recuts-stuck` | 66177 | 96,299 | Broken: the harness waited for plain `status` beside stuck calls. Also 4 *adds-go-on*, with the recorder 1.6 s or more behind, 2 *status* and 5 *held-view* |
 | `pads-recuts` | 66180 | 24,476 | No wrong answer, but a planted lie was missed. It now has a sure place |
+| `recuts-stuck` again, after those changes and the fix of 662 | 66177 | 58,610 | Held |
+| `recuts-after` and `pads-recuts` again | 66175, 66180 | | No verdict: stopped for want of cores, after they had dealt all their harms |
 
 **Found, and not fixed:**
 - A cart that a payment holds across a recut is no longer read at once: five views of one waited 2 s each. Heirs begin as restarted replicas do, so the manual and P17 now say so, and *held-view* excuses it.
