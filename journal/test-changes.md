@@ -957,3 +957,10 @@ This checker wrote neither [the client](call-client.md) nor these changes, and r
 `stuck_payments` withholds 3% of new payments, and required `status` to list one 66 s later. On `2c9b21cc` none was drawn for 7.6 s, and `status` listed the first one a minute after that, as it should.
 The scenario now counts from the first that is withheld, and fails if none is within 20 s. Its limits are the same.
 A checker who did not write this read it, and found it as strict: `status` must still pass for the first 50 s, and fail from 66 s on.
+
+## A key that expiry had fenced again
+Seed 9177 of Quillmart, unoptimised, broke "no hold is left". A workflow had reopened its cart, and was over 200 ms later, when its counters had heard. By then its leader had fenced the idle cart to expire it.
+The judge first excused a key only while a leader was still deciding. That was too narrow: in seed 12978 the leader is deposed after its fence, and the workflow is over 24 s later.
+It now excuses a key if such a fence went out after the workflow began to seal it.
+
+Bug 92 is not fixed, but its four seeds of `shop` no longer show it. Seed 7199 keeps 65%, and was added to the expected failure.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use becalm_node::{
     CallId, Config, Effect, Input, Layout, MILLISECOND, Micros, Node, NodeId, Partition, Position, Program, RequestId,
-    Run, SECOND, Status, Time,
+    Run, SECOND, Status, Time, Trace,
 };
 
 use super::clock::Clock;
@@ -395,6 +395,7 @@ impl World<'_> {
                 }
                 self.remark(format!("node {id} says: {notice}"))
             }
+            Effect::Trace(Trace::FencedToExpire { table, key }) => self.note_fence_to_expire((table, key)),
             Effect::Trace(trace) if let Err(violation) = self.doubts.follow(&trace) => self.violation = Some(violation),
             Effect::Trace(trace) if let Some(entry) = machine.second_end(&trace) => self.record(entry),
             Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.isolated.contains(&id)) => {

@@ -22,6 +22,8 @@ pub struct Seals {
     /// Keys that were frozen at a majority when a leader said that their workflow was over. Whether that ending was the
     /// true one is known only later.
     suspects: Vec<(Moment, Run, StateKey)>,
+    /// When each key was last fenced so that it might expire.
+    fenced_to_expire: BTreeMap<StateKey, Moment>,
 }
 
 impl World<'_> {
@@ -33,13 +35,21 @@ impl World<'_> {
                 self.seals.begun.entry(*run).or_default().push((moment, (*table, key.clone())))
             }
             Trace::Finished { run } => {
-                let keys = self.seals.begun.get(run).into_iter().flatten().map(|(_, key)| key);
+                // A workflow lets go of a key before it is over, and expiry may have fenced the key since.
+                let is_last_fence = |(began, key): &&(Moment, StateKey)| {
+                    self.seals.fenced_to_expire.get(key).is_none_or(|at| at <= began)
+                };
+                let keys = self.seals.begun.get(run).into_iter().flatten().filter(is_last_fence).map(|(_, key)| key);
                 let frozen = keys.filter(|key| self.is_frozen_at_a_majority(key));
                 let suspects = Vec::from_iter(frozen.map(|key| (moment, *run, key.clone())));
                 self.seals.suspects.extend(suspects);
             }
             _ => {}
         }
+    }
+
+    pub(super) fn note_fence_to_expire(&mut self, key: StateKey) {
+        self.seals.fenced_to_expire.insert(key, self.history.len());
     }
 
     /// A replica that is down or catching up does not count as frozen, since its disk may have forgotten a reopening.

@@ -19,7 +19,7 @@ use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::Key;
 use crate::stored::{Marker, Name, Phase};
 use crate::wire::Nomination;
-use crate::{Facts, Fence, FencingToken, Micros, Outcome, SECOND, Time};
+use crate::{Facts, Fence, FencingToken, Micros, Outcome, SECOND, Time, Trace};
 
 /// Further nominations are dropped, and are made again in the sweep's next round.
 const MOST_NOMINATED: usize = 4096;
@@ -109,6 +109,7 @@ impl SchedulerState {
             );
             return;
         };
+        cx.env.trace(|| Trace::FencedToExpire { table, key: key.clone() });
         let work = match self.doubted_below(cx.disk.keys.partition(&key)) {
             FencingToken(0) => Work::fence(cx.env, table, key, token),
             doubted_below => {
