@@ -2,6 +2,91 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The check of release 0.3.0
+The nodes' data was on a tmpfs, and the machine was shared with builds and tests.
+
+### 2c9b21cc
+`verify/check 55000 10`, at a load of 60 to 280. No run gave a wrong answer, and 69 of 74 held. The checkout was moved to `ccdbb49c` after about 30 runs, so the rest had later scripts and programs than their compiler.
+- `stuck-payments` was [the audit's own fault](test-changes.md#the-first-payment-that-is-withheld).
+- Four runs had slow answers. In the findings that were read, the auditor itself had been kept from running for longer than the answer took. They were not repeated on this commit.
+
+```
+clocks-leaders         seed 55000    815 s  held         attempts: 178409
+clocks-followers       seed 55001    350 s  held         attempts: 172353
+clocks-groups          seed 55002    380 s  held         attempts: 195978
+hubs                   seed 55003    813 s  held         attempts: 184021
+stuck-payments         seed 55004    838 s  BROKEN       attempts: 198365; 2 status; 2 troubles, the first: not so: 0 stuck calls are listed; own scheduling delay: worst 0.64 s; slowest fsync beside the nodes: 0.01 s
+deck                   seed 55005    368 s  held         attempts: 125528
+four-shards            seed 55006    341 s  held         attempts: 169491
+five-replicas          seed 55007    268 s  held         attempts: 136985
+fronts                 seed 55008    264 s  TIMED        attempts: 139176; 3 adds-go-on; own scheduling delay: worst 1.83 s; slowest fsync beside the nodes: 0.01 s
+tls                    seed 55009    274 s  TIMED        attempts: 126902; 24 adds-go-on; own scheduling delay: worst 2.73 s; slowest fsync beside the nodes: 0.01 s
+courtesy               seed 55010    566 s  held         attempts: 138913
+courtesy-fronts        seed 55011    208 s  held         attempts: 93415
+outages                seed 55012    261 s  held         attempts: 161587
+dead-shards            seed 55013    316 s  held         attempts: 225312
+rush                   seed 55014    185 s  held         attempts: 94254
+sick-disks             seed 55015    234 s  held         attempts: 93571
+idle-disks             seed 55016     99 s  held         attempts: 58431
+upgrades               seed 55017    474 s  held         attempts: 129011
+volumes                seed 55018    122 s  held         attempts: 44341
+hostile                seed 55019    171 s  held         attempts: 83315
+overload               seed 55020    227 s  held         attempts: 130359
+busy-gateway           seed 55021    101 s  held         attempts: 39063
+passes                 seed 55022    181 s  held         attempts: 70792
+full-disks             seed 55023    134 s  held         attempts: 61881
+large-carts            seed 55024    166 s  held         attempts: 115459
+large-carts-five       seed 55025    155 s  TIMED        attempts: 119128; 550 adds-go-on; own scheduling delay: worst 3.73 s; slowest fsync beside the nodes: 0.05 s
+recovery               seed 55026    152 s  held         attempts: 73050
+recovery-groups        seed 55027    102 s  held         attempts: 43844
+recovery-five          seed 55028    115 s  held         attempts: 60708
+stale-checkouts        seed 55029    118 s  held         attempts: 74847
+stale-checkouts-groups seed 55030    138 s  held         attempts: 76716
+stale-survivors        seed 55031    120 s  held         attempts: 73126
+checkpoints            seed 55032    135 s  held         attempts: 58066
+aftermath              seed 55033     84 s  held         attempts: 36789
+new-provider           seed 55034     77 s  held         attempts: 50335
+backups                seed 55035    115 s  held         attempts: 62524
+bare-mounts            seed 55036     36 s  held         attempts: 8678
+throng                 seed 55037     72 s  held         attempts: 23816
+strangers              seed 55038     66 s  held         attempts: 17389
+strangers-tls          seed 55039     60 s  held         attempts: 19585
+pages                  seed 55040    100 s  held         attempts: 17716
+sluices                seed 55041    151 s  held         attempts: 11940
+auction                seed 55042     92 s  held         attempts: 14709
+chat                   seed 55043     82 s  held         attempts: 19883
+ledger                 seed 55044    138 s  held         attempts: 26945
+poll                   seed 55045     96 s  held         attempts: 29353
+reach                  seed 55046     89 s  held         attempts: 26240
+seats                  seed 55047    100 s  held         attempts: 30246
+basket                 seed 55048     85 s  held         attempts: 11349
+roads                  seed 55049     96 s  held         attempts: 21161
+language               seed 55050      3 s  held         attempts: 64
+cut-link               seed 55051    104 s  held         attempts: 42279
+stale-commands         seed 55052    389 s  held         attempts: 282523
+stale-commands-groups  seed 55053    431 s  held         attempts: 278410
+second-payments        seed 55054    217 s  held         attempts: 203679
+second-payments-groups seed 55055    240 s  held         attempts: 197149
+silent-leaders         seed 55056    242 s  held         attempts: 74928
+surges                 seed 55057    135 s  held         attempts: 68395
+backup-payments        seed 55058    162 s  held         attempts: 121369
+backup-payments-groups seed 55059    163 s  held         attempts: 123689
+busy-carts             seed 55060     81 s  held         attempts: 26228
+old-release-up         seed 55061    113 s  held         attempts: 41476
+old-release-file       seed 55062    106 s  held         attempts: 50489
+tiers                  seed 55063    508 s  held         attempts: 147085
+tiers-groups           seed 55064    311 s  held         attempts: 127050
+tiers-fronts           seed 55065    276 s  TIMED        attempts: 125442; 8 adds-go-on; own scheduling delay: worst 3.61 s; slowest fsync beside the nodes: 0.00 s
+tiers-reconciled       seed 55066     78 s  held         attempts: 48329
+tiers-reconciled-groups seed 55067    159 s  held         attempts: 42264
+reconciled             seed 55068    126 s  held         attempts: 37795
+doubts                 seed 55069    200 s  held         attempts: 77054
+accounts               seed 55070    123 s  held         attempts: 33893
+just-filled            seed 55071     96 s  held         attempts: 33120
+copied-anchors         seed 55072     66 s  held         attempts: 13361
+admin-tls              seed 55073     39 s  held         attempts: 5275
+```
+
 ## The check of release 0.2.0
 By a checker who wrote none of the product, with [`verify/check`](../verify/check), which has each run's shape and faults. The nodes' data was on a tmpfs, and the compiler was a debug build, whose runtime is optimised.
 **The machine was shared:** its 32 cores had a load of 30 to 120, mostly from builds and other tests. Every run that was started is here, with the latest commit first.

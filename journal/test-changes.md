@@ -964,3 +964,7 @@ The judge first excused a key only while a leader was still deciding. That was t
 It now excuses a key if such a fence went out after the workflow began to seal it.
 
 Bug 92 is not fixed, but its four seeds of `shop` no longer show it. Seed 7199 keeps 65%, and was added to the expected failure.
+
+## A held view across a recut
+The audit no longer requires a view to be answered at once if its cart's payment spans a recut. **That is looser.** An heir is a restarted replica, after which the manual already lets a view wait.
+The view's contents and its deadline are judged as before, and P17 is marked as weakened.

@@ -80,6 +80,9 @@ Eight cores, 300,000 carts, 4 s of warm-up and 8 s measured, three runs of each,
 
 So Becalm is about level with Redis, and far from twice as fast. Both commits predate Quillmart's lifetimes.
 
+**On another host 160,000/s missed four runs of four**, both at `2c9b21cc` (40.9, 39.7, 37.5 and 41.7 µs) and at `170ae800`, which has the lifetimes (41.1, 40.4, 41.3 and 40.7 µs).
+Their p99s were 17 to 53 ms. Redis was not run there. So that rate is at the edge, and what lifetimes cost while nothing is due is within the noise.
+
 At 190,000/s, in runs of 7 s, three shapes of `e0cf7427` and `4fcafeec` each missed three runs of three, with every core busy at about 41 µs: combined with three groups and five gateways,
 the same with turns of 2 ms at storage nodes, and six fronts with two gateways. We had guessed that the longer turns would pass.
 
