@@ -962,9 +962,14 @@ A checker who did not write this read it, and found it as strict: `status` must 
 Seed 9177 of Quillmart, unoptimised, broke "no hold is left". A workflow had reopened its cart, and was over 200 ms later, when its counters had heard. By then its leader had fenced the idle cart to expire it.
 The judge first excused a key only while a leader was still deciding. That was too narrow: in seed 12978 the leader is deposed after its fence, and the workflow is over 24 s later.
 It now excuses a key if such a fence went out after the workflow began to seal it.
+An independent reading found that justified, but **wider than it need be**: a failure to reopen that only a race with expiry causes could hide. The judge should compare the fence's token.
 
 Bug 92 is not fixed, but its four seeds of `shop` no longer show it. Seed 7199 keeps 65%, and was added to the expected failure.
 
 ## A held view across a recut
 The audit no longer requires a view to be answered at once if its cart's payment spans a recut. **That is looser.** An heir is a restarted replica, after which the manual already lets a view wait.
 The view's contents and its deadline are judged as before, and P17 is marked as weakened.
+
+## Two tests of images that only the full CI ran as it does
+- The timing of images still expected an heir to have its source's 17 batches, although since `c52e3c01` it gives the heir one.
+- With all tests in one process, a draft's lock outlived its draft, presumably in a process that another test was spawning. An agent spawns nodes too, so a draft now unlocks its file. No test was changed for that.

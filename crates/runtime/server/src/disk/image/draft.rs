@@ -19,7 +19,16 @@ const NO_DATA: [&str; 2] = [LOCK_FILE, "lost+found"];
 
 pub struct Draft {
     pub folder: PathBuf,
-    _lock: File,
+    _lock: Lock,
+}
+
+/// Closing the file would not release it while a process that is being spawned still shares the descriptor.
+struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
 }
 
 impl Draft {
@@ -47,7 +56,7 @@ impl Draft {
         check()?;
         open(MANIFEST_FILE)?;
         sync(folder)?;
-        Ok(Draft { folder: folder.into(), _lock: lock })
+        Ok(Draft { folder: folder.into(), _lock: Lock(lock) })
     }
 
     /// Makes the folder a node's, beside a blank anchor. Its log and its store must be durable.

@@ -129,7 +129,7 @@ fn each_step_with_an_image_is_timed() {
     step("finish the heir with the tail", finish).unwrap();
 
     let mut keys = Vec::new();
-    for (name, options) in [("start the copy", &copy), ("start the heir", &heirs)] {
+    for (name, options, batches) in [("start the copy", &copy, 17), ("start the heir", &heirs, 1)] {
         let (disk, recovered) = step(name, || Disk::start(options, &mailbox).unwrap());
         let mut count = 0;
         recovered.store.scan(&[1], &[2], &mut |key, value| {
@@ -137,7 +137,7 @@ fn each_step_with_an_image_is_timed() {
             value == [key[1]; VALUE_BYTES]
         });
         keys.push(count);
-        assert_eq!(recovered.batches.count(), 17);
+        assert_eq!(recovered.batches.count(), batches);
         drop((disk, recovered.store));
         await_end(options);
     }
