@@ -5,6 +5,93 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 ## The check of release 0.3.0
 The nodes' data was on a tmpfs, and the machine was shared with builds and tests.
 
+### 170ae800
+`verify/check 56000 12`, beside the CI. **All 81 runs held.** The only later change to the product is that a draft of an image unlocks its file.
+
+```
+clocks-leaders         seed 56000    387 s  held         attempts: 177545
+clocks-followers       seed 56001    294 s  held         attempts: 162143
+clocks-groups          seed 56002    342 s  held         attempts: 192935
+hubs                   seed 56003    404 s  held         attempts: 181272
+stuck-payments         seed 56004    419 s  held         attempts: 193219
+deck                   seed 56005    280 s  held         attempts: 126077
+four-shards            seed 56006    233 s  held         attempts: 167909
+five-replicas          seed 56007    247 s  held         attempts: 124458
+fronts                 seed 56008    227 s  held         attempts: 122666
+tls                    seed 56009    246 s  held         attempts: 132841
+courtesy               seed 56010    281 s  held         attempts: 138887
+courtesy-fronts        seed 56011    170 s  held         attempts: 95578
+outages                seed 56012    195 s  held         attempts: 165039
+dead-shards            seed 56013    228 s  held         attempts: 213631
+rush                   seed 56014    163 s  held         attempts: 87345
+sick-disks             seed 56015    159 s  held         attempts: 86771
+idle-disks             seed 56016    100 s  held         attempts: 66829
+upgrades               seed 56017    271 s  held         attempts: 128794
+volumes                seed 56018    101 s  held         attempts: 47320
+hostile                seed 56019    147 s  held         attempts: 73544
+overload               seed 56020    183 s  held         attempts: 123822
+busy-gateway           seed 56021     83 s  held         attempts: 39327
+passes                 seed 56022    140 s  held         attempts: 71171
+full-disks             seed 56023    135 s  held         attempts: 59696
+large-carts            seed 56024    148 s  held         attempts: 110187
+large-carts-five       seed 56025    113 s  held         attempts: 98136
+recovery               seed 56026    125 s  held         attempts: 65902
+recovery-groups        seed 56027     90 s  held         attempts: 44612
+recovery-five          seed 56028     99 s  held         attempts: 54156
+stale-checkouts        seed 56029     95 s  held         attempts: 58780
+stale-checkouts-groups seed 56030    102 s  held         attempts: 61290
+stale-survivors        seed 56031    114 s  held         attempts: 62067
+checkpoints            seed 56032    112 s  held         attempts: 57785
+aftermath              seed 56033     72 s  held         attempts: 29045
+new-provider           seed 56034     71 s  held         attempts: 46018
+backups                seed 56035    110 s  held         attempts: 56645
+bare-mounts            seed 56036     50 s  held         attempts: 13098
+throng                 seed 56037     60 s  held         attempts: 23240
+strangers              seed 56038     51 s  held         attempts: 17153
+strangers-tls          seed 56039     57 s  held         attempts: 18762
+pages                  seed 56040     95 s  held         attempts: 34378
+sluices                seed 56041    144 s  held         attempts: 29249
+auction                seed 56042     71 s  held         attempts: 21078
+chat                   seed 56043     79 s  held         attempts: 36190
+ledger                 seed 56044     91 s  held         attempts: 39347
+poll                   seed 56045     72 s  held         attempts: 46871
+reach                  seed 56046     78 s  held         attempts: 41779
+seats                  seed 56047     75 s  held         attempts: 39713
+basket                 seed 56048     82 s  held         attempts: 32140
+roads                  seed 56049     74 s  held         attempts: 35217
+language               seed 56050      1 s  held         attempts: 65
+cut-link               seed 56051     91 s  held         attempts: 37515
+stale-commands         seed 56052    276 s  held         attempts: 272360
+stale-commands-groups  seed 56053    285 s  held         attempts: 293128
+second-payments        seed 56054    193 s  held         attempts: 186458
+second-payments-groups seed 56055    199 s  held         attempts: 191378
+silent-leaders         seed 56056    167 s  held         attempts: 72158
+surges                 seed 56057    133 s  held         attempts: 69869
+backup-payments        seed 56058    143 s  held         attempts: 115773
+backup-payments-groups seed 56059    144 s  held         attempts: 133521
+busy-carts             seed 56060     68 s  held         attempts: 27634
+old-release-up         seed 56061     94 s  held         attempts: 44900
+old-release-file       seed 56062    108 s  held         attempts: 43561
+tiers                  seed 56063    277 s  held         attempts: 156691
+tiers-groups           seed 56064    229 s  held         attempts: 126673
+tiers-fronts           seed 56065    230 s  held         attempts: 126332
+tiers-reconciled       seed 56066     67 s  held         attempts: 32775
+tiers-reconciled-groups seed 56067     68 s  held         attempts: 39888
+reconciled             seed 56068     77 s  held         attempts: 48155
+doubts                 seed 56069    145 s  held         attempts: 74810
+accounts               seed 56070     81 s  held         attempts: 36041
+just-filled            seed 56071     52 s  held         attempts: 28821
+copied-anchors         seed 56072     41 s  held         attempts: 15031
+admin-tls              seed 56073     31 s  held         attempts: 5789
+recuts-before          seed 56074    165 s  held         attempts: 77169
+recuts-after           seed 56075    126 s  held         attempts: 66514
+recuts-separate        seed 56076    187 s  held         attempts: 94030
+recuts-stuck           seed 56077    116 s  held         attempts: 55478
+tiers-overload         seed 56078    495 s  held         attempts: 185071
+pads                   seed 56079    162 s  held         attempts: 32952
+pads-recuts            seed 56080    164 s  held         attempts: 48621
+```
+
 ### 2c9b21cc
 `verify/check 55000 10`, at a load of 60 to 280. No run gave a wrong answer, and 69 of 74 held. The checkout was moved to `ccdbb49c` after about 30 runs, so the rest had later scripts and programs than their compiler.
 - `stuck-payments` was [the audit's own fault](test-changes.md#the-first-payment-that-is-withheld).

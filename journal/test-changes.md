@@ -973,3 +973,6 @@ The view's contents and its deadline are judged as before, and P17 is marked as 
 ## Two tests of images that only the full CI ran as it does
 - The timing of images still expected an heir to have its source's 17 batches, although since `c52e3c01` it gives the heir one.
 - With all tests in one process, a draft's lock outlived its draft, presumably in a process that another test was spawning. An agent spawns nodes too, so a draft now unlocks its file. No test was changed for that.
+
+At a load of over 500, two tests of calls got no answer in time, `a_failure_of_any_call_that_pins_…` found that too few of its faults struck, and the crash harness hung after a thread had failed to start in time.
+All four passed at a load of 25 to 60, and none was changed.
