@@ -91,8 +91,8 @@ fn resident(home: &mut Home, sources: &[&SourceGroup]) -> Resident {
             forced_runs: _,
             elapsed: _,
         } = &source.resident;
-        let journals = journals.iter().filter(|(id, _)| home.partitions.contains(&id.partition));
-        heir.journals.extend(journals.map(|(&id, journal)| (id, journal.clone())));
+        let journals = journals.sorted().into_iter().filter(|(id, _)| home.partitions.contains(&id.partition));
+        journals.for_each(|(id, journal)| heir.journals.append(id, journal));
         heir.forced_journals.extend(forced_journals.iter().filter(|id| home.partitions.contains(&id.partition)));
         heir.forced_in = heir.forced_in.max(*forced_in);
         heir.forced_from_old_data_in = heir.forced_from_old_data_in.max(*forced_from_old_data_in);

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::journal::JournalEntry;
+use super::journals::Journals;
 use super::key::Keys;
 use super::{DedupTable, OperationId, Sender, Senders, Watermark};
 use crate::bytes::{decode_all, encode, put, undecodable};
@@ -50,7 +51,7 @@ pub enum Change<'a> {
 /// a workflow that waits for long leaves a tombstone in the store.
 #[derive(Default)]
 pub struct Resident {
-    pub journals: BTreeMap<WorkflowId, Bytes>,
+    pub journals: Journals,
     pub dedup_records: DedupTable,
     /// How many workflows have left memory for the store.
     pub suspended: u64,
@@ -122,7 +123,7 @@ impl Resident {
     fn apply_change(&mut self, keys: Keys, write: &mut impl FnMut(&[u8], &[u8]), change: Change) {
         match change {
             Change::Put(key, value) => write(key, value),
-            Change::Journal(workflow, entries) => self.journals.entry(workflow).or_default().extend_from_slice(entries),
+            Change::Journal(workflow, entries) => self.journals.append(workflow, entries),
             Change::End(workflow) => {
                 self.journals.remove(&workflow);
                 self.forced_journals.remove(&workflow);
@@ -142,7 +143,7 @@ impl Resident {
             }
             Change::ForcedRun(first, recoveries) => _ = self.forced_runs.insert(first, recoveries),
             Change::ForcedJournal(workflow) => {
-                self.forced_journals.extend(self.journals.contains_key(&workflow).then_some(workflow))
+                self.forced_journals.extend(self.journals.get(&workflow).map(|_| workflow))
             }
             Change::OldJournal(number, entries) => {
                 self.apply_change(keys, write, Change::Journal(self.old_id(keys, number, entries), entries))
@@ -158,8 +159,7 @@ impl Resident {
     /// The workflow that an old change means by this number, when no two of a group's had the same. If it has no journal
     /// yet, these `entries` begin with its admission. Otherwise nothing can be replayed, and any partition will do.
     fn old_id(&self, keys: Keys, number: WorkflowNumber, entries: &[u8]) -> WorkflowId {
-        let resident = self.journals.range(WorkflowId::all_with(number)).next().map(|(&id, _)| id);
-        resident.unwrap_or_else(|| match decode_all(entries).next() {
+        self.journals.first_with(number).unwrap_or_else(|| match decode_all(entries).next() {
             Some(JournalEntry::Admitted(admission)) => WorkflowId { number, partition: keys.partition(&admission.key) },
             _ => WorkflowId { number, partition: 0 },
         })
@@ -182,7 +182,7 @@ impl Resident {
             forced_from_old_data_in,
             ..empty
         });
-        self.journals.iter().for_each(|(&workflow, entries)| put(&mut out, &Change::Journal(workflow, entries)));
+        self.journals.sorted().into_iter().for_each(|(id, entries)| put(&mut out, &Change::Journal(id, entries)));
         self.forced_journals.iter().for_each(|&workflow| put(&mut out, &Change::ForcedJournal(workflow)));
         self.forced_runs.iter().for_each(|(&first, &run)| put(&mut out, &Change::ForcedRun(first, run)));
         if self.elapsed > 0 {

@@ -12,6 +12,7 @@ mod expiry;
 pub mod frozen;
 mod group;
 pub mod journal;
+mod journals;
 pub mod key;
 mod names;
 pub mod op;

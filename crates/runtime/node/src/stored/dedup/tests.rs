@@ -117,7 +117,7 @@ fn a_resident_state_of_format_18_and_the_entries_that_follow_it_are_given_partit
     let workflow = |number, key| WorkflowId { number: WorkflowNumber(number), partition: keys.partition(key) };
     let expected = [(workflow(8, b"a"), Bytes([admitted(b"a"), halted].concat())), (workflow(24, b"c"), Bytes(third))];
     assert!(resident.forced_journals.iter().eq(expected.iter().map(|it| &it.0)));
-    assert_eq!(resident.journals, expected.into());
+    assert_eq!(resident.journals.sorted(), expected.each_ref().map(|(id, journal)| (*id, journal)));
     let old_id = |number| OperationId { sender: Sender::Group(GROUP), number: OperationNumber(number) };
     assert_eq!(resident.dedup_records.get(old_id(7)), b"record");
     assert_eq!([6, 7, 50].map(|number| resident.dedup_records.is_spent(old_id(number))), [true, false, false]);
