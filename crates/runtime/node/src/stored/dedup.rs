@@ -10,7 +10,8 @@ use crate::{Bytes, OperationNumber};
 #[derive(Clone, Default)]
 pub struct DedupTable {
     /// Each operation's [`DedupRecord`](super::DedupRecord)s, one after another. No two of them name the same key.
-    records: BTreeMap<OperationId, Bytes>,
+    /// They are listed by [packed](OperationId::packed) id.
+    records: BTreeMap<u128, Bytes>,
     /// Each watermark is that of the senders from its own up to the next. No two neighbours are equal, and a run that no
     /// other follows is ended by one that has passed nothing.
     watermarks: BTreeMap<Sender, Watermark>,
@@ -21,11 +22,11 @@ const NOTHING_PASSED: &Watermark = &Watermark { below: OperationNumber(0), live:
 impl DedupTable {
     /// The operation's encoded records, which are no bytes if it has none.
     pub fn get(&self, operation_id: OperationId) -> &[u8] {
-        self.records.get(&operation_id).map_or(&[], |records| records)
+        self.records.get(&operation_id.packed()).map_or(&[], |records| records)
     }
 
     pub fn set(&mut self, operation_id: OperationId, records: &[u8]) {
-        self.records.insert(operation_id, records.into());
+        self.records.insert(operation_id.packed(), records.into());
     }
 
     /// Changes each operation's records, and forgets those that are left with none.
@@ -44,7 +45,9 @@ impl DedupTable {
                 put(&mut changes, &Change::Watermark(start..end, watermark.clone()));
             }
         }
-        self.records.iter().for_each(|(&id, records)| put(&mut changes, &Change::Dedup(id, records)));
+        for (&id, records) in &self.records {
+            put(&mut changes, &Change::Dedup(OperationId::unpacked(id), records));
+        }
         changes
     }
 
@@ -72,7 +75,8 @@ impl DedupTable {
             if watermark.below >= known.below {
                 let live = watermark.live.iter().copied().filter(|&number| !known.has_passed(number)).collect();
                 *known = Watermark { below: watermark.below, live, keeps_folds: false };
-                self.records.extract_if(ids_of(&run), |id, _| known.has_passed(id.number)).for_each(drop);
+                let is_passed = |id| known.has_passed(OperationId::unpacked(id).number);
+                self.records.extract_if(ids_of(&run), |&id, _| is_passed(id)).for_each(drop);
             }
         }
         for start in starts {
@@ -85,7 +89,7 @@ impl DedupTable {
 
     /// The first sender, from this one on, that has records here.
     pub fn next_sender(&self, sender: Sender) -> Option<Sender> {
-        self.records.range(first_id_of(sender)..).next().map(|(id, _)| id.sender)
+        self.records.range(first_id_of(sender)..).next().map(|(&id, _)| OperationId::unpacked(id).sender)
     }
 
     /// The records that raising the watermark of these senders to this would drop.
@@ -95,7 +99,7 @@ impl DedupTable {
     }
 
     pub fn of(&self, senders: &Senders) -> impl Iterator<Item = (OperationId, &[u8])> {
-        self.records.range(ids_of(senders)).map(|(&id, records)| (id, &records[..]))
+        self.records.range(ids_of(senders)).map(|(&id, records)| (OperationId::unpacked(id), &records[..]))
     }
 
     /// The number of operations that have records.
@@ -104,12 +108,12 @@ impl DedupTable {
     }
 }
 
-fn ids_of(senders: &Senders) -> Range<OperationId> {
+fn ids_of(senders: &Senders) -> Range<u128> {
     first_id_of(senders.start)..first_id_of(senders.end)
 }
 
-fn first_id_of(sender: Sender) -> OperationId {
-    OperationId { sender, number: OperationNumber(0) }
+fn first_id_of(sender: Sender) -> u128 {
+    OperationId { sender, number: OperationNumber(0) }.packed()
 }
 
 #[cfg(test)]

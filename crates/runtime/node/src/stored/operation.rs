@@ -13,6 +13,27 @@ pub struct OperationId {
     pub(crate) number: OperationNumber,
 }
 
+impl OperationId {
+    /// One number that sorts as the id does, and is compared without a branch.
+    pub(super) fn packed(self) -> u128 {
+        let (is_group, tier, place, index) = match self.sender {
+            Sender::Partition(tier, partition) => (0, tier, partition, 0),
+            Sender::Group(GroupId { shard, index }) => (1, shard.tier, shard.index, index.into()),
+        };
+        let sender = [is_group, tier, place, index].into_iter().fold(0, |all, part| all << 16 | u128::from(part));
+        sender << 64 | u128::from(self.number.0)
+    }
+
+    pub(super) fn unpacked(packed: u128) -> OperationId {
+        let [is_group, tier, place, index] = [112, 96, 80, 64].map(|shift| (packed >> shift) as u16);
+        let sender = match is_group {
+            0 => Sender::Partition(tier, place),
+            _ => Sender::Group(GroupId { shard: Shard { tier, index: place }, index: index as u8 }),
+        };
+        OperationId { sender, number: OperationNumber(packed as u64) }
+    }
+}
+
 /// Whose an operation is. No sender uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "Spelling", into = "Spelling")]
@@ -116,5 +137,25 @@ pub struct Watermark {
 impl Watermark {
     pub(super) fn has_passed(&self, number: OperationNumber) -> bool {
         number < self.below && self.live.binary_search(&number).is_err()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packed_ids_sort_as_ids_do_and_lose_nothing() {
+        let places = [0, 1, u16::MAX].into_iter().flat_map(|tier| [0, 1, u16::MAX].map(|place| (tier, place)));
+        let senders = places.flat_map(|(tier, place)| {
+            let group = |index| Sender::Group(GroupId { shard: Shard { tier, index: place }, index });
+            [Sender::Partition(tier, place), group(0), group(u8::MAX)]
+        });
+        let ids_of = |sender| [0, 1, u64::MAX].map(|number| OperationId { sender, number: OperationNumber(number) });
+        let ids = Vec::from_iter(senders.flat_map(ids_of));
+        for a in &ids {
+            assert_eq!(OperationId::unpacked(a.packed()), *a);
+            assert!(ids.iter().all(|b| a.packed().cmp(&b.packed()) == a.cmp(b)));
+        }
     }
 }

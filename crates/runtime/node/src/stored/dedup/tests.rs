@@ -76,7 +76,7 @@ fn runs_of_senders_behave_as_if_each_sender_were_apart() {
             let encoded = Resident { dedup_records: table.clone(), ..Resident::default() }.encode();
             let copy = Resident::decode(Keys::of_one_shard(), &encoded).dedup_records;
             assert!(copy.watermarks == table.watermarks && copy.records == table.records);
-            assert!(table.records.keys().eq(records.keys()));
+            assert!(table.records.keys().map(|&id| OperationId::unpacked(id)).eq(records.keys().copied()));
             assert!((0..8 * 16).map(|at| id(at / 16, u64::from(at % 16))).all(|it| table.is_spent(it) == is_spent(it)));
         }
     }
