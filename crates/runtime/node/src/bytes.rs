@@ -71,6 +71,10 @@ pub(crate) fn put(out: &mut Vec<u8>, value: &impl Serialize) {
     postcard::serialize_with_flavor(value, Appender(out)).expect("writing to memory cannot fail");
 }
 
+/// A buffer that grows for a long value gets this much more. A Raft entry is followed by a hard state in the log, and by a
+/// header in a packet, and would otherwise be copied again to make room for those.
+const ROOM_AFTER: usize = 512;
+
 struct Appender<'a>(&'a mut Vec<u8>);
 
 impl postcard::ser_flavors::Flavor for Appender<'_> {
@@ -87,7 +91,12 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
         // Most of these are numbers of one byte, for which a call to `memcpy` would be most of the cost.
         match *bytes {
             [byte] => self.0.push(byte),
-            _ => self.0.extend_from_slice(bytes),
+            _ => {
+                if self.0.capacity() - self.0.len() < bytes.len() {
+                    self.0.reserve(bytes.len() + ROOM_AFTER.min(bytes.len()));
+                }
+                self.0.extend_from_slice(bytes)
+            }
         }
         Ok(())
     }
