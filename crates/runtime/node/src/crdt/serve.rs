@@ -5,7 +5,7 @@ use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::Key;
 use crate::storage::{Disk, Slot};
-use crate::wire::{CorrelationId, Count, FromReplica, KeyRef, Message, Phase, SealPayload, ToReplica};
+use crate::wire::{CorrelationId, Count, FromReplica, KeyRef, Message, Nomination, Phase, SealPayload, ToReplica};
 use crate::{FencingToken, NodeId, Seen, TableKind};
 
 impl Replica {
@@ -110,11 +110,21 @@ impl Replica {
                 }
             }
             // Without the fence, this replica cannot tell that it has acknowledged nothing which the seal would erase.
-            ToReplica::SealDecision { phase: Phase::SEALED, payload, .. }
+            ToReplica::SealDecision { phase: Phase::SEALED, payload, .. } | ToReplica::SealByDigest { payload, .. }
                 if StoredValue::decode(disk.cache.get_at(slot)).phase.freezing_token()
                     != Some(SealPayload::decode(payload).token) => {}
             ToReplica::SealDecision { phase, sealed_value, payload } if phase.is_open() || phase == Phase::SEALED => {
                 self.merge_at(disk, slot, StoredValue { phase, payload, facts: sealed_value }, Source::Repair);
+            }
+            ToReplica::SealByDigest { digest, payload } => {
+                let own = StoredValue::decode(disk.cache.get_at(slot)).facts;
+                if Nomination::digest(env.config.layout.seed, own).to_le_bytes() == digest {
+                    let own = own.to_facts();
+                    let sealed = StoredValue { phase: Phase::SEALED, payload, facts: own.view() };
+                    self.merge_at(disk, slot, sealed, Source::Repair);
+                } else if !is_catching_up {
+                    return self.reply(env, &key, (to, correlation_id), FromReplica::Differs, true);
+                }
             }
             ToReplica::WriteSealBack { sealed_value: facts, payload, .. } => {
                 self.merge_at(disk, slot, StoredValue { phase: Phase::SEALED, payload, facts }, Source::Repair);
@@ -134,7 +144,7 @@ impl Replica {
         let reply = match request {
             // This must not pass for a copy of the seal that the key once had.
             ToReplica::WriteSealBack { .. } if stored.is_gone() => FromReplica::Final(facts, payload),
-            ToReplica::SealDecision { .. } | ToReplica::WriteBack { .. } | ToReplica::WriteSealBack { .. } => {
+            ToReplica::SealDecision { .. } | ToReplica::SealByDigest { .. } | ToReplica::WriteBack { .. } | ToReplica::WriteSealBack { .. } => {
                 FromReplica::Stored(phase)
             }
             ToReplica::Watch { digest } if is_as_seen(digest) => FromReplica::Waiting,

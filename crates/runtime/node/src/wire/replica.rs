@@ -117,6 +117,13 @@ pub enum ToReplica<'a> {
     },
     /// A read that no freeze holds up, for a check that does not wait for a thaw. Its facts are counted, and never shown.
     Peek,
+    /// A `SealDecision` that seals the facts which have this [digest](Nomination::digest), and is answered as that is. A
+    /// replica that would take the seal, but has other facts, says `Differs` and changes nothing.
+    SealByDigest {
+        digest: [u8; 16],
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
 }
 
 /// How many facts a replica has in a key, and how many paths a merge would add to those.
@@ -184,4 +191,6 @@ pub enum FromReplica<'a> {
     /// The answer to a check of facts that fit, or that the replica has already. It waits for no sync, since a count that
     /// is too high lets nothing in.
     Counted(Phase, Count),
+    /// The replica needs the sealed value itself. This is no vote.
+    Differs,
 }

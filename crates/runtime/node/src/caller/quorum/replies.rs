@@ -35,6 +35,10 @@ impl Quorum {
             (_, &Stage::Reserve { reserver, forced }) => {
                 return self.handle_reserve_reply(env, correlation_id, (reserver, forced), voter, reply);
             }
+            (FromReplica::Differs, Stage::SealDecision { .. }) => {
+                self.post(env, correlation_id, voter & !self.votes, self.request());
+                return SubRequestStatus::Waiting;
+            }
             (FromReplica::Outdated, _) if self.decider.is_some() => return SubRequestStatus::Done(Outcome::HoldLost),
             (FromReplica::Outdated, _) if self.is_claim() => {
                 return self.end_reservation(Reserved::Void);
