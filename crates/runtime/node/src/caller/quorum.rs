@@ -22,7 +22,8 @@ use super::{Merger, Probe, Responder};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
-    CorrelationId, Decider, Forwarded, Incarnations, KeyRef, Message, Nomination, Phase, SealPayload, Suppliers, ToReplica,
+    CorrelationId, Decider, Forwarded, Incarnations, KeyRef, Message, Nomination, Phase, SealPayload, Suppliers,
+    ToReplica,
 };
 use crate::{Bytes, Facts, FactsRef, FencingToken, Incarnation, NodeId, Outcome, Shard, TableId, Time};
 
@@ -354,7 +355,7 @@ impl Quorum {
             // A majority has held the value since the fence. A replica that lacks it says so.
             ToReplica::SealDecision { phase: Phase::SEALED, sealed_value, payload } => {
                 let digest = Nomination::digest(env.config.layout.seed, sealed_value).to_le_bytes();
-ToReplica::SealByDigest { digest, payload }
+                ToReplica::SealByDigest { digest, payload }
             }
             request => request,
         };

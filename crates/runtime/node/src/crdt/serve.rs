@@ -144,9 +144,10 @@ impl Replica {
         let reply = match request {
             // This must not pass for a copy of the seal that the key once had.
             ToReplica::WriteSealBack { .. } if stored.is_gone() => FromReplica::Final(facts, payload),
-            ToReplica::SealDecision { .. } | ToReplica::SealByDigest { .. } | ToReplica::WriteBack { .. } | ToReplica::WriteSealBack { .. } => {
-                FromReplica::Stored(phase)
-            }
+            ToReplica::SealDecision { .. }
+            | ToReplica::SealByDigest { .. }
+            | ToReplica::WriteBack { .. }
+            | ToReplica::WriteSealBack { .. } => FromReplica::Stored(phase),
             ToReplica::Watch { digest } if is_as_seen(digest) => FromReplica::Waiting,
             ToReplica::Watch { .. } => FromReplica::Changed,
             ToReplica::Subscribe { digest, workflow } => {

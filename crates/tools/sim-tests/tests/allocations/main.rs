@@ -50,3 +50,14 @@ fn requests_allocate_no_more_often_than_they_did() {
     println!("{counts:.1?}");
     assert!(counts.iter().all(|(_, count, limit)| count <= limit), "each count, and its limit: {counts:.1?}");
 }
+
+#[test]
+fn a_checkout_sends_and_logs_no_more_bytes_than_it_did() {
+    let mut shop = Shop::open(becalm_sim_tests::quillmart().emitted());
+    shop.serve(&Vec::from_iter((0..3).flat_map(|line| (0..CARTS).map(move |cart| shop::add(cart, line)))));
+    (shop.bytes_sent, shop.bytes_logged) = (0, 0);
+    shop.serve(&Vec::from_iter((0..CARTS).map(shop::checkout)));
+    let (sent, logged) = (shop.bytes_sent / CARTS, shop.bytes_logged / CARTS);
+    println!("{sent} bytes sent, and {logged} logged");
+    assert!(sent <= 6400 && logged <= 6450, "{sent} bytes sent, and {logged} logged");
+}

@@ -18,6 +18,9 @@ pub struct Shop {
     nodes: Vec<Node>,
     network: VecDeque<(NodeId, NodeId, Vec<u8>)>,
     replies: Vec<Reply>,
+    /// What all nodes have sent each other, and have written to their logs.
+    pub bytes_sent: usize,
+    pub bytes_logged: usize,
 }
 
 /// A request, and a text that its answer must have.
@@ -71,7 +74,8 @@ impl Shop {
         let tiers = [0, 3, 6].map(|first| vec![vec![first, first + 1, first + 2]]);
         let layout = Arc::new(Layout::new(1, 0, tiers.into(), 10, |_| 1));
         let nodes = (0..=GATE).map(|node| start(now, node, layout.clone(), emitted)).collect();
-        let mut shop = Shop { now, nodes, network: VecDeque::new(), replies: Vec::new() };
+        let mut shop =
+            Shop { now, nodes, network: VecDeque::new(), replies: Vec::new(), bytes_sent: 0, bytes_logged: 0 };
         for _ in 0..50 {
             for founder in [0, 3, 6] {
                 shop.nodes[founder].handle(shop.now, Input::Found { after_term: Term::default(), is_new: true });
@@ -111,9 +115,15 @@ impl Shop {
             node.flush(now);
             while let Some(effect) = node.poll_effect() {
                 match effect {
-                    Effect::Send { to, packet } => self.network.push_back((id, to, packet)),
+                    Effect::Send { to, packet } => {
+                        self.bytes_sent += packet.len();
+                        self.network.push_back((id, to, packet))
+                    }
                     Effect::Respond { reply, .. } => self.replies.push(reply),
-                    Effect::Append { anchor, .. } => node.handle(now, Input::Synced(anchor.position)),
+                    Effect::Append { anchor, batch } => {
+                        self.bytes_logged += batch.len();
+                        node.handle(now, Input::Synced(anchor.position))
+                    }
                     Effect::Call { id, .. } => {
                         let paid = CallResponse::without_headers(200, *br#"{"id":"pi_1","status":"succeeded"}"#);
                         node.handle(now, Input::Called { id, response: Some(paid) })
