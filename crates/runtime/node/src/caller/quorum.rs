@@ -352,8 +352,11 @@ impl Quorum {
             replica_mask &= self.allowed;
         }
         let request = match self.request() {
-            // A majority has held the value since the fence. A replica that lacks it says so.
-            ToReplica::SealDecision { phase: Phase::SEALED, sealed_value, payload } => {
+            // A majority has held the value since the fence. A replica that lacks it says so. The seal of a key that goes
+            // has no facts, whatever the key had, so every replica would.
+            ToReplica::SealDecision { phase: Phase::SEALED, sealed_value, payload }
+                if !sealed_value.bytes().is_empty() =>
+            {
                 let digest = Nomination::digest(env.config.layout.seed, sealed_value).to_le_bytes();
                 ToReplica::SealByDigest { digest, payload }
             }

@@ -9,7 +9,7 @@ use crate::scripts;
 
 const LIFETIME: Micros = 20 * SECOND;
 /// By this age a key or an answer has gone, if its shard is well.
-const LATEST: Micros = 2 * LIFETIME;
+pub const LATEST: Micros = 2 * LIFETIME;
 
 const fn lifetime(of: Expiring, role: RoleId) -> Lifetime {
     Lifetime { of, role, seconds: |_| LIFETIME / SECOND, setting: None }
@@ -24,7 +24,7 @@ static SCHEMA: Schema = Schema {
     ],
     ..*scripts::GATEWAY.schema
 };
-static EXPIRING: [Program; 3] = [
+pub static EXPIRING: [Program; 3] = [
     Program { schema: &SCHEMA, ..scripts::ROLES[0] },
     Program { schema: &SCHEMA, ..scripts::ROLES[1] },
     Program { schema: &SCHEMA, ..scripts::ROLES[2] },
@@ -37,7 +37,7 @@ fn deploy(cluster: &mut Cluster, roles: &'static [Program; 3]) {
     cluster.quiesce();
 }
 
-fn cluster_of(roles: &'static [Program; 3]) -> Cluster {
+pub fn cluster_of(roles: &'static [Program; 3]) -> Cluster {
     let mut cluster = Cluster::new();
     deploy(&mut cluster, roles);
     cluster

@@ -1,8 +1,10 @@
 //! A commit names the sealed value by its digest, and sends the value only to a replica that has other facts.
 
+use becalm_node::sim_hooks::take_coverage;
 use becalm_node::{MILLISECOND, SECOND};
 
 use crate::cluster::{FLOWS, SETS, UNITS};
+use crate::expiry::{EXPIRING, LATEST, cluster_of};
 use crate::quorums::separate_the_replicas;
 use crate::stocked;
 
@@ -41,4 +43,13 @@ fn a_replica_with_more_facts_or_fewer_is_sent_the_sealed_value_when_a_majority_n
         assert_eq!(cluster.status(SETS[1]).digest, cluster.status(SETS[2]).digest);
         assert_eq!(cluster.ask("read k"), sealed);
     }
+}
+
+#[test]
+fn a_key_that_expires_is_sealed_in_one_round() {
+    let mut cluster = cluster_of(&EXPIRING);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.wait(LATEST);
+    assert_eq!(cluster.ask("add k b"), "Expired");
+    assert!(!take_coverage().contains_key("sealed value sent after its digest"));
 }

@@ -36,6 +36,7 @@ impl Quorum {
                 return self.handle_reserve_reply(env, correlation_id, (reserver, forced), voter, reply);
             }
             (FromReplica::Differs, Stage::SealDecision { .. }) => {
+                covered("sealed value sent after its digest");
                 self.post(env, correlation_id, voter & !self.votes, self.request());
                 return SubRequestStatus::Waiting;
             }
