@@ -15,6 +15,7 @@ mod mechanism;
 mod operation;
 mod other_calls;
 mod passes;
+mod route_key;
 
 use becalm_check::Checked;
 use becalm_ir::{Expr, Program, Request, RoleId, Rule, State, StateId, StateKind, Step, VarId};
@@ -25,6 +26,7 @@ pub use mechanism::Mechanism;
 pub use operation::*;
 pub use other_calls::OtherCalls;
 pub use passes::{Pass, Passes};
+pub use route_key::{RouteKey, route_key};
 
 /// The role that serves HTTP. It has no state, and runs every flow up to its `once`.
 pub const GATEWAY: &str = "Gateway";

@@ -8,6 +8,7 @@ mod diagram;
 mod flows;
 mod page;
 mod roles;
+mod routing;
 mod rules;
 mod source;
 mod storage;
@@ -18,6 +19,7 @@ use serde::Serialize;
 
 pub use diagram::diagram;
 pub use page::page;
+pub use routing::Routing;
 
 use crate::{Latency, Mechanism, Plan};
 
@@ -27,6 +29,7 @@ pub struct Explanation {
     pub services: Vec<String>,
     pub flows: Vec<Flow>,
     pub edges: Vec<Edge>,
+    pub routing: Vec<Routing>,
     pub rewrites: Vec<Rewrite>,
     pub paths: Vec<Path>,
     pub key_by_key: Vec<KeyByKey>,
@@ -187,6 +190,7 @@ pub fn explain(plan: &Plan, source: &str) -> Explanation {
     Explanation {
         services: plan.program.services.iter().map(|service| service.name.clone()).collect(),
         roles: roles::describe(plan, &source),
+        routing: routing::describe(plan.program),
         storage: storage::describe(plan, &source),
         ..flows::describe(plan, &source)
     }

@@ -27,6 +27,7 @@ pub fn page(plan: &Explanation, title: &str, source: &str) -> String {
         let Latency { hops, syncs } = path.latency;
         [code(&path.flow), link(path.line), escape(&path.way()), hops.to_string(), syncs.to_string()]
     });
+    let routing = plan.routing.iter().map(|it| [code(&it.flow), escape(&it.place())]);
     let title = escape(title);
     [
         format!("<!doctype html>\n<html lang='en'>\n<meta charset='utf-8'>\n<title>{title}</title>"),
@@ -35,6 +36,7 @@ pub fn page(plan: &Explanation, title: &str, source: &str) -> String {
         table("Coordination", ["Line", "Step", "What", "How", "Why"], coordination),
         table("Marked as depending on order, but not coordinated", ["Line", "Step", "Why"], races),
         table("Replies that are only lower bounds", ["Line", "Request"], lower_bounds),
+        table("Where each request is best served", ["Request", "Where"], routing),
         table("Rewritten by the optimiser", ["Lines", "Step", "Pass", "So"], rewrites),
         table("Hops and syncs in sequence", ["Request", "Answer", "Path", "Hops", "Syncs"], paths),
         table("Storage", ["Role", "What", "For how long"], storage),

@@ -18,6 +18,7 @@ impl Display for Explanation {
         let lower_bounds = self.lower_bounds.iter().map(|reply| [line(reply.line), reply.flow.clone()]);
         section(f, "Replies that are only lower bounds", lower_bounds)?;
         self.write_roles(f)?;
+        section(f, "Where each request is best served", self.routing.iter().map(|it| [it.flow.clone(), it.place()]))?;
         self.write_network(f)?;
         self.write_waits(f)?;
         let steps = self.key_by_key.iter().map(|it| [line(it.line), it.operator.clone(), it.consequence.to_owned()]);
