@@ -46,6 +46,7 @@
 //! admin port serves `/ready` to anyone, `/metrics` for a token, and the rest to whoever signs an [`AdminRequest`]. Logs go
 //! to standard error.
 
+mod cells;
 #[cfg(feature = "certificates")]
 mod certificates;
 mod clauses;
@@ -80,6 +81,7 @@ use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub use becalm_node::{Bound, MAX_GROUPS, Secret};
+pub use cells::Cell;
 pub use clauses::Clauses;
 pub use deployed::Deployed;
 pub use error::Error;
