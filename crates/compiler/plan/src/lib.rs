@@ -26,7 +26,7 @@ pub use mechanism::Mechanism;
 pub use operation::*;
 pub use other_calls::OtherCalls;
 pub use passes::{Pass, Passes};
-pub use route_key::{RouteKey, route_key};
+pub use route_key::{KeyPart, RouteKey, route_key};
 
 /// The role that serves HTTP. It has no state, and runs every flow up to its `once`.
 pub const GATEWAY: &str = "Gateway";

@@ -5,22 +5,45 @@
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{Expr, ExprKind, Flow, Merge, Op, Program, Request, RoleId, Segment, VarId};
+use becalm_ir::{Expr, ExprKind, Flow, Merge, Op, Program, Request, RoleId, Segment, Type, VarId};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RouteKey {
     pub role: RoleId,
-    /// The parameters whose encodings, one after another, are the key's. Each follows its index in the request's path.
-    pub parts: Vec<(usize, VarId)>,
+    /// The key's encoding is that of these, one after another. At least one is a parameter.
+    pub parts: Vec<KeyPart>,
 }
 
-/// A record of records could otherwise double a key's length with each `let`.
-const MOST_PARTS: usize = 8;
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum KeyPart {
+    /// The `Int` in the segment of the path with this index.
+    Int(usize),
+    /// The characters of the segment with this index, as a piece of a text.
+    Text(usize),
+    /// A piece of a text that the program spells out.
+    Literal(String),
+    EndOfText,
+}
+
+impl KeyPart {
+    pub fn segment(&self) -> Option<usize> {
+        if let KeyPart::Int(index) | KeyPart::Text(index) = *self { Some(index) } else { None }
+    }
+}
+
+/// Each `let` could otherwise double a key's length.
+const MOST_PARTS: usize = 16;
 
 /// The key by which to route a request, or `None` if any gateway is as good as another.
 pub fn route_key(program: &Program, request: &Request) -> Option<RouteKey> {
     let in_path = request.path.iter().enumerate().filter_map(|(index, segment)| match *segment {
-        Segment::Param(param) => Some((param, vec![(index, param)])),
+        Segment::Param(param) => Some((
+            param,
+            match program.variables[param].ty {
+                Type::Int(_) => vec![KeyPart::Int(index)],
+                _ => vec![KeyPart::Text(index), KeyPart::EndOfText],
+            },
+        )),
         Segment::Literal(_) => None,
     });
     let mut search = Search { program, known: in_path.collect(), uses: BTreeMap::new() };
@@ -38,8 +61,8 @@ struct Uses {
 
 struct Search<'a> {
     program: &'a Program,
-    /// The variables that are made of the path's parameters alone.
-    known: BTreeMap<VarId, Vec<(usize, VarId)>>,
+    /// The variables that are made of the path's parameters and of literals alone.
+    known: BTreeMap<VarId, Vec<KeyPart>>,
     uses: BTreeMap<RouteKey, Uses>,
 }
 
@@ -73,13 +96,24 @@ impl Search<'_> {
             Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } => return None,
             Op::Call { .. } | Op::Commit { .. } | Op::Release { .. } => return None,
         };
-        Some(RouteKey { role, parts: self.parts(&key.value).filter(|parts| !parts.is_empty())? })
+        let parts = self.parts(&key.value)?;
+        parts.iter().any(|part| part.segment().is_some()).then_some(RouteKey { role, parts })
     }
 
-    fn parts(&self, expr: &Expr) -> Option<Vec<(usize, VarId)>> {
+    fn parts(&self, expr: &Expr) -> Option<Vec<KeyPart>> {
+        let of_all = |all: &[Expr]| Some(all.iter().map(|it| self.parts(it)).collect::<Option<Vec<_>>>()?.concat());
         let parts = match &expr.kind {
             ExprKind::Var(variable) => self.known.get(variable)?.clone(),
-            ExprKind::Record(fields) => fields.iter().map(|it| self.parts(it)).collect::<Option<Vec<_>>>()?.concat(),
+            ExprKind::Record(fields) => of_all(fields)?,
+            ExprKind::Text(text) => vec![KeyPart::Literal(text.clone()), KeyPart::EndOfText],
+            ExprKind::Format(pieces) => {
+                let as_piece = |part| match part {
+                    KeyPart::Int(index) => Some(KeyPart::Text(index)),
+                    KeyPart::EndOfText => None,
+                    piece => Some(piece),
+                };
+                of_all(pieces)?.into_iter().filter_map(as_piece).chain([KeyPart::EndOfText]).collect()
+            }
             _ => return None,
         };
         (parts.len() <= MOST_PARTS).then_some(parts)
