@@ -24,6 +24,7 @@ mod resolve;
 mod resume;
 mod rollback;
 mod rollout;
+mod routes;
 mod run;
 mod scale;
 mod settings;
@@ -79,6 +80,8 @@ enum Command {
     Agent(agent::Args),
     /// Add or remove machines, or split or merge shards, while a cluster serves
     Scale(scale::Args),
+    /// Write the map by which a client of your own can send each request to the machines that hold its key
+    Routes(routes::Args),
     /// Roll an edited program out to a running cluster
     Upgrade(upgrade::Args),
     /// Go back to the version from before the last upgrade
@@ -126,6 +129,7 @@ fn main() -> ExitCode {
         Command::Stop(args) => stop::run(args),
         Command::Agent(args) => agent::run(args),
         Command::Scale(args) => scale::run(args),
+        Command::Routes(args) => routes::run(args),
         Command::Upgrade(args) => upgrade::run(args),
         Command::Rollback(args) => rollback::run(args),
         Command::Status(args) => status::run(args),

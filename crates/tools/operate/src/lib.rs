@@ -16,6 +16,7 @@ pub mod machine;
 pub mod place;
 pub mod reconcile;
 pub mod rollout;
+pub mod routing;
 pub mod status;
 pub mod workflows;
 

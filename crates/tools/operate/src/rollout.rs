@@ -24,8 +24,12 @@ pub type Restart<'a> = dyn FnMut(&Machine, &[&Node]) -> Result<()> + 'a;
 impl<'a> Admin<'a> {
     /// What each node that is still in the cluster runs, or `None` if it does not answer.
     pub fn deployed(&self) -> Vec<(&'a Node, Option<Deployed>)> {
-        let answers = self.with_each(|node| self.get(node, "/program").ok());
+        let answers = self.with_each(|node| self.deployed_at(node));
         self.cluster.nodes.iter().zip(answers).filter(|(node, _)| !node.is_retired).collect()
+    }
+
+    pub fn deployed_at(&self, node: &Node) -> Option<Deployed> {
+        self.get(node, "/program").ok()
     }
 
     pub fn source(&self, node: &Node, version: Version) -> Result<String> {

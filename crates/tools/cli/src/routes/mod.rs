@@ -1,0 +1,54 @@
+//! `becalm routes`: writes the routing map, by which a client of your own can send each request to its key's cell.
+
+mod follower;
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+
+pub use follower::{Follower, Source};
+
+#[derive(clap::Args)]
+#[command(after_help = "The map holds the cluster's secret `hash_seed`, so give it to no public client. \
+                        See docs/operations/balancer.md.")]
+pub struct Args {
+    #[command(flatten)]
+    source: Source,
+    /// The file to write, which only its owner can read
+    #[arg(long, value_name = "FILE", default_value = "routes.json")]
+    to: PathBuf,
+    /// Keep running, and write the file again whenever the cluster or its program changes
+    #[arg(long)]
+    follow: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    expect_own(&args.to, "\"hash_seed\":", "a routing map")?;
+    Follower::new(&args.source).run(args.follow, |map| {
+        write_privately(&args.to, &(serde_json::to_string_pretty(map)? + "\n"))?;
+        Ok(format!("Wrote {}", args.to.display()))
+    })
+}
+
+/// Refuses a file that this command did not write, and so must not replace. Those that it writes have `mark` in them.
+pub fn expect_own(path: &Path, mark: &str, what: &str) -> Result<()> {
+    let Ok(found) = path.symlink_metadata() else { return Ok(()) };
+    let is_own = found.is_file() && {
+        let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        bytes.is_empty() || String::from_utf8_lossy(&bytes).contains(mark)
+    };
+    ensure!(is_own, "{} exists, and is not {what}: move it away, or name another file with --to", path.display());
+    Ok(())
+}
+
+/// Replaces a file all at once, with one that only its owner can read.
+pub fn write_privately(path: &Path, text: &str) -> Result<()> {
+    let write = || {
+        let mut draft = tempfile::NamedTempFile::new_in(std::path::absolute(path)?.with_file_name(""))?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().sync_all()?;
+        anyhow::Ok(draft.persist(path).map(drop)?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
