@@ -1,21 +1,26 @@
 //! Requests that are not being timed: as many at once as the service will take, each sent until its answer is final.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::io;
+use std::ops::Range;
 
 use anyhow::{Result, bail};
 
+use crate::balancer::Balancer;
 use crate::clock::{Clock, MILLISECOND, Micros, SECOND};
 use crate::history::{Event, Op, Part};
 use crate::http::{Pool, Reply};
+use crate::routes::Gateways;
 use crate::shop::Cart;
+use crate::target::Share;
 use crate::wire::{Buffers, Wire};
 
 const PAUSE_BEFORE_RETRY: Micros = 100 * MILLISECOND;
 
 #[derive(Clone)]
 pub struct Client {
-    pub gateways: Vec<SocketAddr>,
+    pub gateways: Gateways,
+    pub http2: bool,
     pub wire: Wire,
     pub clock: Clock,
     /// Requests in flight on each thread.
@@ -30,6 +35,30 @@ pub fn attempt_limit(op: &Op) -> Micros {
 }
 
 impl Client {
+    /// A pool of at most this many connections of HTTP/1.1, of which no gateway can take all.
+    pub fn pool<T>(&self, connections: usize) -> io::Result<Pool<T>> {
+        const GATEWAYS_OF_A_CELL: usize = 3;
+        let all = self.gateways.table().present.len();
+        let in_use = if self.gateways.misrouted.is_some() { all.min(GATEWAYS_OF_A_CELL) } else { all };
+        let each = connections.div_ceil(in_use);
+        // A routed thread also keeps a connection to every other gateway, for items.
+        Pool::new(&[], each * in_use + (all - in_use), each, self.clock)
+    }
+
+    /// One thread's share of the carts at these positions.
+    pub fn own_carts(
+        &self,
+        generator: Share,
+        thread: Share,
+        positions: Range<u64>,
+        cart_at: impl Fn(u64) -> Cart + Send + 'static,
+    ) -> Box<dyn Iterator<Item = Cart> + Send> {
+        match self.gateways.slice(self.wire.shop, generator, thread) {
+            Some(is_own) => Box::new(positions.map(cart_at).filter(is_own)),
+            None => Box::new(generator.split(thread.index, thread.count).of(positions).map(cart_at)),
+        }
+    }
+
     /// Reports every attempt to `on_event`, whose error stops the batch. Returns whether all got a final answer.
     pub fn complete(
         &self,
@@ -37,48 +66,58 @@ impl Client {
         mut on_event: impl FnMut(&mut Event) -> Result<()>,
     ) -> Result<bool> {
         let clock = self.clock;
-        let mut pool = Pool::new(&self.gateways, self.window, clock)?;
+        let mut pool = if self.http2 { Pool::http2_to_each(1, clock)? } else { self.pool(self.window)? };
+        let mut balancer = Balancer::new(&self.gateways, self.wire.shop, &mut pool);
         let (mut buffers, mut events) = (Buffers::default(), Vec::new());
-        let mut retries = VecDeque::<(Micros, Cart, Op)>::new();
-        let (mut unanswered, mut turn, mut last_progress, mut last_expiry) = (0, 0, clock.now(), 0);
+        // Each is due at some time, and has the gateway of its last attempt.
+        let mut unsent = VecDeque::<(Micros, Cart, Op, Option<usize>)>::new();
+        let (mut unanswered, mut last_progress, mut last_expiry) = (0, clock.now(), 0);
         loop {
             let now = clock.now();
-            while let Some(gateway) = pool.choose(turn, now) {
-                let (cart, op) = if retries.front().is_some_and(|(due, ..)| *due <= now) {
-                    retries.pop_front().map(|(_, cart, op)| (cart, op)).expect("there is a front")
-                } else if let Some(request) = (unanswered < self.window).then(|| requests.next()).flatten() {
+            loop {
+                let (cart, op, last) = if let Some((_, cart, op, last)) = unsent.pop_front_if(|(due, ..)| *due <= now) {
+                    (cart, op, last)
+                } else if let Some((cart, op)) = (unanswered < self.window).then(|| requests.next()).flatten() {
                     unanswered += 1;
-                    request
+                    (cart, op, None)
                 } else {
                     break;
                 };
+                let Some(gateway) = balancer.choose(&mut pool, cart, &op, last, now) else {
+                    unsent.push_front((now, cart, op, last));
+                    break;
+                };
                 let (bytes, deadline) = (self.wire.encode(cart, &op, None, &mut buffers), now + attempt_limit(&op));
-                pool.send(gateway, bytes, (cart, op, now), deadline);
-                turn = gateway + 1;
+                pool.send(gateway, bytes, (cart, op, now, gateway), deadline);
             }
             if unanswered == 0 || now > last_progress + self.patience {
                 return Ok(unanswered == 0);
             }
             if now > last_expiry + PAUSE_BEFORE_RETRY {
                 pool.expire(now);
+                let overdue = pool.in_flight().filter(|(_, op, sent, _)| !op.is_checkout() && sent + SECOND <= now);
+                Vec::from_iter(overdue.map(|it| (it.2, it.3)))
+                    .into_iter()
+                    .for_each(|(sent, to)| pool.suspect(to, sent));
+                balancer.refresh(&mut pool);
                 last_expiry = now;
             }
-            pool.wait(10 * MILLISECOND, |(cart, op, sent), reply| {
+            pool.wait(10 * MILLISECOND, |(cart, op, sent, gateway), reply| {
                 let (answered, answer) = (clock.now(), self.wire.decode(cart, &op, &reply));
                 let event = Event { cart, op, sent, answered, answer, with_token: false, part: Part::Extra };
-                events.push((event, matches!(reply, Reply::Unsent)));
+                events.push((event, gateway, matches!(reply, Reply::Unsent)));
             })?;
-            for (mut event, is_unsent) in events.drain(..) {
+            for (mut event, gateway, is_unsent) in events.drain(..) {
                 // A balancer passes over a gateway that refuses connections, and the client never hears of it.
                 if is_unsent && pool.any_up(event.answered) {
-                    retries.push_front((event.answered, event.cart, event.op));
+                    unsent.push_front((event.answered, event.cart, event.op, Some(gateway)));
                     continue;
                 }
                 on_event(&mut event)?;
                 if event.answer.is_final() {
                     (unanswered, last_progress) = (unanswered - 1, event.answered);
                 } else {
-                    retries.push_back((event.answered + PAUSE_BEFORE_RETRY, event.cart, event.op));
+                    unsent.push_back((event.answered + PAUSE_BEFORE_RETRY, event.cart, event.op, Some(gateway)));
                 }
             }
         }
@@ -111,7 +150,7 @@ pub fn in_parallel<I: Send, T: Send>(
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
-    use std::net::TcpListener;
+    use std::net::{SocketAddr, TcpListener};
 
     use super::*;
     use crate::history::Answer;
@@ -132,7 +171,8 @@ mod tests {
 
     fn answers(gateways: &[SocketAddr], patience: Micros) -> Vec<Answer> {
         let wire = Wire { shop: Shop { seed: 0, carts: 1, items: 1 }, admin_token: String::new(), tag: 0 };
-        let client = Client { gateways: gateways.into(), wire, clock: Clock::start(), window: 1, patience };
+        let gateways = Gateways::fixed(gateways.into());
+        let client = Client { gateways, http2: false, wire, clock: Clock::start(), window: 1, patience };
         let (requests, mut answers) = ([(Cart(0), Op::Remove { line: 0 })].into_iter(), Vec::new());
         let note = |event: &mut Event| {
             answers.push(event.answer.clone());
@@ -145,7 +185,7 @@ mod tests {
     #[test]
     fn a_gateway_that_refuses_connections_is_passed_over_and_no_attempt_is_counted() {
         let [up, down] = gateways();
-        assert_eq!(answers(&[down, up], 60 * SECOND), [Answer::Saved]);
+        assert_eq!(answers(&[&[down; 99][..], &[up]].concat(), 60 * SECOND), [Answer::Saved]);
     }
 
     #[test]

@@ -27,20 +27,25 @@ pub struct Options {
     /// Shops with different seeds share no cart and no item.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Requests in flight, over all threads.
-    #[arg(long, default_value_t = 2048)]
-    pub window: usize,
+    /// Requests in flight, over all threads. [default: 2048, or 8192 over HTTP/2]
+    #[arg(long)]
+    pub window: Option<usize>,
 }
 
 pub fn fill(options: &Options) -> Result<()> {
-    let target = &options.target;
+    let (target, files) = (&options.target, allow_many_connections());
     let items = options.items.unwrap_or(options.carts.div_ceil(20) as u32);
     let shop = Shop { seed: options.seed, carts: options.carts, items };
+    let window = match target.http2 {
+        Some(_) => options.window.unwrap_or(8192),
+        None => options.window.unwrap_or(2048).min(files / 2),
+    };
     let client = Client {
         gateways: target.gateways()?,
+        http2: target.http2.is_some(),
         wire: Wire { shop, admin_token: target.admin_token.clone(), tag: 0 },
         clock: Clock::start(),
-        window: options.window.min(allow_many_connections() / 2).div_ceil(target.threads() as usize),
+        window: window.div_ceil(target.threads() as usize),
         patience: 60 * SECOND,
     };
     let notebook = Notebook { gateways: &client.gateways, seed: shop.seed, patience: client.patience };
@@ -52,9 +57,11 @@ pub fn fill(options: &Options) -> Result<()> {
     let share = |thread: Share| target.generator.split(thread.index, thread.count);
     // Items go to few nodes, and a closed loop piles its whole window on the slowest of them.
     let item_threads = target.threads().div_ceil(4);
-    let gentle = Client { window: options.window.div_ceil(12 * item_threads as usize), ..client.clone() };
+    let gentle = Client { window: window.div_ceil(12 * item_threads as usize), ..client.clone() };
     let items = |thread| share(thread).of(0..items.into()).flat_map(|item| item_writes(item as Item, AMPLE_STOCK));
-    let carts = |thread| share(thread).of(0..shop.carts).flat_map(move |cart| cart_writes(shop, Cart(cart)));
+    let carts = |thread| {
+        client.own_carts(target.generator, thread, 0..shop.carts, Cart).flat_map(move |cart| cart_writes(shop, cart))
+    };
     // The two keep different nodes busy.
     in_parallel([true, false], |of_items| match of_items {
         true => store(&gentle, item_threads, items),

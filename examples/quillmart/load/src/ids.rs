@@ -56,6 +56,12 @@ impl Ids {
 
 pub struct Uuid([u8; 36]);
 
+impl Uuid {
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 impl fmt::Display for Uuid {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         out.write_str(str::from_utf8(&self.0).expect("hex digits are ASCII"))

@@ -5,6 +5,7 @@
 //! the [`provider`]'s ledger, with or without [`faults`].
 //! What each generator found is a [`summary`]; summaries add up to a [`report`].
 
+mod balancer;
 mod batch;
 pub mod check;
 mod clock;
@@ -18,6 +19,7 @@ mod notebook;
 pub mod provider;
 pub mod replay;
 pub mod report;
+mod routes;
 pub mod run;
 pub mod shop;
 mod spill;

@@ -3,7 +3,6 @@
 //! Generators on different machines share nothing else, and notes kept there vanish exactly when the data that they
 //! describe does. A note is a line whose `id` is its topic and whose `sku` is some numbers.
 
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,11 +10,12 @@ use serde_json::{Value, json};
 
 use crate::clock::{Clock, MILLISECOND, Micros, SECOND, unix_now};
 use crate::http;
+use crate::routes::Gateways;
 use crate::shop::Shop;
 use crate::target::Share;
 
 pub struct Notebook<'a> {
-    pub gateways: &'a [SocketAddr],
+    pub gateways: &'a Gateways,
     pub seed: u64,
     pub patience: Micros,
 }
@@ -82,7 +82,9 @@ impl Notebook<'_> {
 
     fn call(&self, method: &str, page: &str, body: &str) -> Result<Vec<u8>> {
         let (path, clock) = (format!("/carts/load{}-{page}", self.seed), Clock::start());
-        for &gateway in self.gateways.iter().cycle() {
+        for turn in 0.. {
+            let table = self.gateways.table();
+            let gateway = table.addresses[table.present[turn % table.present.len()]];
             match http::call(gateway, method, &path, body, 4 * SECOND) {
                 Err(_) if clock.now() < self.patience => clock.sleep_until(clock.now() + 100 * MILLISECOND),
                 outcome => return outcome,

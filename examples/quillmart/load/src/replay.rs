@@ -49,8 +49,8 @@ pub fn replay(options: &Options) -> Result<Findings> {
     let Summary { plan, generators, .. } = Summary::read(&options.summary)?;
     let (target, tag) = (&options.target, Wire::tag_of(plan.started_unix, generators[0]));
     let wire = Wire { shop: plan.shop, admin_token: target.admin_token.clone(), tag };
-    let client =
-        Client { gateways: target.gateways()?, wire, clock: Clock::start(), window: 256, patience: 60 * SECOND };
+    let (gateways, http2) = (target.gateways()?, target.http2.is_some());
+    let client = Client { gateways, http2, wire, clock: Clock::start(), window: 256, patience: 60 * SECOND };
     let mut events = early_events(&Parts::open(&options.history)?, options.first * SECOND, target.threads())?;
     if plan.lifetime.is_some() {
         events.chunk_by_mut(|a, b| a.cart == b.cart).for_each(expect_expiry);

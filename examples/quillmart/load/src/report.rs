@@ -49,6 +49,8 @@ pub struct Report {
     pub generators: usize,
     /// `null` if the traffic was sent over HTTP/1.1, as the workload has it.
     pub http2_connections: Option<usize>,
+    /// `null` if any request went to any gateway, as the workload has it. Otherwise, the share that was not routed by key.
+    pub misrouted: Option<f64>,
     pub started_unix_s: f64,
     pub warm_up_s: f64,
     pub seconds: f64,
@@ -162,6 +164,7 @@ impl Report {
             traffic: plan.traffic.clone(),
             generators: summary.generators.len(),
             http2_connections: plan.http2_connections,
+            misrouted: plan.misrouted,
             started_unix_s: seconds(plan.started_unix),
             warm_up_s: seconds(plan.measured.start),
             seconds: length,
@@ -240,6 +243,8 @@ fn caveats(summary: &Summary, slow_network: bool) -> Vec<String> {
     let caveats = [
         (short, "shorter than the workload's 30 s of warm-up and 60 s".into()),
         (links.is_some(), format!("sent over {} connections of HTTP/2", links.unwrap_or(0))),
+        (plan.misrouted.is_some(), "routed by key, by the generator itself".into()),
+        (plan.misrouted > Some(0.0), format!("{:.1}% misrouted on purpose", plan.misrouted.unwrap_or(0.0) * 100.0)),
         (slow_network, "judged by the limits for a slow network".into()),
         (lag > 2.0, format!("the generator itself lagged (p99 {lag:.1} ms), which is in every latency")),
         (tally.queued > 0, format!("{} attempts waited for one of the generator's connections", tally.queued)),

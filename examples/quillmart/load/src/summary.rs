@@ -35,6 +35,8 @@ pub struct Plan {
     pub nodes: Option<usize>,
     /// Those of all generators, if the traffic was sent over HTTP/2.
     pub http2_connections: Option<usize>,
+    /// If requests were routed by key, the share that were sent elsewhere on purpose.
+    pub misrouted: Option<f64>,
     pub started_unix: Micros,
     /// The time after warm-up.
     pub measured: Range<Micros>,

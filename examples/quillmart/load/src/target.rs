@@ -1,21 +1,39 @@
 //! Where the service is, and which share of the work falls to this machine.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::routes::Gateways;
+
 #[derive(clap::Args, Clone)]
 #[group(skip)]
 pub struct Target {
     /// The base URL of a gateway or a front. Repeat it, or separate several with commas.
-    #[arg(long = "url", value_name = "URL", value_delimiter = ',', required_unless_present = "cluster")]
+    #[arg(long = "url", value_name = "URL", value_delimiter = ',', required_unless_present_any = ["cluster", "routes"])]
     pub urls: Vec<String>,
     /// The cluster.json that `becalm up` wrote: use all of its gateways and fronts.
     #[arg(long, value_name = "FILE", conflicts_with = "urls")]
     pub cluster: Option<PathBuf>,
+    /// The map that `becalm routes` wrote: send each request to its key's cell. The file is read again when it changes.
+    // Routing keeps the cost of a request from growing with the cluster. It is off because the workload sends any request
+    // to any gateway. Turn it on for more than three machines. See `journal/routing.md`.
+    #[arg(long, value_name = "FILE", conflicts_with = "urls")]
+    pub routes: Option<PathBuf>,
+    /// Send this share of the requests outside their cells. With 1, nothing is routed, and the map only lists the gateways.
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, requires = "routes", value_parser = share)]
+    pub misroute: f64,
+    /// Speak HTTP/2, in clear text, over this many connections of all generators and gateways. The number is rounded up to
+    /// share out evenly, and the report gives it. With --routes, each thread has at least one to each gateway that it uses.
+    // Over 16 connections, 200,000 requests a second passed two runs of three, where HTTP/1.1 passed 160,000 in one. It
+    // is off so that results compare with earlier ones. Turn it on to stand in for a load balancer that speaks HTTP/2.
+    // See `journal/http2.md`.
+    #[arg(long, value_name = "CONNECTIONS")]
+    pub http2: Option<NonZero<usize>>,
     #[arg(long, env = "QUILLMART_ADMIN_TOKEN", hide_env_values = true)]
     pub admin_token: String,
     /// With several generators, which one this is, from 0/N to (N-1)/N. Give all of them the same other options.
@@ -27,18 +45,26 @@ pub struct Target {
 }
 
 impl Target {
-    pub fn gateways(&self) -> Result<Vec<SocketAddr>> {
+    pub(crate) fn gateways(&self) -> Result<Gateways> {
         let urls = match &self.cluster {
             Some(path) => Cluster::read(path)?.nodes.into_iter().filter_map(|node| node.http).collect(),
             None => self.urls.clone(),
         };
-        ensure!(!urls.is_empty(), "the cluster has no gateway");
-        urls.iter().map(|url| address_of(url)).collect()
+        let addresses = urls.iter().map(|url| address_of(url)).collect::<Result<Vec<_>>>()?;
+        if let Some(path) = &self.routes {
+            return Gateways::following(path, &addresses, (self.misroute < 1.0).then_some(self.misroute));
+        }
+        ensure!(!addresses.is_empty(), "the cluster has no gateway");
+        Ok(Gateways::fixed(addresses))
     }
 
     pub fn threads(&self) -> u32 {
         self.threads.unwrap_or(cores().min(8) as u32)
     }
+}
+
+fn share(text: &str) -> Result<f64> {
+    text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).context("expected a number from 0 to 1")
 }
 
 pub fn cores() -> usize {

@@ -20,7 +20,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit};
 use slab::Slab;
 
-use crate::clock::{Clock, MILLISECOND, Micros, SECOND};
+use crate::clock::{Clock, MILLISECOND, Micros, NEVER, SECOND};
 use http2::Link;
 pub use response::Response;
 
@@ -31,8 +31,8 @@ const AVOID_FOR: Micros = 250 * MILLISECOND;
 const LOOK_EVERY: Micros = 250;
 const BUSY_FOR: Micros = 2 * MILLISECOND;
 const REPLIES_PER_LOOK: usize = 256;
-/// The token of every connection of HTTP/2. There are few, so each look is at all of them.
-const ANY_LINK: Token = Token(usize::MAX);
+/// The tokens of the connections of HTTP/2 begin here.
+const FIRST_LINK: usize = usize::MAX / 2;
 
 pub enum Reply<'a> {
     Http(Response<'a>),
@@ -48,8 +48,13 @@ pub struct Pool<T> {
     events: Events,
     servers: Vec<Server>,
     connections: Slab<Connection<T>>,
+    limit: usize,
     limit_per_server: usize,
-    links: Vec<Link<T>>,
+    links: Slab<Link<T>>,
+    /// The links that have been given something to write.
+    unflushed: Vec<usize>,
+    /// How many connections of HTTP/2 a server is to have when it is added.
+    links_per_server: usize,
     next_substitute: usize,
     starved: u64,
     failed: Vec<(T, Reply<'static>)>,
@@ -63,9 +68,28 @@ struct Server {
     /// A stack, so that few connections are warm.
     idle: Vec<usize>,
     open: usize,
-    /// How many connections of HTTP/2 it is to have.
-    links: usize,
+    /// How many connections of HTTP/2 it is to have, and those that it has.
+    most_links: usize,
+    links: Vec<usize>,
     avoid_until: Micros,
+    last_heard: Micros,
+    /// Whether it has answered nothing since it was sent a request that is now overdue.
+    is_silent: bool,
+}
+
+impl Server {
+    fn new(address: SocketAddr, most_links: usize) -> Server {
+        let (idle, open, links, avoid_until, last_heard, is_silent) = Default::default();
+        Server { address, idle, open, most_links, links, avoid_until, last_heard, is_silent }
+    }
+
+    fn avoid(&mut self, now: Micros) {
+        self.avoid_until = self.avoid_until.max(now + AVOID_FOR);
+    }
+
+    fn note_answer(&mut self, now: Micros) {
+        (self.last_heard, self.is_silent) = (now, false);
+    }
 }
 
 struct Connection<T> {
@@ -79,16 +103,18 @@ struct Connection<T> {
 }
 
 impl<T> Pool<T> {
-    pub fn new(addresses: &[SocketAddr], limit: usize, clock: Clock) -> io::Result<Pool<T>> {
-        let server = |&address| Server { address, idle: Vec::new(), open: 0, links: 0, avoid_until: 0 };
+    pub fn new(addresses: &[SocketAddr], limit: usize, limit_per_server: usize, clock: Clock) -> io::Result<Pool<T>> {
         Ok(Pool {
             clock,
             poll: Poll::new()?,
             events: Events::with_capacity(REPLIES_PER_LOOK),
-            servers: addresses.iter().map(server).collect(),
+            servers: addresses.iter().map(|&address| Server::new(address, 0)).collect(),
             connections: Slab::new(),
-            limit_per_server: limit.div_ceil(addresses.len()),
-            links: Vec::new(),
+            limit,
+            limit_per_server,
+            links: Slab::new(),
+            unflushed: Vec::new(),
+            links_per_server: 0,
             next_substitute: 0,
             starved: 0,
             failed: Vec::new(),
@@ -100,18 +126,54 @@ impl<T> Pool<T> {
 
     /// A pool that speaks HTTP/2. The connections of all threads are numbered, and dealt out to the servers in turn.
     pub fn http2(addresses: &[SocketAddr], numbers: Range<usize>, clock: Clock) -> io::Result<Pool<T>> {
-        let mut pool = Pool::new(addresses, 0, clock)?;
-        numbers.for_each(|number| pool.servers[number % addresses.len()].links += 1);
+        let mut pool = Pool::new(addresses, 0, 0, clock)?;
+        numbers.for_each(|number| pool.servers[number % addresses.len()].most_links += 1);
         Ok(pool)
+    }
+
+    /// A pool that speaks HTTP/2, over this many connections to each server that it is given and sends something to.
+    pub fn http2_to_each(links_per_server: usize, clock: Clock) -> io::Result<Pool<T>> {
+        Ok(Pool { links_per_server, ..Pool::new(&[], 0, 0, clock)? })
+    }
+
+    /// Adds the servers at the end of `addresses` that it lacks, and passes over those that are not `present`.
+    pub fn follow(&mut self, addresses: &[SocketAddr], present: &[usize]) {
+        let added = &addresses[self.servers.len()..];
+        self.servers.extend(added.iter().map(|&address| Server::new(address, self.links_per_server)));
+        self.servers.iter_mut().for_each(|server| server.avoid_until = NEVER);
+        present.iter().for_each(|&server| self.servers[server].avoid_until = 0);
+    }
+
+    /// Whether a balancer's checks would find the server up. A silent one is checked with one request at a time.
+    pub fn is_healthy(&self, server: usize, now: Micros) -> bool {
+        self.servers[server].avoid_until <= now && (!self.servers[server].is_silent || self.load(server) == 0)
+    }
+
+    /// Notes that a request which was sent to this server at `sent` should have been answered by now.
+    pub fn suspect(&mut self, server: usize, sent: Micros) {
+        self.servers[server].is_silent |= self.servers[server].last_heard < sent;
+    }
+
+    /// Of those servers that have a connection to spare, the first with the fewest requests in flight.
+    pub fn least_busy(&self, servers: impl Iterator<Item = usize>) -> Option<usize> {
+        servers.filter(|&server| self.is_free(server)).min_by_key(|&server| self.load(server))
+    }
+
+    fn load(&self, server: usize) -> usize {
+        let Server { open, idle, links, .. } = &self.servers[server];
+        open - idle.len() + links.iter().map(|&key| self.links[key].load()).sum::<usize>()
+    }
+
+    fn is_free(&self, index: usize) -> bool {
+        let server = &self.servers[index];
+        let has_file = || self.connections.len() < self.limit || self.servers.iter().any(|it| !it.idle.is_empty());
+        !server.idle.is_empty() || server.open < self.limit_per_server && has_file() || self.has_stream(index)
     }
 
     /// A server with a connection to spare: `preferred` if it is up, and otherwise each of those that are, in turn.
     pub fn choose(&mut self, preferred: usize, now: Micros) -> Option<usize> {
         let count = self.servers.len();
-        let is_free = |&index: &usize| {
-            let server = &self.servers[index];
-            !server.idle.is_empty() || server.open < self.limit_per_server || server.links > 0 && self.has_stream(index)
-        };
+        let is_free = |&index: &usize| self.servers[index].avoid_until < NEVER && self.is_free(index);
         let others = (self.next_substitute..self.next_substitute + count).map(|index| index % count);
         let mut free = std::iter::once(preferred % count).chain(others).filter(is_free);
         let chosen = free.clone().find(|&index| self.servers[index].avoid_until <= now).or_else(|| free.next())?;
@@ -122,7 +184,7 @@ impl<T> Pool<T> {
     }
 
     pub fn any_up(&self, now: Micros) -> bool {
-        self.servers.iter().any(|server| server.avoid_until <= now && server.links + self.limit_per_server > 0)
+        self.servers.iter().any(|server| server.avoid_until <= now && server.most_links + self.limit_per_server > 0)
     }
 
     /// How often this machine had no file or no port for a connection.
@@ -133,6 +195,7 @@ impl<T> Pool<T> {
     /// Opens one more idle connection, if there is room, so that a later burst need not.
     pub fn grow(&mut self, server: usize) {
         if self.servers[server].open < self.limit_per_server
+            && self.connections.len() < self.limit
             && let Ok(key) = self.connect(server)
         {
             self.servers[server].idle.insert(0, key);
@@ -141,11 +204,11 @@ impl<T> Pool<T> {
 
     /// The reply comes from `wait`: `Lost`, if `expire` is called after the deadline.
     pub fn send(&mut self, server: usize, bytes: &[u8], request: T, deadline: Micros) {
-        if self.servers[server].links > 0 {
+        if self.servers[server].most_links > 0 {
             return self.send_on_link(server, bytes, request, deadline);
         }
         let Some(key) = self.servers[server].idle.pop().or_else(|| self.connect(server).ok()) else {
-            self.servers[server].avoid_until = self.clock.now() + AVOID_FOR;
+            self.servers[server].avoid(self.clock.now());
             return self.failed.push((request, Reply::Unsent));
         };
         let connection = &mut self.connections[key];
@@ -156,7 +219,10 @@ impl<T> Pool<T> {
     }
 
     pub fn wait(&mut self, timeout: Micros, mut on_reply: impl FnMut(T, Reply)) -> io::Result<()> {
-        let replied = self.advance_links(false, &mut on_reply);
+        let mut replied = false;
+        while let Some(key) = self.unflushed.pop() {
+            replied |= self.advance_link(key, false, &mut on_reply);
+        }
         if self.clock.now() < self.busy_until {
             self.clock.sleep_until(self.next_look);
         } else if timeout > 0 && self.failed.is_empty() && !replied {
@@ -173,70 +239,92 @@ impl<T> Pool<T> {
         if !self.events.is_empty() {
             self.busy_until = now + BUSY_FOR;
         }
-        let mut broken = Vec::new();
-        self.advance_links(true, &mut on_reply);
-        for event in self.events.iter().filter(|event| event.token() != ANY_LINK) {
+        let (mut broken, mut links) = (Vec::new(), Vec::new());
+        for event in &self.events {
             let key = event.token().0;
+            if key >= FIRST_LINK {
+                links.push(key - FIRST_LINK);
+                continue;
+            }
             let connection = &mut self.connections[key];
             match connection.advance(&mut self.scratch, event.is_read_closed() || event.is_error(), &mut on_reply) {
-                Ok(true) => self.servers[connection.server].idle.push(key),
+                Ok(true) => {
+                    self.servers[connection.server].note_answer(now);
+                    self.servers[connection.server].idle.push(key);
+                }
                 Ok(false) => {}
                 Err(_) => broken.push(key),
             }
         }
+        links.into_iter().for_each(|key| _ = self.advance_link(key, true, &mut on_reply));
         broken.into_iter().for_each(|key| self.close(key));
         self.failed.drain(..).for_each(|(request, reply)| on_reply(request, reply));
         Ok(())
     }
 
     pub fn in_flight(&self) -> impl Iterator<Item = &T> {
-        let streams = self.links.iter().flat_map(Link::in_flight);
+        let streams = self.links.iter().flat_map(|(_, link)| link.in_flight());
         self.connections.iter().filter_map(|(_, connection)| connection.request.as_ref()).chain(streams)
     }
 
     pub fn expire(&mut self, now: Micros) {
         let late = self.connections.iter().filter(|(_, it)| it.request.is_some() && it.deadline <= now);
         late.map(|(key, _)| key).collect::<Vec<_>>().into_iter().for_each(|key| self.close(key));
-        self.links.iter_mut().for_each(|link| link.expire(now, &mut self.failed));
+        for (key, link) in &mut self.links {
+            let before = self.failed.len();
+            link.expire(now, &mut self.failed);
+            self.unflushed.extend((self.failed.len() > before).then_some(key));
+        }
     }
 
-    fn links_to(&self, server: usize) -> impl Iterator<Item = &Link<T>> {
-        self.links.iter().filter(move |link| link.server == server && !link.is_retired)
+    /// The server's links that take new requests.
+    fn links_to(&self, server: usize) -> impl Iterator<Item = usize> {
+        self.servers[server].links.iter().copied().filter(|&key| !self.links[key].is_retired)
+    }
+
+    fn lacks_link(&self, server: usize) -> bool {
+        self.links_to(server).count() < self.servers[server].most_links
     }
 
     fn has_stream(&self, server: usize) -> bool {
-        self.links_to(server).any(Link::has_room) || self.links_to(server).count() < self.servers[server].links
+        self.links_to(server).any(|key| self.links[key].has_room()) || self.lacks_link(server)
     }
 
     /// Uses the server's least busy link, after opening another if it has too few.
     fn send_on_link(&mut self, server: usize, bytes: &[u8], request: T, deadline: Micros) {
-        if self.links_to(server).count() < self.servers[server].links {
-            let link = self.open(server, ANY_LINK).and_then(|stream| Link::new(server, stream));
-            self.links.extend(link);
+        if self.lacks_link(server) {
+            let stream = self.open(server, Token(FIRST_LINK + self.links.vacant_key()));
+            let link = stream.and_then(|stream| Link::new(server, stream));
+            self.servers[server].links.extend(link.map(|link| self.links.insert(link)));
         }
-        let links = self.links.iter_mut().filter(|link| link.server == server && !link.is_retired);
-        let outcome = match links.min_by_key(|link| link.load()) {
-            Some(link) => link.send(bytes, request, deadline),
+        let outcome = match self.links_to(server).min_by_key(|&key| self.links[key].load()) {
+            Some(key) => {
+                self.unflushed.extend(Some(key).filter(|key| !self.unflushed.contains(key)));
+                self.links[key].send(bytes, request, deadline)
+            }
             None => Err(request),
         };
         if let Err(request) = outcome {
-            self.servers[server].avoid_until = self.clock.now() + AVOID_FOR;
+            self.servers[server].avoid(self.clock.now());
             self.failed.push((request, Reply::Unsent));
         }
     }
 
-    /// Drops the links that have ended. Returns whether there was any reply.
-    fn advance_links(&mut self, may_read: bool, on_reply: &mut impl FnMut(T, Reply)) -> bool {
-        let mut replied = false;
-        self.links.retain_mut(|link| {
-            let before = link.load();
-            let is_open = link.advance(may_read, on_reply);
-            replied |= link.load() < before;
-            if !is_open && !link.has_connected() {
-                self.servers[link.server].avoid_until = self.clock.now() + AVOID_FOR;
+    /// Drops the link if it has ended. Returns whether there was any reply.
+    fn advance_link(&mut self, key: usize, may_read: bool, on_reply: &mut impl FnMut(T, Reply)) -> bool {
+        let Some(link) = self.links.get_mut(key) else { return false };
+        let (before, server) = (link.load(), &mut self.servers[link.server]);
+        let is_open = link.advance(may_read, on_reply);
+        let replied = link.load() < before;
+        if is_open && replied {
+            server.note_answer(self.clock.now());
+        } else if !is_open {
+            if !link.has_connected() {
+                server.avoid(self.clock.now());
             }
-            is_open
-        });
+            server.links.retain(|&other| other != key);
+            self.links.remove(key);
+        }
         replied
     }
 
@@ -251,6 +339,10 @@ impl<T> Pool<T> {
     }
 
     fn connect(&mut self, server: usize) -> io::Result<usize> {
+        if self.connections.len() >= self.limit {
+            let idlest = self.servers.iter().max_by_key(|server| server.idle.len());
+            idlest.and_then(|server| server.idle.first().copied()).inspect(|&key| self.close(key));
+        }
         let stream = self.open(server, Token(self.connections.vacant_key()))?;
         self.servers[server].open += 1;
         let (unwritten, partial) = Default::default();
@@ -268,7 +360,7 @@ impl<T> Pool<T> {
             None => server.idle.retain(|&idle| idle != key),
             Some(request) if connection.wrote => self.failed.push((request, Reply::Lost)),
             Some(request) => {
-                server.avoid_until = self.clock.now() + AVOID_FOR;
+                server.avoid(self.clock.now());
                 self.failed.push((request, Reply::Unsent));
             }
         }
@@ -321,7 +413,7 @@ impl<T> Connection<T> {
 /// One request on a connection of its own, for bookkeeping. Anything but 200 is an error.
 pub fn call(address: SocketAddr, method: &str, path: &str, body: &str, timeout: Micros) -> Result<Vec<u8>> {
     let clock = Clock::start();
-    let mut pool = Pool::new(&[address], 1, clock)?;
+    let mut pool = Pool::new(&[address], 1, 1, clock)?;
     let head = format!("{method} {path} HTTP/1.1\r\nhost: {address}\r\ncontent-type: application/json");
     pool.send(0, format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).as_bytes(), (), timeout);
     let mut outcome = None;
@@ -364,7 +456,7 @@ mod tests {
     #[test]
     fn a_dead_servers_share_is_spread_over_all_the_others() {
         let addresses = [SocketAddr::from(([127, 0, 0, 1], 1)); 4];
-        let mut pool = Pool::<()>::new(&addresses, 4, Clock::start()).unwrap();
+        let mut pool = Pool::<()>::new(&addresses, 4, 1, Clock::start()).unwrap();
         pool.servers[1].avoid_until = SECOND;
         let mut shares = [0; 4];
         (0..120).for_each(|turn| shares[pool.choose(turn, 0).unwrap()] += 1);

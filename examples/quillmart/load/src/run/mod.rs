@@ -26,6 +26,7 @@ use crate::http::{self, Pool, allow_many_connections, reserve_files};
 use crate::ids::hash;
 use crate::notebook::Notebook;
 use crate::provider::{Behaviour, Changed};
+use crate::routes::Gateways;
 use crate::shop::{AMPLE_STOCK, Cart, Contents, Item, Shop};
 use crate::spill::Spill;
 use crate::summary::{Conditions, Fault, Plan, Summary, Tally};
@@ -77,7 +78,8 @@ pub fn run(options: &Options) -> Result<Summary> {
         rate: options.rate.into(),
         generators: run.share.count,
         nodes: options.target.cluster.as_deref().map(Cluster::read).transpose()?.map(|it| it.nodes.len()),
-        http2_connections: run.links_per_thread().map(|each| each * (run.threads * run.share.count) as usize),
+        http2_connections: run.links.map(|each| each * (run.threads * run.share.count) as usize),
+        misrouted: run.client.gateways.misrouted,
         started_unix,
         lifetime: conditions.lifetime,
         measured,
@@ -90,6 +92,15 @@ pub fn run(options: &Options) -> Result<Summary> {
     Ok(summary)
 }
 
+/// With `--http2`, each thread's connections. All threads have the same number, and so do all gateways, or some would get
+/// more of the traffic. A thread has two gateways if it can, so that a retry has somewhere to go; or all, if it routes.
+fn links_per_thread(options: &Options, gateways: &Gateways) -> Option<usize> {
+    let (target, count) = (&options.target, gateways.table().present.len());
+    let threads = (target.threads() * target.generator.count) as usize;
+    let least = target.http2?.get().div_ceil(threads).max(count.min(2));
+    (least..).find(|each| (each * if gateways.misrouted.is_some() { 1 } else { threads }).is_multiple_of(count))
+}
+
 struct Run<'a> {
     options: &'a Options,
     profile: Profile,
@@ -97,6 +108,8 @@ struct Run<'a> {
     number: u32,
     share: Share,
     threads: u32,
+    /// With `--http2`, the connections of each thread.
+    links: Option<usize>,
     client: Client,
     providers: Vec<SocketAddr>,
     /// The schedule of one thread.
@@ -123,8 +136,10 @@ impl<'a> Run<'a> {
         );
 
         let wire = Wire { shop, admin_token: target.admin_token.clone(), tag: 0 };
-        let window = (allow_many_connections() / 4).min(1024).div_ceil(threads as usize);
-        let client = Client { gateways, wire, clock: Clock::start(), window, patience };
+        let http2 = target.http2.is_some();
+        let window = if http2 { 4096 } else { (allow_many_connections() / 4).min(1024) }.div_ceil(threads as usize);
+        let links = links_per_thread(options, &gateways);
+        let client = Client { gateways, http2, wire, clock: Clock::start(), window, patience };
         let schedule = Schedule {
             rate: f64::from(options.rate) / f64::from(share.count * threads),
             surges: options.surges.clone(),
@@ -134,7 +149,8 @@ impl<'a> Run<'a> {
             end: (options.warm_up + options.seconds + options.then_flash) * SECOND,
         };
         let (profile, stored) = (options.profile(), used..used);
-        let mut run = Run { options, profile, shop, number, share, threads, client, providers, schedule, stored };
+        let mut run =
+            Run { options, profile, shop, number, share, threads, links, client, providers, schedule, stored };
         if profile.own_carts.is_none() {
             run.stored.end = shop.carts.min(used + run.carts_per_thread() * u64::from(share.count * threads));
         }
@@ -154,16 +170,23 @@ impl<'a> Run<'a> {
     }
 
     fn stored_carts(&self, thread: u32) -> Box<dyn Iterator<Item = Cart> + Send> {
-        let shop = self.shop;
+        let (shop, share) = (self.shop, Share { index: thread, count: self.threads });
         match self.profile.own_carts {
-            Some(contents) => {
-                let first = self.first_cart(contents, thread);
-                Box::new((0..self.carts_per_thread()).map(move |offset| first.plus(offset)))
-            }
-            None => Box::new(
-                self.share.split(thread, self.threads).of(self.stored.clone()).map(move |it| shop.shuffled(it)),
+            Some(contents) => Box::new(
+                self.carts_from(self.first_cart(contents, thread), thread).take(self.carts_per_thread() as usize),
             ),
+            None => self.client.own_carts(self.share, share, self.stored.clone(), move |it| shop.shuffled(it)),
         }
+    }
+
+    /// Says whether a thread may use a cart of its own lane.
+    fn is_own(&self, thread: u32) -> impl Fn(&Cart) -> bool + Send + use<> {
+        let slice = self.client.gateways.slice(self.shop, self.share, Share { index: thread, count: self.threads });
+        move |cart| slice.as_ref().is_none_or(|is_own| is_own(cart))
+    }
+
+    fn carts_from(&self, first: Cart, thread: u32) -> impl Iterator<Item = Cart> + Send + use<> {
+        (0..).map(move |offset| first.plus(offset)).filter(self.is_own(thread))
     }
 
     fn first_cart(&self, contents: Contents, lane: u32) -> Cart {
@@ -257,26 +280,21 @@ impl<'a> Run<'a> {
         Ok(leftovers)
     }
 
-    /// With `--http2`, each thread's connections. All threads have the same number, and so do all gateways, or some
-    /// would get more of the traffic. A thread has two gateways if it can, so that a retry has somewhere to go.
-    fn links_per_thread(&self) -> Option<usize> {
-        let (threads, gateways) = ((self.threads * self.share.count) as usize, self.client.gateways.len());
-        let least = self.options.http2?.get().div_ceil(threads).max(gateways.min(2));
-        (least..).find(|each| (each * threads).is_multiple_of(gateways))
-    }
-
     fn work(&self, thread: u32, live: &Live, spill: &Spill) -> Result<Leftovers> {
         if self.options.pin {
             pin(thread as usize)?;
         }
         let (first_new, hot) = (self.first_cart(Contents::Empty, thread), self.shop.hot_item(self.number));
-        let shoppers = Shoppers::new(self.shop, self.profile, hot, self.stored_carts(thread), first_new);
+        let shoppers = Shoppers::new(self.shop, self.profile, hot, self.stored_carts(thread), first_new)
+            .keeping_to(self.is_own(thread));
         let connections =
             self.options.connections.min(allow_many_connections() * 4 / 5).div_ceil(self.threads as usize);
         let (Client { gateways, clock, .. }, first) = (&self.client, self.share.index * self.threads + thread);
-        let pool = match self.links_per_thread() {
-            Some(each) => Pool::http2(gateways, first as usize * each..(first as usize + 1) * each, *clock)?,
-            None => Pool::new(gateways, connections, *clock)?,
+        let (table, first) = (gateways.table(), first as usize);
+        let pool = match (self.links, gateways.misrouted) {
+            (Some(each), Some(_)) => Pool::http2_to_each(each.div_ceil(table.present.len()), *clock)?,
+            (Some(each), None) => Pool::http2(&table.addresses, first * each..(first + 1) * each, *clock)?,
+            (None, _) => self.client.pool(connections)?,
         };
         let (schedule, seed) = (self.schedule.clone(), hash(self.shop.seed, first_new.0));
         let mut worker = Worker::new(&self.client, live, schedule, shoppers, spill.recorder(), pool, seed);
@@ -291,7 +309,7 @@ impl<'a> Run<'a> {
         }
         // Enough for the checkouts that are at the provider, and for a stall of twice the latency limit.
         let spare = self.schedule.rate * (self.profile.mix.checkouts() * 0.6 + 0.04);
-        worker.run(spare as usize)
+        worker.run(self.carts_from(first_new, thread).take(spare as usize))
     }
 
     /// Sends each write whose outcome is unknown until it is known, then reads every cart that was touched.

@@ -1,6 +1,5 @@
 //! What a run can be told.
 
-use std::num::NonZero;
 use std::path::PathBuf;
 
 use super::patience::Patience;
@@ -83,13 +82,6 @@ pub struct Options {
     /// The most connections to open, over all threads and gateways.
     #[arg(long, default_value_t = 16_000, help_heading = "The generator")]
     pub connections: usize,
-    /// Send the traffic over this many connections of HTTP/2, in clear text, over all generators and gateways. The number
-    /// is rounded up to share out evenly, and the report gives it. Preparing and settling still use HTTP/1.1.
-    // Over 16 connections, 200,000 requests a second passed two runs of three, where HTTP/1.1 passed 160,000 in one. It
-    // is off so that results compare with earlier ones. Turn it on to stand in for a load balancer that speaks HTTP/2.
-    // See `journal/http2.md`.
-    #[arg(long, value_name = "CONNECTIONS", help_heading = "The generator")]
-    pub http2: Option<NonZero<usize>>,
     /// Give each thread a core, from the first that this process may use. Linux otherwise leaves two on one core at times.
     // This took the generator's own lag from over 100 ms at p99 to 0.5 ms. It is off because it suits only cores that
     // nothing else uses. Turn it on for high rates, with such cores. See `journal/generator.md`.

@@ -22,7 +22,7 @@ pub struct Shoppers {
     random: SmallRng,
     popularity: Zipf<f64>,
     stored_carts: Box<dyn Iterator<Item = Cart> + Send>,
-    next_new_cart: Cart,
+    new_carts: Box<dyn Iterator<Item = Cart> + Send>,
     visits: Slab<Visit>,
     waiting: VecDeque<(Micros, usize)>,
     /// Removals and checkouts that fell to an empty cart. Later visits make them up, so the mix holds.
@@ -80,13 +80,18 @@ impl Shoppers {
             random: SmallRng::seed_from_u64(shop.seed ^ first_new_cart.0),
             popularity: shop.popularity(),
             stored_carts,
-            next_new_cart: first_new_cart,
+            new_carts: Box::new((1..).map(move |offset| first_new_cart.plus(offset))),
             visits: Slab::new(),
             waiting: VecDeque::new(),
             owed: Vec::new(),
             touched: Vec::new(),
             carts_lacking: 0,
         }
+    }
+
+    /// Passes over the new carts that are another thread's.
+    pub fn keeping_to(self, is_own: impl Fn(&Cart) -> bool + Send + 'static) -> Shoppers {
+        Shoppers { new_carts: Box::new(self.new_carts.filter(is_own)), ..self }
     }
 
     pub fn arrive(&mut self, time: Micros) -> Wish {
@@ -133,8 +138,7 @@ impl Shoppers {
         let wants_stored = self.profile.own_carts.is_some() || self.random.random_bool(self.profile.stored_share);
         let cart = wants_stored.then(|| self.stored_carts.next()).flatten().unwrap_or_else(|| {
             self.carts_lacking += u64::from(wants_stored);
-            self.next_new_cart = self.next_new_cart.plus(1);
-            self.next_new_cart
+            self.new_carts.next().expect("there is no last cart")
         });
         self.touched.push(cart);
         let next_line = self.shop.stored_line_count(cart);

@@ -13,6 +13,7 @@ use super::live::{Live, Window};
 use super::patience::Patience;
 use super::shoppers::{Shoppers, Wish};
 use super::traffic::Surge;
+use crate::balancer::Balancer;
 use crate::batch::{Client, attempt_limit};
 use crate::clock::{MILLISECOND, Micros, NEVER, SECOND};
 use crate::history::{Answer, Event, Op, Outcome, Part, Reason};
@@ -57,6 +58,7 @@ pub struct Worker<'a> {
     shoppers: Shoppers,
     recorder: Recorder,
     pool: Pool<Attempt>,
+    balancer: Balancer,
     random: SmallRng,
     buffers: Buffers,
     requests: Slab<Request>,
@@ -118,7 +120,7 @@ impl<'a> Worker<'a> {
         schedule: Schedule,
         shoppers: Shoppers,
         recorder: Recorder,
-        pool: Pool<Attempt>,
+        mut pool: Pool<Attempt>,
         seed: u64,
     ) -> Worker<'a> {
         Worker {
@@ -127,6 +129,7 @@ impl<'a> Worker<'a> {
             schedule,
             shoppers,
             recorder,
+            balancer: Balancer::new(&client.gateways, client.wire.shop, &mut pool),
             pool,
             random: SmallRng::seed_from_u64(seed),
             buffers: Buffers::default(),
@@ -147,11 +150,12 @@ impl<'a> Worker<'a> {
         self.delay(key, time);
     }
 
-    /// `spare` connections are opened early on: opening them in the middle of a stall would prolong it.
-    pub fn run(mut self, mut spare: usize) -> Result<Leftovers> {
+    /// `spare` connections are opened early on: opening them in the middle of a stall would prolong it. They go
+    /// where the requests of these carts would.
+    pub fn run(mut self, spare: impl Iterator<Item = Cart>) -> Result<Leftovers> {
         let (clock, end) = (self.client.clock, self.schedule.end);
         let (mut next_arrival, mut next_sweep, mut answers) = (clock.now() as f64, 0, Vec::new());
-        let mut arriving = true;
+        let (mut arriving, mut spare) = (true, spare.enumerate());
         loop {
             let now = clock.now();
             self.direct_sends = DIRECT_SENDS;
@@ -172,9 +176,9 @@ impl<'a> Worker<'a> {
             self.send_due(now);
             if now >= next_sweep {
                 self.sweep(now);
-                for _ in 0..spare.min(16) {
-                    spare -= 1;
-                    self.pool.grow(spare % self.client.gateways.len());
+                for (turn, cart) in spare.by_ref().take(16) {
+                    let gateways = self.balancer.usual(cart);
+                    gateways.get(turn % gateways.len().max(1)).inspect(|&&gateway| self.pool.grow(gateway));
                 }
                 next_sweep = now + SWEEP_EVERY;
             }
@@ -268,17 +272,13 @@ impl<'a> Worker<'a> {
 
     /// Returns whether a connection was free.
     fn send(&mut self, key: usize, now: Micros) -> bool {
-        let (request, gateways) = (&mut self.requests[key], self.client.gateways.len());
-        let preferred = match request.tries {
-            1 => self.random.random_range(0..gateways),
-            _ => request.last_gateway + self.random.random_range(1..gateways.max(2)),
-        };
-        let Some(gateway) = self.pool.choose(preferred, now) else { return false };
+        let request = &mut self.requests[key];
+        let (Wish { cart, op, token, .. }, last) = (&request.wish, (request.tries > 1).then_some(request.last_gateway));
+        let Some(gateway) = self.balancer.choose(&mut self.pool, *cart, op, last, now) else { return false };
         request.last_gateway = gateway;
         if let (1, Some(outcome)) = (request.tries, &mut request.outcome) {
             (outcome.gateway, outcome.gateway_silent) = (gateway as u16, true);
         }
-        let Wish { cart, op, token, .. } = &request.wish;
         let bytes = self.client.wire.encode(*cart, op, token.as_deref(), &mut self.buffers);
         let sent = self.client.clock.now();
         let retry_at = sent + self.schedule.patience.with(op);
@@ -290,10 +290,15 @@ impl<'a> Worker<'a> {
 
     /// A patient client's slow attempt stays open beside its retry: its answer is evidence, and may still come first.
     fn sweep(&mut self, now: Micros) {
+        self.balancer.refresh(&mut self.pool);
         self.pool.expire(now);
         let overdue: Vec<Attempt> = self.pool.in_flight().filter(|it| it.retry_at <= now).copied().collect();
         for attempt in overdue {
-            if self.requests[attempt.request].wants_retry_after(attempt) {
+            let request = &self.requests[attempt.request];
+            if request.wants_retry_after(attempt) {
+                if !request.wish.op.is_checkout() {
+                    self.pool.suspect(request.last_gateway, attempt.sent);
+                }
                 self.try_now(attempt.request, now);
             }
         }
@@ -328,6 +333,9 @@ impl<'a> Worker<'a> {
             return self.send_or_queue(attempt.request, time);
         }
         let (key, request) = (attempt.request, &mut self.requests[attempt.request]);
+        if silent && attempt.number == request.tries && !request.wish.op.is_checkout() {
+            self.pool.suspect(request.last_gateway, attempt.sent);
+        }
         request.pending -= 1;
         request.maybe_stored |= answer == Answer::Unknown && !request.wish.op.is_read();
         if let (1, false, Some(outcome)) = (attempt.number, silent, &mut request.outcome) {
@@ -394,15 +402,16 @@ mod tests {
     #[test]
     fn retries_that_one_turn_has_no_time_for_are_queued_even_if_every_connection_is_refused() {
         let (shop, clock, live) = (Shop { seed: 1, carts: 10, items: 10 }, Clock::start(), Live::default());
-        let (gateways, wire) = (vec![([127, 0, 0, 1], 1).into()], Wire { shop, admin_token: String::new(), tag: 0 });
-        let client = Client { gateways, wire, clock, window: 1, patience: SECOND };
+        let gateways = crate::routes::Gateways::fixed(vec![([127, 0, 0, 1], 1).into()]);
+        let wire = Wire { shop, admin_token: String::new(), tag: 0 };
+        let client = Client { gateways, http2: false, wire, clock, window: 1, patience: SECOND };
         let patience = Patience::IMPATIENT;
         let schedule = Schedule { rate: 1.0, surges: Vec::new(), patience, obedient: false, measured: 0..0, end: 0 };
         let first = Cart::first(Contents::Empty, 1, 0, 0);
         let shoppers = Shoppers::new(shop, Traffic::Standard.profile(), 0, Box::new(std::iter::empty()), first);
         let folder = tempfile::tempdir().unwrap();
         let recorder = Spill::create(folder.path(), 0).unwrap().recorder();
-        let pool = Pool::new(&client.gateways, 500, clock).unwrap();
+        let pool = client.pool(500).unwrap();
         let mut worker = Worker::new(&client, &live, schedule, shoppers, recorder, pool, 1);
 
         (0..1000).for_each(|offset| worker.script(0, first.plus(offset), Op::View));
