@@ -20,6 +20,8 @@ pub enum Error {
     Repeated { kind: &'static str, name: String },
     #[error("the map is of the cluster `{map}`, and the cluster file of `{file}`")]
     AnotherMap { map: String, file: String },
+    #[error("the map is of {map}, and the cluster file of {file}")]
+    MapOfAnotherRestore { map: String, file: String },
     #[error("the map is of a program with other roles")]
     MapOfOtherRoles,
     #[error("the new role `{0}` needs Raft groups, and the nodes of the first role, which it joins, have none")]

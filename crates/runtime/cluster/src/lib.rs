@@ -90,7 +90,9 @@ pub use fingerprint::differences;
 pub use folder::own_folder;
 pub use https::Https;
 pub use hubs::suggested_hubs;
-pub use map::{Duty, Generation, Goal, MAP_FILE, Map, Member, Move, OpenRecut, Target, Verdict, replace_durably};
+pub use map::{
+    Duty, Generation, Goal, MAP_FILE, Map, Member, Move, OpenRecut, Target, Verdict, name_restore, replace_durably,
+};
 pub use orders::{Handover, MapPiece, Order, Standing};
 pub use secrets::{AdminAnswer, AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
 pub use setting::SettingValue;
@@ -115,6 +117,9 @@ pub struct Cluster {
     /// Tells this cluster from every other: in data folders, between peers, and in the keys of external calls. So it
     /// must be unique among all clusters that call the same services, and it never changes.
     pub name: String,
+    /// The id that `becalm restore` gave the cluster. No node, data folder or map that has another, or none, can join it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore: Option<String>,
     /// The version of the layout. Nodes that differ in it do not talk to each other.
     pub version: u64,
     /// The Raft groups of each shard, if not 1. It never changes, because it decides which group owns each key.

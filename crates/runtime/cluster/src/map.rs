@@ -34,6 +34,9 @@ impl Generation {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Map {
     pub cluster: String,
+    /// See [`Cluster::restore`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore: Option<String>,
     pub version: u64,
     /// The layout of the cluster file, without its seed. Data folders name it for ever.
     pub first: Layout,
@@ -127,6 +130,7 @@ impl Map {
         let member = |machine: &Machine| Member { machine: machine.clone(), duty: Duty::Serving, ledger: None };
         Map {
             cluster: cluster.name.clone(),
+            restore: cluster.restore.clone(),
             version: cluster.version,
             first: Layout { seed: 0, ..layout },
             recuts: Vec::new(),
@@ -200,11 +204,19 @@ impl Cluster {
     pub fn following(&self, map: Arc<Map>) -> Result<Cluster, Error> {
         if map.cluster != self.name {
             return Err(Error::AnotherMap { map: map.cluster.clone(), file: self.name.clone() });
+        } else if map.restore != self.restore {
+            let [map, file] = [&map.restore, &self.restore].map(|it| name_restore(it.as_deref()));
+            return Err(Error::MapOfAnotherRestore { map, file });
         }
         let machines = map.members.iter().map(|member| member.machine.clone()).collect();
         let cluster = Cluster { machines, nodes: map.placed(), map: Some(map), ..self.clone() };
         cluster.validate().map(|()| cluster)
     }
+}
+
+/// Names a cluster by its [`Cluster::restore`], in a message.
+pub fn name_restore(restore: Option<&str>) -> String {
+    restore.map_or("the original cluster".into(), |id| format!("the restore `{id}`"))
 }
 
 /// Replaces a file all at once, so that a power cut leaves the old contents or the new.

@@ -18,6 +18,7 @@ use becalm_node::{Abandonment, Decision, Input, Node, Partition, Request, Status
 use mio::Registry;
 use serde::Deserialize;
 
+use crate::backup::Backup;
 use crate::disk::Disk;
 use crate::http::{Limits, Response, Server};
 use crate::net::Source;
@@ -38,6 +39,7 @@ pub struct Admin {
     access: Access,
     guard: Guard,
     pub orders: Orders,
+    pub backup: Backup,
     versions: program::Versions,
     /// The digest of the cluster's identity, for each status.
     identity: u64,
@@ -110,6 +112,7 @@ impl Admin {
             access,
             guard,
             orders: Orders::new(setup),
+            backup: Backup::default(),
             versions: program::Versions::of(setup),
             identity: setup.cluster_identity.digest(),
         })
@@ -157,6 +160,9 @@ impl Admin {
                     self.guard.sign(&request, self.versions.answer(rest, disk))
                 }
                 _ if let Some(answer) = self.orders.answer(now, node.as_deref(), &request) => {
+                    self.guard.sign(&request, answer)
+                }
+                _ if let Some(answer) = self.backup.answer(now, node.as_deref_mut(), &request) => {
                     self.guard.sign(&request, answer)
                 }
                 _ => self.guard.sign(&request, command(now, node.as_deref_mut(), &request)),

@@ -11,6 +11,7 @@ mod admin;
 
 mod allocator;
 mod args;
+pub mod backup;
 mod batch_interval;
 mod calls;
 mod clock;

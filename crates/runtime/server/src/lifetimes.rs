@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 
 use crate::json_file::{read, write};
 
-const FILE: &str = "lifetimes";
+pub const FILE: &str = "lifetimes";
 pub const VARIABLE: &str = "BECALM_ACCEPT_EXPIRY";
 
 /// `settings` are the names and values of those that give lifetimes. `accepted` is a list of `NAME=VALUE`, with commas.

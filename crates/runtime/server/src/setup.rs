@@ -60,6 +60,9 @@ pub struct ClusterIdentity {
     /// The fingerprint of the seed that places keys. Older formats have none, and must be told from damage.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub seed: String,
+    /// See [`Cluster::restore`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore: Option<String>,
 }
 
 impl NodeSetup {
@@ -95,6 +98,7 @@ impl NodeSetup {
             groups: first.shards().map(|shard| first.groups(shard).count()).max().unwrap_or(1),
             shards: digest_of_shards(first),
             seed: secrets.seed_fingerprint(),
+            restore: cluster.restore.clone(),
             carried: Carried {
                 versions: versions.iter().zip(&settings).map(|(it, values)| carry(it, values)).collect(),
                 served,
@@ -249,6 +253,9 @@ impl ClusterIdentity {
     pub fn objection_to(&self, other: &ClusterIdentity) -> Option<String> {
         Some(if other.cluster != self.cluster {
             format!("belongs to the cluster `{}`, not `{}`", other.cluster, self.cluster)
+        } else if other.restore != self.restore {
+            let [theirs, ours] = [other, self].map(|it| becalm_cluster::name_restore(it.restore.as_deref()));
+            format!("belongs to {theirs}, not to {ours}: nothing from before a restore may join the restored cluster")
         } else if other.format != self.format {
             format!(
                 "runs a release of Becalm with wire format {}, not {}: stop the whole cluster, and start it with one release",

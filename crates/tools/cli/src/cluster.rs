@@ -106,6 +106,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut cluster = Cluster {
         agent_port: None,
         map: None,
+        restore: None,
         name: becalm_launch::new_cluster_name(loaded.to_emit().name)?,
         version: 1,
         groups: args.shape.groups,

@@ -102,7 +102,7 @@ impl<'a> Admin<'a> {
         Ok(status.served_after_rollback)
     }
 
-    pub(crate) fn with_each<T: Send>(&self, request: impl Fn(&Node) -> T + Sync) -> Vec<T> {
+    pub fn with_each<T: Send>(&self, request: impl Fn(&Node) -> T + Sync) -> Vec<T> {
         let (nodes, next) = (&self.cluster.nodes, AtomicUsize::new(0));
         let work = || {
             let ids = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
@@ -143,7 +143,7 @@ impl<'a> Admin<'a> {
     }
 
     /// Signs the request, and gives the body of a successful response that the node has signed.
-    pub(crate) fn send(&self, node: &Node, method: &str, target: &str, body: &[u8]) -> Result<Vec<u8>> {
+    pub fn send(&self, node: &Node, method: &str, target: &str, body: &[u8]) -> Result<Vec<u8>> {
         ensure!(!node.is_retired, "it has left the cluster");
         self.send_even_if_retired(node, method, target, body)
     }

@@ -62,6 +62,9 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             }
             Bug::TombstonesAreNotCopied | Bug::NewFactKeepsOldStamp => continue,
             Bug::CondemnationForgotten | Bug::OneTombstoneSuffices => continue,
+            // These show only in backups, which have tests of their own.
+            Bug::BackupOfOneReplica | Bug::CutAtLastCheckpoint | Bug::CutIsNotLogged => continue,
+            Bug::CutTellsClients | Bug::GatewayDropsCut => continue,
             // This only adds to the load of a slow shard, which `overload.rs` measures.
             Bug::ForwarderResends => continue,
             // This shows only when ids are used again, which has a test of its own.

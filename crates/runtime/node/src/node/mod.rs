@@ -1,5 +1,6 @@
 //! The node: hands each input to the part that it is for, and turns what they have to say into effects.
 
+pub mod cuts;
 mod export;
 #[cfg(feature = "sim")]
 mod inspect;
@@ -33,6 +34,7 @@ pub struct Node {
     isolation: Isolation,
     corrections: reconcile::Batches,
     exports: export::Exports,
+    cuts: cuts::Cuts,
     disk_failed: bool,
     is_draining: bool,
     /// How often [`Node::status`] has been called, which takes time from all other work.
@@ -64,7 +66,7 @@ impl Node {
             _ => panic!("a node has a disk and a role's program exactly if the layout puts it in a shard"),
         };
         let gateway = (storage_node.is_none() || env.config.front).then(|| Gateway::new(&env, program));
-        Node {
+        let mut node = Node {
             caller: Caller::new(&mut env),
             assembly: Assembly::new(&env),
             rollback_detector,
@@ -74,10 +76,13 @@ impl Node {
             isolation: Isolation::default(),
             corrections: Default::default(),
             exports: Default::default(),
+            cuts: Default::default(),
             disk_failed: false,
             is_draining: false,
             statuses: Cell::new(0),
-        }
+        };
+        node.recover_cut();
+        node
     }
 
     /// Advances the clock, and after a long pause renews the node's randomness, RPC ids and boot id. The node may have
@@ -190,6 +195,7 @@ impl Node {
     /// one or more inputs, and at `next_timer`. The more inputs between calls, the cheaper each is.
     pub fn flush(&mut self, now: Time) {
         self.set_time(now);
+        self.advance_cuts();
         if self.disk_failed {
             return;
         }
@@ -244,6 +250,7 @@ impl Node {
     /// Whether the node has had [`Input::Drain`], has answered every request, and is not needed as a leader.
     pub fn is_drained(&self) -> bool {
         self.is_draining
+            && self.cuts.withholds_nothing()
             && self.gateway.as_ref().is_none_or(|gateway| gateway.requests() == 0)
             && (self.disk_failed || self.storage_node.as_ref().is_none_or(|it| it.has_handed_over(self.env.now)))
     }
@@ -266,16 +273,16 @@ impl Node {
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect> {
-        self.env.effects.pop_front()
+        self.cuts.next_effect(&mut self.env.effects)
     }
 
     /// When [`Node::flush`] is next due. The time may be in the past, or `Time::MAX`.
     pub fn next_timer(&self) -> Time {
         if self.disk_failed {
-            return Time::MAX;
+            return self.cuts.next_timer();
         }
         let storage = self.storage_node.as_ref().map(|storage_node| storage_node.next_timer(&self.env));
-        let own = self.caller.next_timer().min(self.isolation.next_timer());
+        let own = self.caller.next_timer().min(self.isolation.next_timer()).min(self.cuts.next_timer());
         let own = own.min(self.env.outbox.next_timer()).min(self.assembly.next_timer());
         self.gateway.iter().map(Gateway::next_timer).chain(storage).fold(own, Time::min)
     }

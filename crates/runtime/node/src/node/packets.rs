@@ -14,6 +14,7 @@ use crate::{Effect, FactsRef, GroupId, NodeId};
 impl Node {
     pub(super) fn handle_packet(&mut self, node: NodeId, packet: &[u8], may_fetch: bool) {
         let Some((header, messages)) = open_packet(packet) else { return };
+        self.follow_cut(node, &header);
         self.note_layout_of(node, header.layout_version);
         if node as usize >= self.env.config.layout.nodes {
             return;
@@ -87,6 +88,7 @@ impl Node {
     }
 
     fn handle_message(&mut self, node: NodeId, header: &Header, message: Message) {
+        self.note_presence(node, header, &message);
         let (env, caller) = (&mut self.env, &mut self.caller);
         let replica = env.shard_and_index(node).map(|(_, replica_index)| Responder { node, replica_index, header });
         if replica.is_none() && matches!(message, Message::ToReplica(..) | Message::Forward(_, Forwarded::Quorum(..))) {
@@ -158,7 +160,12 @@ impl Node {
         };
         let workflow_backpressure =
             if self.env.must_workflows_give_way() { u8::MAX } else { header.workflow_backpressure };
-        Some(Header { layout_version: self.env.config.layout.version, workflow_backpressure, ..header })
+        Some(Header {
+            layout_version: self.env.config.layout.version,
+            cut: self.cuts.latest,
+            workflow_backpressure,
+            ..header
+        })
     }
 
     /// Handles the packets that this node has addressed to itself. Returns whether there were any.

@@ -7,7 +7,7 @@ use super::{Estate, groups};
 use crate::lineage;
 use crate::sim_hooks::{Bug, planted};
 use crate::stored::key::Space;
-use crate::stored::record::{Identity, Rollback, Stage};
+use crate::stored::record::{BackupCut, Identity, Rollback, Stage};
 use crate::stored::{ClockReadings, ClockState, DIGEST_PARTS, Entries, Founding, LastSeen, Meta, SavedSweep};
 use crate::{Bytes, Incarnation, NodeId, Position};
 
@@ -34,7 +34,11 @@ pub fn build(estate: &Estate, replica_index: usize, digests: &[u64], writer: &mu
             Meta::LastSeen => (vec![meta.entry(&estate.last_seen())], Some(Meta::HasReservations)),
             Meta::HasReservations => (Vec::from_iter(has_reservations.then(|| meta.entry(&true))), Some(Meta::Held)),
             // A shard that is held does not vote.
-            Meta::Held => (Vec::new(), Some(Meta::Rollback)),
+            Meta::Held => (Vec::new(), Some(Meta::BackupCut)),
+            Meta::BackupCut => {
+                let latest = estate.all(meta).max_by_key(|it: &BackupCut| (it.number, !it.is_open));
+                (Vec::from_iter(latest.map(|it| meta.entry(&it))), Some(Meta::Rollback))
+            }
             Meta::Rollback => {
                 let exposed = estate.all(meta).find(|it: &Rollback| *it == Rollback::Exposed);
                 (vec![meta.entry(&exposed.unwrap_or_default())], Some(Meta::PromotionSweep))

@@ -30,6 +30,8 @@ pub enum Meta {
     /// Whether the shard is held. Data that lacks this is not.
     Held,
     Rollback,
+    /// Present once the replica has heard of a backup.
+    BackupCut,
     /// A [`SavedSweep`] of the reservations. It is present only with [`Meta::HasReservations`].
     PromotionSweep,
     /// Data that lacks this has counted no time.
@@ -57,6 +59,7 @@ impl Meta {
             Meta::Recut => 72,
             Meta::HasTombstones => 74,
             Meta::Rules => 80,
+            Meta::BackupCut => 90,
             Meta::Digests(part) => 128 + part,
         };
         [Space::Meta as u8, tag]

@@ -51,6 +51,15 @@ pub enum Record<'a> {
         key: &'a [u8],
         stamp: super::Stamp,
     },
+    /// The latest cut that this batch may depend on.
+    BackupCut(BackupCut),
+}
+
+/// The cut of a backup. Numbers only rise, and a cut that is closed never opens again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupCut {
+    pub number: u64,
+    pub is_open: bool,
 }
 
 /// What a replica knows of having served with data that was rolled back.

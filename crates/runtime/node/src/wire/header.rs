@@ -6,13 +6,16 @@ use super::{Incarnations, Message, PerGroup};
 use crate::bytes::put;
 use crate::clocks::ClockState;
 use crate::last_seen::{LastSeen, LogProgress};
+use crate::stored::record::BackupCut;
 use crate::{Credits, Incarnation, Term};
 
-/// What the sender knows of itself and its shard. A gateway sends the default, but for the version and the `last_seen`.
+/// What the sender knows of itself and its shard. A gateway sends the default, but for the version, the cut and the `last_seen`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Header {
     /// The version of the sender's layout. It is only a hint that there is a later one, since a shard never changes.
     pub layout_version: u64,
+    /// The latest cut of a backup that the sender has heard of.
+    pub cut: BackupCut,
     pub incarnations: Incarnations,
     /// Whether the sender counts towards majorities.
     pub serving: bool,

@@ -36,6 +36,7 @@ pub struct Label {
 }
 
 /// What an intact file says.
+#[allow(clippy::large_enum_variant, reason = "a node reads one, at its start")]
 pub enum Found {
     Label(Label),
     /// This release cannot read the folder. The words say why, and end a sentence about it.
@@ -94,6 +95,13 @@ impl Label {
     /// The same label in this release's format, after which earlier releases refuse the folder.
     pub fn upgraded(&self) -> Label {
         Label { identity: self.identity.in_format(DISK), owner: Some(self.owner()) }
+    }
+
+    /// The same label in the cluster that a restore has given this id.
+    pub fn restored(&self, restore: &str) -> Label {
+        let mut identity = self.identity.clone();
+        identity.cluster_identity.restore = Some(restore.into());
+        Label { identity, owner: Some(self.owner()) }
     }
 
     pub fn clauses(&self) -> &Clauses {

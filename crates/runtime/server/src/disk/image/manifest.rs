@@ -38,6 +38,9 @@ pub struct Manifest {
     pub(super) log: Vec<ImageFile>,
     /// The data folder's file of [pairings](crate::pairings), if it had one.
     pub(super) pairings: Option<Vec<u8>>,
+    /// Its file of [lifetimes](crate::lifetimes), if it had one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) lifetimes: Option<Vec<u8>>,
 }
 
 /// What a replica keeps: the partitions of its shard, under its replica index.
@@ -53,7 +56,7 @@ pub struct ImageFile {
     pub(super) name: Name,
     pub bytes: u64,
     /// Its 128-bit XXH3.
-    pub(super) sum: u128,
+    pub sum: u128,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -99,6 +102,11 @@ impl Manifest {
         Identity { node: node.into(), id, ..self.label.identity().clone() }
     }
 
+    /// The same image, for the cluster that has this [id of a restore](becalm_cluster::Cluster::restore).
+    pub fn restored(self, restore: &str) -> Manifest {
+        Manifest { label: self.label.restored(restore), ..self }
+    }
+
     /// The tables, and then the log in order.
     pub fn files(&self) -> impl Iterator<Item = &ImageFile> {
         self.runs.iter().flatten().chain(&self.log)
@@ -115,7 +123,7 @@ impl ImageFile {
     }
 
     /// Fails unless a copy of this file, which the error calls `what`, has the right length and sum.
-    pub(super) fn check(&self, what: &dyn Display, bytes: u64, sum: u128) -> io::Result<()> {
+    pub fn check(&self, what: &dyn Display, bytes: u64, sum: u128) -> io::Result<()> {
         match bytes {
             _ if bytes < self.bytes => {
                 Err(damage(format!("{what} is cut short: it has {bytes} of {} bytes", self.bytes)))

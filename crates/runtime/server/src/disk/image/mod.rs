@@ -37,7 +37,7 @@ mod recut_tests;
 mod tests;
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use becalm_node::Position;
@@ -89,6 +89,16 @@ impl Image {
     pub fn read(&self, file: &ImageFile) -> io::Result<File> {
         let path = file.path(&self.folder);
         unless_missing(File::open(&path))?.ok_or_else(|| damage(format!("{} is missing", path.display())))
+    }
+
+    /// Reads up to `bytes` of a file, around the page cache. File 0 is the manifest, and [`Manifest::files`] follow it.
+    pub fn slice(&self, file: usize, offset: u64, bytes: u64) -> io::Result<Vec<u8>> {
+        let path = match file.checked_sub(1) {
+            None => self.folder.join(MANIFEST_FILE),
+            Some(index) => self.manifest.files().nth(index).ok_or(io::ErrorKind::NotFound)?.path(&self.folder),
+        };
+        let mut slice = Vec::with_capacity(bytes as usize);
+        files::Uncached::open(&path, offset)?.take(bytes).read_to_end(&mut slice).map(|_| slice)
     }
 
     /// Reads every file from the disk, and fails with the first that is not as the manifest says.

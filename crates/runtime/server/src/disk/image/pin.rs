@@ -29,7 +29,7 @@ use super::super::{Disk, DiskState, manifest, scrub, sums};
 use super::log_copy::Cursor;
 use super::manifest::{ImageFile, LOG, Manifest, Name, TABLES};
 use super::{Image, MANIFEST_FILE};
-use crate::{os, pairings};
+use crate::{lifetimes, os, pairings};
 
 const IMAGES: &str = "images";
 const DISK_FAILED: &str = "cannot pin an image: the node's disk has failed";
@@ -50,6 +50,7 @@ pub struct Request {
     position: Position,
     /// The pinned image that this one goes on from.
     base: Option<u64>,
+    may_be_extended: bool,
     reply: Sender<io::Result<Pinned>>,
     jobs: Sender<Job>,
 }
@@ -77,28 +78,33 @@ struct Kept {
     image: Image,
     cursor: Cursor,
     /// Keeps the batches after the image, for its tail.
-    _lease: Lease,
+    lease: Option<Lease>,
 }
 
 impl Disk {
     /// Pins an image up to `position`. That batch must have been appended, and no later checkpoint asked for.
     pub fn pin(&self, position: Position) -> Pending {
-        self.request(position, None)
+        self.request(position, None, true)
+    }
+
+    /// Pins one that will never be extended, and so keeps none of the log that follows it.
+    pub fn pin_final(&self, position: Position) -> Pending {
+        self.request(position, None, false)
     }
 
     /// Pins an image that has the files of `base`, and the log's tail up to `position`. This waits for no checkpoint, and
     /// fails if the log has since gone on for too long.
     pub fn extend(&self, base: &Pinned, position: Position) -> Pending {
-        self.request(position, Some(base.id))
+        self.request(position, Some(base.id), true)
     }
 
     pub fn data_folder(&self) -> &Path {
         &self.shared.options.storage.data
     }
 
-    fn request(&self, position: Position, base: Option<u64>) -> Pending {
+    fn request(&self, position: Position, base: Option<u64>, may_be_extended: bool) -> Pending {
         let (reply, pending) = mpsc::channel();
-        _ = self.log.send(LogJob::Image(Request { position, base, reply, jobs: self.images.clone() }));
+        _ = self.log.send(LogJob::Image(Request { position, base, may_be_extended, reply, jobs: self.images.clone() }));
         Pending(pending)
     }
 }
@@ -203,7 +209,8 @@ impl DiskState {
         let folder = self.image_folder(id);
         let written = self.begin_image(&folder, start, run, pinned);
         match written.and_then(|(image, cursor)| self.finish_image(image, cursor, request.position, &segments, lease)) {
-            Ok(kept) => {
+            Ok(mut kept) => {
+                kept.lease.take_if(|_| !request.may_be_extended);
                 let image = kept.image.clone();
                 pinned.insert(id, kept);
                 self.metrics.images.store(pinned.len() as u64, Relaxed);
@@ -247,6 +254,7 @@ impl DiskState {
                     runs: runs.iter().map(link).collect::<io::Result<_>>()?,
                     log: Vec::new(),
                     pairings: unless_missing(fs::read(self.options.storage.data.join(pairings::FILE)))?,
+                    lifetimes: unless_missing(fs::read(self.options.storage.data.join(lifetimes::FILE)))?,
                 };
                 (manifest, Cursor::at(mark))
             }
@@ -284,7 +292,7 @@ impl DiskState {
         lease.advance_to(position);
         image.manifest.position = position;
         fs::write(image.folder.join(MANIFEST_FILE), image.manifest.encode())?;
-        Ok(Kept { image, cursor, _lease: lease })
+        Ok(Kept { image, cursor, lease: Some(lease) })
     }
 
     fn check_room(&self) -> io::Result<()> {
