@@ -19,7 +19,7 @@ impl Checker<'_> {
         for service in &program.services {
             let further = service.answers.iter().flat_map(|answer| answer.tests()).flat_map(|test| &test.condition);
             let tests = service.answers.iter().flat_map(|answer| &answer.condition).chain(further);
-            self.size("service", service.span, tests.chain([&service.url, &service.body]));
+            self.size("service", service.span, tests.chain(service.sent()));
         }
         for state in &program.states {
             if let StateKind::Ordered { initial, .. } = &state.kind {

@@ -200,6 +200,7 @@ impl Clauses<'_> {
         for step in request.flow.all_steps() {
             let Op::Call { service, .. } = step.op else { continue };
             pending.push(&program.services[service].body);
+            pending.extend(program.services[service].headers.iter().map(|(_, value)| value));
             program.services[service].answers.iter().for_each(|it| _ = note(&program.variables[it.body].ty));
         }
         while let Some(expr) = pending.pop() {

@@ -119,7 +119,7 @@ fn changed_secrets(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
     let changed = new.program.services.iter().filter_map(|service| {
         let before = old.program.services.iter().find(|it| it.name == service.name)?.bearer.map(|id| &old.program.settings[id].name);
         (before != service.bearer.map(|id| &new.program.settings[id].name)).then(|| {
-            let label = before.map_or("it had none".into(), |name| format!("it had `bearer {name}`"));
+            let label = before.map_or("it had none".into(), |name| format!("it had `{name}`"));
             Diagnostic::new(format!("the service `{}` has another secret", service.name), service.span, label)
                 .explain("Calls in flight must go on under the account that they began with.")
                 .hint("give the service a new name too, with no `was`; to change only the key, change the setting's value")

@@ -1,6 +1,6 @@
 //! The operations that read state, hold it, hand the event to another role, or call an external service.
 
-use becalm_ir::{Clause, Expr, Key, Lattice, Outcome, PathPart, RoleId, Service, ServiceId, StateId, StateKind, VarId};
+use becalm_ir::{Clause, Expr, Key, Lattice, Outcome, PathPart, RoleId, ServiceId, StateId, StateKind, VarId};
 use becalm_plan::{Action, Hold, Operation, Place, Read, Verdict, Workflow};
 use proc_macro2::TokenStream;
 use quote::quote;
@@ -216,8 +216,8 @@ impl Emitter<'_> {
         name: VarId,
     ) -> TokenStream {
         let prepaid: Vec<_> = prepaid.iter().map(|&variable| self.variable(variable).borrowed()).collect();
-        let Service { url, body, .. } = &self.program.services[service];
-        let settings: Vec<_> = self.settings_of(&[url, body]).into_iter().map(|it| self.lend(it)).collect();
+        let sent = self.program.services[service].sent();
+        let settings: Vec<_> = self.settings_of(&sent).into_iter().map(|it| self.lend(it)).collect();
         let args: Vec<_> = settings.into_iter().chain(args.iter().map(|arg| self.owned(arg))).collect();
         let (function, step) = (&self.globals.services[service], self.constants.step(operation.step));
         let outcome = quote!(#function(&cx, #step, #(#args),*).await?);

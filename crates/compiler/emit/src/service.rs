@@ -16,10 +16,10 @@ impl<'a> Emitter<'a> {
         let (service, heading) = (&self.program.services[id], self.heading(self.program.services[id].span));
         let (name, answers) = (self.globals.services[id].clone(), self.globals.answers[id].clone());
         self.function_scope(None, |this| {
-            let settings = this.settings_of(&[&service.url, &service.body]);
+            let settings = this.settings_of(&service.sent());
             let mut params: Vec<_> = settings.into_iter().map(|it| this.lent_parameter(it)).collect();
             params.extend(service.params.iter().map(|it| this.parameter(Input::Variable(*it))));
-            let (url, fields) = (this.sent_owned(&service.url), this.owned(&service.body));
+            let (url, headers, fields) = (this.sent_owned(&service.url), this.headers(id), this.owned(&service.body));
             let (step, target, body) = (this.temporary("step"), this.temporary("service"), this.temporary("body"));
             let (method, retry) = (service.method.name(), Literal::u64_unsuffixed(service.retry_seconds));
             let declared = &service.name;
@@ -27,6 +27,7 @@ impl<'a> Emitter<'a> {
                 option(service.bearer.map(|id| this.constants.setting(id)).map(|index| quote!(&cx.settings()[#index])));
             let send = match service.encoding {
                 Encoding::Json => quote!(send_json(cx, #step, &#body)),
+                Encoding::Bodiless => quote!(send_nothing(cx, #step)),
                 Encoding::Form => {
                     let fields = this.form_fields(&quote!(#body), &service.body.ty);
                     quote!(send_form(cx, #step, Form::default()#fields))
@@ -35,13 +36,24 @@ impl<'a> Emitter<'a> {
             quote! {
                 #heading
                 pub async fn #name(cx: &Cx, #step: StepId, #(#params),*) -> Result<#answers, Fault> {
-                    let #target = Service { name: #declared, method: #method, url: #url, bearer: #bearer, retry_seconds: #retry };
+                    let #target = Service { name: #declared, method: #method, url: #url, headers: #headers, bearer: #bearer, retry_seconds: #retry };
                     let #body = #fields;
                     sent(&#body)?;
                     Ok(#target.checked()?.#send.await)
                 }
             }
         })
+    }
+
+    fn headers(&mut self, id: ServiceId) -> TokenStream {
+        let service = &self.program.services[id];
+        let secret = service.secret_header.iter().map(|(name, prefix)| format!("{name}: {prefix}"));
+        let others = service.headers.iter().map(|(name, value)| {
+            let value = self.sent_owned(value);
+            quote!(.with(#name, #value))
+        });
+        let others = Vec::from_iter(others);
+        quote!(becalm_data::Headers::default() #(.with_secret_after(#secret))* #(#others)*)
     }
 
     /// The calls that add each field of a record to a `Form`.

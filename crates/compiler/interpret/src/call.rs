@@ -11,7 +11,9 @@ pub struct ExternalCall {
     pub args: Vec<Value>,
     pub method: Method,
     pub url: String,
-    pub authorization: Option<String>,
+    /// The program's headers, with their names in lower case. The one with the secret is last.
+    pub headers: Vec<(String, String)>,
+    /// Empty if the call has no body.
     pub content_type: &'static str,
     pub body: String,
 }
@@ -41,16 +43,24 @@ impl ExternalCall {
         scope.pass(&service.params, args)?;
         let args = service.params.iter().filter_map(|&param| scope.get(param)).cloned().collect();
         let url = scope.send(&service.url)?.text().to_owned();
+        let mut headers = Vec::new();
+        for (name, value) in &service.headers {
+            headers.push((name.clone(), scope.send(value)?.text().to_owned()));
+        }
         let fields = scope.send(&service.body)?;
-        if url.len() > 8000 || has_dot_segment(&url) {
+        let is_printable = headers.iter().all(|(_, value)| value.chars().all(|it| it == ' ' || it.is_ascii_graphic()));
+        let length: usize = headers.iter().map(|(name, value)| format!("{name}: {value}\r\n").len()).sum();
+        if url.len() > 8000 || has_dot_segment(&url) || length > 8000 || !is_printable {
             return Err(Fault::BadAddress);
         }
         let (content_type, body) = match service.encoding {
             Encoding::Json => ("application/json", fields.to_json(&service.body.ty, context.program).to_string()),
             Encoding::Form => ("application/x-www-form-urlencoded", form(&fields, &service.body.ty)),
+            Encoding::Bodiless => ("", String::new()),
         };
-        let authorization = service.bearer.map(|secret| format!("Bearer {}", context.settings[secret].text()));
-        Ok(ExternalCall { service: id, args, method: service.method, url, authorization, content_type, body })
+        let (name, prefix) = service.secret_header.clone().unwrap_or(("authorization".into(), "Bearer ".into()));
+        headers.extend(service.bearer.map(|secret| (name, prefix + context.settings[secret].text())));
+        Ok(ExternalCall { service: id, args, method: service.method, url, headers, content_type, body })
     }
 
     /// What a response that has been taken means: the first of the service's answers that fits it.

@@ -194,7 +194,12 @@ pub struct Service {
     pub params: Vec<VarId>,
     pub method: Method,
     pub url: Expr,
+    /// The service's one secret.
     pub bearer: Option<SettingId>,
+    /// The name of the secret's header, and the text before the secret in its value, unless it is a bearer token.
+    pub secret_header: Option<(String, String)>,
+    /// The other headers. Each has a name in lower case, and a `Text`.
+    pub headers: Vec<(String, Expr)>,
     pub encoding: Encoding,
     /// A record. For a form, it has no map and no enum at any depth.
     pub body: Expr,
@@ -206,6 +211,11 @@ pub struct Service {
 }
 
 impl Service {
+    /// The address, the headers' values and the body, in the order in which they are computed.
+    pub fn sent(&self) -> Vec<&Expr> {
+        [&self.url].into_iter().chain(self.headers.iter().map(|(_, value)| value)).chain([&self.body]).collect()
+    }
+
     /// Whether a response with this status means the same whatever its body: it has one answer, which has no fields
     /// and no `unless`.
     pub fn is_decided_by(&self, status: u16, program: &Program) -> bool {
@@ -220,6 +230,8 @@ impl Service {
 pub enum Encoding {
     Form,
     Json,
+    /// The call has no body, and the service's `body` is the empty record.
+    Bodiless,
 }
 
 /// `answer STATUS name: Type [if condition]`. The condition sees the parsed body as `it`, and nothing else.

@@ -128,14 +128,14 @@ impl<'a> Lowering<'a> {
         workflows.len() - 1
     }
 
-    /// The addresses and bodies of the services that these steps or their arms call.
+    /// The addresses, headers and bodies of the services that these steps or their arms call.
     fn services(&self, steps: &[Step]) -> Vec<&'a Expr> {
         let in_arms = steps.iter().flat_map(|step| &step.arms).flat_map(|arm| arm.flow.all_steps());
         let called = steps.iter().chain(in_arms).filter_map(|step| match step.op {
             Op::Call { service, .. } => Some(&self.plan.program.services[service]),
             _ => None,
         });
-        called.flat_map(|service| [&service.url, &service.body]).collect()
+        called.flat_map(|service| service.sent()).collect()
     }
 
     /// Gives the action its commit, messages and arms, and adds what it binds to `scope`.

@@ -1,5 +1,6 @@
 //! Settings, roles, functions, states and services.
 
+use crate::headers::{Headers, is_header_name};
 use crate::history::first_name;
 use crate::names::Kind;
 use crate::types::is_scalar;
@@ -232,14 +233,18 @@ impl Resolver {
     fn service(&mut self, item: &ast::Service) -> Resolved<Service> {
         let ast::Endpoint { name, was, params, method, target } = &item.endpoint;
         let lacks = |what: &str| Diagnostic::new(format!("the service `{}` needs {what}", name.text), name.span, "");
-        let (params, url, body) = self.scoped(|resolver| {
+        let (params, url, headers, body) = self.scoped(|resolver| {
             let params = resolver.params(params);
             let url = resolver.check(target, &Type::Text(None)).and_then(|url| resolver.address(url));
+            let headers = resolver.headers(item);
             let body = match &item.body {
                 Some((encoding, body)) => resolver.service_body(*encoding, body).map(|body| (*encoding, body)),
-                None => resolver.fail(lacks("a body").hint("add `json { … }` or `form { … }`")),
+                None => {
+                    let (kind, ty) = (becalm_ir::ExprKind::Record(Vec::new()), Type::Record(Vec::new()));
+                    Ok((Encoding::Bodiless, Expr { kind, ty, span: name.span }))
+                }
             };
-            (params, url, body)
+            (params, url, headers, body)
         });
         let retry_seconds = item.retry_seconds.ok_or_else(|| {
             let why =
@@ -250,10 +255,23 @@ impl Resolver {
             [] => self.fail(lacks("an answer").hint("add `answer 200 done: {}`")),
             answers => self.answers(answers),
         };
-        let bearer = self.bearer(item.bearer.as_ref())?;
+        let Headers { secret: bearer, secret_header, others: headers } = headers?;
         let (params, url, (encoding, body), retry_seconds, answers) = (params?, url?, body?, retry_seconds?, answers?);
-        let (name, method) = (first_name(name, was).text.clone(), *method);
-        Ok(Service { name, params, method, url, bearer, encoding, body, retry_seconds, answers, span: item.span })
+        let (name, method, span) = (first_name(name, was).text.clone(), *method, item.span);
+        Ok(Service {
+            name,
+            params,
+            method,
+            url,
+            bearer,
+            secret_header,
+            headers,
+            encoding,
+            body,
+            retry_seconds,
+            answers,
+            span,
+        })
     }
 
     fn service_body(&mut self, encoding: Encoding, body: &ast::Expr) -> Resolved<Expr> {
@@ -327,9 +345,8 @@ impl Resolver {
 /// The header as `name: value` in lower case, if a response could have it.
 fn header_line(text: &str) -> Option<String> {
     let (name, value) = text.split_once(':').map(|(name, value)| (name, value.trim_matches(' ')))?;
-    let is_name = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"!#$%&'*+-.^_`|~".contains(&byte));
     let is_value = value.bytes().all(|byte| (b' '..=b'~').contains(&byte));
-    (is_name && is_value && !name.is_empty() && !value.is_empty()).then(|| format!("{name}: {value}").to_lowercase())
+    (is_header_name(name) && is_value && !value.is_empty()).then(|| format!("{name}: {value}").to_lowercase())
 }
 
 /// A map's keys would become parts of fields' names, where a client's brackets would not stay text.

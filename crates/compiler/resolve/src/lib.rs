@@ -10,6 +10,7 @@ mod describe;
 mod expiry;
 mod expr;
 mod flow;
+mod headers;
 mod history;
 mod identities;
 mod ids;

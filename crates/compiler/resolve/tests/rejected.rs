@@ -126,6 +126,27 @@ service send(to: List<Map<Text, Int>>) = POST "http://localhost/send" {
     );
 }
 
+#[test]
+fn headers_of_services() {
+    let lines = [
+        r#"header "Api-Version: 2" "2""#,
+        r#"header "Content-Length" "0""#,
+        r#"header "Idempotency-Key" name"#,
+        r#"header "A" "1" header "a" "2""#,
+        r#"bearer token header "Authorization" name"#,
+        r#"bearer token header "Key" token"#,
+        r#"header "Key" "{name} {token}""#,
+        r#"header "Note" "a\r\nb: {name}""#,
+        r#"header "Count" 1"#,
+    ];
+    let service = |(line, id)| {
+        format!(
+            "service s{id}(name: Text) = GET \"http://a/\" {{\n  {line}\n  retry for 1 day answer 200 ok: {{}} }}\n"
+        )
+    };
+    rejected("headers_of_services", &String::from_iter(lines.into_iter().zip(1..).map(service)));
+}
+
 fn service_at(address: &str) -> String {
     let head = "service send(name: Text(1..64), port: Int) = POST";
     format!("{head} \"{address}\" {{\n  bearer token json {{}} retry for 1 day answer 200 sent: {{}}\n}}\n")

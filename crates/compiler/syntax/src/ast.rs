@@ -181,6 +181,8 @@ pub struct Request {
 pub struct Service {
     pub endpoint: Endpoint,
     pub bearer: Option<Name>,
+    /// Each `header "Name" value`.
+    pub headers: Vec<(Name, Expr)>,
     pub body: Option<(Encoding, Expr)>,
     pub retry_seconds: Option<u64>,
     pub answers: Vec<Answer>,

@@ -2,8 +2,9 @@
 //! many there may be.
 
 mod budget;
-mod certificates;
+pub mod certificates;
 mod client;
+pub mod content;
 mod inbox;
 #[cfg(test)]
 mod pool_tests;
@@ -29,6 +30,7 @@ use inbox::Inbox;
 use request::Request;
 
 const TIME_LIMIT: Duration = Duration::from_micros(becalm_node::ATTEMPT_LIMIT);
+const ABANDONED: &str = "it was abandoned to make room for other calls";
 
 /// The headers to look for in a response, as `name: value`.
 type Headers = &'static [&'static str];
@@ -53,7 +55,7 @@ struct Settings {
 
 impl Calls {
     pub fn new(own_ip: IpAddr, max_calls: usize, mailbox: Mailbox) -> Calls {
-        Calls::with_verifier(own_ip, max_calls, mailbox, Verifier::for_public_services())
+        Calls::with_verifier(own_ip, max_calls, mailbox, Arc::default())
     }
 
     fn with_verifier(own_ip: IpAddr, max_calls: usize, mailbox: Mailbox, verifier: Arc<Verifier>) -> Calls {
@@ -96,7 +98,7 @@ impl Calls {
     /// Ends a call at once, as if it had reached its time limit.
     pub fn abandon(&self, id: CallId) {
         if self.inbox.as_ref().is_some_and(|inbox| inbox.abandon(id)) {
-            self.settings.mailbox.post(Report::Called(id, None));
+            self.settings.mailbox.post(Report::Called(id, Err(ABANDONED.into())));
         }
     }
 }
@@ -135,6 +137,7 @@ mod tests {
             method: "POST",
             url,
             bearer: None,
+            headers: Default::default(),
             content_type: "text/plain",
             body: Default::default(),
         }
@@ -152,7 +155,7 @@ mod tests {
         client.sweep(calls.created + TIME_LIMIT - Duration::from_millis(1));
         assert!(reports.try_recv().is_err());
         client.sweep(Instant::now() + TIME_LIMIT);
-        assert_eq!(reports.try_recv(), Ok(Report::Called(7, None)));
+        assert!(matches!(reports.try_recv(), Ok(Report::Called(7, Err(_)))));
     }
 
     #[test]
@@ -160,7 +163,7 @@ mod tests {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
         let call = call_to(format!("http://{}/", listener.local_addr().unwrap()));
         calls.start(7, "key".into(), Call { bearer: Some("a\r\nb: c".into()), ..call }, &[]).unwrap();
-        assert_eq!(reports.recv(), Ok(Report::Called(7, None)));
+        assert!(matches!(reports.recv(), Ok(Report::Called(7, Err(_)))));
         listener.set_nonblocking(true).unwrap();
         assert!(listener.accept().is_err());
     }
@@ -198,7 +201,7 @@ mod tests {
         let (mut service, _) = listener.accept().unwrap();
         service.read_exact(&mut [0; 4]).unwrap();
         calls.abandon(7);
-        assert_eq!(reports.recv_timeout(TIME_LIMIT / 2), Ok(Report::Called(7, None)));
+        assert!(matches!(reports.recv_timeout(TIME_LIMIT / 2), Ok(Report::Called(7, Err(_)))));
         service.set_read_timeout(Some(TIME_LIMIT / 2)).unwrap();
         let end = service.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
         assert!(matches!(end, Ok(_) | Err(io::ErrorKind::ConnectionReset)), "{end:?}");
@@ -214,7 +217,7 @@ mod tests {
         service.write_all(response.as_bytes()).unwrap();
         drop(service);
         let Ok(Report::Called(7, told)) = reports.recv() else { panic!("the call was not reported") };
-        (told.map(|response| (response.status, response.body)), head)
+        (told.ok().map(|response| (response.status, response.body)), head)
     }
 
     #[test]
@@ -239,8 +242,8 @@ mod tests {
         let (mut service, _) = listener.accept().unwrap();
         service.read_exact(&mut [0; 4]).unwrap();
         write!(service, "HTTP/1.1 402 \r\nREPLAYED:True \r\nSaved: untrue\r\nContent-Length: 0\r\n\r\n").unwrap();
-        let response = CallResponse { status: 402, headers: vec!["replayed: true"], body: Vec::new() };
-        assert_eq!(reports.recv(), Ok(Report::Called(7, Some(response))));
+        let response = CallResponse { status: 402, headers: vec!["replayed: true"], body: Vec::new(), retry_after: 0 };
+        assert_eq!(reports.recv(), Ok(Report::Called(7, Ok(response))));
     }
 
     #[test]
@@ -270,13 +273,13 @@ mod tests {
         // These are what is left if the setting that should have the host is empty.
         for url in [format!("http:///{elsewhere}/"), format!("/{elsewhere}/"), format!("//{elsewhere}/")] {
             calls.start(1, "key".into(), call_to(url), &[]).unwrap();
-            assert_eq!(reports.recv(), Ok(Report::Called(1, None)));
+            assert!(matches!(reports.recv(), Ok(Report::Called(1, Err(_)))));
         }
         calls.start(2, "key".into(), call_to(format!("http://{}/", service.local_addr().unwrap())), &[]).unwrap();
         let (mut stream, _) = service.accept().unwrap();
         stream.read_exact(&mut [0; 4]).unwrap();
         write!(stream, "HTTP/1.1 307 \r\nLocation: http://{elsewhere}/\r\nContent-Length: 0\r\n\r\n").unwrap();
-        assert_eq!(reports.recv(), Ok(Report::Called(2, Some(CallResponse::without_headers(307, Vec::new())))));
+        assert_eq!(reports.recv(), Ok(Report::Called(2, Ok(CallResponse::without_headers(307, Vec::new())))));
         thief.set_nonblocking(true).unwrap();
         assert!(thief.accept().is_err());
     }
@@ -289,7 +292,7 @@ mod tests {
         let (mut service, _) = listener.accept().unwrap();
         service.read_exact(&mut [0; 4]).unwrap();
         calls.abandon(7);
-        assert_eq!(reports.recv(), Ok(Report::Called(7, None)));
+        assert!(matches!(reports.recv(), Ok(Report::Called(7, Err(_)))));
         let is_reset = || service.take_error().unwrap().is_some();
         assert!((0..1000).inspect(|_| std::thread::sleep(Duration::from_millis(10))).any(|_| is_reset()));
     }
@@ -306,10 +309,10 @@ mod tests {
             service.write_all(&vec![0; length]).unwrap();
             service
         });
-        assert!(reports.recv() == Ok(Report::Called(1, Some(CallResponse::without_headers(200, vec![0; 2])))));
+        assert!(reports.recv() == Ok(Report::Called(1, Ok(CallResponse::without_headers(200, vec![0; 2])))));
         assert!(reports.recv_timeout(Duration::from_millis(100)).is_err());
         calls.renew_allowance(true);
-        assert!(reports.recv() == Ok(Report::Called(0, Some(CallResponse::without_headers(200, vec![0; 20_000])))));
+        assert!(reports.recv() == Ok(Report::Called(0, Ok(CallResponse::without_headers(200, vec![0; 20_000])))));
     }
 
     #[test]
@@ -323,11 +326,13 @@ mod tests {
             let _ = service.write_all(&vec![0; MAX_RESPONSE - 1]);
             service
         });
-        let Ok(Report::Called(given_up, None)) = reports.recv_timeout(TIME_LIMIT / 2) else { panic!("both are kept") };
+        let Ok(Report::Called(given_up, Err(_))) = reports.recv_timeout(TIME_LIMIT / 2) else {
+            panic!("both are kept")
+        };
         let kept = 1 - given_up;
         services[kept as usize].write_all(&[0]).unwrap();
         assert!(
-            reports.recv() == Ok(Report::Called(kept, Some(CallResponse::without_headers(200, vec![0; MAX_RESPONSE]))))
+            reports.recv() == Ok(Report::Called(kept, Ok(CallResponse::without_headers(200, vec![0; MAX_RESPONSE]))))
         );
     }
 
@@ -344,10 +349,10 @@ mod tests {
             stream
         };
         let _stalled = [0, 1].map(|id| respond(id, "stalling", MAX_RESPONSE - 1));
-        assert!(matches!(reports.recv(), Ok(Report::Called(0 | 1, None))), "the budget has room for only one");
+        assert!(matches!(reports.recv(), Ok(Report::Called(0 | 1, Err(_)))), "the budget has room for only one");
         let _answered = respond(2, "healthy", MAX_RESPONSE);
         assert!(
-            reports.recv() == Ok(Report::Called(2, Some(CallResponse::without_headers(200, vec![0; MAX_RESPONSE])))),
+            reports.recv() == Ok(Report::Called(2, Ok(CallResponse::without_headers(200, vec![0; MAX_RESPONSE])))),
             "it was given up"
         );
     }
@@ -357,13 +362,13 @@ mod tests {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
         calls.start(1, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap())), &[]).unwrap();
         listener.accept().unwrap().0.read_exact(&mut [0; 4]).unwrap();
-        assert_eq!(reports.recv(), Ok(Report::Called(1, None)));
+        assert!(matches!(reports.recv(), Ok(Report::Called(1, Err(_)))));
         // This port is bound, so that nobody else takes it, but nothing listens at it.
         let closed = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
         closed.bind(&std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
         let address = closed.local_addr().unwrap().as_socket().unwrap();
         calls.start(2, "key".into(), call_to(format!("http://{address}/")), &[]).unwrap();
-        assert_eq!(reports.recv(), Ok(Report::Called(2, None)));
+        assert!(matches!(reports.recv(), Ok(Report::Called(2, Err(_)))));
     }
 
     #[test]

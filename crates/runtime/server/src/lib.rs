@@ -40,6 +40,7 @@ use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::prelude::*;
 
 use crate::args::Args;
+pub use crate::calls::{certificates::trusted_roots, content};
 pub use crate::disk::image;
 use crate::driver::Driver;
 use crate::setup::NodeSetup;

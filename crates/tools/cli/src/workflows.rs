@@ -46,11 +46,16 @@ pub fn run(args: Args) -> Result<()> {
     if !args.json {
         writeln!(out, "{}", COLUMNS.join("\t"))?;
     }
-    let mut withheld = BTreeMap::<String, usize>::new();
+    let [mut withheld, mut failed] = [const { BTreeMap::<String, usize>::new() }; 2];
     for (leader, groups) in leaders.nodes {
         for summary in admin.workflows(leader, &groups)?.into_values() {
             if let Some(key) = summary.stuck_call.as_ref().and_then(|call| call.lacks.as_ref()) {
                 *withheld.entry(describe_lacked_key(key)).or_default() += 1;
+            }
+            if let Some(call) = &summary.stuck_call
+                && let Some(last) = &call.last_attempt
+            {
+                *failed.entry(format!("`{}` whose last attempt got {last}", call.service)).or_default() += 1;
             }
             let mut row = json!(summary);
             row["node"] = json!(leader.name);
@@ -65,6 +70,7 @@ pub fn run(args: Args) -> Result<()> {
         }
     }
     withheld.iter().for_each(|(why, calls)| eprintln!("calls withheld: {calls}. For each, {}.", printable(why)));
+    failed.iter().for_each(|(what, calls)| eprintln!("stuck calls to {}: {calls}", printable(what)));
     for held in held_shards(&admin.ask_all()) {
         let name = &cluster.nodes[held.replicas[0] as usize].name;
         eprintln!("note: the shard of `{name}` is held until an operator resumes it, and workflows may wait for that");

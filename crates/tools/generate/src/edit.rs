@@ -146,7 +146,11 @@ impl<'a> Editor<'a> {
         (requests.iter().flat_map(|request| becalm_ir::expressions(&request.flow.steps, &request.flow.end)))
             .chain(rules.iter().flat_map(|rule| rule.merge.expressions()))
             .chain(functions.iter().map(|function| &function.body))
-            .chain(services.iter().flat_map(|service| [&service.url, &service.body]))
+            .chain(services.iter().flat_map(|service| {
+                let sent = service.sent();
+                let written = sent.len() - usize::from(service.encoding == becalm_ir::Encoding::Bodiless);
+                sent.into_iter().take(written)
+            }))
             .flat_map(Expr::subexpressions)
     }
 

@@ -5,7 +5,7 @@
 //!
 //! 1. Layout, comments, the reasons of marks, and the names of variables, functions, streams and type aliases.
 //! 2. The body of a reply, and the detail of an error.
-//! 3. Any expression after a `once`, also in a `fold` or in a service's address or body, unless it is part of a merge
+//! 3. Any expression after a `once`, also in a `fold` or in a service's address, headers or body, unless it is part of a merge
 //!    into a counter. A counter knows a repeat by its key, identity and amount, so those must never change.
 //!    Nor may the edit change whether a state's seals are all decided by the group of the sealed key.
 //! 4. A `let`, a function or a setting that only such expressions use. Each is covered where it is used, and not where
@@ -162,7 +162,20 @@ impl<'a> Digester<'a> {
     }
 
     fn service(&mut self, service: &Service) -> u64 {
-        let Service { name, params, method, url, bearer, encoding, body, retry_seconds, answers, span: _ } = service;
+        let Service {
+            name,
+            params,
+            method,
+            url,
+            bearer,
+            secret_header,
+            headers,
+            encoding,
+            body,
+            retry_seconds,
+            answers,
+            span: _,
+        } = service;
         self.binding = (0, 0);
         let fits =
             list(answers.iter().map(|Answer { status, name, body, condition, unless: _, in_doubt: _, span: _ }| {
@@ -170,9 +183,11 @@ impl<'a> Digester<'a> {
             }));
         let sent = self.editable(|this| {
             let sent = [this.bind_all(params), this.expr(url), this.expr(body)];
-            // An answer that has no provisos adds nothing, since versions are stored.
+            // Headers and provisos add nothing where there are none, since versions are stored.
+            let mut headers = Vec::from_iter(headers.iter().map(|(name, value)| node(name, [this.expr(value)])));
+            headers.extend(secret_header.iter().map(|(name, prefix)| node("secret in", [text(name), text(prefix)])));
             let provisos = answers.iter().zip(0..).filter_map(|(answer, index)| this.provisos(index, answer));
-            list(sent.into_iter().chain(provisos))
+            list(sent.into_iter().chain(headers).chain(provisos))
         });
         node(name, [text(method.name()), self.bearer(*bearer), variant(encoding), *retry_seconds, fits, sent])
     }

@@ -183,8 +183,11 @@ impl Resolver {
         let id = self.lookup(Kind::Setting, name)?;
         let ty = self.program.settings[id].ty.erased();
         if ty == Type::Secret {
-            let error =
-                Diagnostic::new(format!("`{}` is a secret", name.text), name.span, "usable only after `bearer`");
+            let error = Diagnostic::new(
+                format!("`{}` is a secret", name.text),
+                name.span,
+                "usable only after `bearer`, or to end a `header`",
+            );
             return self.fail(error.explain("As a value, it could end up in a reply, a log or stored state."));
         }
         self.use_settings(name)?;

@@ -138,6 +138,7 @@ impl Parser<'_> {
         let endpoint = self.endpoint()?;
         self.expect("{")?;
         let (mut bearer, mut body, mut retry_seconds, mut answers) = (None, None, None, Vec::new());
+        let mut headers = Vec::new();
         while !self.eat("}") {
             let keyword = self.peek();
             let repeated = match () {
@@ -145,18 +146,24 @@ impl Parser<'_> {
                 () if self.eat("form") => body.replace((Encoding::Form, self.expr()?)).is_some(),
                 () if self.eat("json") => body.replace((Encoding::Json, self.expr()?)).is_some(),
                 () if self.eat("retry") => retry_seconds.replace(self.retry_seconds()?).is_some(),
+                () if self.eat("header") => {
+                    self.room_for_another(headers.len())?;
+                    headers.push((self.plain_text("a header's name in quotes")?, self.expr()?));
+                    self.layout.blocks.insert(keyword.span.start, self.end);
+                    false
+                }
                 () if self.eat("answer") => {
                     self.room_for_another(answers.len())?;
                     answers.push(self.answer(keyword.span.start)?);
                     false
                 }
-                () => return self.expected("`bearer`, `form`, `json`, `retry`, `answer` or `}`"),
+                () => return self.expected("`bearer`, `header`, `form`, `json`, `retry`, `answer` or `}`"),
             };
             if repeated {
                 return self.fail(Diagnostic::new("the service has already said this", keyword.span, "a second time"));
             }
         }
-        Ok(Service { endpoint, bearer, body, retry_seconds, answers, span: self.since(start) })
+        Ok(Service { endpoint, bearer, headers, body, retry_seconds, answers, span: self.since(start) })
     }
 
     fn retry_seconds(&mut self) -> Parsed<u64> {

@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter};
 
-use super::FailedAttempt;
+use super::{FailedAttempt, Unresolved};
 
 /// What a service has said to one attempt.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,11 +11,13 @@ pub struct CallResponse {
     /// Those of the call's `headers` that the response has.
     pub headers: Vec<&'static str>,
     pub body: Vec<u8>,
+    /// The seconds that its `Retry-After` asks for, or 0.
+    pub retry_after: u32,
 }
 
 impl CallResponse {
     pub fn without_headers(status: u16, body: impl Into<Vec<u8>>) -> CallResponse {
-        CallResponse { status, headers: Vec::new(), body: body.into() }
+        CallResponse { status, headers: Vec::new(), body: body.into(), retry_after: 0 }
     }
 }
 
@@ -30,19 +32,35 @@ pub struct Provisos {
     pub headers: &'static [&'static str],
     /// The header without which a response does not count, once an earlier attempt may have been sent.
     pub header_needed: Test<Option<&'static str>>,
+    /// What operators may be shown of a body that has not counted, given the service's secrets.
+    pub gist: fn(&[u8], &[&str]) -> String,
 }
 
 impl Provisos {
-    pub const NONE: Provisos = Provisos { is_excluded: |_| false, headers: &[], header_needed: |_| None };
+    pub const NONE: Provisos =
+        Provisos { is_excluded: |_| false, headers: &[], header_needed: |_| None, gist: |_, _| String::new() };
 }
 
 impl Display for FailedAttempt {
     fn fmt(&self, out: &mut Formatter) -> std::fmt::Result {
+        write!(out, "{}", self.reason)?;
+        if !self.detail.is_empty() {
+            write!(out, " ({})", self.detail)?;
+        }
+        if self.retry_after > 0 {
+            write!(out, ", and was asked to wait {} s", self.retry_after)?;
+        }
+        Ok(())
+    }
+}
+
+impl Display for Unresolved {
+    fn fmt(&self, out: &mut Formatter) -> std::fmt::Result {
         match self {
-            FailedAttempt::NoResponse => write!(out, "no response"),
-            FailedAttempt::FitsNoAnswer { status } => write!(out, "{status}, in a response that fits no `answer`"),
-            FailedAttempt::Excluded { status } => write!(out, "{status}, in a response that an `unless` excludes"),
-            FailedAttempt::LacksHeader { status } => {
+            Unresolved::NoResponse => write!(out, "no response"),
+            Unresolved::FitsNoAnswer { status } => write!(out, "{status}, in a response that fits no `answer`"),
+            Unresolved::Excluded { status } => write!(out, "{status}, in a response that an `unless` excludes"),
+            Unresolved::LacksHeader { status } => {
                 write!(out, "{status}, without the header that this answer needs when in doubt")
             }
         }

@@ -177,10 +177,21 @@ pub struct StuckCall {
     pub last_attempt: Option<FailedAttempt>,
 }
 
-/// Why an attempt has not resolved its call. It has nothing of the response's body, which may quote a secret.
+/// An attempt that has not resolved its call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedAttempt {
+    #[serde(flatten)]
+    pub reason: Unresolved,
+    /// Why there was no response, or else the gist of its body. It is short, and printable ASCII.
+    pub detail: String,
+    /// How many seconds the service asked to be left alone for.
+    pub retry_after: u32,
+}
+
+/// Why an attempt has not resolved its call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "reason", rename_all = "snake_case")]
-pub enum FailedAttempt {
+pub enum Unresolved {
     NoResponse,
     FitsNoAnswer { status: u16 },
     Excluded { status: u16 },

@@ -108,6 +108,12 @@ impl Credentials {
         program.versions().zip(&config.settings).map(of_version).collect()
     }
 
+    /// Every key that this node may have sent to a service.
+    pub fn keys_of(&self, service: &str) -> Vec<&str> {
+        let keys = self.keyrings.iter().filter(|it| it.service == service).flat_map(|it| &it.keys);
+        keys.map(|key| key.text.as_str()).collect()
+    }
+
     pub fn bare_pairings(&self) -> Vec<Pairing> {
         self.keyrings.iter().filter(|it| it.is_bare).map(|it| it.pairing.clone()).collect()
     }
@@ -242,8 +248,15 @@ mod tests {
         let pairing = Pairing { service: "bank".into(), key: digest(text), address: digest("http://new") };
         let keyring = Keyring { service: "bank", setting: "key", present: String::new(), pairing, is_bare, keys };
         let (url, bearer) = ("http://old/charges".into(), Some("present".into()));
-        let mut call =
-            Call { service: "bank", method: "POST", url, bearer, content_type: "", body: Default::default() };
+        let mut call = Call {
+            service: "bank",
+            method: "POST",
+            url,
+            bearer,
+            headers: Default::default(),
+            content_type: "",
+            body: Default::default(),
+        };
         let outcome = Credentials { keyrings: vec![keyring], ..Credentials::default() }.authorize(
             &mut call,
             &[digest(admitted)],

@@ -1,32 +1,58 @@
-//! What became of the last attempt at each call that is not resolved, for operators and for the log.
+//! What became of the last attempt at each call that is not resolved: for operators, for the log, and for `Retry-After`.
+//!
+//! It is kept here and not in the workflow, which may be suspended meanwhile. It is lost with its leader.
 
 use std::collections::BTreeMap;
 
-use crate::{CallId, FailedAttempt, Micros, SECOND, Time};
+use crate::{CallId, FailedAttempt, Micros, SECOND, Time, Unresolved};
 
 /// So many calls are remembered. Ids are hashes, so the one that makes way for another is as good as random.
 const MOST_CALLS: usize = 1 << 14;
-/// The log is told of each service's responses at most this often.
+/// The log is told of each service's failures at most this often.
 const TELL_EVERY: Micros = 5 * SECOND;
+const LONGEST_CAUSE: usize = 300;
+const LONGEST_PAUSE: Micros = 3600 * SECOND;
+
+/// How long a call waits after a `Retry-After` of so many seconds, which came when it had this much `left` of its time
+/// for retries. A service can neither keep holds for over an hour with one response, nor use up the last retry.
+pub fn pause_asked_for(seconds: u32, left: Micros) -> Micros {
+    (Micros::from(seconds) * SECOND).min(LONGEST_PAUSE).min(left / 2)
+}
+
+impl FailedAttempt {
+    /// The cause may quote the service, as with the names in its certificate, so it is escaped.
+    pub fn without_response(cause: &str) -> FailedAttempt {
+        let mut detail = String::new();
+        for character in cause.chars().take(LONGEST_CAUSE) {
+            match character {
+                ' '..='~' => detail.push(character),
+                _ => detail.extend(character.escape_default()),
+            }
+        }
+        detail.truncate(LONGEST_CAUSE);
+        FailedAttempt { reason: Unresolved::NoResponse, detail, retry_after: 0 }
+    }
+}
 
 #[derive(Default)]
 pub struct Failures {
-    last: BTreeMap<CallId, FailedAttempt>,
-    told_at: BTreeMap<&'static str, Time>,
+    last: BTreeMap<CallId, (Time, FailedAttempt)>,
+    told_at: BTreeMap<(&'static str, bool), Time>,
 }
 
 impl Failures {
-    /// Returns a line for the log, if one is due. An attempt with no response is logged by the host, which knows why.
+    /// Returns a line for the log, if one is due. Attempts with no response cannot crowd out those that had one.
     pub fn note(&mut self, now: Time, id: CallId, service: &'static str, failure: FailedAttempt) -> Option<String> {
         if self.last.len() == MOST_CALLS && !self.last.contains_key(&id) {
             self.last.pop_first();
         }
-        self.last.insert(id, failure);
-        let is_due = self.told_at.get(service).is_none_or(|&at| now >= at + TELL_EVERY);
-        (is_due && failure != FailedAttempt::NoResponse).then(|| {
-            self.told_at.insert(service, now);
+        let topic = (service, failure.reason == Unresolved::NoResponse);
+        let line = self.told_at.get(&topic).is_none_or(|&at| now >= at + TELL_EVERY).then(|| {
+            self.told_at.insert(topic, now);
             format!("has not resolved a call to `{service}`, which got {failure}")
-        })
+        });
+        self.last.insert(id, (now, failure));
+        line
     }
 
     pub fn forget(&mut self, id: CallId) {
@@ -34,6 +60,23 @@ impl Failures {
     }
 
     pub fn last(&self, id: CallId) -> Option<FailedAttempt> {
-        self.last.get(&id).copied()
+        self.last.get(&id).map(|(_, failure)| failure.clone())
+    }
+
+    /// When the pause ends that the service has asked of this call, if it has not yet. `left` is of its time for retries.
+    pub fn paused_until(&self, now: Time, id: CallId, left: impl FnOnce() -> Micros) -> Option<Time> {
+        let (at, failure) = self.last.get(&id).filter(|(_, failure)| failure.retry_after > 0)?;
+        Some(*at + pause_asked_for(failure.retry_after, left() + now.since(*at))).filter(|&until| until > now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cause_stays_one_short_printable_line() {
+        assert_eq!(FailedAttempt::without_response("a\n\x1b[2J\u{202e}").detail, r"a\n\u{1b}[2J\u{202e}");
+        assert_eq!(FailedAttempt::without_response(&"é".repeat(9000)).detail.len(), LONGEST_CAUSE);
     }
 }

@@ -2,7 +2,7 @@
 
 mod congestion;
 pub mod credentials;
-mod failures;
+pub mod failures;
 pub mod quiet;
 pub mod secret;
 pub mod services;

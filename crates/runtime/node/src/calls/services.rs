@@ -17,8 +17,7 @@ use super::quiet::QuietTimes;
 use crate::flow_control::Queue;
 use crate::sim_hooks::covered;
 use crate::{
-    Abridger, CallId, CallResponse, Config, FailedAttempt, Micros, Partition, Provisos, SECOND, StepId, Time,
-    WorkflowId,
+    Abridger, CallId, CallResponse, Config, Micros, Partition, Provisos, SECOND, StepId, Time, Unresolved, WorkflowId,
 };
 
 /// An attempt is *overdue* once it has taken this many times as long as its service's answers do, and over a second.
@@ -70,24 +69,24 @@ pub struct Ticket {
 }
 
 impl Ticket {
-    /// What is to be kept of a response, or why that does not resolve the call.
-    pub fn accept(&self, response: Option<CallResponse>) -> Result<(u16, Vec<u8>), FailedAttempt> {
-        let CallResponse { status, headers, body } = response.ok_or(FailedAttempt::NoResponse)?;
-        if (self.provisos.is_excluded)((status, &body)) {
+    /// Takes what is to be kept of a response, or leaves it whole and says why it does not resolve the call.
+    pub fn accept(&self, response: &mut CallResponse) -> Result<(u16, Vec<u8>), Unresolved> {
+        let (status, headers, body) = (response.status, &response.headers, &mut response.body);
+        if (self.provisos.is_excluded)((status, body)) {
             covered("response excluded");
-            return Err(FailedAttempt::Excluded { status });
+            return Err(Unresolved::Excluded { status });
         }
-        if self.is_in_doubt && (self.provisos.header_needed)((status, &body)).is_some_and(|it| !headers.contains(&it)) {
+        if self.is_in_doubt && (self.provisos.header_needed)((status, body)).is_some_and(|it| !headers.contains(&it)) {
             covered("response in doubt lacked its header");
-            return Err(FailedAttempt::LacksHeader { status });
+            return Err(Unresolved::LacksHeader { status });
         }
         let abridger = self.abridger.filter(|_| body.len() > KEPT_WHOLE);
-        match abridger.and_then(|abridge| abridge(status, &body)) {
+        match abridger.and_then(|abridge| abridge(status, body)) {
             Some(abridged) => Ok((status, abridged)),
-            None if (self.resolves)(status, &body) => Ok((status, body)),
+            None if (self.resolves)(status, body) => Ok((status, std::mem::take(body))),
             // The abridger also translates a response that fits only an answer of a newer version.
-            None => (self.abridger.and_then(|translate| Some((status, translate(status, &body)?))))
-                .ok_or(FailedAttempt::FitsNoAnswer { status }),
+            None => (self.abridger.and_then(|translate| Some((status, translate(status, body)?))))
+                .ok_or(Unresolved::FitsNoAnswer { status }),
         }
     }
 

@@ -153,7 +153,7 @@ impl Node {
                 node.lead_for(env, caller, take, |leader, parts| leader.commit_forgotten_take(parts, take));
             }
             Input::Called { id, response } => {
-                if let Some(ticket) = env.services.end(env.now, id, response.is_some()) {
+                if let Some(ticket) = env.services.end(env.now, id, response.is_ok()) {
                     node.lead_at(env, caller, ticket.workflow.partition, |leader, parts| {
                         leader.called(parts, ticket, response)
                     });

@@ -108,11 +108,39 @@ pub struct Call {
     pub service: &'static str,
     pub method: &'static str,
     pub url: String,
-    /// The bearer token. It is a secret, so it is never logged, and it may be changed while a call is in flight.
+    /// The secret, as a bearer token unless `headers` says otherwise. It is never logged, and it may be changed while a call is in flight.
     #[serde(skip)]
     pub bearer: Option<String>,
+    #[serde(skip)]
+    pub headers: CallHeaders,
+    /// Empty if the call has no body.
     pub content_type: &'static str,
     pub body: Bytes,
+}
+
+/// The headers that a program gives a call. Their names are in lower case.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct CallHeaders {
+    /// Those that have no secret, each as `name: value` and a CRLF.
+    pub lines: String,
+    /// The secret's header up to the secret, such as `x-api-key: `, unless it is sent as a bearer token.
+    pub before_secret: Option<&'static str>,
+}
+
+impl Call {
+    /// Writes the lines of the program's headers, and then that of its secret.
+    pub fn write_headers(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.headers.lines.as_bytes());
+        if let Some(secret) = &self.bearer {
+            let start = self.headers.before_secret.unwrap_or("authorization: Bearer ");
+            [start, secret, "\r\n"].iter().for_each(|part| out.extend_from_slice(part.as_bytes()));
+        }
+    }
+
+    pub fn has_header(&self, name: &str) -> bool {
+        let mut lines = self.headers.lines.lines().chain(self.headers.before_secret);
+        lines.any(|line| line.strip_prefix(name).is_some_and(|rest| rest.starts_with(':')))
+    }
 }
 
 impl std::fmt::Debug for Call {

@@ -213,7 +213,15 @@ fn large_responses_for_which_there_is_no_room_even_to_wait_are_asked_for_again()
 
 fn bank_call(body: &[u8]) -> Box<Call> {
     let (service, method, body) = ("bank", "POST", body.into());
-    Box::new(Call { service, method, url: String::new(), bearer: None, content_type: "", body })
+    Box::new(Call {
+        service,
+        method,
+        url: String::new(),
+        bearer: None,
+        headers: Default::default(),
+        content_type: "",
+        body,
+    })
 }
 
 static TELLING: Program = role(1, &[(30, 1, tell_the_response)]);

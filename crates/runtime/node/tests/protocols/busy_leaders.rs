@@ -29,7 +29,15 @@ fn fold(_: Option<&[u8]>, event: &[u8]) -> Option<Bytes> {
 
 fn call_out(cx: Cx, event: &[u8]) -> Flow {
     let (service, method, body) = ("bank", "POST", event.into());
-    let call = Box::new(Call { service, method, url: String::new(), bearer: None, content_type: "", body });
+    let call = Box::new(Call {
+        service,
+        method,
+        url: String::new(),
+        bearer: None,
+        headers: Default::default(),
+        content_type: "",
+        body,
+    });
     let read = Op::Read { table: 0, keys: vec![event.into()], may_give_up: false };
     Box::pin(async move {
         cx.perform(31, Op::Call { call, retry_seconds: 100, resolves: |_, _| true }).await;

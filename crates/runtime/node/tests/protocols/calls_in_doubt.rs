@@ -8,7 +8,7 @@ use crate::program::REPLAYED;
 use crate::steps_after_a_call::recover;
 use crate::stocked;
 
-fn with_a_first_attempt_open() -> Cluster {
+pub fn with_a_first_attempt_open() -> Cluster {
     let mut cluster = stocked(1);
     (cluster.stuck, cluster.hangs) = (Some("k"), true);
     cluster.send("buy k 1");
@@ -20,8 +20,8 @@ fn with_a_first_attempt_open() -> Cluster {
 fn is_resolved_by(cluster: &mut Cluster, status: u16, body: &str, headers: &[&'static str]) -> bool {
     cluster.run_until(|cluster| !cluster.hanging.is_empty());
     let (leader, id) = cluster.hanging.pop_first().unwrap();
-    let response = CallResponse { status, headers: headers.to_vec(), body: body.into() };
-    cluster.input(leader, Input::Called { id, response: Some(response) });
+    let response = CallResponse { status, headers: headers.to_vec(), body: body.into(), retry_after: 0 };
+    cluster.input(leader, Input::Called { id, response: Ok(response) });
     cluster.wait(SECOND);
     // A forgotten take is listed too.
     cluster.workflows(leader).iter().all(|it| !it.units.is_empty())
@@ -96,13 +96,16 @@ fn the_list_and_the_log_say_why_the_last_attempt_did_not_count_and_only_the_list
     cluster.wait(61 * SECOND);
     let leader = cluster.leader(FLOWS);
     for (status, body, failure) in [
-        (401, "the key sk_1 is wrong", FailedAttempt::FitsNoAnswer { status: 401 }),
-        (200, "too busy", FailedAttempt::Excluded { status: 200 }),
-        (200, "refused", FailedAttempt::LacksHeader { status: 200 }),
+        (401, "the key sk_1 is wrong", Unresolved::FitsNoAnswer { status: 401 }),
+        (200, "too busy", Unresolved::Excluded { status: 200 }),
+        (200, "refused", Unresolved::LacksHeader { status: 200 }),
     ] {
         is_resolved_by(&mut cluster, status, body, &[]);
         let listed = cluster.workflows(leader).remove(0).stuck_call.unwrap();
-        assert_eq!((listed.last_attempt, listed.body.as_deref(), &*listed.service), (Some(failure), Some("k"), "bank"));
+        assert_eq!(
+            (listed.last_attempt.map(|it| it.reason), listed.body.as_deref(), &*listed.service),
+            (Some(failure), Some("k"), "bank")
+        );
     }
     assert!(cluster.notices.iter().any(|(_, text)| text.contains("`bank`, which got 401") && !text.contains("sk_1")));
     assert_eq!(cluster.status(leader).stuck_calls[0].body, None);

@@ -365,7 +365,7 @@ impl Cluster {
     /// Ends the calls that hang, as their time limit would.
     pub fn time_out_calls(&mut self) {
         for (node, id) in std::mem::take(&mut self.hanging) {
-            self.input(node, Input::Called { id, response: None });
+            self.input(node, Input::Called { id, response: Err("late".into()) });
         }
     }
 
@@ -376,13 +376,13 @@ impl Cluster {
 
     pub fn decline_calls(&mut self) {
         for (node, id) in std::mem::take(&mut self.hanging) {
-            self.input(node, Input::Called { id, response: Some(CallResponse::without_headers(402, [])) });
+            self.input(node, Input::Called { id, response: Ok(CallResponse::without_headers(402, [])) });
         }
     }
 
     pub fn answer_calls_with(&mut self, body: &[u8]) {
         for (node, id) in std::mem::take(&mut self.hanging) {
-            self.input(node, Input::Called { id, response: Some(CallResponse::without_headers(200, body)) });
+            self.input(node, Input::Called { id, response: Ok(CallResponse::without_headers(200, body)) });
         }
     }
 
@@ -549,10 +549,8 @@ impl Cluster {
                     self.last_call = self.now;
                     let answered = self.stuck.is_none_or(|stuck| !call.body.starts_with(stuck.as_bytes()));
                     if answered || !self.hangs {
-                        self.input(
-                            node,
-                            Input::Called { id, response: answered.then(|| CallResponse::without_headers(200, [])) },
-                        );
+                        let response = answered.then(|| CallResponse::without_headers(200, [])).ok_or(String::new());
+                        self.input(node, Input::Called { id, response });
                     } else {
                         self.hanging.insert((node, id));
                     }
@@ -566,7 +564,7 @@ impl Cluster {
                 Effect::Trace(_) => {}
             }
         }
-        abandoned.into_iter().for_each(|id| self.input(node, Input::Called { id, response: None }));
+        abandoned.into_iter().for_each(|id| self.input(node, Input::Called { id, response: Err("late".into()) }));
     }
 
     fn sync(&mut self, node: NodeId, anchor: Anchor, batch: Vec<u8>) {

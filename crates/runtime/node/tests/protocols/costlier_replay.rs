@@ -19,7 +19,15 @@ static FRAGILE: Program = role(1, &[(0, 1, buy)]);
 /// Takes a unit, pays, waits for the set to be readable, and commits.
 fn buy(cx: Cx, event: &[u8]) -> Flow {
     let (url, body) = (String::new(), Bytes::from(event));
-    let call = Box::new(Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body });
+    let call = Box::new(Call {
+        service: "bank",
+        method: "POST",
+        url,
+        bearer: None,
+        headers: Default::default(),
+        content_type: "",
+        body,
+    });
     let operations = [
         Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 1)] },
         Op::Call { call, retry_seconds: 1000, resolves: |status, _| status == 200 },

@@ -15,7 +15,15 @@ fn declined(cx: Cx, event: &[u8]) -> Flow {
     let (url, body) = (String::new(), Bytes::from(event));
     Box::pin(async move {
         let sealed_value = cx.perform(1, Op::Seal { table: 0, key: body.clone() }).await;
-        let call = Box::new(Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body });
+        let call = Box::new(Call {
+            service: "bank",
+            method: "POST",
+            url,
+            bearer: None,
+            headers: Default::default(),
+            content_type: "",
+            body,
+        });
         cx.perform(3, Op::Call { call, retry_seconds: 1000, resolves: |status, _| status == 200 }).await;
         show(sealed_value)
     })

@@ -14,7 +14,15 @@ static DECLINABLE: Program = role(1, &[(0, 1, pay_or_release)]);
 /// Seals the set and pays. It commits the seal unless the payment is declined.
 fn pay_or_release(cx: Cx, event: &[u8]) -> Flow {
     let (key, url) = (Bytes::from(event), String::new());
-    let call = Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body: key.clone() };
+    let call = Call {
+        service: "bank",
+        method: "POST",
+        url,
+        bearer: None,
+        headers: Default::default(),
+        content_type: "",
+        body: key.clone(),
+    };
     Box::pin(async move {
         let sealed_value = cx.perform(1, Op::Seal { table: 0, key }).await;
         if !matches!(sealed_value, Outcome::SealedValue(_)) {
@@ -130,7 +138,15 @@ static NOTIFYING: Program = role(1, &[(0, 1, pay_or_notify)]);
 fn pay_or_notify(cx: Cx, event: &[u8]) -> Flow {
     let key = Bytes::from(event);
     let call = |body| {
-        let call = Call { service: "bank", method: "POST", url: String::new(), bearer: None, content_type: "", body };
+        let call = Call {
+            service: "bank",
+            method: "POST",
+            url: String::new(),
+            bearer: None,
+            headers: Default::default(),
+            content_type: "",
+            body,
+        };
         Op::Call { call: Box::new(call), retry_seconds: 1000, resolves: |status, _| status < 500 }
     };
     Box::pin(async move {

@@ -17,7 +17,15 @@ async fn call(cx: Cx, outcome: Outcome) -> Result<Reply, Reply> {
         return show(outcome);
     }
     let body = b"bill"[..].into();
-    let call = Call { service: "bank", method: "POST", url: String::new(), bearer: None, content_type: "", body };
+    let call = Call {
+        service: "bank",
+        method: "POST",
+        url: String::new(),
+        bearer: None,
+        headers: Default::default(),
+        content_type: "",
+        body,
+    };
     cx.perform(3, Op::Call { call: Box::new(call), retry_seconds: 100, resolves: |status, _| status == 200 }).await;
     show(Outcome::Done)
 }

@@ -23,7 +23,15 @@ static CALLING: Program = role(
 /// Answers `Done` if the service said 200, and otherwise `Busy`. If its key begins with `ks`, it first reads a set.
 fn call(cx: Cx, event: &[u8], retry_seconds: u64, is_abridged: bool) -> Flow {
     let (service, body) = ("bank", event.into());
-    let call = Box::new(Call { service, method: "POST", url: String::new(), bearer: None, content_type: "", body });
+    let call = Box::new(Call {
+        service,
+        method: "POST",
+        url: String::new(),
+        bearer: None,
+        headers: Default::default(),
+        content_type: "",
+        body,
+    });
     let (waits_for_sets, read) =
         (event.starts_with(b"ks"), Op::Read { table: 0, keys: vec![event.into()], may_give_up: true });
     Box::pin(async move {

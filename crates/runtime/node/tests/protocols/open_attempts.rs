@@ -72,7 +72,13 @@ fn the_quiet_time_must_pass_however_the_last_attempt_has_ended() {
         let (mut cluster, leader, call) = with_a_stuck_call(true);
         assert_eq!(resolve(&mut cluster, &call, 200), REFUSED);
         let (_, id) = cluster.hanging.pop_first().unwrap();
-        cluster.input(leader, Input::Called { id, response: status.map(|it| CallResponse::without_headers(it, [])) });
+        cluster.input(
+            leader,
+            Input::Called {
+                id,
+                response: status.map(|it| CallResponse::without_headers(it, [])).ok_or_else(String::new),
+            },
+        );
         assert_quiet_time_runs(&mut cluster, &call, SECOND);
     }
 }

@@ -149,7 +149,15 @@ fn buy_and_answer_early(cx: Cx, event: &[u8]) -> Flow {
     Box::pin(async move {
         let sealed_value = cx.perform(1, Op::Seal { table: 0, key: body.clone() }).await;
         if let Outcome::SealedValue(_) = sealed_value {
-            let call = Box::new(Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body });
+            let call = Box::new(Call {
+                service: "bank",
+                method: "POST",
+                url,
+                bearer: None,
+                headers: Default::default(),
+                content_type: "",
+                body,
+            });
             cx.perform(3, Op::Call { call, retry_seconds: 100, resolves: |status, _| status == 200 }).await;
             let holds = vec![(1, Verdict::Commit { payload: Bytes::default() })];
             cx.schedule(Schedule { answer_with_decision: true, ..Schedule::default() });

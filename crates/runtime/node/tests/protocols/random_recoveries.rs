@@ -45,7 +45,15 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
 /// The event, which is also the body of the call, is a key of one byte and then an identity.
 fn buy(cx: Cx, event: &[u8]) -> Flow {
     let (key, is_paid, body) = (Bytes::from(&event[..1]), is_paid(event), Bytes::from(event));
-    let call = Call { service: "bank", method: "POST", url: String::new(), bearer: None, content_type: "", body };
+    let call = Call {
+        service: "bank",
+        method: "POST",
+        url: String::new(),
+        bearer: None,
+        headers: Default::default(),
+        content_type: "",
+        body,
+    };
     Box::pin(async move {
         cx.schedule(Schedule { fence_at_once: true, ..Schedule::default() });
         let sealed_value = cx.perform(1, Op::Seal { table: 0, key }).await;

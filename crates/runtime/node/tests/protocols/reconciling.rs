@@ -209,8 +209,15 @@ fn seal_wait_and_pay(cx: Cx, event: &[u8]) -> Flow {
     Box::pin(async move {
         let sealed_value = cx.perform(1, Op::Seal { table: 0, key: key.clone() }).await;
         waited.await?;
-        let call =
-            Call { service: "bank", method: "POST", url: String::new(), bearer: None, content_type: "", body: key };
+        let call = Call {
+            service: "bank",
+            method: "POST",
+            url: String::new(),
+            bearer: None,
+            headers: Default::default(),
+            content_type: "",
+            body: key,
+        };
         cx.perform(3, Op::Call { call: Box::new(call), retry_seconds: 100, resolves: |status, _| status == 200 }).await;
         cx.perform(4, Op::Settle { holds: vec![(1, Verdict::Commit { payload: Bytes::default() })] }).await;
         show(sealed_value)

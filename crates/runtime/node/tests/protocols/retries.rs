@@ -65,7 +65,15 @@ static MAILING: Program = role(1, &[(0, 1, mail)]);
 
 fn mail(cx: Cx, event: &[u8]) -> Flow {
     let (url, body) = (String::new(), event.into());
-    let call = Box::new(Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body });
+    let call = Box::new(Call {
+        service: "bank",
+        method: "POST",
+        url,
+        bearer: None,
+        headers: Default::default(),
+        content_type: "",
+        body,
+    });
     let call = Op::Call { call, retry_seconds: 1000, resolves: |status, _| status == 200 };
     Box::pin(async move { show(cx.perform(1, call).await) })
 }

@@ -30,6 +30,7 @@ fn try_out(cx: Cx, event: &[u8]) -> Flow {
             method: "POST",
             url: String::new(),
             bearer: None,
+            headers: Default::default(),
             content_type: "",
             body: key,
         });

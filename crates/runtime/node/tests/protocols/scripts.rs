@@ -116,8 +116,15 @@ fn operation(letter: char, key: &str, identity: u8, holds: &[StepId]) -> (Op, &'
         'm' => (Op::Merge { table: 0, writes: vec![(beside("m"), Facts::one(&mark, b""))] }, "merged"),
         'w' => (Op::Read { table: 0, keys: vec![beside("go")], may_give_up: false }, "went on"),
         'c' => {
-            let call =
-                Call { service: "bank", method: "POST", url: String::new(), bearer: None, content_type: "", body: own };
+            let call = Call {
+                service: "bank",
+                method: "POST",
+                url: String::new(),
+                bearer: None,
+                headers: Default::default(),
+                content_type: "",
+                body: own,
+            };
             (Op::Call { call: Box::new(call), retry_seconds: 100_000, resolves: |_, _| true }, "called")
         }
         'C' | 'E' => (settle(Verdict::Commit { payload: Bytes::default() }), "committed"),

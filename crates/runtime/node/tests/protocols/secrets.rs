@@ -34,7 +34,15 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
 
 fn charge(cx: Cx, event: &[u8]) -> Flow {
     let (url, bearer) = (String::from_utf8_lossy(event).into_owned(), Some(cx.settings()[SECRET].clone()));
-    let call = Call { service: "bank", method: "POST", url, bearer, content_type: "", body: Bytes::default() };
+    let call = Call {
+        service: "bank",
+        method: "POST",
+        url,
+        bearer,
+        headers: Default::default(),
+        content_type: "",
+        body: Bytes::default(),
+    };
     Box::pin(async move {
         cx.perform(1, Op::Call { call: Box::new(call), retry_seconds: 1000, resolves: |status, _| status == 200 })
             .await;

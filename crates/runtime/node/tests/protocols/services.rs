@@ -13,7 +13,15 @@ static TWO_SERVICES: Program =
     role(1, &[(30, 1, |cx, event| call("bank", cx, event)), (40, 1, |cx, event| call("mail", cx, event))]);
 
 fn call(service: &'static str, cx: Cx, event: &[u8]) -> Flow {
-    let call = Call { service, method: "POST", url: String::new(), bearer: None, content_type: "", body: event.into() };
+    let call = Call {
+        service,
+        method: "POST",
+        url: String::new(),
+        bearer: None,
+        headers: Default::default(),
+        content_type: "",
+        body: event.into(),
+    };
     Box::pin(async move {
         let op = Op::Call { call: Box::new(call), retry_seconds: 1000, resolves: |status, _| status == 200 };
         cx.perform(1, op).await;

@@ -15,7 +15,15 @@ static REPORTS: Program = role(1, &[(0, 1, pay_or_report)]);
 
 pub fn call(body: &[u8]) -> Op {
     let (url, body) = (String::new(), body.into());
-    let call = Box::new(Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body });
+    let call = Box::new(Call {
+        service: "bank",
+        method: "POST",
+        url,
+        bearer: None,
+        headers: Default::default(),
+        content_type: "",
+        body,
+    });
     Op::Call { call, retry_seconds: 100, resolves: |status, _| status == 200 }
 }
 

@@ -21,7 +21,15 @@ fn hold_and_pay<const SEALS: bool>(cx: Cx, event: &[u8]) -> Flow {
             return show(Outcome::Done);
         }
         let (step, service) = if key.starts_with(b"k") { (2, "slow") } else { (3, "quick") };
-        let call = Call { service, method: "POST", url: String::new(), bearer: None, content_type: "", body: key };
+        let call = Call {
+            service,
+            method: "POST",
+            url: String::new(),
+            bearer: None,
+            headers: Default::default(),
+            content_type: "",
+            body: key,
+        };
         cx.perform(step, Op::Call { call: Box::new(call), retry_seconds: 1000, resolves: |_, _| true }).await;
         show(Outcome::Done)
     })
@@ -34,8 +42,15 @@ fn pay_if_short(cx: Cx, event: &[u8]) -> Flow {
         let take = |key: &[u8]| Op::Take { table: 1, amounts: vec![(key.into(), 1)] };
         cx.perform(31, take(b"u")).await;
         if let Outcome::Short(_) = cx.perform(32, take(b"empty")).await {
-            let call =
-                Call { service: "slow", method: "POST", url: String::new(), bearer: None, content_type: "", body };
+            let call = Call {
+                service: "slow",
+                method: "POST",
+                url: String::new(),
+                bearer: None,
+                headers: Default::default(),
+                content_type: "",
+                body,
+            };
             cx.perform(33, Op::Call { call: Box::new(call), retry_seconds: 1000, resolves: |_, _| true }).await;
         }
         show(Outcome::Done)

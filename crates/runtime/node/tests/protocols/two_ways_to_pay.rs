@@ -19,7 +19,15 @@ pub static TWO_WAYS: Program =
 /// Calls a service with the way to pay, followed by the key.
 async fn pay(cx: &Cx, step: StepId, way: &str, key: &[u8], other_calls: OtherCalls) -> Outcome {
     let (url, body) = (String::new(), [way.as_bytes(), b" ", key].concat().into());
-    let call = Box::new(Call { service: "bank", method: "POST", url, bearer: None, content_type: "", body });
+    let call = Box::new(Call {
+        service: "bank",
+        method: "POST",
+        url,
+        bearer: None,
+        headers: Default::default(),
+        content_type: "",
+        body,
+    });
     cx.has_other_calls(other_calls);
     cx.perform(step, Op::Call { call, retry_seconds: 1000, resolves: |status, _| status < 500 }).await
 }

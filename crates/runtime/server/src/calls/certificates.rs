@@ -3,8 +3,8 @@
 //! A certificate that this machine's clock rejects is checked again at the time that the shard's clocks agree on. That
 //! time alone would not do, since a node's time follows its clock only forwards, and so outlasts a leap that was undone.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use becalm_node::Time;
@@ -15,21 +15,39 @@ use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, Signatur
 
 use crate::net;
 
-#[derive(Debug)]
+/// The public authorities, and those of this machine, or instead those in `SSL_CERT_FILE` and `SSL_CERT_DIR`. Also says
+/// what could not be read.
+pub fn trusted_roots() -> (RootCertStore, Vec<String>) {
+    let (mut roots, own) =
+        (RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() }, rustls_native_certs::load_native_certs());
+    roots.add_parsable_certificates(own.certs);
+    (roots, own.errors.iter().map(|error| format!("cannot read this machine's authorities: {error}")).collect())
+}
+
+#[derive(Debug, Default)]
 pub struct Verifier {
-    usual: Arc<WebPkiServerVerifier>,
+    /// The authorities are read for the first certificate, since most nodes never check one.
+    usual: OnceLock<Arc<WebPkiServerVerifier>>,
     /// The shard's time when the last call began.
     shard_time: AtomicU64,
 }
 
+fn trusting(roots: RootCertStore) -> Arc<WebPkiServerVerifier> {
+    WebPkiServerVerifier::builder_with_provider(roots.into(), net::cryptography()).build().expect("there are roots")
+}
+
 impl Verifier {
+    #[cfg(test)]
     pub fn new(roots: RootCertStore) -> Arc<Verifier> {
-        let usual = WebPkiServerVerifier::builder_with_provider(roots.into(), net::cryptography()).build();
-        Arc::new(Verifier { usual: usual.expect("there are roots"), shard_time: AtomicU64::new(0) })
+        Arc::new(Verifier { usual: trusting(roots).into(), ..Verifier::default() })
     }
 
-    pub fn for_public_services() -> Arc<Verifier> {
-        Verifier::new(RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() })
+    fn usual(&self) -> &WebPkiServerVerifier {
+        self.usual.get_or_init(|| {
+            let (roots, warnings) = trusted_roots();
+            warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+            trusting(roots)
+        })
     }
 
     pub fn set_shard_time(&self, time: Time) {
@@ -55,7 +73,7 @@ impl ServerCertVerifier for Verifier {
         ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let verify_at = |time| self.usual.verify_server_cert(certificate, intermediates, name, ocsp_response, time);
+        let verify_at = |time| self.usual().verify_server_cert(certificate, intermediates, name, ocsp_response, time);
         let shard_time = Duration::from_micros(self.shard_time.load(Ordering::Relaxed));
         verify_at(now).or_else(|_| verify_at(UnixTime::since_unix_epoch(shard_time)))
     }
@@ -66,7 +84,7 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.usual.verify_tls12_signature(message, certificate, signature)
+        self.usual().verify_tls12_signature(message, certificate, signature)
     }
 
     fn verify_tls13_signature(
@@ -75,11 +93,11 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.usual.verify_tls13_signature(message, certificate, signature)
+        self.usual().verify_tls13_signature(message, certificate, signature)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.usual.supported_verify_schemes()
+        self.usual().supported_verify_schemes()
     }
 }
 
@@ -117,7 +135,7 @@ mod tests {
         if service.read_exact(&mut [0; 4]).is_ok() {
             write!(service, "HTTP/1.1 200 \r\nContent-Length: 0\r\n\r\n").unwrap();
         }
-        matches!(reports.recv().unwrap(), Report::Called(1, Some(_)))
+        matches!(reports.recv().unwrap(), Report::Called(1, Ok(_)))
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use becalm_node::CallId;
+use becalm_node::{CallId, CallResponse};
 use http::Uri;
 use mio::{Events, Poll};
 use rustls::ClientConfig;
@@ -21,7 +21,7 @@ use super::budget::Budget;
 use super::inbox::Inbox;
 use super::request::{Origin, Request};
 use super::response::Reader;
-use super::{Failure, Settings, TIME_LIMIT};
+use super::{ABANDONED, Failure, Settings, TIME_LIMIT};
 use crate::mailbox::Report;
 use pool::{Connection, Pool, Usage};
 
@@ -57,7 +57,6 @@ pub struct Client {
     now: Instant,
     next_sweep: Option<Instant>,
     has_backlog: bool,
-    last_warning: Option<Instant>,
 }
 
 struct Attempt {
@@ -99,7 +98,6 @@ impl Client {
             now: Instant::now(),
             next_sweep: None,
             has_backlog: false,
-            last_warning: None,
         }
     }
 
@@ -135,7 +133,7 @@ impl Client {
             }
         }
         let news = self.inbox.take_news();
-        news.abandoned.into_iter().for_each(|id| self.give_up(id));
+        news.abandoned.into_iter().for_each(|id| self.fail(id, ABANDONED.into()));
         news.lookups.into_iter().for_each(|lookup| self.handle_lookup(lookup));
         // One begins in each turn. If all began at once, they would exceed the budget for those that have come in part.
         if self.line_can_move() {
@@ -163,10 +161,7 @@ impl Client {
                 assert!(self.attempts.insert(id, attempt).is_none(), "two calls have one id");
                 self.find_connection(id).unwrap_or_else(|failure| self.fail(id, failure));
             }
-            Err(failure) => {
-                self.warn(&failure);
-                self.settings.mailbox.post(Report::Called(id, None));
-            }
+            Err(failure) => self.report(id, Err(failure)),
         }
         true
     }
@@ -240,21 +235,17 @@ impl Client {
 
     fn finish(&mut self, id: CallId) {
         let reader = self.remove(id).expect("it is in flight");
-        if reader.is_long() {
-            self.inbox.spend(reader.body_length());
+        let (is_long, received) = (reader.is_long(), reader.body_length());
+        let response = reader.finish();
+        if is_long {
+            self.inbox.spend(response.as_ref().map_or(received, |it| it.body.len()));
         }
-        let response = reader.finish().inspect_err(|failure| self.warn(failure)).ok();
-        self.settings.mailbox.post(Report::Called(id, response));
+        self.report(id, response);
     }
 
     fn fail(&mut self, id: CallId, failure: Failure) {
-        self.warn(&failure);
-        self.give_up(id);
-    }
-
-    fn give_up(&mut self, id: CallId) {
         if self.remove(id).is_some() {
-            self.settings.mailbox.post(Report::Called(id, None));
+            self.report(id, Err(failure));
         }
     }
 
@@ -287,11 +278,8 @@ impl Client {
         self.next_sweep = first.map(|first| first.max(now + SWEEP_INTERVAL));
     }
 
-    /// Logs a failed call, at most once every few seconds. The URL is left out, because it may hold a secret.
-    fn warn(&mut self, cause: &Failure) {
-        if self.last_warning.is_none_or(|last| last.elapsed() > Duration::from_secs(5)) {
-            self.last_warning = Some(Instant::now());
-            tracing::warn!(%cause, "an external call got no answer");
-        }
+    /// Operators are shown the failure. None has the URL, which may hold a secret.
+    fn report(&self, id: CallId, response: Result<CallResponse, Failure>) {
+        self.settings.mailbox.post(Report::Called(id, response.map_err(|failure| failure.to_string())));
     }
 }

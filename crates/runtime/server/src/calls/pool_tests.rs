@@ -69,10 +69,7 @@ fn a_handshake_that_hangs_ends_with_the_call_that_began_it() {
     read_request(&mut working);
     working.write_all(ANSWER).unwrap();
     assert!(
-        reports
-            .iter()
-            .take(2)
-            .all(|report| matches!(report, Report::Called(_, Some(CallResponse { status: 200, .. }))))
+        reports.iter().take(2).all(|report| matches!(report, Report::Called(_, Ok(CallResponse { status: 200, .. }))))
     );
     assert!(is_soon(|| is_closed(&hanging)), "the socket is kept");
 }
@@ -90,12 +87,12 @@ fn a_connection_keeps_no_memory_for_a_long_response_that_it_has_had() {
         }
         stream
     });
-    let (mut calls, reports) = calls(100, Verifier::for_public_services());
+    let (mut calls, reports) = calls(100, Default::default());
     let (unused, mut client) = (calls.open_client().unwrap(), calls.open_client().unwrap());
     for id in 0..3 {
         calls.start(id, "key".into(), call_to(url.clone()), &[]).unwrap();
         let report = std::iter::repeat_with(|| client.turn()).find_map(|()| reports.try_recv().ok());
-        assert!(matches!(report, Some(Report::Called(_, Some(_)))));
+        assert!(matches!(report, Some(Report::Called(_, Ok(_)))));
     }
     let _open = service.join().unwrap();
     drop(calls.inbox.take());
@@ -106,7 +103,7 @@ fn a_connection_keeps_no_memory_for_a_long_response_that_it_has_had() {
 #[test]
 fn idle_connections_to_one_service_give_their_files_to_calls_to_another() {
     let [first, second] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let (mut calls, reports) = calls(8, Verifier::for_public_services());
+    let (mut calls, reports) = calls(8, Default::default());
     let mut begin = |id, service: &TcpListener| {
         calls.start(id, "key".into(), call_to(format!("http://{}/", service.local_addr().unwrap())), &[]).unwrap();
         let (mut stream, _) = service.accept().unwrap();
@@ -119,7 +116,7 @@ fn idle_connections_to_one_service_give_their_files_to_calls_to_another() {
             reports
                 .iter()
                 .take(streams.len())
-                .all(|report| matches!(report, Report::Called(_, Some(CallResponse { status: 200, .. }))))
+                .all(|report| matches!(report, Report::Called(_, Ok(CallResponse { status: 200, .. }))))
         );
     };
     let mut idle = Vec::from_iter((0..8).map(|id| begin(id, &first)));
@@ -148,13 +145,13 @@ fn prompt_service() -> String {
 /// Calls come in waves, to one service after another, so connections are cut just as calls take them.
 #[test]
 fn calls_at_the_limit_are_all_answered_while_connections_are_cut() {
-    let (mut calls, reports) = calls(8, Verifier::for_public_services());
+    let (mut calls, reports) = calls(8, Default::default());
     let services = [(); 3].map(|()| prompt_service());
     let mut start =
         |id: CallId| calls.start(id, "key".into(), call_to(services[id as usize / 5 % 3].clone()), &[]).unwrap();
     (0..8).for_each(&mut start);
     for id in 8..3000 {
-        assert!(matches!(reports.recv(), Ok(Report::Called(_, Some(_)))), "a call to a healthy service got no answer");
+        assert!(matches!(reports.recv(), Ok(Report::Called(_, Ok(_)))), "a call to a healthy service got no answer");
         start(id);
     }
 }
@@ -162,7 +159,7 @@ fn calls_at_the_limit_are_all_answered_while_connections_are_cut() {
 #[test]
 fn a_name_whose_lookups_hang_keeps_no_other_waiting() {
     static LOOKUPS: std::sync::Mutex<usize> = std::sync::Mutex::new(0);
-    let ((mut calls, reports), outage) = (calls(2000, Verifier::for_public_services()), LOOKUPS.lock().unwrap());
+    let ((mut calls, reports), outage) = (calls(2000, Default::default()), LOOKUPS.lock().unwrap());
     calls.settings.resolver = |name, port| match name {
         "hanging" => {
             *LOOKUPS.lock().unwrap() += 1;
@@ -173,11 +170,11 @@ fn a_name_whose_lookups_hang_keeps_no_other_waiting() {
     (0..1000).for_each(|id| calls.start_at(Time(0), id, "key".into(), call_to("http://hanging/".into()), &[]).unwrap());
     let healthy = call_to(prompt_service().replace("127.0.0.1", "healthy"));
     calls.start_at(Time(0), 1000, "key".into(), healthy, &[]).unwrap();
-    assert!(matches!(reports.recv(), Ok(Report::Called(1000, Some(_)))), "it was kept waiting");
+    assert!(matches!(reports.recv(), Ok(Report::Called(1000, Ok(_)))), "it was kept waiting");
     drop(outage);
-    assert!(reports.iter().take(1000).all(|report| matches!(report, Report::Called(_, None))));
+    assert!(reports.iter().take(1000).all(|report| matches!(report, Report::Called(_, Err(_)))));
     calls.start(1001, "key".into(), call_to("http://hanging/".into()), &[]).unwrap();
-    assert_eq!(reports.recv(), Ok(Report::Called(1001, None)));
+    assert!(matches!(reports.recv(), Ok(Report::Called(1001, Err(_)))));
     assert_eq!(*LOOKUPS.lock().unwrap(), 2, "calls share a lookup that is under way, and none that has ended");
 }
 
@@ -192,13 +189,13 @@ fn a_call_goes_on_to_a_hosts_next_address_if_one_refuses_or_is_silent() {
     silent.listen(0).unwrap();
     let _filling_its_queue = TcpStream::connect(addresses[1]).unwrap();
     working.listen(1).unwrap();
-    let (mut calls, reports) = calls(1, Verifier::for_public_services());
+    let (mut calls, reports) = calls(1, Default::default());
     calls.settings.resolver = |_, _| Ok(ADDRESSES.get().unwrap().clone());
     calls.start(1, "key".into(), call_to("http://service/".into()), &[]).unwrap();
     let mut stream = working.accept().unwrap().0;
     read_request(&mut stream);
     stream.write_all(ANSWER).unwrap();
-    assert!(matches!(reports.recv(), Ok(Report::Called(1, Some(_)))));
+    assert!(matches!(reports.recv(), Ok(Report::Called(1, Ok(_)))));
 }
 
 /// A balancer may take connections for a server that is gone.
@@ -220,25 +217,24 @@ fn an_address_that_never_finishes_a_handshake_is_not_tried_first_again() {
     drop(accept(&closing));
     let _hung = accept(&hanging);
     calls.abandon(1);
-    assert_eq!(reports.recv(), Ok(Report::Called(1, None)));
+    assert!(matches!(reports.recv(), Ok(Report::Called(1, Err(_)))));
     calls.start(2, "key".into(), call_to("https://service/".into()), &[]).unwrap();
     let mut stream = StreamOwned::new(ServerConnection::new(config).unwrap(), accept(&working));
     read_request(&mut stream);
     stream.write_all(ANSWER).unwrap();
-    assert!(matches!(reports.recv(), Ok(Report::Called(2, Some(_)))));
+    assert!(matches!(reports.recv(), Ok(Report::Called(2, Ok(_)))));
 }
 
 #[test]
 fn a_call_avoids_a_connection_that_was_closed_while_idle_but_is_never_sent_twice() {
-    let (listener, (mut calls, reports)) =
-        (TcpListener::bind("127.0.0.1:0").unwrap(), calls(8, Verifier::for_public_services()));
+    let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls(8, Default::default()));
     let url = format!("http://{}/", listener.local_addr().unwrap());
     let mut answer_on_a_new_connection = |id| {
         calls.start(id, "key".into(), call_to(url.clone()), &[]).unwrap();
         let (mut stream, _) = listener.accept().unwrap();
         read_request(&mut stream);
         stream.write_all(ANSWER).unwrap();
-        assert!(matches!(reports.recv(), Ok(Report::Called(_, Some(_)))));
+        assert!(matches!(reports.recv(), Ok(Report::Called(_, Ok(_)))));
         stream
     };
     answer_on_a_new_connection(1).shutdown(std::net::Shutdown::Both).unwrap();
@@ -246,7 +242,7 @@ fn a_call_avoids_a_connection_that_was_closed_while_idle_but_is_never_sent_twice
     calls.start(3, "key".into(), call_to(url), &[]).unwrap();
     read_request(&mut kept);
     drop(kept);
-    assert_eq!(reports.recv(), Ok(Report::Called(3, None)));
+    assert!(matches!(reports.recv(), Ok(Report::Called(3, Err(_)))));
     listener.set_nonblocking(true).unwrap();
     assert!(listener.accept().is_err());
 }

@@ -55,13 +55,18 @@ impl Request {
         if let Some(port) = uri.port_u16().filter(|&port| port != usual_port(uri)) {
             put(&[":", number.format(port)]);
         }
-        put(&["\r\nuser-agent: becalm\r\ncontent-type: ", call.content_type]);
-        // Even an empty body has its length, or some services answer 411.
-        put(&["\r\ncontent-length: ", number.format(call.body.len()), "\r\nidempotency-key: ", &self.idempotency_key]);
-        if let Some(token) = &call.bearer {
-            put(&["\r\nauthorization: Bearer ", token]);
+        put(&["\r\naccept-encoding: identity\r\nidempotency-key: ", &self.idempotency_key, "\r\n"]);
+        for (name, usual) in [("user-agent", "becalm"), ("content-type", call.content_type)] {
+            if !usual.is_empty() && !call.has_header(name) {
+                put(&[name, ": ", usual, "\r\n"]);
+            }
         }
-        put(&["\r\n\r\n"]);
+        // A method that usually has a body gives even a length of 0, or some services answer 411.
+        if !call.content_type.is_empty() || !matches!(call.method, "GET" | "DELETE") {
+            put(&["content-length: ", number.format(call.body.len()), "\r\n"]);
+        }
+        call.write_headers(bytes);
+        bytes.extend_from_slice(b"\r\n");
         bytes.extend_from_slice(&call.body);
     }
 }

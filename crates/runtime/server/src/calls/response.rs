@@ -5,6 +5,7 @@ use std::mem::{MaybeUninit, take};
 use becalm_node::{BYTES_PER_PLACE, CallResponse, UNKNOWN_BODY};
 use httparse::{Header, ParserConfig, Status};
 
+use super::content::{Coding, retry_after};
 use super::{Failure, Headers};
 
 pub const MAX_RESPONSE: usize = 256 << 10;
@@ -35,6 +36,7 @@ pub struct Reader {
     unparsed: Vec<u8>,
     bytes_read: usize,
     response: CallResponse,
+    coding: Coding,
     may_be_cut: bool,
     keeps_connection: bool,
 }
@@ -48,6 +50,7 @@ impl Reader {
             unparsed: Vec::new(),
             bytes_read: 0,
             response,
+            coding: Coding::default(),
             may_be_cut: false,
             keeps_connection: false,
         }
@@ -57,10 +60,10 @@ impl Reader {
         self.expected == Expected::Nothing
     }
 
-    /// Whether the body is known to need more than the room that every call has.
+    /// Whether the body may, once it is decoded, need more than the room that every call has.
     pub fn is_long(&self) -> bool {
         let to_come = if let Expected::Body(length) = self.expected { length } else { 0 };
-        self.body_length() + to_come >= BYTES_PER_PLACE
+        self.body_length() + to_come >= BYTES_PER_PLACE || self.coding.is_compressed()
     }
 
     pub fn body_length(&self) -> usize {
@@ -100,8 +103,9 @@ impl Reader {
         if self.is_whole() { Ok(()) } else { Err("the connection closed before the response was whole".into()) }
     }
 
-    pub fn finish(self) -> Result<CallResponse, Failure> {
+    pub fn finish(mut self) -> Result<CallResponse, Failure> {
         assert!(self.is_whole());
+        self.response.body = self.coding.decode(self.response.status, self.response.body)?;
         // JSON that was cut short is no longer JSON, unless it is a bare number, or nothing at all is left of it.
         match self.response.body.last() {
             None if self.may_be_cut => Ok(CallResponse { body: UNKNOWN_BODY.into(), ..self.response }),
@@ -155,7 +159,9 @@ impl Reader {
     fn read_head(&mut self, bytes: &[u8]) -> Result<Option<usize>, Failure> {
         let (mut headers, mut head) =
             ([const { MaybeUninit::uninit() }; MAX_HEADERS], httparse::Response::new(&mut []));
-        let parsed = ParserConfig::default().parse_response_with_uninit_headers(&mut head, bytes, &mut headers)?;
+        let mut config = ParserConfig::default();
+        config.allow_obsolete_multiline_headers_in_responses(true).allow_spaces_after_header_name_in_responses(true);
+        let parsed = config.parse_response_with_uninit_headers(&mut head, bytes, &mut headers)?;
         let (Status::Complete(length), Some(status)) = (parsed, head.code) else { return Ok(None) };
         let (headers, is_http_1_1) = (&*head.headers, head.version == Some(1));
         let says = |option: &[u8]| items(headers, "connection").any(|item| item.eq_ignore_ascii_case(option));
@@ -166,6 +172,8 @@ impl Reader {
                 && values(headers, "transfer-encoding").count() == 0;
         }
         self.response.status = status;
+        let pairs = || headers.iter().map(|header| (header.name, header.value));
+        (self.coding, self.response.retry_after) = (Coding::of(pairs()), retry_after(pairs()));
         self.response.headers = self.wanted.iter().copied().filter(|line| has_header(headers, line)).collect();
         self.expected = match (status, items(headers, "transfer-encoding").last()) {
             (..100, _) => return Err("the response's status is below 100".into()),

@@ -4,7 +4,11 @@ use std::error::Error;
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
+use becalm_data::gist;
 use becalm_interpret::{Context, ExternalCall, Objection, Outcome, Response};
+use becalm_ir::Method;
+use becalm_node::{FailedAttempt, pause_asked_for};
+use becalm_server::content::{Coding, retry_after};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::Request;
 use hyper::body::{Body, Bytes};
@@ -27,13 +31,30 @@ pub struct External {
     run: u64,
 }
 
+struct Received {
+    response: Response,
+    /// Whether only the closing of the connection ended its body.
+    is_unframed: bool,
+    retry_after: u32,
+}
+
 impl External {
     pub fn new() -> External {
+        let (roots, warnings) = becalm_server::trusted_roots();
+        warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds without cmake")]
-        let tls = HttpsConnectorBuilder::new().with_provider_and_webpki_roots(rustls::crypto::ring::default_provider());
-        let connector = tls.expect("ring supports the default versions of TLS").https_or_http().enable_http1().build();
+        let tls = rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("ring supports the default versions of TLS")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let connector = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().build();
         External {
-            client: Client::builder(TokioExecutor::new()).http1_max_headers(MAX_HEADERS).build(connector),
+            client: Client::builder(TokioExecutor::new())
+                .http1_max_headers(MAX_HEADERS)
+                .http1_allow_obsolete_multiline_headers_in_responses(true)
+                .http1_allow_spaces_after_header_name_in_responses(true)
+                .build(connector),
             run: RandomState::new().hash_one(()),
         }
     }
@@ -42,40 +63,57 @@ impl External {
     /// the call again could take effect twice, so it then stays unresolved.
     pub async fn resolve(&self, context: Context<'_>, call: &ExternalCall, name: &str) -> Outcome {
         let service = &context.program.services[call.service];
+        let secret = service.bearer.map(|id| context.settings[id].text());
         let key = format!("{:016x}-{name}", self.run);
         let (started, mut pause, mut is_in_doubt) = (Instant::now(), FIRST_PAUSE, false);
         while started.elapsed().as_secs() < service.retry_seconds {
-            let trouble = match timeout(ATTEMPT_TIMEOUT, self.send(call, &key)).await {
-                Ok(Ok((it, true))) if may_be_cut(&it.body, service.is_decided_by(it.status, context.program)) => {
+            let received = timeout(ATTEMPT_TIMEOUT, self.send(call, &key)).await;
+            let asked = if let Ok(Ok(received)) = &received { received.retry_after } else { 0 };
+            let trouble = match received {
+                Ok(Ok(Received { response: it, is_unframed: true, .. }))
+                    if may_be_cut(&it.body, service.is_decided_by(it.status, context.program)) =>
+                {
                     "a response with no length may have been cut short".to_owned()
                 }
-                Ok(Ok((response, _))) => match call.judge(context, &response, is_in_doubt) {
+                Ok(Ok(Received { response, .. })) => match call.judge(context, &response, is_in_doubt) {
                     Ok(outcome) => return outcome,
-                    Err(objection) => format!("a response with status {} {}", response.status, explain(objection)),
+                    Err(objection) => {
+                        let gist = gist(&response.body, secret.as_slice());
+                        format!("a response with status {} {} ({gist})", response.status, explain(objection))
+                    }
                 },
-                Ok(Err(error)) => error.to_string(),
+                Ok(Err(error)) => {
+                    let first: &dyn Error = &*error;
+                    let causes = std::iter::successors(Some(first), |&it| it.source()).map(ToString::to_string);
+                    FailedAttempt::without_response(&Vec::from_iter(causes).join(": ")).detail
+                }
                 Err(_) => "no response in time".to_owned(),
             };
             eprintln!("call {key} to `{}` is not resolved: {trouble}", service.name);
             is_in_doubt = true;
-            sleep(pause).await;
+            let left = Duration::from_secs(service.retry_seconds).saturating_sub(started.elapsed());
+            sleep(pause.max(Duration::from_micros(pause_asked_for(asked, left.as_micros() as u64)))).await;
             pause = LONGEST_PAUSE.min(pause * 2);
         }
         eprintln!("call {key} to `{}` will not be sent again", service.name);
         std::future::pending().await
     }
 
-    /// Returns the response, and whether only the closing of the connection ended its body.
-    async fn send(&self, call: &ExternalCall, key: &str) -> Result<(Response, bool), Box<dyn Error + Send + Sync>> {
+    async fn send(&self, call: &ExternalCall, key: &str) -> Result<Received, Box<dyn Error + Send + Sync>> {
         let mut request = Request::builder()
             .method(call.method.name())
             .uri(&call.url)
-            .header("content-type", call.content_type)
-            .header("content-length", call.body.len())
+            .header("accept-encoding", "identity")
             .header("idempotency-key", key);
-        if let Some(authorization) = &call.authorization {
-            request = request.header("authorization", authorization);
+        for (name, usual) in [("user-agent", "becalm"), ("content-type", call.content_type)] {
+            if !usual.is_empty() && call.headers.iter().all(|(given, _)| given != name) {
+                request = request.header(name, usual);
+            }
         }
+        if !call.content_type.is_empty() || !matches!(call.method, Method::Get | Method::Delete) {
+            request = request.header("content-length", call.body.len());
+        }
+        let request = call.headers.iter().fold(request, |request, (name, value)| request.header(name, value));
         let request = request.body(Full::from(call.body.clone()))?;
         if has_a_bad_port(request.uri()) {
             return Err("the address has a port that is not a number from 0 to 65535".into());
@@ -85,11 +123,14 @@ impl External {
         let codings = response.headers().get_all("transfer-encoding").iter().next_back();
         let is_chunked = codings.is_some_and(|it| it.as_bytes().to_ascii_lowercase().ends_with(b"chunked"));
         let is_unframed = !is_chunked && response.body().size_hint().exact().is_none();
+        let pairs = Vec::from_iter(response.headers().iter().map(|(name, value)| (name.as_str(), value.as_bytes())));
+        let (coding, retry_after) = (Coding::of(pairs.iter().copied()), retry_after(pairs.iter().copied()));
         let headers = response.headers().iter();
         let headers = headers.filter_map(|(name, value)| Some((name.to_string(), value.to_str().ok()?.to_owned())));
         let headers = headers.collect();
         let body = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await?.to_bytes().into();
-        Ok((Response { status, headers, body }, is_unframed))
+        let response = Response { status, headers, body: coding.decode(status, body)? };
+        Ok(Received { response, is_unframed, retry_after })
     }
 }
 

@@ -30,10 +30,10 @@ pub fn up_command(program: &Path, dir: &Path, settings: &[String]) -> Command {
     command
 }
 
-/// Each is `NAME=VALUE`. They go through the environment, since some are secrets.
+/// Each is `NAME=VALUE`. They go through the environment, since some are secrets. A name in capitals is no setting.
 pub fn give_settings<'a>(command: &'a mut Command, settings: &[String]) -> &'a mut Command {
     for (name, value) in settings.iter().map(|setting| setting.split_once('=').unwrap()) {
-        command.env(name, value).arg(format!("--set-env={name}={name}"));
+        command.env(name, value).args(name.contains(char::is_lowercase).then(|| format!("--set-env={name}={name}")));
     }
     command
 }

@@ -31,6 +31,7 @@ mod on_the_path;
 mod operations;
 mod poll;
 mod reach;
+mod real_services;
 #[cfg(target_os = "linux")]
 mod rotation;
 mod runbook;

@@ -13,6 +13,7 @@ pub fn assert_well_typed(program: &Program) {
     }
     for service in &program.services {
         scope(&service.params).is(&service.url, &TEXT);
+        service.headers.iter().for_each(|(_, value)| scope(&service.params).is(value, &TEXT));
         assert!(matches!(scope(&service.params).expr(&service.body), Type::Record(_)));
         for answer in &service.answers {
             answer.condition.iter().for_each(|condition| scope(&[answer.body]).is(condition, &Type::Bool));

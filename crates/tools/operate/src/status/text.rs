@@ -199,8 +199,10 @@ fn describe_call(Stuck { node, call }: &Stuck) -> String {
         keys => format!("; a forced recovery may have forgotten its request's calls {}", keys.join(", ")),
     };
     let lacked = call.lacks.iter().map(|key| format!("; {}", describe_lacked_key(key))).collect::<String>();
-    let last =
-        call.last_attempt.map_or(String::new(), |it| format!("; its last attempt at `{}` got {it}", call.service));
+    let last = call
+        .last_attempt
+        .as_ref()
+        .map_or(String::new(), |it| format!("; its last attempt at `{}` got {it}", call.service));
     format!("{} at {node} for {} s, {fate}{lacked}{last}{others}", call.idempotency_key, call.seconds)
 }
 

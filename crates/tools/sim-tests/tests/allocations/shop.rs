@@ -126,7 +126,7 @@ impl Shop {
                     }
                     Effect::Call { id, .. } => {
                         let paid = CallResponse::without_headers(200, *br#"{"id":"pi_1","status":"succeeded"}"#);
-                        node.handle(now, Input::Called { id, response: Some(paid) })
+                        node.handle(now, Input::Called { id, response: Ok(paid) })
                     }
                     _ => {}
                 }

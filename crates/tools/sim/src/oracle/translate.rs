@@ -169,9 +169,11 @@ fn is_same_call(expected: &ExternalCall, call: &Call) -> bool {
         }
         _ => form_urlencoded::parse(&call.body).eq(form_urlencoded::parse(expected.body.as_bytes())),
     };
+    let (mut headers, lines) = (Vec::new(), expected.headers.iter().map(|(name, it)| format!("{name}: {it}\r\n")));
+    call.write_headers(&mut headers);
     same_body
         && (call.method, &call.url, call.content_type) == (expected.method.name(), &expected.url, expected.content_type)
-        && call.bearer.as_ref().map(|token| format!("Bearer {token}")) == expected.authorization
+        && headers == String::from_iter(lines).as_bytes()
 }
 
 /// Where the language words a problem and not the program, the `detail` is free.

@@ -333,7 +333,9 @@ impl World<'_> {
             }
             Local::Disconnected(peer) => self.handle(id, Input::Disconnected { peer }),
             Local::DiskFailed => self.handle(id, Input::DiskFailed),
-            Local::Called(call, response) => self.handle(id, Input::Called { id: call, response }),
+            Local::Called(call, response) => {
+                self.handle(id, Input::Called { id: call, response: response.ok_or_else(String::new) })
+            }
         }
     }
 

@@ -158,7 +158,7 @@ impl Step {
             Input::Checkpointed => Step::Checkpointed,
             Input::DiskFailed => Step::DiskFailed,
             Input::Found { after_term, is_new } => Step::Found(*after_term, *is_new),
-            Input::Called { id, response } => Step::Called(*id, response.clone()),
+            Input::Called { id, response } => Step::Called(*id, response.clone().ok()),
             Input::Resolve { workflow, idempotency_key, status, body } => {
                 Step::Resolve(*workflow, idempotency_key.clone(), *status, body.clone())
             }
@@ -199,7 +199,9 @@ impl Step {
             Step::Checkpointed => node.handle(now, Input::Checkpointed),
             Step::DiskFailed => node.handle(now, Input::DiskFailed),
             Step::Found(after_term, is_new) => node.handle(now, Input::Found { after_term, is_new }),
-            Step::Called(id, response) => node.handle(now, Input::Called { id, response }),
+            Step::Called(id, response) => {
+                node.handle(now, Input::Called { id, response: response.ok_or_else(String::new) })
+            }
             Step::Resolve(workflow, idempotency_key, status, body) => {
                 node.handle_in(now, partition, Input::Resolve { workflow, idempotency_key, status, body })
             }

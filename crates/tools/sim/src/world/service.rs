@@ -88,7 +88,8 @@ impl World<'_> {
             self.service.served.remove(&key);
         }
         let headers = if self.service.served.contains_key(&key) { headers.to_vec() } else { Vec::new() };
-        let response = self.serve(key, call).map(|(status, body)| CallResponse { status, headers, body });
+        let response =
+            self.serve(key, call).map(|(status, body)| CallResponse { status, headers, body, retry_after: 0 });
         if let Some((process, id)) = caller {
             let profile = &self.fault_phase.profile;
             let most = if self.in_fault_phase { profile.service_latency } else { 10 * MILLISECOND };
@@ -176,7 +177,7 @@ impl World<'_> {
     fn objection(&self, service: ir::ServiceId, (status, body): &Response, is_in_doubt: bool) -> Option<Objection> {
         let context = self.scenario.variant.context(Release::FIRST);
         let (method, (args, url, sent)) = (context.program.services[service].method, Default::default());
-        let call = ExternalCall { service, args, method, url, authorization: None, content_type: "", body: sent };
+        let call = ExternalCall { service, args, method, url, headers: Vec::new(), content_type: "", body: sent };
         let response = reference::Response { status: *status, headers: Vec::new(), body: body.clone() };
         call.judge(context, &response, is_in_doubt).err()
     }

@@ -10,7 +10,7 @@ use crate::calls::services::{BYTES_PER_PLACE, Ticket};
 use crate::env::Env;
 use crate::leader::Context;
 use crate::sim_hooks::covered;
-use crate::{CallResponse, Effect, Micros, SECOND, StepId, Time, WorkflowId, WorkflowNumber, metered};
+use crate::{CallResponse, Effect, FailedAttempt, Micros, SECOND, StepId, Time, WorkflowId, WorkflowNumber, metered};
 
 /// One is delivered this often in any case, since memory may be full of workflows that cannot be suspended.
 const AT_LEAST_EVERY: Micros = SECOND;
@@ -42,17 +42,23 @@ pub fn is_long(body: &[u8]) -> bool {
 }
 
 /// What is to be kept of the response to an attempt, if that resolves its call. Otherwise notes why it does not.
-pub fn accept(cx: &mut Context, ticket: Ticket, response: Option<CallResponse>) -> Option<(u16, Vec<u8>)> {
-    let (accepted, work) = metered(|| ticket.accept(response));
-    cx.run_queue.charge(cx.env, work);
-    let (now, failures) = (cx.env.now, &mut cx.env.services.failures);
-    match accepted {
-        Ok(_) => failures.forget(ticket.id),
-        Err(failure) => {
-            cx.env.effects.extend(failures.note(now, ticket.id, ticket.service, failure).map(Effect::Notice))
+pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, String>) -> Option<(u16, Vec<u8>)> {
+    let failure = match response {
+        Err(cause) => FailedAttempt::without_response(&cause),
+        Ok(mut response) => {
+            let (accepted, work) = metered(|| ticket.accept(&mut response));
+            cx.run_queue.charge(cx.env, work);
+            let Err(reason) = accepted else {
+                cx.env.services.failures.forget(ticket.id);
+                return accepted.ok();
+            };
+            let detail = (ticket.provisos.gist)(&response.body, &cx.env.credentials.keys_of(ticket.service));
+            FailedAttempt { reason, detail, retry_after: response.retry_after }
         }
-    }
-    accepted.ok()
+    };
+    let line = cx.env.services.failures.note(cx.env.now, ticket.id, ticket.service, failure);
+    cx.env.effects.extend(line.map(Effect::Notice));
+    None
 }
 
 impl Response {

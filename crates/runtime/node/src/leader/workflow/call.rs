@@ -206,6 +206,8 @@ impl Workflow {
         } else if !needs_no_round && calling.is_expired(env, env.now) {
             covered("call expired");
             self.back_off(env, shared);
+        } else if let Some(until) = calling.paused_until(env) {
+            calling.attempt = Attempt::BackingOff { until };
         } else if must_probe_before_call {
             self.probe_before_call(cx, shared);
         } else if !env.services.request(env.now, ticket) {
@@ -339,6 +341,12 @@ impl Calling {
         let headers = env.services.mark_sent(env.now, id, std::mem::replace(&mut self.is_in_doubt, true));
         env.counts.calls += 1;
         env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone(), headers });
+    }
+
+    /// The end of the pause that the service has asked for with `Retry-After`, if that is still to come.
+    fn paused_until(&self, env: &Env) -> Option<Time> {
+        let left = || self.retry_for.saturating_sub(env.clocks.latest(env.now).agreed_age(&self.since));
+        env.services.failures.paused_until(env.now, self.id, left)
     }
 
     /// When half of the time for retries may be over. That is now, if the clocks cannot tell.

@@ -40,7 +40,7 @@ impl Scene {
 
     fn report(&self) -> (CallId, Option<CallResponse>) {
         let Ok(Report::Called(id, response)) = self.reports.recv() else { panic!("no call was reported") };
-        (id, response)
+        (id, response.ok())
     }
 }
 
@@ -55,7 +55,7 @@ fn the_loop_wakes_by_itself_at_the_time_limit_of_a_call_that_is_never_answered()
     let (mut service, _) = scene.listener.accept().unwrap();
     spawn(|| client.run());
     read_request(&mut service);
-    assert_eq!(scene.reports.recv_timeout(TIME_LIMIT / 2), Ok(Report::Called(1, None)));
+    assert!(matches!(scene.reports.recv_timeout(TIME_LIMIT / 2), Ok(Report::Called(1, Err(_)))));
 }
 
 /// As when the process has been paused.
