@@ -4,6 +4,10 @@
 //! machine match that (`tending`). One of them at a time turns the map's goal into the next edit (`planner`). Every step
 //! follows from the map and the local disk, so any process may be killed at any moment. `journal/moving.md` has the rules.
 
+// Unlike the standard ones, these macros do not panic when a pipe is closed.
+#[macro_use(println)]
+extern crate anstream;
+
 mod agents;
 mod agreement;
 mod channel;

@@ -1,5 +1,9 @@
 //! The `becalm` command. Each subcommand is a module with its `Args` and a `run`.
 
+// Unlike the standard ones, these macros do not panic when a pipe is closed.
+#[macro_use(eprintln, println)]
+extern crate anstream;
+
 mod acknowledge_rollback;
 mod agent;
 mod build;

@@ -10,9 +10,12 @@ const PROGRAM: &str = include_str!("new.calm");
 pub struct Args {
     /// The folder to make, whose last part names the program
     name: PathBuf,
+    /// Copy one of the examples into it, in place of the small program
+    #[arg(long, value_name = "NAME", value_parser = becalm_launch::example_names())]
+    example: Option<String>,
 }
 
-pub fn run(Args { name: folder }: Args) -> anyhow::Result<()> {
+pub fn run(Args { name: folder, example }: Args) -> anyhow::Result<()> {
     let name = folder.file_name().and_then(|name| name.to_str()).unwrap_or_default();
     let allowed = |letter: char| letter.is_ascii_lowercase() || letter.is_ascii_digit() || "-_".contains(letter);
     ensure!(
@@ -21,8 +24,12 @@ pub fn run(Args { name: folder }: Args) -> anyhow::Result<()> {
     );
     let shown = folder.display();
     fs::create_dir(&folder).with_context(|| format!("cannot make the folder {shown}"))?;
-    fs::write(folder.join(format!("{name}.calm")), PROGRAM)?;
-    fs::write(folder.join(".gitignore"), ".becalm/\n")?;
+    match &example {
+        Some(example) => becalm_launch::write_example(example, &folder)?,
+        None => fs::write(folder.join(format!("{name}.calm")), PROGRAM)?,
+    }
+    let name = example.as_deref().unwrap_or(name);
+    fs::write(folder.join(".gitignore"), ".becalm/\ntarget/\n")?;
     println!(
         "Made {shown}/{name}.calm. Next:
 

@@ -2,10 +2,10 @@
 
 use crate::load::load;
 use crate::{build, https, settings, shape};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use becalm_cluster::Size;
-use becalm_launch::Provenance;
-use std::net::{SocketAddr, ToSocketAddrs};
+use becalm_launch::{Endpoints, Provenance};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -15,6 +15,12 @@ pub struct Args {
     /// Where the first gateway or front listens [default: as before, or the first free port from 127.0.0.1:8080]
     #[arg(long, value_name = "ADDR", value_parser = address)]
     listen: Option<SocketAddr>,
+    /// The loopback address on which all else listens [default: as before, or one for each node]
+    #[arg(long, value_name = "IP", value_parser = loopback)]
+    host: Option<IpAddr>,
+    /// The lowest port on which all else listens [default: as before, or about 17000]
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..65_535))]
+    first_port: Option<u16>,
     #[command(flatten)]
     https: https::Args,
     #[command(flatten)]
@@ -41,7 +47,7 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { build, listen, https, settings, nodes, shape, memory, quiet_seconds, moved, restored }: Args,
+    Args { build, listen, host, first_port, https, settings, nodes, shape, memory, quiet_seconds, moved, restored }: Args,
 ) -> Result<()> {
     let loaded = load(&build.path)?;
     let settings = settings.values(&loaded.program)?;
@@ -52,6 +58,7 @@ pub fn run(
         folder,
         dir,
         listen,
+        endpoints: Endpoints { host, first_port },
         https,
         settings,
         nodes,
@@ -70,6 +77,15 @@ pub fn run(
 pub fn count(text: &str) -> Result<(String, usize)> {
     let (role, count) = text.split_once('=').context("there is no `=`")?;
     Ok((role.to_owned(), count.parse()?))
+}
+
+fn loopback(text: &str) -> Result<IpAddr> {
+    let host: IpAddr = text.parse()?;
+    ensure!(
+        host.is_loopback(),
+        "the nodes of `up` talk in clear text, so this must be a loopback address. To serve other machines, use --listen"
+    );
+    Ok(host)
 }
 
 fn address(text: &str) -> Result<SocketAddr> {

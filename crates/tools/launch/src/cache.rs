@@ -184,6 +184,6 @@ fn embedded_workspace() -> toml::Table {
     toml::from_slice(embedded("Cargo.toml").1).expect("cargo has read this manifest")
 }
 
-fn embedded(path: &str) -> (&'static str, &'static [u8]) {
+pub(crate) fn embedded(path: &str) -> (&'static str, &'static [u8]) {
     *RUNTIME.iter().find(|file| file.0 == path).expect("the build script embeds this file")
 }

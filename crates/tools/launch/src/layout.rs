@@ -6,6 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node, Placement, Tier, default_groups, node_stem};
 use becalm_ir::Program;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Options;
@@ -137,8 +138,24 @@ fn fronts_of(cluster: &Cluster) -> Fronts {
     if roles.is_empty() { Fronts::None } else { Fronts::Of(roles) }
 }
 
+/// Where the nodes and the stub services listen, if the user has said.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endpoints {
+    /// The one loopback address that all of them share.
+    pub host: Option<IpAddr>,
+    pub first_port: Option<u16>,
+}
+
+impl Endpoints {
+    pub(crate) fn or(self, other: Endpoints) -> Endpoints {
+        Endpoints { host: self.host.or(other.host), first_port: self.first_port.or(other.first_port) }
+    }
+}
+
 /// Hands out addresses that are free now, and the same ones each time if it can.
 pub struct Addresses {
+    asked: Endpoints,
     /// The last host address that was handed out, in a part of 127.0.0.0/8 that is this cluster's own.
     last: u32,
     /// Kept so that none is handed out twice.
@@ -148,17 +165,21 @@ pub struct Addresses {
 }
 
 impl Addresses {
-    pub fn of(cluster: &str) -> Addresses {
+    pub fn of(cluster: &str, asked: Endpoints) -> Addresses {
         let [second, third, ..] = xxh3_64(cluster.as_bytes()).to_le_bytes();
         Addresses {
+            asked,
             last: Ipv4Addr::new(127, 1 + second % 250, third, 0).into(),
             reserved: Vec::new(),
             claims: Vec::new(),
         }
     }
 
-    /// An address that nothing else has; or 127.0.0.1, where the system has only that.
+    /// The address that was asked for; or one that nothing else has; or 127.0.0.1, where the system has only that.
     pub fn host(&mut self) -> IpAddr {
+        if let Some(host) = self.asked.host {
+            return host;
+        }
         self.last += if self.last % 256 == 254 { 3 } else { 1 };
         if self.last % 256 == 1 {
             self.claim_block();
@@ -179,7 +200,15 @@ impl Addresses {
     }
 
     pub fn port(&mut self, host: IpAddr) -> Result<SocketAddr> {
-        self.first_free(SocketAddr::new(host, FIRST_PORT))
+        self.first_free(SocketAddr::new(host, self.asked.first_port.map_or(FIRST_PORT, |agents| agents + 1)))
+    }
+
+    /// The first port that was asked for, which [`port`](Self::port) leaves out; or else the first free one from `usual`.
+    pub fn for_agent(&mut self, usual: SocketAddr) -> Result<SocketAddr> {
+        match self.asked.first_port {
+            Some(port) => self.exactly(SocketAddr::new(usual.ip(), port)),
+            None => self.first_free(usual),
+        }
     }
 
     /// The address of the first gateway or front.
@@ -187,7 +216,7 @@ impl Addresses {
         listen.map(|address| self.exactly(address)).unwrap_or_else(|| self.first_free(DEFAULT_LISTEN))
     }
 
-    pub fn first_free(&mut self, from: SocketAddr) -> Result<SocketAddr> {
+    fn first_free(&mut self, from: SocketAddr) -> Result<SocketAddr> {
         let free = (from.port()..=u16::MAX).find_map(|port| self.exactly(SocketAddr::new(from.ip(), port)).ok());
         free.with_context(|| format!("{} has no free port", from.ip()))
     }
@@ -249,7 +278,7 @@ mod tests {
     #[test]
     fn clusters_that_run_at_once_have_different_hosts_although_their_names_choose_the_same() {
         let name = format!("test-{}", std::process::id());
-        let mut clusters = [Addresses::of(&name), Addresses::of(&name)];
+        let mut clusters = [(); 2].map(|()| Addresses::of(&name, Endpoints::default()));
         let [first, second] = clusters.each_mut().map(|addresses| {
             let hosts: Vec<_> = (0..300).map(|_| addresses.host()).collect();
             addresses.release();

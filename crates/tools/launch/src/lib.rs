@@ -2,9 +2,14 @@
 //!
 //! Everything about one cluster is in one folder, which `docs/up.md` describes.
 
+// Unlike the standard ones, these macros do not panic when a pipe is closed.
+#[macro_use(eprintln, println)]
+extern crate anstream;
+
 mod cache;
 mod cores;
 mod demo;
+mod examples;
 mod files;
 mod group;
 mod latest;
@@ -25,8 +30,10 @@ use anyhow::Result;
 use becalm_emit::{Pass, Passes, Source};
 
 pub use cache::{Cache, Package};
+pub use examples::{example_names, write_example};
 pub use files::private_folder;
 pub use latest::Provenance;
+pub use layout::Endpoints;
 pub use nodes::CLUSTER_FILE;
 pub use settings::{needed_when_carried, new_cluster_name};
 pub use up::{Options, SERVED_FILE, up};

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::demo::{Demo, StubService};
 use crate::files;
-use crate::layout::FIRST_PORT;
+use crate::layout::{Endpoints, FIRST_PORT};
 use crate::nodes::CLUSTER_FILE;
 use crate::settings::{generated_file, secret_file};
 use crate::usable::Values;
@@ -26,6 +26,8 @@ const FILE: &str = "up.toml";
 pub struct Record {
     /// The last `--listen`.
     pub listen: Option<SocketAddr>,
+    /// The last `--host` and `--first-port`.
+    pub endpoints: Endpoints,
     /// The services for which stubs have stood in. The data has been used with the real provider of every other one.
     pub stand_ins: BTreeSet<String>,
     /// The values that came from `becalm.toml` or a stub service, or were made up.
@@ -77,6 +79,10 @@ impl Past {
 
     pub fn listen(&self) -> Option<SocketAddr> {
         self.record.as_ref()?.listen
+    }
+
+    pub fn endpoints(&self) -> Endpoints {
+        self.record.as_ref().map(|record| record.endpoints).unwrap_or_default()
     }
 
     /// A stub would confirm what no provider has done, so it stands in only where one always has.

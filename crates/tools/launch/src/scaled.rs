@@ -31,7 +31,7 @@ pub fn start_agent(cluster: &Cluster, dir: &Path) -> Result<Arc<Agent>> {
 /// Where clusters share the one loopback address, the agent's usual port may be taken.
 pub fn choose_agent_port(cluster: &mut Cluster, addresses: &mut Addresses) -> Result<()> {
     let machine = cluster.map.as_ref().map_or(&cluster.machines[0], |map| &map.members[0].machine);
-    let port = addresses.first_free(SocketAddr::new(machine.address.parse()?, DEFAULT_PORT))?.port();
+    let port = addresses.for_agent(SocketAddr::new(machine.address.parse()?, DEFAULT_PORT))?.port();
     cluster.agent_port = Some(port).filter(|&port| port != DEFAULT_PORT);
     addresses.release();
     Ok(())

@@ -18,7 +18,7 @@ use crate::cores::{Cores, Tenant};
 use crate::demo::{Demo, Request};
 use crate::group::{Group, Process};
 use crate::latest::{Provenance, Witness};
-use crate::layout::{self, Addresses, Sizes};
+use crate::layout::{self, Addresses, Endpoints, Sizes};
 use crate::nodes::{self, CLUSTER_FILE, LISTING_FILE, Launcher};
 use crate::past::{Backup, Past, Record};
 use crate::settings::{Settings, new_cluster_name, secret_file};
@@ -46,6 +46,7 @@ pub struct Options {
     /// The cluster's folder.
     pub dir: PathBuf,
     pub listen: Option<SocketAddr>,
+    pub endpoints: Endpoints,
     pub https: Option<Https>,
     pub settings: Values,
     pub nodes: Vec<(String, usize)>,
@@ -79,7 +80,8 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         said => said,
     };
     let (mut settings, listen) = (Settings::new(program, &options.settings, &past), options.listen.or(past.listen()));
-    let mut addresses = Addresses::of(&cluster.name);
+    let endpoints = options.endpoints.or(past.endpoints());
+    let mut addresses = Addresses::of(&cluster.name, endpoints);
     listen.map(|address| addresses.exactly(address)).transpose()?;
     let stubs = demo.stubs.iter().filter_map(|it| Placed::of(it, &mut settings, &mut addresses).transpose());
     let stubs = stubs.collect::<Result<Vec<_>>>()?;
@@ -124,7 +126,8 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let start = || {
         cluster.settings = settings.store(program, dir)?;
         cluster.settings.extend(crate::settings::of_carried(program, earlier, &past));
-        Record { listen, stand_ins, offered: settings.offered(), set_aside: settings.set_aside.clone() }.write(dir)?;
+        Record { listen, endpoints, stand_ins, offered: settings.offered(), set_aside: settings.set_aside.clone() }
+            .write(dir)?;
         let launcher = Launcher::new(&cluster, &binaries, dir)?;
         cluster.nodes.clear();
         let mut running = Running { group, launcher, cluster, settings, nodes: Vec::new(), stubs, stop, seen: 0 };

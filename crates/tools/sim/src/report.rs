@@ -21,6 +21,8 @@ pub struct Violation {
     /// What should have held.
     pub promise: &'static str,
     pub evidence: String,
+    /// Whether every answer was right, and the runtime only missed one of its targets for an overload.
+    pub is_missed_target: bool,
 }
 
 /// How often each kind of thing happened.
@@ -50,7 +52,7 @@ pub struct Summary {
 
 impl Violation {
     pub(crate) fn new(promise: &'static str, evidence: impl Into<String>) -> Violation {
-        Violation { promise, evidence: evidence.into() }
+        Violation { promise, evidence: evidence.into(), is_missed_target: false }
     }
 
     pub(crate) fn at(self, place: String) -> Violation {
@@ -79,7 +81,8 @@ impl Summary {
 
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "broken promise: {}\n  {}", self.promise, self.evidence)
+        let kind = if self.is_missed_target { "missed target" } else { "broken promise" };
+        write!(f, "{kind}: {}\n  {}", self.promise, self.evidence)
     }
 }
 

@@ -111,7 +111,7 @@ fn simulate(simulator: &Path, program: &Path, edit: Option<&Path>, number: u64, 
     let output = Command::new(simulator)
         .arg(program)
         .args(option)
-        .args(["--jobs", "1"])
+        .args(["--counts", "--jobs", "1"])
         .args(seeds)
         .args(&args.rest)
         .output()?;

@@ -49,7 +49,11 @@ impl Cluster {
     }
 
     pub fn up_with(program: &Path, dir: &Path, settings: &[String], options: &[&str]) -> Cluster {
-        let mut process = up_command(program, dir, settings).args(options).stdout(Stdio::piped()).spawn().unwrap();
+        Cluster::start(up_command(program, dir, settings).args(options), dir)
+    }
+
+    pub fn start(up: &mut Command, dir: &Path) -> Cluster {
+        let mut process = up.stdout(Stdio::piped()).spawn().unwrap();
         let mut output = BufReader::new(process.stdout.take().unwrap()).lines();
         let lines = output.by_ref().map(Result::unwrap).take_while(|line| !line.starts_with("Ctrl-C"));
         let announcement: String = lines.map(|line| line + "\n").collect();

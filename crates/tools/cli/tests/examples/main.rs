@@ -20,6 +20,7 @@ mod fronts;
 #[cfg(target_os = "linux")]
 mod half_done;
 mod https;
+mod installing;
 mod intruders;
 #[cfg(target_os = "linux")]
 mod late_fault;
