@@ -8,15 +8,17 @@ The metrics show the amount of business. They have no key, value or secret.
 [The token](336-admin-port-in-the-clear.md) is asked only of other machines, and only in a cluster with `tls`.
 
 ## Fix
-`/metrics` always needs the token, and `becalm deploy prometheus` always writes it. Without TLS it travels in the clear, but only root can watch the loopback, and a cluster that sets `trust_network` has vouched for its network.
+`/metrics` needs the token, and `becalm deploy prometheus` always writes it. Without TLS it travels in the clear, but only root can watch the loopback, and a cluster that sets `trust_network` has vouched for its network.
 
 | Option | Why not |
 | --- | --- |
-| Admit a local client whose socket belongs to the node's own user | Prometheus has a user of its own, so it needs the token anyway. It would be a second rule, for Linux alone. |
 | A Unix socket | Prometheus cannot scrape one. |
 
+At first that held for the node's own user too, since Prometheus has a user of its own, and an exception would be a second rule. That was a wrong guess. It broke `curl`, and eleven scripts that followed
+the manual, and gained nothing: that user can read the key. The kernel now says who owns a local client's socket, by `sock_diag`. `/proc/net/tcp` would have listed every connection for each scrape.
+
 ## Cost
-A scraper with no token gets 401 until it is given one. Each scrape takes one HMAC.
+Another user's scraper gets 401 until it is given the token. Each scrape takes one HMAC, and each connection to the admin port six more system calls.
 
 ## Test
-`a_user_of_the_nodes_own_machine_needs_the_token_for_the_metrics`, which failed before. `intruders.rs` and the audit's `forged_commands` ask real processes.
+`another_user_of_the_nodes_machine_needs_the_token_for_the_metrics`, which failed before. `intruders.rs` and the audit's `forged_commands` ask real processes, through a socket of another user.

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import hmac
+import os
 import re
 import shutil
 import socket
@@ -17,14 +18,19 @@ from client import ADMIN_TOKEN
 from commands import Commands
 from provider import KEY
 
+NOBODY = 65534
 PRIVATE = [*(("GET", target) for target in ("/status", "/workflows?from=0", "/findings?of=1")),
            *(("POST", target) for target in ("/cancel", "/halt", "/resolve", "/confirm", "/found", "/resume", "/corrections",
                                              "/commit-takes", "/roll-call", "/acknowledge-rollback"))]
 
 
 def ask(node, method, target, **headers):
-    """The status and the body of an answer from this node's admin port."""
+    """The status and the body of an answer from this node's admin port, to a socket of another user."""
     with contextlib.closing(HTTPConnection(urlsplit(node.admin).netloc, timeout=5)) as connection:
+        connection.sock = socket.socket()
+        os.fchown(connection.sock.fileno(), NOBODY, -1)
+        connection.sock.settimeout(5)
+        connection.sock.connect((connection.host, connection.port))
         connection.request(method, target, b"{}" if method == "POST" else b"", headers)
         answer = connection.getresponse()
         return answer.status, answer.read()

@@ -20,6 +20,8 @@ pub struct Constants {
     steps: Module<StepId>,
     /// The version of each workflow, by its `once`.
     versions: Module<StepId>,
+    /// Each of `steps`, with its request, its words and the offset of its text.
+    step_names: Vec<(StepId, String, String, usize)>,
 }
 
 impl Constants {
@@ -31,6 +33,7 @@ impl Constants {
             settings: Module::new("setting", quote!(usize)),
             steps: Module::new("step", quote!(becalm_node::StepId)),
             versions: Module::new("version", quote!(becalm_node::Version)),
+            step_names: Vec::new(),
         };
         program.roles.iter().enumerate().for_each(|(id, it)| all.roles.add(id, &it.name, number(id)));
         program.states.iter().enumerate().for_each(|(id, it)| all.tables.add(id, &it.name, print::id(it.table)));
@@ -46,9 +49,14 @@ impl Constants {
     fn add_steps(&mut self, plan: &Plan, request: &str, block: &Block) {
         for operation in &block.operations {
             if let Some(words) = words(operation, plan.program) {
-                self.steps.add(operation.step.id, &format!("{request} {words}"), print::id(operation.step.id));
-                if let Action::Close { second_read: Some(id), .. } = operation.action {
-                    self.steps.add(id, &format!("{request} {words} again"), print::id(id));
+                let second_read = match operation.action {
+                    Action::Close { second_read, .. } => second_read,
+                    _ => None,
+                };
+                let second_read = second_read.map(|id| (id, format!("{words} again")));
+                for (id, words) in [(operation.step.id, words)].into_iter().chain(second_read) {
+                    self.steps.add(id, &format!("{request} {words}"), print::id(id));
+                    self.step_names.push((id, request.to_owned(), words, operation.step.span.start));
                 }
             }
             operation.arms.iter().for_each(|arm| self.add_steps(plan, request, &arm.body));
@@ -82,8 +90,18 @@ impl Constants {
         self.versions.path(once.id)
     }
 
+    /// The entries of `Edition::steps`, for the program with this text.
+    pub fn named_steps(&self, text: &str) -> Vec<TokenStream> {
+        let line_ends = Vec::from_iter(text.match_indices('\n').map(|(offset, _)| offset));
+        let entry = |(id, request, words, offset): &(StepId, String, String, usize)| {
+            let (id, line) = (self.steps.path(*id), number(1 + line_ends.partition_point(|end| end < offset)));
+            quote!((#id, becalm_node::NamedStep { request: #request, line: #line, words: #words }))
+        };
+        self.step_names.iter().map(entry).collect()
+    }
+
     pub fn declarations(&self, printer: &mut Printer) -> TokenStream {
-        let Constants { roles, tables, settings, steps, versions } = self;
+        let Constants { roles, tables, settings, steps, versions, .. } = self;
         let modules = [roles.items(), tables.items(), settings.items(), steps.items(), versions.items()];
         modules.into_iter().flatten().flat_map(|module| [printer.gap(), module]).collect()
     }

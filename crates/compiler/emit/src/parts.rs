@@ -131,8 +131,10 @@ impl Emitter<'_> {
         let (method, bearer) = (request.method.name(), option(request.bearer.map(|id| self.constants.setting(id))));
         let durable = any_operation(&body.operations, &|it| matches!(it.action, Action::Once { .. }));
         let args = params.iter().map(|_| quote!(input.given(&cx)));
+        let name = &request.name;
         let route = quote! {
             Route {
+                name: #name,
                 method: #method,
                 path: &[#(#path),*],
                 fields: &[#(#fields),*],

@@ -57,6 +57,7 @@ impl<'a> Emitter<'a> {
             quote!((#subject, #aspect, becalm_node::Bound::#bound, #value))
         });
         let (rules, text) = (hexadecimal(edition.digest_of_rules()), self.source.text);
+        let steps = self.constants.named_steps(text);
         quote! {
             pub static SCHEMA: Schema = Schema {
                 name: #name,
@@ -66,6 +67,7 @@ impl<'a> Emitter<'a> {
                     rules: #rules,
                     values_read: |request| becalm_data::values_read(gateway::ROUTES, request),
                     source: #text,
+                    steps: &[#(#steps),*],
                 },
                 version: #version,
                 settings: &[#(#settings),*],

@@ -59,6 +59,7 @@ mod https;
 mod hubs;
 mod layout;
 mod map;
+mod metrics;
 mod orders;
 mod secrets;
 mod setting;
@@ -93,6 +94,7 @@ pub use hubs::suggested_hubs;
 pub use map::{
     Duty, Generation, Goal, MAP_FILE, Map, Member, Move, OpenRecut, Target, Verdict, name_restore, replace_durably,
 };
+pub use metrics::metric_help;
 pub use orders::{Handover, MapPiece, Order, Standing};
 pub use secrets::{AdminAnswer, AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
 pub use setting::SettingValue;

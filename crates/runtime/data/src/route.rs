@@ -16,6 +16,7 @@ use crate::{Decoder, Shape, Value};
 
 /// One `request` of a program.
 pub struct Route {
+    pub name: &'static str,
     pub method: &'static str,
     pub path: &'static [Segment],
     /// The parameters that the path does not name: of the query for `GET` and `DELETE`, and otherwise of the body.
@@ -48,7 +49,11 @@ pub fn route(routes: &[Route], cx: Cx, request: &Request) -> Result<Routed, Repl
     };
     let mut params = Vec::with_capacity(request.target.len() + body.len() + 16);
     route.parse(path, query, body, &mut params).map_err(|detail| problem(400, "invalid", detail.as_bytes()))?;
-    Ok(Routed { flow: (route.start)(cx, &mut Decoder::of_transcoded(&params)), durable: route.durable })
+    Ok(Routed {
+        name: route.name,
+        flow: (route.start)(cx, &mut Decoder::of_transcoded(&params)),
+        durable: route.durable,
+    })
 }
 
 /// How many values these routes find in a request, or `None` if they refuse it for anything but its token.

@@ -1,16 +1,16 @@
 //! The admin port: what a node says of itself, and the operator's word on a workflow or a stalled shard.
 //!
-//! `access` says what is open, and what needs TLS. The metrics are numbers only: no key and no name.
+//! `access` says what is open, and what needs TLS. The metrics name the program's requests and steps, but no key.
 
 mod access;
 mod export;
 mod guard;
+mod metrics;
 mod orders;
 mod program;
 mod reconcile;
 
 use std::cell::OnceCell;
-use std::fmt::Write;
 use std::time::SystemTime;
 
 use becalm_cluster::Https;
@@ -40,6 +40,7 @@ pub struct Admin {
     guard: Guard,
     pub orders: Orders,
     pub backup: Backup,
+    program: &'static becalm_node::Program,
     versions: program::Versions,
     /// The digest of the cluster's identity, for each status.
     identity: u64,
@@ -113,6 +114,7 @@ impl Admin {
             guard,
             orders: Orders::new(setup),
             backup: Backup::default(),
+            program: setup.program,
             versions: program::Versions::of(setup),
             identity: setup.cluster_identity.digest(),
         })
@@ -149,7 +151,13 @@ impl Admin {
             Some(match (request.method, request.target) {
                 _ if let Some(refusal) = self.access.refusal(caller.privacy, &request) => refusal,
                 ("GET", "/ready") => Response::readiness(node.as_ref().is_none_or(|node| node.is_ready(now))),
-                ("GET", "/metrics") => Response::text(page.get_or_init(|| metrics(&status(node.as_deref()))).clone()),
+                ("GET", "/metrics") => Response::text(
+                    page.get_or_init(|| {
+                        let latencies = node.as_ref().map(|node| node.latencies(self.program)).unwrap_or_default();
+                        metrics::page(&status(node.as_deref()), &latencies)
+                    })
+                    .clone(),
+                ),
                 ("GET", "/challenge") => Response::text(self.guard.challenge(now).into()),
                 _ if !self.guard.admits(now, &request) => self.guard.refuse(&request),
                 ("GET", "/status") => {
@@ -278,23 +286,4 @@ fn found(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
     tracing::warn!(after_term, only_if_blank, "an operator asked to found the shard from this node");
     node.handle(now, Input::Found { after_term: Term(after_term), is_new: only_if_blank });
     Response::json(200, &b"{}"[..])
-}
-
-/// Renders `status` in Prometheus's text format.
-fn metrics(status: &Status) -> String {
-    let mut text = String::new();
-    let mut put = |name: &str, kind: &str, value: u64| {
-        let name = name.replace(|c: char| !c.is_ascii_alphanumeric(), "_");
-        writeln!(text, "# TYPE becalm_{name} {kind}\nbecalm_{name} {value}").expect("writing to memory");
-    };
-    put("ready", "gauge", status.ready.into());
-    put("leader", "gauge", status.leader.into());
-    put("groups", "gauge", status.groups.into());
-    put("groups_led", "gauge", status.leads.len() as u64);
-    put("quiescent", "gauge", status.quiescent.into());
-    put("lagging_peers", "gauge", status.lagging.len() as u64);
-    status.problems().into_iter().for_each(|(name, count)| put(name, "gauge", count));
-    status.gauges.iter().for_each(|(name, value)| put(name, "gauge", *value));
-    status.counters.iter().for_each(|(name, value)| put(&format!("{name}_total"), "counter", *value));
-    text
 }

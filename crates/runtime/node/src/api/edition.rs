@@ -1,6 +1,6 @@
 //! What a node knows of one version of its program for the sake of the others.
 
-use crate::Request;
+use crate::{Request, StepId};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Edition {
@@ -12,11 +12,22 @@ pub struct Edition {
     pub values_read: fn(&Request) -> Option<usize>,
     /// The program's text.
     pub source: &'static str,
+    /// Each step that the runtime carries out.
+    pub steps: &'static [(StepId, NamedStep)],
+}
+
+/// A step as its author knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct NamedStep {
+    pub request: &'static str,
+    pub line: usize,
+    /// The operator and what it works on, such as `take seats`.
+    pub words: &'static str,
 }
 
 impl Edition {
     /// For a program that no compiler wrote.
-    pub const NONE: Edition = Edition { clauses: &[], rules: 0, values_read: |_| None, source: "" };
+    pub const NONE: Edition = Edition { clauses: &[], rules: 0, values_read: |_| None, source: "", steps: &[] };
 }
 
 /// What a later version must do about a clause.

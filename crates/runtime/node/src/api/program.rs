@@ -258,6 +258,8 @@ pub struct RuleProgress {
 }
 
 pub struct Routed {
+    /// The request's name in the program.
+    pub name: &'static str,
     pub flow: Flow,
     /// Whether some path has a `once`, which earns the request more time.
     pub durable: bool,

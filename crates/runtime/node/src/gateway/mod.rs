@@ -13,6 +13,7 @@ use std::rc::Rc;
 pub use isolation::Isolation;
 use reopenings::Reopenings;
 
+use crate::api::CLIENT_LEFT;
 use crate::caller::{Account, Caller, Owner, Reachability, RpcId, Work};
 use crate::env::{Env, HashMap};
 use crate::flow_control::{Holder, LONGEST_WAIT};
@@ -49,9 +50,12 @@ pub struct Gateway {
 }
 
 struct Task {
+    name: &'static str,
     flow: Coroutine,
     step: StepId,
     arrived: Time,
+    /// How long the host had the request before that.
+    queued_for: Micros,
     deadline: Time,
     /// The bytes that the task has been charged, and the first key that it went to.
     memory: usize,
@@ -128,17 +132,23 @@ impl Gateway {
         }
         let routed = match (self.route)(cx.clone(), request) {
             Ok(routed) => routed,
-            Err(reply) => return respond(env, id, reply),
+            Err(reply) => {
+                env.timings.record_request("", reply.status, waited);
+                return respond(env, id, reply);
+            }
         };
         let limit = if routed.durable { DURABLE_TIME_LIMIT } else { TIME_LIMIT };
         // Its client has waited long enough, and so have those of any requests that are pipelined behind it.
         if waited >= limit {
+            env.timings.record_request(routed.name, 503, waited);
             return respond(env, id, too_late());
         }
         let task = Task {
+            name: routed.name,
             flow: Coroutine::new(cx, routed.flow),
             step: 0,
             arrived: env.now,
+            queued_for: waited,
             deadline: env.now + (limit - waited),
             memory: 0,
             account: None,
@@ -166,6 +176,7 @@ impl Gateway {
         let Some((_, task)) = self.tasks.remove(&id) else { return };
         task.stop(env, caller);
         env.counts.hang_ups += 1;
+        task.record_latency(env, CLIENT_LEFT);
         env.effects.push_back(Effect::Respond { id, reply: Reply::unknown() });
     }
 
@@ -221,7 +232,7 @@ impl Gateway {
         let (step, op) = match next {
             Next::Reply(reply) | Next::RuntimeError(reply) => {
                 task.stop(env, caller);
-                return respond(env, id, if is_partly_done { Reply::partly_done() } else { reply });
+                return task.respond(env, id, if is_partly_done { Reply::partly_done() } else { reply });
             }
             Next::Perform(step, op) => (step, op),
         };
@@ -392,7 +403,16 @@ impl Task {
     /// Ends the request with this refusal, or as unknown if it is too late to refuse.
     fn give_up(&self, env: &mut Env, caller: &mut Caller, id: RequestId, refusal: fn() -> Reply) {
         let wrote = self.stop(env, caller) && !planted(Bug::RefuseAfterSending);
-        respond(env, id, if wrote || self.waited { Reply::unknown() } else { refusal() });
+        self.respond(env, id, if wrote || self.waited { Reply::unknown() } else { refusal() });
+    }
+
+    fn respond(&self, env: &mut Env, id: RequestId, reply: Reply) {
+        self.record_latency(env, reply.status);
+        respond(env, id, reply);
+    }
+
+    fn record_latency(&self, env: &mut Env, status: u16) {
+        env.timings.record_request(self.name, status, self.queued_for + env.now.since(self.arrived));
     }
 }
 

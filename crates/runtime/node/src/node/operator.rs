@@ -49,6 +49,10 @@ impl Node {
         self.storage_node.as_mut().is_none_or(|storage_node| storage_node.acknowledge_rollback())
     }
 
+    pub fn latencies(&self, program: &crate::Program) -> crate::Latencies {
+        self.env.timings.named(program)
+    }
+
     /// Describes the node for operators and metrics. This takes some hundred microseconds.
     pub fn status(&self, now: Time) -> Status {
         let mut status =

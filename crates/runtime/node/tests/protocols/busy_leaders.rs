@@ -19,7 +19,7 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
     let (role, step) = if key.starts_with('k') { (2, 30) } else { (1, 40) };
     let key = Bytes::from(key.as_bytes());
     let once = Op::Once { role, version: 1, key: key.clone(), identity: identity.as_bytes().into(), event: key };
-    Ok(Routed { durable: true, flow: Box::pin(async move { show(cx.perform(step, once).await) }) })
+    Ok(Routed { name: "", durable: true, flow: Box::pin(async move { show(cx.perform(step, once).await) }) })
 }
 
 fn fold(_: Option<&[u8]>, event: &[u8]) -> Option<Bytes> {

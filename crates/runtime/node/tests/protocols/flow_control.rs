@@ -80,7 +80,7 @@ fn wait_on_no_keys(cx: Cx, _: &[u8]) -> Flow {
 fn a_threshold_on_no_keys_waits_and_does_not_spin() {
     static IN_A_WORKFLOW: Program = role(1, &[(10, 1, wait_on_no_keys)]);
     static AT_THE_GATEWAY: Program = Program {
-        part: Part::Gateway { route: |cx, _| Ok(Routed { durable: false, flow: wait_on_no_keys(cx, &[]) }) },
+        part: Part::Gateway { route: |cx, _| Ok(Routed { name: "", durable: false, flow: wait_on_no_keys(cx, &[]) }) },
         ..GATEWAY
     };
     let mut cluster = Cluster::new();

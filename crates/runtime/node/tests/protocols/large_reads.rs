@@ -9,8 +9,10 @@ use crate::program::{GATEWAY, role};
 
 const KEYS: &str = "abcdefgh";
 
-static COUNTING_GATEWAY: Program =
-    Program { part: Part::Gateway { route: |cx, _| Ok(Routed { durable: false, flow: count(cx, b"0") }) }, ..GATEWAY };
+static COUNTING_GATEWAY: Program = Program {
+    part: Part::Gateway { route: |cx, _| Ok(Routed { name: "", durable: false, flow: count(cx, b"0") }) },
+    ..GATEWAY
+};
 static COUNTING: Program = role(1, &[(0, 1, count)]);
 
 /// Waits until the keys have as many facts between them as the event says, and answers with their number.

@@ -39,7 +39,7 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
         }
     };
     let durable = matches!(op, Op::Once { .. });
-    Ok(Routed { durable, flow: Box::pin(async move { show(cx.perform(0, op).await) }) })
+    Ok(Routed { name: "", durable, flow: Box::pin(async move { show(cx.perform(0, op).await) }) })
 }
 
 /// The event, which is also the body of the call, is a key of one byte and then an identity.

@@ -50,7 +50,7 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
     };
     let step = ["book", "probe", "say"].iter().position(|&it| it == command).unwrap_or(0) as StepId;
     let durable = matches!(op, Op::Once { .. });
-    Ok(Routed { durable, flow: Box::pin(async move { show(cx.perform(step, op).await) }) })
+    Ok(Routed { name: "", durable, flow: Box::pin(async move { show(cx.perform(step, op).await) }) })
 }
 
 /// The counters and the amount in an event like `abc 16 …`.

@@ -55,7 +55,7 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
             outcome => show(outcome),
         }
     };
-    Ok(Routed { durable, flow: Box::pin(flow) })
+    Ok(Routed { name: "", durable, flow: Box::pin(flow) })
 }
 
 fn increment(key: &[u8], identity: &[u8], amount: u64) -> Op {

@@ -29,7 +29,7 @@ static HOLDING: Program = Program { schema: &SCHEMA, ..role(1, &[(0, 1, take_and
 fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
     let (key, event) = (request.target.as_bytes().into(), cx.settings()[ADDRESS].as_bytes().into());
     let once = Op::Once { role: 1, version: 1, key, identity: Bytes::default(), event };
-    Ok(Routed { durable: true, flow: Box::pin(async move { show(cx.perform(0, once).await) }) })
+    Ok(Routed { name: "", durable: true, flow: Box::pin(async move { show(cx.perform(0, once).await) }) })
 }
 
 fn charge(cx: Cx, event: &[u8]) -> Flow {

@@ -64,8 +64,8 @@ fn neither_a_web_page_nor_a_local_user_can_resolve_a_call() {
             assert_eq!(status(request, &host, body), "401");
             assert_eq!(status(request, &format!("{host}\r\nAuthorization: Bearer "), body), "401");
         }
-        for (request, answer) in [("GET /ready", "200"), ("GET /metrics", "401")] {
-            assert_eq!([status(request, &host, ""), status(request, "Host: rebound.example", "")], [answer, "403"]);
+        for request in ["GET /ready", "GET /metrics"] {
+            assert_eq!([status(request, &host, ""), status(request, "Host: rebound.example", "")], ["200", "403"]);
         }
     }
     let (file, key) = (with_another(&fleet, "admin_key", WRONG_KEY), stuck["idempotency_key"].as_str().unwrap());
@@ -73,6 +73,21 @@ fn neither_a_web_page_nor_a_local_user_can_resolve_a_call() {
     assert!(!fleet.becalm(&format!(r#"resolve {file} {key} --status 200 --body {{"id":"forged"}}"#)).status.success());
     fleet.resolves(&format!(r#"resolve . {key} --status 200 --body {{"id":"true"}}"#));
     assert_eq!(send(&fleet, "PUT /invitations/ann {}"), json!({"id": "true"}));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn another_user_of_the_machine_needs_the_token_for_the_metrics() {
+    const NOBODY: u32 = 65_534;
+    let fleet = Fleet::running();
+    // The node looks at a socket when it accepts it, so that must have its owner first.
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    std::os::unix::fs::fchown(&socket, Some(NOBODY), None).unwrap();
+    socket.connect(&fleet.admin(1).parse::<std::net::SocketAddr>().unwrap().into()).unwrap();
+    let (mut stream, mut response) = (TcpStream::from(socket), String::new());
+    write!(stream, "GET /metrics HTTP/1.1\r\nHost: {}\r\nConnection: close\r\n\r\n", fleet.admin(1)).unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 401"), "{response}");
 }
 
 #[test]

@@ -24,7 +24,7 @@ pub fn inspection_route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
         let body = postcard::to_stdvec(&cx.perform(0, op).await).expect("an outcome can be encoded");
         Ok(Reply { status: 200, body: body.into() })
     };
-    Ok(Routed { flow: Box::pin(flow), durable: false })
+    Ok(Routed { name: "", flow: Box::pin(flow), durable: false })
 }
 
 impl World<'_> {

@@ -47,7 +47,7 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
         let (Outcome::Facts(set), Outcome::Units(units)) = (set, units) else { panic!("both can be read") };
         Ok(Reply { status: 200, body: vec![set[0].len() as u8, units[0] as u8].into() })
     };
-    Ok(Routed { flow: Box::pin(flow), durable: false })
+    Ok(Routed { name: "", flow: Box::pin(flow), durable: false })
 }
 
 struct Replica {
