@@ -305,9 +305,7 @@ impl Fault {
         let detail = match self {
             Fault::OutOfRange => "A number in this request, or one computed from it, is out of range.",
             Fault::OverBudget => "This request needs more work or memory than one request may use.",
-            Fault::BadAddress => {
-                "A text in this request cannot be part of the address or a header of an external call."
-            }
+            Fault::BadAddress => "A text in this request cannot be part of the address of an external call.",
             Fault::InUpdate => "This request would put a number out of range, or make a stored value too large.",
             Fault::Expired => {
                 let detail = "What this request names has expired, and cannot be used again.";
@@ -385,11 +383,7 @@ mod tests {
         for (status, code, detail) in [
             (422, "out_of_range", "A number in this request, or one computed from it, is out of range."),
             (422, "out_of_range", "This request needs more work or memory than one request may use."),
-            (
-                422,
-                "out_of_range",
-                "A text in this request cannot be part of the address or a header of an external call.",
-            ),
+            (422, "out_of_range", "A text in this request cannot be part of the address of an external call."),
             (422, "out_of_range", "This request would put a number out of range, or make a stored value too large."),
             (409, "cancelled", "An operator cancelled this request while it was waiting."),
         ] {
