@@ -53,6 +53,9 @@ pub struct Pool<T> {
     links: Slab<Link<T>>,
     /// The links that have been given something to write.
     unflushed: Vec<usize>,
+    /// The least time between two writes to the links.
+    pub flush_every: Micros,
+    next_flush: Micros,
     /// How many connections of HTTP/2 a server is to have when it is added.
     links_per_server: usize,
     next_substitute: usize,
@@ -114,6 +117,8 @@ impl<T> Pool<T> {
             limit_per_server,
             links: Slab::new(),
             unflushed: Vec::new(),
+            flush_every: 0,
+            next_flush: 0,
             links_per_server: 0,
             next_substitute: 0,
             starved: 0,
@@ -146,7 +151,8 @@ impl<T> Pool<T> {
 
     /// Whether a balancer's checks would find the server up. A silent one is checked with one request at a time.
     pub fn is_healthy(&self, server: usize, now: Micros) -> bool {
-        self.servers[server].avoid_until <= now && (!self.servers[server].is_silent || self.load(server) == 0)
+        let is_idle = || self.load(server) == 0 && !self.has_gathered(server);
+        self.servers[server].avoid_until <= now && (!self.servers[server].is_silent || is_idle())
     }
 
     /// Notes that a request which was sent to this server at `sent` should have been answered by now.
@@ -156,7 +162,13 @@ impl<T> Pool<T> {
 
     /// Of those servers that have a connection to spare, the first with the fewest requests in flight.
     pub fn least_busy(&self, servers: impl Iterator<Item = usize>) -> Option<usize> {
-        servers.filter(|&server| self.is_free(server)).min_by_key(|&server| self.load(server))
+        servers
+            .filter(|&server| self.is_free(server))
+            .min_by_key(|&server| (self.load(server), !self.has_gathered(server)))
+    }
+
+    fn has_gathered(&self, server: usize) -> bool {
+        self.servers[server].links.iter().any(|&key| self.links[key].has_gathered())
     }
 
     fn load(&self, server: usize) -> usize {
@@ -219,13 +231,10 @@ impl<T> Pool<T> {
     }
 
     pub fn wait(&mut self, timeout: Micros, mut on_reply: impl FnMut(T, Reply)) -> io::Result<()> {
-        let mut replied = false;
-        while let Some(key) = self.unflushed.pop() {
-            replied |= self.advance_link(key, false, &mut on_reply);
-        }
+        let timeout = timeout.min(self.flush_links(&mut on_reply));
         if self.clock.now() < self.busy_until {
             self.clock.sleep_until(self.next_look);
-        } else if timeout > 0 && self.failed.is_empty() && !replied {
+        } else if timeout > 0 && self.failed.is_empty() {
             // `epoll_wait` counts in milliseconds, which would bunch arrivals together.
             let timeout = Duration::from_micros(timeout).try_into().map_err(io::Error::other)?;
             match rustix::event::poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&timeout)) {
@@ -243,7 +252,7 @@ impl<T> Pool<T> {
         for event in &self.events {
             let key = event.token().0;
             if key >= FIRST_LINK {
-                links.push(key - FIRST_LINK);
+                links.push((key - FIRST_LINK, event.is_read_closed() || event.is_error()));
                 continue;
             }
             let connection = &mut self.connections[key];
@@ -256,7 +265,7 @@ impl<T> Pool<T> {
                 Err(_) => broken.push(key),
             }
         }
-        links.into_iter().for_each(|key| _ = self.advance_link(key, true, &mut on_reply));
+        links.into_iter().for_each(|(key, is_closing)| self.read_link(key, is_closing, now, &mut on_reply));
         broken.into_iter().for_each(|key| self.close(key));
         self.failed.drain(..).for_each(|(request, reply)| on_reply(request, reply));
         Ok(())
@@ -273,7 +282,11 @@ impl<T> Pool<T> {
         for (key, link) in &mut self.links {
             let before = self.failed.len();
             link.expire(now, &mut self.failed);
-            self.unflushed.extend((self.failed.len() > before).then_some(key));
+            if self.failed.len() > before {
+                // After a long partition, TCP would not try this connection again for minutes.
+                link.is_retired |= link.is_idle() && self.servers[link.server].is_silent;
+                self.unflushed.push(key);
+            }
         }
     }
 
@@ -293,39 +306,61 @@ impl<T> Pool<T> {
     /// Uses the server's least busy link, after opening another if it has too few.
     fn send_on_link(&mut self, server: usize, bytes: &[u8], request: T, deadline: Micros) {
         if self.lacks_link(server) {
-            let stream = self.open(server, Token(FIRST_LINK + self.links.vacant_key()));
-            let link = stream.and_then(|stream| Link::new(server, stream));
-            self.servers[server].links.extend(link.map(|link| self.links.insert(link)));
+            let socket = self.open(server, Token(FIRST_LINK + self.links.vacant_key()));
+            self.servers[server].links.extend(socket.map(|socket| self.links.insert(Link::new(server, socket))));
         }
-        let outcome = match self.links_to(server).min_by_key(|&key| self.links[key].load()) {
-            Some(key) => {
-                self.unflushed.extend(Some(key).filter(|key| !self.unflushed.contains(key)));
-                self.links[key].send(bytes, request, deadline)
-            }
-            None => Err(request),
-        };
-        if let Err(request) = outcome {
+        let rank = |link: &Link<T>| (!link.has_room(), link.load());
+        let Some(key) = self.links_to(server).min_by_key(|&key| rank(&self.links[key])) else {
             self.servers[server].avoid(self.clock.now());
-            self.failed.push((request, Reply::Unsent));
+            return self.failed.push((request, Reply::Unsent));
+        };
+        self.unflushed.extend((!self.links[key].has_gathered()).then_some(key));
+        self.links[key].send(bytes, request, deadline);
+    }
+
+    /// Writes what the links have gathered, if that is due. Returns how long the caller may then sleep.
+    fn flush_links(&mut self, on_reply: &mut impl FnMut(T, Reply)) -> Micros {
+        if self.unflushed.is_empty() {
+            return NEVER;
+        }
+        let (now, mut sleep) = (self.clock.now(), NEVER);
+        if now < self.next_flush {
+            return self.next_flush - now;
+        }
+        self.next_flush = now + self.flush_every;
+        while let Some(key) = self.unflushed.pop() {
+            if self.links.get_mut(key).is_some_and(|link| !link.flush()) {
+                // A server that has closed the connection may first have said which requests it never read.
+                self.links[key].receive(&mut self.scratch, true, on_reply);
+                self.end_link(key, on_reply);
+                sleep = 0;
+            }
+        }
+        sleep
+    }
+
+    fn read_link(&mut self, key: usize, is_closing: bool, now: Micros, on_reply: &mut impl FnMut(T, Reply)) {
+        let link = &mut self.links[key];
+        let server = &mut self.servers[link.server];
+        let mut note_reply = |request, reply: Reply| {
+            if matches!(reply, Reply::Http(_)) {
+                server.note_answer(now);
+            }
+            on_reply(request, reply);
+        };
+        if !link.receive(&mut self.scratch, is_closing, &mut note_reply) {
+            self.end_link(key, on_reply);
         }
     }
 
-    /// Drops the link if it has ended. Returns whether there was any reply.
-    fn advance_link(&mut self, key: usize, may_read: bool, on_reply: &mut impl FnMut(T, Reply)) -> bool {
-        let Some(link) = self.links.get_mut(key) else { return false };
-        let (before, server) = (link.load(), &mut self.servers[link.server]);
-        let is_open = link.advance(may_read, on_reply);
-        let replied = link.load() < before;
-        if is_open && replied {
-            server.note_answer(self.clock.now());
-        } else if !is_open {
-            if !link.has_connected() {
-                server.avoid(self.clock.now());
-            }
-            server.links.retain(|&other| other != key);
-            self.links.remove(key);
+    fn end_link(&mut self, key: usize, on_reply: &mut impl FnMut(T, Reply)) {
+        let link = self.links.remove(key);
+        let server = &mut self.servers[link.server];
+        server.links.retain(|&other| other != key);
+        if !link.has_connected() {
+            server.avoid(self.clock.now());
         }
-        replied
+        let _ = self.poll.registry().deregister(&mut link.end(on_reply));
     }
 
     fn open(&mut self, server: usize, token: Token) -> io::Result<TcpStream> {

@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
 
-/// The ledger is locked and fetched a page at a time. Small pages also keep each table's growth short.
+/// The ledger is fetched a page at a time.
 pub const PAGES: usize = 256;
+/// Each table has its own lock. With 20 million payments it has about a thousand, so its growth holds no call up for long.
+const TABLES: usize = 64 * PAGES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -76,16 +78,16 @@ struct Record {
     waited: Range<Instant>,
 }
 
-type Page = HashMap<Box<str>, Record>;
+type Table = HashMap<Box<str>, Box<Record>>;
 
 pub struct Ledger {
-    pages: Vec<Mutex<Page>>,
+    tables: Vec<Mutex<Table>>,
     hasher: RandomState,
 }
 
 impl Ledger {
     pub fn new() -> Ledger {
-        Ledger { pages: (0..PAGES).map(|_| Mutex::default()).collect(), hasher: RandomState::new() }
+        Ledger { tables: (0..TABLES).map(|_| Mutex::default()).collect(), hasher: RandomState::new() }
     }
 
     /// Takes the decision unless the key already has one. Returns the one that stands, when it may be told, and whether
@@ -98,11 +100,12 @@ impl Ledger {
         now: Instant,
         delay: Duration,
     ) -> Option<(Decision, Instant, bool)> {
-        let mut page = self.lock(key);
+        let mut table = self.lock(key);
         let ready = now + delay;
-        let Some(record) = page.get_mut(key) else {
+        let Some(record) = table.get_mut(key) else {
             let spent = Duration::ZERO;
-            page.insert(key.into(), Record { intent, decision, misused: false, ready, delay, spent, waited: now..now });
+            let record = Record { intent, decision, misused: false, ready, delay, spent, waited: now..now };
+            table.insert(key.into(), record.into());
             return Some((decision, ready, false));
         };
         if record.intent != intent {
@@ -130,7 +133,6 @@ impl Ledger {
     }
 
     pub fn page(&self, tag: &str, number: usize) -> Vec<Entry> {
-        let page = self.pages[number % PAGES].lock().expect("no panics");
         let entry = |record: &Record| Entry {
             description: record.intent.description.clone(),
             amount: record.intent.amount,
@@ -139,11 +141,16 @@ impl Ledger {
             spent_us: record.spent.as_micros() as Micros,
             delay_us: record.delay.as_micros() as Micros,
         };
-        page.values().filter(|record| record.intent.has_tag(tag)).map(entry).collect()
+        let mut entries = Vec::new();
+        for table in self.tables.iter().skip(number % PAGES).step_by(PAGES) {
+            let table = table.lock().expect("no panics");
+            entries.extend(table.values().filter(|record| record.intent.has_tag(tag)).map(|record| entry(record)));
+        }
+        entries
     }
 
-    fn lock(&self, key: &str) -> MutexGuard<'_, Page> {
-        self.pages[self.hasher.hash_one(key) as usize % PAGES].lock().expect("no panics")
+    fn lock(&self, key: &str) -> MutexGuard<'_, Table> {
+        self.tables[self.hasher.hash_one(key) as usize % TABLES].lock().expect("no panics")
     }
 }
 

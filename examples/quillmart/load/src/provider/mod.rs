@@ -158,8 +158,10 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 async fn accept(listener: TcpListener, state: Arc<State>) -> Infallible {
+    let warning = std::sync::Once::new();
+    let warn = |error: &io::Error| warning.call_once(|| eprintln!("calls wait, since none can be accepted: {error}"));
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, _)) = listener.accept().await.inspect_err(warn) else {
             tokio::time::sleep(Duration::from_millis(10)).await;
             continue;
         };

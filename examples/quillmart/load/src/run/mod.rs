@@ -291,11 +291,12 @@ impl<'a> Run<'a> {
             self.options.connections.min(allow_many_connections() * 4 / 5).div_ceil(self.threads as usize);
         let (Client { gateways, clock, .. }, first) = (&self.client, self.share.index * self.threads + thread);
         let (table, first) = (gateways.table(), first as usize);
-        let pool = match (self.links, gateways.misrouted) {
+        let mut pool = match (self.links, gateways.misrouted) {
             (Some(each), Some(_)) => Pool::http2_to_each(each.div_ceil(table.present.len()), *clock)?,
             (Some(each), None) => Pool::http2(&table.addresses, first * each..(first + 1) * each, *clock)?,
             (None, _) => self.client.pool(connections)?,
         };
+        pool.flush_every = self.options.write_every.into();
         let (schedule, seed) = (self.schedule.clone(), hash(self.shop.seed, first_new.0));
         let mut worker = Worker::new(&self.client, live, schedule, shoppers, spill.recorder(), pool, seed);
         if let (0, Some(cart)) = (thread, self.stuck_cart()) {
