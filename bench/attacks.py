@@ -261,7 +261,7 @@ class Hogs(Attack):
     async def send_attack(self, _number):
         async def stall(size):
             reader, writer = await connect(self.gateways[0])
-            writer.write(b"POST /carts/c/lines HTTP/1.1\r\nContent-Length: 65536\r\n\r\n" + b" " * size)
+            writer.write(b"POST /carts/c/lines HTTP/1.1\r\nHost: a\r\nContent-Length: 65536\r\n\r\n" + b" " * size)
             ends.append(asyncio.create_task(wait(reader, writer)))
 
         async def wait(reader, writer):
@@ -310,7 +310,7 @@ async def connect(to):
 def request(method, path, **fields):
     body = json.dumps(fields, separators=(",", ":")) if method in ("POST", "PUT") else ""
     token = f"Authorization: Bearer {ADMIN_TOKEN}\r\n" if path.startswith("/items") else ""
-    return f"{method} {path} HTTP/1.1\r\n{token}Content-Length: {len(body)}\r\n\r\n{body}".encode()
+    return f"{method} {path} HTTP/1.1\r\nHost: a\r\n{token}Content-Length: {len(body)}\r\n\r\n{body}".encode()
 
 
 async def response(reader):

@@ -248,3 +248,4 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 661 | [After `becalm scale`, the command that had started the folder was refused](661-up-refuses-its-own-command.md) | Fixed |
 | 662 | [A source that came back blank was never stopped, so its change never ended](662-blank-source-is-never-stopped.md) | Fixed |
 | 800 | [Calls could not use many real services, and did not say why](800-calls-that-real-services-need.md) | Fixed |
+| 801 | [The servers missed rules of HTTP](801-rules-of-http.md) | Fixed |

@@ -30,7 +30,7 @@ fn serve(bytes: &[u8], piece: usize) -> Vec<String> {
         buffer.extend_from_slice(piece);
         let mut rest = &buffer[..];
         loop {
-            match parser.parse(&mut rest, answer) {
+            match parser.parse(&mut rest, |request, _| answer(request)) {
                 Parsed::Request(mode, answer) => served.push(format!("{mode:?} {answer}")),
                 Parsed::Unfinished { .. } => break,
                 Parsed::Malformed(_) => return [served, vec!["malformed".into()]].concat(),

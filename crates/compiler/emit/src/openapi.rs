@@ -109,6 +109,9 @@ fn responses(program: &Program, request: &Request) -> Value {
         }
     }
     let replies = bodies.into_iter().map(|(status, bodies)| {
+        if matches!(status, 204 | 205) {
+            return (status.to_string(), json!({ "description": "The reply, which has no content." }));
+        }
         let content = json!({ "application/json": { "schema": any_of(bodies) } });
         (status.to_string(), json!({ "description": "The reply.", "content": content }))
     });

@@ -45,9 +45,15 @@ impl Answer {
         self.body["code"].as_str().filter(|_| self.status >= 300)
     }
 
+    /// Whether the status allows the body to be sent.
+    pub fn has_content(&self) -> bool {
+        !matches!(self.status, 204 | 205)
+    }
+
     pub fn headers(&self) -> &'static [(&'static str, &'static str)] {
         const PROBLEM: (&str, &str) = ("content-type", "application/problem+json");
         match self.status {
+            _ if !self.has_content() => &[],
             ..300 => &[("content-type", "application/json")],
             401 => &[PROBLEM, ("www-authenticate", "Bearer")],
             503 => &[PROBLEM, ("retry-after", "1")],

@@ -2,7 +2,7 @@
 
 use becalm_ir::{Answer, BodyTest, Encoding, Expr, Method, ServiceId, Type, VarId};
 
-use crate::{Context, Fault, Outcome, Scope, Value};
+use crate::{Context, Fault, JsonText, Outcome, Scope, Value};
 
 /// A request that is sent, unchanged and under one `Idempotency-Key`, until a response settles it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,7 +99,7 @@ impl ExternalCall {
 
 /// The body as the value of `it`, if it has that type, and whether it meets the condition.
 fn read(context: Context, it: VarId, condition: Option<&Expr>, body: &[u8]) -> Option<(Value, Result<bool, Fault>)> {
-    let json = serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).ok()?;
+    let json = JsonText::parse(if body.is_empty() { b"{}" } else { body }).ok()?;
     let value = Value::from_json(json, &context.program.variables[it].ty, context.program).ok()?;
     let mut scope = Scope::new(context);
     scope.bind(it, value.clone());

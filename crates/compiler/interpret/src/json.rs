@@ -6,8 +6,7 @@
 use std::fmt;
 
 use becalm_ir::{Program, TextRule, Type};
-use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
-use serde_json::value::RawValue;
+use serde::de::{Deserialize, IgnoredAny};
 use serde_json::{Value as Json, json};
 
 use crate::Value;
@@ -34,78 +33,92 @@ impl fmt::Display for Invalid {
 
 impl std::error::Error for Invalid {}
 
-/// The members of an object, in their order and with any repeats. A name is `None` if its escapes stand for no text.
-pub(crate) struct Object<'j>(Vec<(Option<String>, &'j RawValue)>);
+/// One value that follows JSON's grammar, with no blanks around it. The library's `RawValue` would refuse some keys.
+#[derive(Clone, Copy)]
+pub struct JsonText<'j>(&'j str);
 
-impl<'j> Deserialize<'j> for Object<'j> {
-    fn deserialize<D: Deserializer<'j>>(parser: D) -> Result<Object<'j>, D::Error> {
-        parser.deserialize_map(Object(Vec::new()))
-    }
-}
+impl<'j> JsonText<'j> {
+    pub(crate) const NULL: JsonText<'static> = JsonText("null");
 
-impl<'j> Visitor<'j> for Object<'j> {
-    type Value = Object<'j>;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("an object")
+    pub fn parse(bytes: &'j [u8]) -> Result<JsonText<'j>, Invalid> {
+        let text = str::from_utf8(bytes).map_err(|_| Invalid::expected("UTF-8"))?;
+        serde_json::from_str::<IgnoredAny>(text).map_err(|error| Invalid(error.to_string()))?;
+        Ok(JsonText(text.trim_ascii()))
     }
 
-    fn visit_map<A: MapAccess<'j>>(mut self, mut members: A) -> Result<Object<'j>, A::Error> {
-        while let Some((name, json)) = members.next_entry()? {
-            self.0.push((read(name), json));
+    /// The items of an array, or an object's names and values in turn, if this begins with that `bracket`.
+    fn parts(self, bracket: char) -> Option<Vec<JsonText<'j>>> {
+        let (mut rest, mut parts) = (self.0.strip_prefix(bracket)?.strip_suffix([']', '}'])?, Vec::new());
+        loop {
+            let mut values = serde_json::Deserializer::from_str(rest).into_iter::<IgnoredAny>();
+            let Some(value) = values.next() else { return Some(parts) };
+            value.expect("the whole follows the grammar");
+            let (part, after) = rest.split_at(values.byte_offset());
+            parts.push(JsonText(part.trim_ascii()));
+            rest = after.trim_ascii_start().trim_start_matches([',', ':']);
         }
-        Ok(self)
+    }
+
+    pub(crate) fn object(self) -> Result<Object<'j>, Invalid> {
+        let parts = self.parts('{').ok_or_else(|| Invalid::expected("an object"))?;
+        Ok(Object(parts.chunks(2).map(|member| (read(member[0]), member[1])).collect()))
     }
 }
+
+/// The members of an object, in their order and with any repeats. A name is `None` if its escapes stand for no text.
+pub(crate) struct Object<'j>(Vec<(Option<String>, JsonText<'j>)>);
 
 impl Object<'_> {
     /// A field that is missing counts as `null`.
     pub(crate) fn field(&self, name: &str, ty: &Type, program: &Program) -> Result<Value, Invalid> {
         let mut given = self.0.iter().filter(|(key, _)| key.as_deref() == Some(name)).map(|(_, json)| *json);
         match (given.next(), given.next()) {
-            (json, None) => Value::from_json(json.unwrap_or(RawValue::NULL), ty, program),
+            (json, None) => Value::from_json(json.unwrap_or(JsonText::NULL), ty, program),
             _ => Err(Invalid::expected("only one value")),
         }
     }
 }
 
-fn read<'j, T: Deserialize<'j>>(json: &'j RawValue) -> Option<T> {
-    serde_json::from_str(json.get()).ok()
+fn read<'j, T: Deserialize<'j>>(json: JsonText<'j>) -> Option<T> {
+    serde_json::from_str(json.0).ok()
 }
 
 impl Value {
-    pub fn from_json(json: &RawValue, ty: &Type, program: &Program) -> Result<Value, Invalid> {
-        let array = || read::<Vec<&RawValue>>(json).ok_or_else(|| Invalid::expected("an array"));
-        let object = || read::<Object>(json).ok_or_else(|| Invalid::expected("an object"));
-        let parse = |json: &RawValue, ty: &Type| Value::from_json(json, ty, program);
+    pub fn from_json(json: JsonText, ty: &Type, program: &Program) -> Result<Value, Invalid> {
+        let array = || json.parts('[').ok_or_else(|| Invalid::expected("an array"));
+        let parse = |json: JsonText, ty: &Type| Value::from_json(json, ty, program);
         Ok(match ty {
             Type::Bool => Value::Bool(read(json).ok_or_else(|| Invalid::expected("true or false"))?),
-            Type::Int(range) => int(whole(json.get()), *range)?,
+            Type::Int(range) => int(whole(json.0), *range)?,
             Type::Text(rule) => text(read::<String>(json).as_deref(), rule.as_ref())?,
             Type::Secret => match read::<String>(json).as_deref() {
                 Some("") => return Err(Invalid::expected("a secret that is not empty")),
                 secret => text(secret, None)?,
             },
-            Type::Option(_) if json.get() == "null" => Value::NONE,
+            Type::Option(_) if json.0 == "null" => Value::NONE,
             Type::Option(item) => Value::option(Some(parse(json, item)?)),
-            Type::List(item) => Value::List(array()?.iter().map(|json| parse(json, item)).collect::<Result<_, _>>()?),
-            Type::Set(item) => Value::Set(array()?.iter().map(|json| parse(json, item)).collect::<Result<_, _>>()?),
+            Type::List(item) => {
+                Value::List(array()?.into_iter().map(|json| parse(json, item)).collect::<Result<_, _>>()?)
+            }
+            Type::Set(item) => {
+                Value::Set(array()?.into_iter().map(|json| parse(json, item)).collect::<Result<_, _>>()?)
+            }
             Type::Map(key, value) if matches!(**key, Type::Text(_)) => {
-                let entry = |(k, v): &(Option<String>, &RawValue)| {
+                let entry = |(k, v): &(Option<String>, JsonText)| {
                     let k = k.as_ref().ok_or_else(|| Invalid::expected("a text"))?;
-                    Ok((Value::from_text(k, key, program)?, parse(v, value)?))
+                    Ok((Value::from_text(k, key, program)?, parse(*v, value)?))
                 };
-                Value::Map(object()?.0.iter().map(entry).collect::<Result<_, _>>()?)
+                Value::Map(json.object()?.0.iter().map(entry).collect::<Result<_, _>>()?)
             }
             Type::Map(key, value) => {
-                let entry = |pair| match read::<[&RawValue; 2]>(pair) {
-                    Some([k, v]) => Ok((parse(k, key)?, parse(v, value)?)),
-                    None => Err(Invalid::expected("[key, value]")),
+                let entry = |pair: JsonText| match pair.parts('[').as_deref() {
+                    Some(&[k, v]) => Ok((parse(k, key)?, parse(v, value)?)),
+                    _ => Err(Invalid::expected("[key, value]")),
                 };
                 Value::Map(array()?.into_iter().map(entry).collect::<Result<_, _>>()?)
             }
             Type::Record(fields) => {
-                let object = object()?;
+                let object = json.object()?;
                 let field = |(name, ty): &(String, Type)| object.field(name, ty, program).map_err(|it| it.within(name));
                 Value::Record(fields.iter().map(field).collect::<Result<_, _>>()?)
             }
@@ -121,7 +134,7 @@ impl Value {
             Type::Bool => json!(text.parse::<bool>().ok()),
             _ => json!(text),
         };
-        Value::from_json(&serde_json::value::to_raw_value(&json).expect("it is JSON"), ty, program)
+        Value::from_json(JsonText(&json.to_string()), ty, program)
     }
 
     pub fn to_json(&self, ty: &Type, program: &Program) -> Json {
@@ -190,13 +203,13 @@ fn text(given: Option<&str>, rule: Option<&TextRule>) -> Result<Value, Invalid> 
     }
 }
 
-fn variant(json: &RawValue, variants: &[(String, Option<Type>)], program: &Program) -> Result<Value, Invalid> {
-    let (word, members) = (read::<String>(json), read::<Object>(json).map(|object| object.0).unwrap_or_default());
+fn variant(json: JsonText, variants: &[(String, Option<Type>)], program: &Program) -> Result<Value, Invalid> {
+    let (word, members) = (read::<String>(json), json.object().map(|object| object.0).unwrap_or_default());
     for (index, (name, payload)) in variants.iter().enumerate() {
         match (payload, members.as_slice()) {
             (None, _) if word.as_ref() == Some(name) => return Ok(Value::Variant(index, None)),
             (Some(ty), [(Some(given), json)]) if given == name => {
-                let payload = Value::from_json(json, ty, program).map_err(|invalid| invalid.within(name))?;
+                let payload = Value::from_json(*json, ty, program).map_err(|invalid| invalid.within(name))?;
                 return Ok(Value::Variant(index, Some(Box::new(payload))));
             }
             _ => {}

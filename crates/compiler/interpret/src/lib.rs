@@ -30,7 +30,7 @@ pub use call::{ExternalCall, Objection, Response};
 pub use eval::{Fault, Scope};
 pub use event::{Event, Next, Resumed};
 pub use facts::{Fact, Facts, Leaf, Place};
-pub use json::Invalid;
+pub use json::{Invalid, JsonText};
 pub use route::{HttpRequest, MAX_BODY_BYTES, Routed};
 pub use rules::{Derivation, derive};
 pub use schedule::{Anomaly, Schedule};

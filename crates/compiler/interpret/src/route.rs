@@ -5,10 +5,8 @@ use std::collections::BTreeMap;
 use becalm_ir::{Request, Segment, VarId};
 use percent_encoding::percent_decode_str;
 use serde_json::json;
-use serde_json::value::RawValue;
 
-use crate::json::Object;
-use crate::{Answer, Context, Invalid, Value};
+use crate::{Answer, Context, Invalid, JsonText, Value};
 
 pub const MAX_BODY_BYTES: usize = 64 * 1024;
 
@@ -20,6 +18,13 @@ pub struct HttpRequest<'r> {
     pub authorization: Option<&'r str>,
     /// The request's body. If it is over the size limit, any prefix that is also over the limit will do.
     pub body: &'r [u8],
+}
+
+impl HttpRequest<'_> {
+    /// Whether this is a `GET` of the path, however that is percent-encoded.
+    pub fn gets(&self, path: &str) -> bool {
+        self.method == "GET" && percent_decode_str(self.target.split('?').next().unwrap_or_default()).eq(path.bytes())
+    }
 }
 
 /// A valid request: all that [`Event::start`](crate::Event::start) needs.
@@ -35,7 +40,7 @@ impl Context<'_> {
     /// Gives an answer instead if the request never becomes an event: 404, 401, 413 or 400, tested in that order.
     pub fn route(&self, http: HttpRequest) -> Result<Routed, Answer> {
         let (path, query) = http.target.split_once('?').unwrap_or((http.target, ""));
-        if (http.method, path) == ("GET", "/healthz") {
+        if http.gets("/healthz") {
             return Err(Answer::new(200, json!({})));
         }
         let found = (self.program.requests.iter().enumerate())
@@ -64,7 +69,7 @@ impl Context<'_> {
         body: &[u8],
     ) -> Result<Vec<Value>, Invalid> {
         let query: Vec<_> = query.split('&').map(|pair| pair.split_once('=').unwrap_or((pair, ""))).collect();
-        let body = serde_json::from_slice::<Object>(body);
+        let body = JsonText::parse(body).and_then(JsonText::object);
         let argument = |param: &VarId| {
             let becalm_ir::Variable { name, ty, .. } = &self.program.variables[*param];
             let from_url = |encoded: &str| match percent_decode_str(encoded).decode_utf8() {
@@ -76,7 +81,7 @@ impl Context<'_> {
             } else if !request.method.has_body() {
                 let mut given = query.iter().filter(|(key, _)| percent_decode_str(key).eq(name.bytes()));
                 match (given.next(), given.next()) {
-                    (None, _) => Value::from_json(RawValue::NULL, ty, self.program),
+                    (None, _) => Value::from_json(JsonText::NULL, ty, self.program),
                     (Some((_, encoded)), None) => from_url(&encoded.replace('+', " ")),
                     (Some(_), Some(_)) => Err(Invalid("expected only one value".into())),
                 }
@@ -94,7 +99,9 @@ impl Context<'_> {
 /// An empty token admits nobody.
 fn admits(token: &str, authorization: Option<&str>) -> bool {
     let given = authorization.and_then(|header| header.split_once(' '));
-    !token.is_empty() && given.is_some_and(|(scheme, given)| scheme.eq_ignore_ascii_case("bearer") && given == token)
+    !token.is_empty()
+        && given
+            .is_some_and(|(scheme, given)| scheme.eq_ignore_ascii_case("bearer") && given.trim_ascii_start() == token)
 }
 
 /// The segment of the path that each parameter stands for, if the path fits the pattern.
@@ -106,7 +113,7 @@ fn path_params<'r>(pattern: &[Segment], path: &'r str) -> Option<BTreeMap<VarId,
     let mut params = BTreeMap::new();
     for (expected, segment) in pattern.iter().zip(segments) {
         match expected {
-            Segment::Literal(literal) if literal == segment => {}
+            Segment::Literal(literal) if percent_decode_str(segment).eq(literal.bytes()) => {}
             Segment::Literal(_) => return None,
             Segment::Param(name) => params.extend([(*name, segment)]),
         }

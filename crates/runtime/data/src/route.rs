@@ -38,7 +38,7 @@ pub enum Segment {
 /// Starts the first route that fits.
 pub fn route(routes: &[Route], cx: Cx, request: &Request) -> Result<Routed, Reply> {
     let (path, query) = split_before(request.target, b'?');
-    let Some(route) = routes.iter().find(|route| route.method == request.method && route.fits(path)) else {
+    let Some(route) = find(routes, request.method, path) else {
         return Err(problem(404, "not_found", b"No route has this method and path. /openapi.json lists them all."));
     };
     if route.bearer.is_some_and(|setting| !authorized(request.authorization, &cx.settings()[setting])) {
@@ -56,10 +56,19 @@ pub fn route(routes: &[Route], cx: Cx, request: &Request) -> Result<Routed, Repl
     })
 }
 
+/// The route of a request. Fixed segments may be percent-encoded, which is so rare that it is only tried second.
+#[inline]
+fn find<'r>(routes: &'r [Route], method: &str, path: &str) -> Option<&'r Route> {
+    let candidates = || routes.iter().filter(|route| route.method == method);
+    let means = |given: &str, literal: &str| percent_decode_str(given).eq(literal.bytes());
+    let plain = candidates().find(|route| route.fits(path, |given, literal| given == literal));
+    plain.or_else(|| candidates().find(|route| route.fits(path, means)))
+}
+
 /// How many values these routes find in a request, or `None` if they refuse it for anything but its token.
 pub fn values_read(routes: &[Route], request: &Request) -> Option<usize> {
     let (path, query) = split_before(request.target, b'?');
-    let route = routes.iter().find(|route| route.method == request.method && route.fits(path))?;
+    let route = find(routes, request.method, path)?;
     let mut params = Vec::new();
     route.parse(path, query, request.body?, &mut params).ok()?;
     let in_path = route.path.iter().filter_map(|it| if let Segment::Param(_, shape) = it { Some(shape) } else { None });
@@ -100,12 +109,12 @@ fn next_segment(path: &str) -> Option<(&str, &str)> {
 }
 
 impl Route {
-    fn fits(&self, path: &str) -> bool {
+    fn fits(&self, path: &str, is_same: impl Fn(&str, &str) -> bool) -> bool {
         if path == "/" || self.path.is_empty() {
             return path == "/" && self.path.is_empty();
         }
         let rest = self.path.iter().try_fold(path, |path, segment| match (segment, next_segment(path)?) {
-            (Segment::Literal(literal), (given, rest)) => (*literal == given).then_some(rest),
+            (Segment::Literal(literal), (given, rest)) => is_same(given, literal).then_some(rest),
             (Segment::Param(..), (_, rest)) => Some(rest),
         });
         rest.is_some_and(str::is_empty)
@@ -158,6 +167,8 @@ fn parse_word(shape: &Shape, name: &str, encoded: &str, out: &mut Vec<u8>) -> Re
 /// The time taken tells nothing of the token but its length. An empty token admits nobody.
 fn authorized(header: Option<&[u8]>, token: &str) -> bool {
     header.and_then(|header| header.split_at_checked("Bearer ".len())).is_some_and(|(scheme, given)| {
-        scheme.eq_ignore_ascii_case(b"Bearer ") && !token.is_empty() && constant_time_eq(given, token.as_bytes())
+        scheme.eq_ignore_ascii_case(b"Bearer ")
+            && !token.is_empty()
+            && constant_time_eq(given.trim_ascii_start(), token.as_bytes())
     })
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use becalm_node::flow_control::Holder;
-use becalm_node::{Input, Node, Reply, RequestId, Time};
+use becalm_node::{Input, Node, Reply, Request, RequestId, Time};
 use mio::Registry;
 
 use crate::http::{Limits, Response, Server, WORK_PER_ITERATION};
@@ -47,10 +47,13 @@ impl Gateway {
         self.server.limits.buffered_bytes = node.memory().allowance(Holder::Sockets);
         let mut requests = 0;
         self.server.receive(now, registry, &mut |caller, request| {
-            let reads = matches!(request.method, "GET" | "HEAD");
-            match (request.target.split_once('?').map_or(request.target, |(path, _)| path), self.openapi) {
-                ("/healthz", _) if reads => Some(Response::readiness(node.is_ready(now))),
-                ("/openapi.json", Some(openapi)) if reads => Some(Response::json(200, openapi.as_bytes())),
+            // The server leaves out the body of the answer to a HEAD.
+            let request = if request.method == "HEAD" { Request { method: "GET", ..request } } else { request };
+            let gets = |path| request.method == "GET" && has_path(request.target, path);
+            match self.openapi {
+                _ if caller.has_a_bad_host => Some(Response::problem(400, "invalid", "Send one valid Host header.")),
+                _ if gets("/healthz") => Some(Response::readiness(node.is_ready(now))),
+                Some(openapi) if gets("/openapi.json") => Some(Response::json(200, openapi.as_bytes())),
                 _ if caller.late => {
                     self.shed += 1;
                     Some(Response::problem(503, "refused", OVERLOADED))
@@ -70,4 +73,10 @@ impl Gateway {
     pub fn respond(&mut self, now: Time, id: RequestId, reply: Reply) {
         self.server.respond(now, id, Response::json(reply.status, reply.body.0));
     }
+}
+
+/// Whether a target has this path, however that is percent-encoded. Most differ at their second byte.
+fn has_path(target: &str, path: &str) -> bool {
+    let may_have_it = target.as_bytes().get(1).is_some_and(|&byte| byte == path.as_bytes()[1] || byte == b'%');
+    may_have_it && percent_encoding::percent_decode_str(target.split('?').next().unwrap_or_default()).eq(path.bytes())
 }

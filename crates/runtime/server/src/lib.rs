@@ -43,6 +43,7 @@ use crate::args::Args;
 pub use crate::calls::{certificates::trusted_roots, content};
 pub use crate::disk::image;
 use crate::driver::Driver;
+pub use crate::http::parse::is_a_host;
 use crate::setup::NodeSetup;
 
 #[cfg(feature = "fuzz")]

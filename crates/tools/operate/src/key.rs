@@ -167,8 +167,9 @@ mod tests {
         let fields = [Type::Option(text()), Type::Set(int()), Type::Map(int(), text()), Type::Enum(0)];
         let ty = Type::Record(["a", "b", "c", "d"].map(String::from).into_iter().zip(fields).collect());
         let json = json!({ "a": "é\u{0}", "b": [-1, 300], "c": [[7, "x"]], "d": { "with": true } });
-        let (raw, mut bytes) = (serde_json::value::to_raw_value(&json).unwrap(), Vec::new());
-        encode(&program, &ty, &Typed::from_json(&raw, &ty, &program).unwrap(), &mut bytes);
+        let (raw, mut bytes) = (json.to_string(), Vec::new());
+        let raw = becalm_interpret::JsonText::parse(raw.as_bytes()).unwrap();
+        encode(&program, &ty, &Typed::from_json(raw, &ty, &program).unwrap(), &mut bytes);
         assert_eq!(whole(&program, &ty, &bytes).map(|it| it.to_json(&ty, &program)), Some(json));
     }
 

@@ -109,7 +109,7 @@ pub struct Connection {
 impl Connection {
     pub fn new(now: Time, socket: Transport, key: ConnectionKey, over_limit: bool, parser: Parser) -> Connection {
         Connection {
-            caller: Caller { id: 0, late: over_limit, waited: 0, privacy: socket.privacy },
+            caller: Caller { id: 0, late: over_limit, waited: 0, privacy: socket.privacy, has_a_bad_host: false },
             socket,
             http2: None,
             key,
@@ -345,7 +345,9 @@ impl Connection {
         // What follows a malformed head or chunk is a body, which a proxy has passed on unexamined.
         let is_first = !self.answered && self.parser.held() == 0;
         let begins_http2 = is_first && rest.starts_with(PREFACE_START) && !self.parser.is_closed_to_pages();
-        let parsed = self.parser.parse(&mut rest, |request| handler(caller, request));
+        let parsed = self
+            .parser
+            .parse(&mut rest, |request, has_a_bad_host| handler(Caller { has_a_bad_host, ..caller }, request));
         self.input = rest.to_vec();
 
         let (mode, response) = match parsed {

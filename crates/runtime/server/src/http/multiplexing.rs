@@ -110,7 +110,7 @@ impl Server {
         };
         let (late, waited, privacy) = (expired || *over_limit, now.since(since), socket.privacy);
         let mut serve = |stream: StreamId| {
-            let caller = Caller { id: self.requests.new_id(), late, waited, privacy };
+            let caller = Caller { id: self.requests.new_id(), late, waited, privacy, has_a_bad_host: false };
             http2.streams_mut().serve(now, stream, caller, &mut |caller, request| {
                 let response = handler(caller, request);
                 if response.is_none() {

@@ -47,6 +47,7 @@ struct Partial {
     target: String,
     authorization: Option<Vec<u8>>,
     mode: ResponseMode,
+    has_a_bad_host: bool,
     /// `None` once it is too large. The rest is then read and dropped, which keeps the connection usable.
     body: Option<Vec<u8>>,
     next: Next,
@@ -65,6 +66,7 @@ enum Next {
 struct Head<'a> {
     request: Request<'a>,
     mode: ResponseMode,
+    has_a_bad_host: bool,
     next: Next,
     expects_continue: bool,
 }
@@ -85,8 +87,9 @@ impl Parser {
         self.own_name.is_some()
     }
 
-    /// Takes what it can from the front of `input`, up to the end of one request, which it passes to `handle`.
-    pub fn parse<T>(&mut self, input: &mut &[u8], handle: impl FnOnce(Request) -> T) -> Parsed<T> {
+    /// Takes what it can from the front of `input`, up to the end of one request, which it passes to `handle`, with
+    /// whether it [has a bad host](super::Caller::has_a_bad_host).
+    pub fn parse<T>(&mut self, input: &mut &[u8], handle: impl FnOnce(Request, bool) -> T) -> Parsed<T> {
         self.try_parse(input, handle).unwrap_or_else(Parsed::Malformed)
     }
 
@@ -97,7 +100,11 @@ impl Parser {
             .map_or(0, |it| it.method.len() + it.target.len() + size(&it.authorization) + size(&it.body))
     }
 
-    fn try_parse<T>(&mut self, input: &mut &[u8], handle: impl FnOnce(Request) -> T) -> Result<Parsed<T>, Malformed> {
+    fn try_parse<T>(
+        &mut self,
+        input: &mut &[u8],
+        handle: impl FnOnce(Request, bool) -> T,
+    ) -> Result<Parsed<T>, Malformed> {
         let (mut partial, expects_continue) = match self.partial.take() {
             Some(partial) => (partial, false),
             None => {
@@ -109,7 +116,10 @@ impl Parser {
                     && length <= input.len().min(MAX_BODY) as u64
                 {
                     let body = input.split_off(..length as usize);
-                    return Ok(Parsed::Request(head.mode, handle(Request { body, ..head.request })));
+                    return Ok(Parsed::Request(
+                        head.mode,
+                        handle(Request { body, ..head.request }, head.has_a_bad_host),
+                    ));
                 }
                 (Box::new(Partial::new(&head)), head.expects_continue)
             }
@@ -120,7 +130,7 @@ impl Parser {
         }
         let Partial { method, target, authorization, mode, body, .. } = &*partial;
         let request = Request { method, target, authorization: authorization.as_deref(), body: body.as_deref() };
-        Ok(Parsed::Request(*mode, handle(request)))
+        Ok(Parsed::Request(*mode, handle(request, partial.has_a_bad_host)))
     }
 }
 
@@ -166,7 +176,9 @@ fn interpret<'a>(head: &httparse::Request<'_, 'a>) -> Result<Head<'a>, Malformed
                 return Err(invalid("The request gives its length in two ways."));
             }
         } else if is("transfer-encoding") {
-            if old || !value.eq_ignore_ascii_case(b"chunked") || framing.replace(Next::ChunkSize).is_some() {
+            let mut codings = items(value).filter(|coding| !coding.is_empty());
+            let is_chunked = codings.next().is_some_and(|it| it.eq_ignore_ascii_case(b"chunked"));
+            if old || !is_chunked || codings.next().is_some() || framing.replace(Next::ChunkSize).is_some() {
                 return Err(invalid("Send either Content-Length or Transfer-Encoding: chunked."));
             }
         } else if is("authorization") {
@@ -174,19 +186,37 @@ fn interpret<'a>(head: &httparse::Request<'_, 'a>) -> Result<Head<'a>, Malformed
         } else if is("host") {
             only_once(&mut host, value)?;
         } else if is("connection") {
-            let has = |word: &[u8]| value.split(|&b| b == b',').any(|it| it.trim_ascii().eq_ignore_ascii_case(word));
+            let has = |word: &[u8]| items(value).any(|it| it.eq_ignore_ascii_case(word));
             close |= has(b"close");
             keep_alive |= has(b"keep-alive");
         } else if is("expect") {
-            expects_continue = !old && value.eq_ignore_ascii_case(b"100-continue");
+            expects_continue |= !old && items(value).any(|it| it.eq_ignore_ascii_case(b"100-continue"));
         }
     }
     Ok(Head {
         request: Request { method, target: origin_form(head.path.unwrap_or_default())?, authorization, body: None },
         mode: ResponseMode { close: close || (old && !keep_alive), old, head_only: method == "HEAD" },
+        has_a_bad_host: !host.map_or(old, is_a_host),
         next: framing.unwrap_or(Next::Bytes(0)),
         expects_continue,
     })
+}
+
+/// The items of a header whose value is a list. Some may be empty.
+fn items(value: &[u8]) -> impl Iterator<Item = &[u8]> {
+    value.split(|&b| b == b',').map(<[u8]>::trim_ascii)
+}
+
+/// Whether this is a host, with or without a port (RFC 3986, section 3.2.2).
+pub fn is_a_host(value: &[u8]) -> bool {
+    let digits = value.iter().rev().take_while(|b| b.is_ascii_digit()).count();
+    let host = value[..value.len() - digits].strip_suffix(b":").unwrap_or(value);
+    let is_of_a_name =
+        |b: &u8| b.is_ascii_alphanumeric() || matches!(b, b'!' | b'$'..=b'.' | b';' | b'=' | b'_' | b'~');
+    match host {
+        [b'[', address @ .., b']'] => address.iter().all(|b| is_of_a_name(b) || *b == b':'),
+        name => name.iter().all(is_of_a_name),
+    }
 }
 
 /// Stores a header's value, and refuses a second one, because a proxy might heed the first of two and we the last.
@@ -218,6 +248,7 @@ impl Partial {
             target: head.request.target.into(),
             authorization: head.request.authorization.map(Vec::from),
             mode: head.mode,
+            has_a_bad_host: head.has_a_bad_host,
             body: (!matches!(head.next, Next::Bytes(length) if length > MAX_BODY as u64)).then(Vec::new),
             next: head.next,
         }
@@ -255,7 +286,7 @@ impl Partial {
 fn after_line(next: Next, line: &[u8]) -> Option<Next> {
     match next {
         Next::ChunkSize if !is_plain(line) => None,
-        Next::ChunkSize => match number(line.split(|&b| b == b';').next()?, 16)? {
+        Next::ChunkSize => match number(line.split(|&b| b == b';').next()?.trim_ascii_end(), 16)? {
             0 => Some(Next::Trailer),
             size => Some(Next::Chunk(size)),
         },
@@ -267,8 +298,14 @@ fn after_line(next: Next, line: &[u8]) -> Option<Next> {
 
 /// Whether a chunk's extensions end with their line for everyone: some proxies read on until a quotation is closed.
 fn is_plain(line: &[u8]) -> bool {
-    let quotes = line.iter().filter(|&&b| b == b'"').count();
-    quotes % 2 == 0 && !line.iter().any(|&b| b == b'\\' || b.is_ascii_control() && b != b'\t')
+    let (mut is_quoted, mut bytes) = (false, line.iter());
+    while let Some(&byte) = bytes.next() {
+        is_quoted ^= byte == b'"';
+        if byte == b'\\' && (!is_quoted || bytes.next().is_none()) {
+            return false;
+        }
+    }
+    !is_quoted && !line.iter().any(|&b| b.is_ascii_control() && b != b'\t')
 }
 
 /// Whether a line of a trailer has the form of a header. A proxy that expects no trailer would take any other line for

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use http::StatusCode;
 
+use super::date;
 use super::parse::ResponseMode;
 
 /// Without this a shared cache may keep a response (RFC 9111, 4.2.2), and then serve a read that lacks an acknowledged write.
@@ -75,7 +76,7 @@ impl<'a> Response<'a> {
     /// Whether a response with this status has a body. A client would take one that it does not expect for the start of
     /// the next response.
     pub(super) fn has_body(&self) -> bool {
-        !matches!(self.status, 204 | 304)
+        !matches!(self.status, 204 | 205 | 304)
     }
 
     /// The status and the headers, for HTTP/2. That is not offered on the admin port, which alone sets `header`.
@@ -101,6 +102,7 @@ impl<'a> Response<'a> {
         let mut put = |parts: &[&str]| parts.iter().for_each(|part| out.extend_from_slice(part.as_bytes()));
         let (status, has_body) = (self.status_code(), self.has_body());
         put(&["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default(), "\r\n"]);
+        date::with(|date| put(&["Date: ", date, "\r\n"]));
         put(&["Cache-Control: ", CACHE_CONTROL, "\r\n"]);
         if has_body {
             put(&["Content-Type: ", self.content_type, "\r\n"]);
@@ -108,6 +110,8 @@ impl<'a> Response<'a> {
         }
         match status {
             StatusCode::SERVICE_UNAVAILABLE => put(&["Retry-After: 1\r\n"]),
+            // Unlike a 204, this would otherwise last until the connection closed.
+            StatusCode::RESET_CONTENT => put(&["Content-Length: 0\r\n"]),
             StatusCode::UNAUTHORIZED => put(&["WWW-Authenticate: Bearer\r\n"]),
             _ => {}
         }

@@ -5,6 +5,7 @@ mod client;
 mod draining;
 mod fairness;
 mod http2;
+mod http2_errors;
 mod idle;
 mod interop;
 mod long_answers;
@@ -37,7 +38,7 @@ fn parse_in_pieces(wire: &[u8], size: usize) -> Vec<String> {
         kept.extend_from_slice(piece);
         let mut rest = &kept[..];
         loop {
-            match parser.parse(&mut rest, describe) {
+            match parser.parse(&mut rest, |request, _| describe(request)) {
                 Parsed::Request(_, request) => seen.push(request),
                 Parsed::Unfinished { .. } => break,
                 Parsed::Malformed(response) => return [seen, vec![response.status.to_string()]].concat(),
@@ -209,7 +210,9 @@ fn a_pipeline_is_answered_in_order() {
         Content-Type: application/problem+json\r\nContent-Length: 2\r\nRetry-After: 1\r\n\r\n{}\
         HTTP/1.1 200 OK\r\nCache-Control: no-store\r\n\
         Content-Type: application/json\r\nContent-Length: 8\r\nConnection: close\r\n\r\n";
-    assert_eq!(rig.read(&client, CLOSED), expected);
+    let received = rig.read(&client, CLOSED);
+    let (dates, rest): (Vec<_>, Vec<_>) = received.split_inclusive("\r\n").partition(|it| it.starts_with("Date: "));
+    assert_eq!((dates.len(), &*rest.concat()), (2, expected));
 }
 
 #[test]
@@ -343,7 +346,7 @@ fn what_a_proxy_might_read_differently_is_refused() {
 fn a_port_for_tools_is_closed_to_web_pages() {
     let admits = |header: &str| {
         let wire = format!("GET /metrics HTTP/1.1\r\n{header}\r\n\r\n");
-        matches!(Parser::new(Some("m1.example".into())).parse(&mut wire.as_bytes(), |_| ()), Parsed::Request(..))
+        matches!(Parser::new(Some("m1.example".into())).parse(&mut wire.as_bytes(), |_, _| ()), Parsed::Request(..))
     };
     for header in ["Host: 10.0.0.1:7001", "Host: [::1]:7001", "Host: localhost", "Host: M1.example:7001", "A: b"] {
         assert!(admits(header), "{header}");

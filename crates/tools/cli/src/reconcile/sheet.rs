@@ -3,7 +3,6 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use becalm_interpret::Value;
 use becalm_ir::{Program, Type};
-use serde_json::value::RawValue;
 use std::path::Path;
 
 pub struct Column {
@@ -90,7 +89,8 @@ fn value(program: &Program, ty: &Type, cell: &str) -> Result<Value> {
         _ => true,
     };
     if is_json {
-        let json: &RawValue = serde_json::from_str(trimmed).map_err(|error| anyhow!("it is not JSON: {error}"))?;
+        let json = becalm_interpret::JsonText::parse(trimmed.as_bytes())
+            .map_err(|error| anyhow!("it is not JSON: {error}"))?;
         return Ok(Value::from_json(json, ty, program)?);
     }
     ensure!(

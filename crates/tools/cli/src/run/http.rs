@@ -6,9 +6,10 @@ use becalm_interpret::{Answer, HttpRequest, MAX_BODY_BYTES};
 use becalm_ir::Op;
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Bytes, Incoming};
+use hyper::http::request::Parts;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper::{Request, Response};
+use hyper::{Method, Request, Response, Version};
 use hyper_util::rt::TokioIo;
 use serde_json::Value;
 use tokio::net::TcpListener;
@@ -24,7 +25,7 @@ pub async fn serve(listener: TcpListener, events: &'static Events, openapi: &'st
         match listener.accept().await {
             Ok((stream, _)) => {
                 let service = service_fn(move |request| respond(events, openapi, request));
-                tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+                tokio::spawn(http1::Builder::new().half_close(true).serve_connection(TokioIo::new(stream), service));
             }
             // Out of file descriptors, most likely, which passes.
             Err(_) => sleep(Duration::from_millis(100)).await,
@@ -39,13 +40,17 @@ async fn respond(
 ) -> hyper::Result<Response<Full<Bytes>>> {
     let (head, body) = request.into_parts();
     let http = HttpRequest {
-        method: head.method.as_str(),
+        // The library leaves out the body of the answer to a HEAD.
+        method: if head.method == Method::HEAD { "GET" } else { head.method.as_str() },
         target: head.uri.path_and_query().map_or("/", |target| target.as_str()),
         authorization: head.headers.get("authorization").and_then(|value| str::from_utf8(value.as_bytes()).ok()),
         body: &read_body(body).await?,
     };
     let answer = match events.context.route(http) {
-        _ if (http.method, head.uri.path()) == ("GET", "/openapi.json") => Answer::new(200, openapi.clone()),
+        _ if !is_unambiguous(&head) => {
+            Answer::problem(400, "invalid", "Send one valid Host header, and at most one Authorization.")
+        }
+        _ if http.gets("/openapi.json") => Answer::new(200, openapi.clone()),
         Err(answer) => answer,
         Ok(routed) => {
             let flow = &events.context.program.requests[routed.request].flow;
@@ -61,7 +66,15 @@ async fn respond(
     // A shared cache would otherwise serve reads that lack acknowledged writes.
     let response = Response::builder().status(answer.status).header("cache-control", "no-store");
     let response = answer.headers().iter().fold(response, |response, (name, value)| response.header(*name, *value));
-    Ok(response.body(Full::from(answer.body.to_string())).expect("the status and headers are well formed"))
+    let body = if answer.has_content() { answer.body.to_string() } else { String::new() };
+    Ok(response.body(Full::from(body)).expect("the status and headers are well formed"))
+}
+
+fn is_unambiguous(head: &Parts) -> bool {
+    let is_repeated = |name| head.headers.get_all(name).iter().count() > 1;
+    head.headers.get("host").map_or(head.version == Version::HTTP_10, |it| becalm_server::is_a_host(it.as_bytes()))
+        && !is_repeated("host")
+        && !is_repeated("authorization")
 }
 
 /// Keeps little more than the most that is allowed, but reads it all, so that the client is there for the refusal.

@@ -19,6 +19,7 @@ mod fleet;
 mod fronts;
 #[cfg(target_os = "linux")]
 mod half_done;
+mod http_rules;
 mod https;
 mod installing;
 mod intruders;

@@ -4,6 +4,7 @@ use super::hpack;
 
 pub const DATA: u8 = 0;
 pub const HEADERS: u8 = 1;
+pub const PRIORITY: u8 = 2;
 pub const RST_STREAM: u8 = 3;
 pub const SETTINGS: u8 = 4;
 pub const PUSH_PROMISE: u8 = 5;
@@ -16,7 +17,7 @@ pub const END_STREAM: u8 = 0x01;
 pub const ACK: u8 = 0x01;
 pub const END_HEADERS: u8 = 0x04;
 const PADDED: u8 = 0x08;
-const PRIORITY: u8 = 0x20;
+const HAS_PRIORITY: u8 = 0x20;
 
 const HEADER_LENGTH: usize = 9;
 /// The size of payload that every peer must take. This server neither takes nor sends more.
@@ -78,9 +79,9 @@ impl<'a> Frame<'a> {
     pub fn content(&self) -> Result<&'a [u8], ErrorCode> {
         let mut rest = self.payload;
         let padding = if self.has(PADDED) { *rest.split_off_first().ok_or(ErrorCode::FrameSize)? } else { 0 };
-        let start = if self.kind == HEADERS && self.has(PRIORITY) { 5 } else { 0 };
-        let end = rest.len().checked_sub(padding.into());
-        end.and_then(|end| rest.get(start..end)).ok_or(ErrorCode::Protocol)
+        let start = if self.kind == HEADERS && self.has(HAS_PRIORITY) { 5 } else { 0 };
+        let rest = rest.get(start..).ok_or(ErrorCode::FrameSize)?;
+        rest.len().checked_sub(padding.into()).map(|end| &rest[..end]).ok_or(ErrorCode::Protocol)
     }
 }
 
@@ -90,6 +91,8 @@ pub struct Output {
     pub bytes: Vec<u8>,
     /// Whether the client has set the size of the table of headers, which the next block must acknowledge.
     pub owes_table_size: bool,
+    /// This server has reset no later stream, so a client that goes on with one of those after its end is at fault.
+    pub highest_reset: StreamId,
 }
 
 impl Output {
@@ -110,6 +113,7 @@ impl Output {
     }
 
     pub fn reset(&mut self, stream: StreamId, code: ErrorCode) {
+        self.highest_reset = self.highest_reset.max(stream);
         self.frame(RST_STREAM, 0, stream, &(code as u32).to_be_bytes());
     }
 

@@ -33,6 +33,8 @@ pub struct Protocol {
     last_stream: StreamId,
     /// The bytes of the connection's window that the client has spent, and has not been given back.
     spent_window: u32,
+    /// Whether the client has sent the SETTINGS with which it must begin.
+    has_greeted: bool,
     phase: Phase,
 }
 
@@ -62,7 +64,16 @@ impl Protocol {
         // The window is refilled as it is spent, so a wide one costs no memory.
         streams.output.frame(WINDOW_UPDATE, 0, 0, &((MAX_STREAMS as u32) << 10).to_be_bytes());
         let (decoder, phase) = (Decoder::new(), Phase::Open);
-        Protocol { streams, decoded: 0, decoder, unfinished: None, last_stream: 0, spent_window: 0, phase }
+        Protocol {
+            streams,
+            decoded: 0,
+            decoder,
+            unfinished: None,
+            last_stream: 0,
+            spent_window: 0,
+            has_greeted: false,
+            phase,
+        }
     }
 
     /// Acts on a frame that reached the machine at `arrived`.
@@ -71,6 +82,15 @@ impl Protocol {
             return self.continue_block(arrived, block, frame, news);
         }
         match (frame.kind, frame.stream) {
+            (SETTINGS, 0) => self.settings(frame)?,
+            _ if !self.has_greeted => return Err(ErrorCode::Protocol),
+            (DATA | RST_STREAM | WINDOW_UPDATE, stream @ 1..) if stream % 2 == 0 => return Err(ErrorCode::Protocol),
+            // The stream has not begun, unless its head came after our last GOAWAY.
+            (DATA | RST_STREAM | WINDOW_UPDATE, stream)
+                if stream > self.last_stream && self.phase != Phase::Closing =>
+            {
+                return Err(ErrorCode::Protocol);
+            }
             (DATA, 1..) => self.data(arrived, frame, news)?,
             (HEADERS, stream) if stream % 2 == 1 => {
                 let (ends_stream, bytes) = (frame.has(END_STREAM), frame.content()?);
@@ -82,14 +102,15 @@ impl Protocol {
                 }
             }
             (RST_STREAM, stream @ 1..) => frame.exactly::<4>().map(|_| self.streams.cancel(stream, news))?,
-            (SETTINGS, 0) => self.settings(frame)?,
+            (PRIORITY, 1..) => frame.exactly::<5>().map(drop)?,
             (PING, 0) => self.ping(frame.has(ACK), frame.exactly()?),
+            (GOAWAY, 0) if frame.payload.len() < 8 => return Err(ErrorCode::FrameSize),
             (GOAWAY, 0) => self.close(),
             (WINDOW_UPDATE, stream) => self.window_update(stream, u32::from_be_bytes(frame.exactly()?), news)?,
-            (DATA | HEADERS | RST_STREAM | SETTINGS | PUSH_PROMISE | PING | GOAWAY | CONTINUATION, _) => {
+            (DATA | HEADERS | PRIORITY | RST_STREAM | SETTINGS | PUSH_PROMISE | PING | GOAWAY | CONTINUATION, _) => {
                 return Err(ErrorCode::Protocol);
             }
-            // Priorities are ignored, as are frames of kinds that came after this server.
+            // Frames of kinds that came after this server are ignored.
             _ => {}
         }
         Ok(())
@@ -164,6 +185,9 @@ impl Protocol {
         self.decoded +=
             self.decoder.decode(block, |name, value| fields.add(name, value)).ok_or(ErrorCode::Compression)?;
         if stream <= self.last_stream {
+            if fields.has_a_method() && !self.streams.table.contains(stream) {
+                return Err(ErrorCode::Protocol);
+            }
             self.streams.receive(stream, news, |request, _| ends_stream && request.add_trailers(fields));
         } else if self.phase != Phase::Closing {
             self.last_stream = stream;
@@ -178,6 +202,9 @@ impl Protocol {
     fn data(&mut self, arrived: Time, frame: &Frame, news: &mut News) -> Result<(), ErrorCode> {
         let content = frame.content()?;
         self.streams.output.refill_window(0, &mut self.spent_window, frame.payload.len());
+        if frame.stream > self.last_stream {
+            return Ok(());
+        }
         self.streams.receive(frame.stream, news, |request, output| {
             request.add_to_body(content);
             if !frame.has(END_STREAM) {
@@ -207,7 +234,14 @@ impl Protocol {
             }
         }
         // This visits every stream, so it is done once however often the frame repeats the setting.
-        initial_window.into_iter().for_each(|size| self.streams.table.set_initial_window(size));
+        if let Some(size) = initial_window {
+            let table = &mut self.streams.table;
+            table.set_initial_window(size);
+            if table.iter().any(|(_, stream)| table.window_of(stream) > MAX_31_BITS.into()) {
+                return Err(ErrorCode::FlowControl);
+            }
+        }
+        self.has_greeted = true;
         self.streams.output.frame(SETTINGS, ACK, 0, &[]);
         Ok(())
     }

@@ -71,6 +71,11 @@ impl Fields {
         }
     }
 
+    /// Trailers have none.
+    pub fn has_a_method(&self) -> bool {
+        self.pseudo[0]
+    }
+
     /// The request that these fields begin, or `None` if it is malformed.
     pub fn into_head(self) -> Option<Incoming> {
         let is_whole = self.pseudo[..3] == [true; 3] || self.request.refusal == Some(Refusal::TooLarge);

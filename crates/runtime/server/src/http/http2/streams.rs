@@ -1,7 +1,7 @@
 //! What happens to each stream of a connection: its request comes, its response goes, or it is reset.
 //!
-//! A frame for a stream that has ended is dropped, since it may have crossed our reset. So nothing need be remembered of
-//! such streams, and nothing here can end the connection.
+//! A frame for a stream that has ended is dropped if it may have crossed our answer or our reset. Nothing here can end the
+//! connection.
 
 use becalm_node::{RequestId, Time};
 
@@ -10,7 +10,7 @@ use super::request::{Fields, Incoming};
 use super::table::{Stage, Stream, Table};
 use crate::http::eviction::blame;
 use crate::http::response::UnsentBody;
-use crate::http::{Caller, Handler, Response};
+use crate::http::{Caller, Handler, Response, date};
 
 /// The most open streams. A balancer has only a few connections, and workflows can keep thousands of requests waiting.
 pub const MAX_STREAMS: usize = 4096;
@@ -60,7 +60,12 @@ impl Streams {
 
     /// Adds to a stream's request. If `add` returns false, what came is malformed.
     pub fn receive(&mut self, id: StreamId, news: &mut News, add: impl FnOnce(&mut Incoming, &mut Output) -> bool) {
-        let Some(mut stream) = self.table.take(id) else { return };
+        let Some(mut stream) = self.table.take(id) else {
+            if id > self.output.highest_reset {
+                self.output.reset(id, ErrorCode::StreamClosed);
+            }
+            return;
+        };
         let error = match &mut stream.stage {
             Stage::Receiving(request) => (!add(request, &mut self.output)).then_some(ErrorCode::Protocol),
             _ => Some(ErrorCode::StreamClosed),
@@ -185,7 +190,7 @@ impl Streams {
     fn send(&mut self, now: Time, id: StreamId, mut credit: i64, response: Response, head_only: bool, is_spared: bool) {
         let body = if response.has_body() && !head_only { &response.body[..] } else { &[] };
         let (flags, mut digits) = (if body.is_empty() { END_STREAM } else { 0 }, [itoa::Buffer::new(); 2]);
-        self.output.headers(id, flags, response.fields(&mut digits));
+        date::with(|date| self.output.headers(id, flags, response.fields(&mut digits).chain([("date", date)])));
         // Nearly always nothing is waiting and the body is one frame, so it is never kept.
         let has_turn = self.table.first_sendable().is_none();
         let sent = if has_turn { self.write_frame(id, &mut credit, body) } else { 0 };

@@ -138,6 +138,10 @@ impl Table {
         self.sendable.values().next().copied()
     }
 
+    pub fn contains(&self, id: StreamId) -> bool {
+        self.owed.contains_key(&id) || self.transferring.contains_key(&id)
+    }
+
     pub fn len(&self) -> usize {
         self.owed.len() + self.transferring.len()
     }
