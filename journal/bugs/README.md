@@ -249,3 +249,5 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 662 | [A source that came back blank was never stopped, so its change never ended](662-blank-source-is-never-stopped.md) | Fixed |
 | 800 | [Calls could not use many real services, and did not say why](800-calls-that-real-services-need.md) | Fixed |
 | 801 | [The servers missed rules of HTTP](801-rules-of-http.md) | Fixed |
+| 802 | [Files as editors save them were refused or misread](802-files-as-editors-save-them.md) | Fixed |
+| 803 | [A systemd unit could not listen on port 443](803-unit-cannot-bind-its-port.md) | Fixed |

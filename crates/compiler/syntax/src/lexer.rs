@@ -13,7 +13,8 @@ pub(crate) enum Kind {
     /// A text literal from quote to quote, including any expressions inside it.
     #[token("\"", text)]
     Text,
-    #[regex(r"//[^\n]*", allow_greedy = true)]
+    /// It ends at whatever an editor may show as the end of a line, so it cannot hide what looks like code.
+    #[regex(r"//[^\n\r\u{85}\u{2028}\u{2029}]*", allow_greedy = true)]
     Comment,
     #[regex(r"\|>|=>|->|==|!=|<=|>=|\?\?|\.\.|[-+*/%<>=.,:;?()\[\]{}]")]
     Symbol,

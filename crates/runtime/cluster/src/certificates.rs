@@ -45,7 +45,7 @@ impl Cluster {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let key = if folder.join("ca.pem").exists() {
-            KeyPair::from_pem(&fs::read_to_string(folder.join("ca.key"))?).map_err(io::Error::other)?
+            KeyPair::from_pem(&crate::read_text(folder.join("ca.key"))?).map_err(io::Error::other)?
         } else {
             let key = new_key()?;
             save(folder, "ca", &key, &params.self_signed(&key).map_err(io::Error::other)?.pem())?;

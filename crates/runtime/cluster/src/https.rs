@@ -41,5 +41,5 @@ impl Https {
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, Error> {
-    std::fs::read(path).map_err(|source| Error::Read { path: path.into(), source })
+    crate::read_text(path).map(Vec::from).map_err(|source| Error::Read { path: path.into(), source })
 }

@@ -68,6 +68,7 @@ mod size;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod text_file;
 mod tiers;
 mod usable;
 mod validate;
@@ -101,6 +102,7 @@ pub use setting::SettingValue;
 pub use shape::{DEFAULT_FRONTS, Fronts, Placement, default_groups};
 pub use size::Size;
 pub use storage::{ANCHOR_BYTES, LOCK_FILE, Storage};
+pub use text_file::read_text;
 pub use tiers::{ALL_ROLES, Tier, has_role, node_stem};
 pub use usable::{Endpoint, token};
 
@@ -254,7 +256,7 @@ impl Cluster {
 
     /// Reads and validates a file. Relative paths in it are taken from its folder.
     pub fn load_file(path: &Path) -> Result<Cluster, Error> {
-        let text = std::fs::read_to_string(path).map_err(|source| Error::Read { path: path.into(), source })?;
+        let text = read_text(path).map_err(|source| Error::Read { path: path.into(), source })?;
         let mut cluster = Cluster::parse(&text)?;
         let folder = path.parent().unwrap_or(Path::new(""));
         cluster.secrets = Some(folder.join(cluster.secrets_file()));

@@ -110,13 +110,13 @@ impl SettingValue {
             SettingValue::Bool(bool) => Ok(bool.to_string()),
             SettingValue::File { file } => {
                 let path = file.display();
-                let bytes =
-                    std::fs::read(file).map_err(|error| format!("is in {path}, which cannot be read: {error}"))?;
-                // Without its byte order mark, UTF-16 passes for UTF-8 that is full of zeros.
-                let text = String::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
-                let text =
-                    text.ok_or(format!("is in {path}, which is UTF-16 or another encoding: save it as UTF-8"))?;
-                Ok(text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']).into())
+                // Line breaks within a value stay as they are.
+                let text = std::fs::read(file).and_then(|bytes| crate::text_file::decode(&bytes));
+                let text = text.map_err(|error| format!("is in {path}, which cannot be read: {error}"))?;
+                if text.contains('\0') {
+                    return Err(format!("is in {path}, which has a zero byte: save it as UTF-8"));
+                }
+                Ok(text.trim_end_matches(['\r', '\n']).into())
             }
             SettingValue::Env { env } => std::env::var(env).map_err(|error| match error {
                 VarError::NotPresent => format!("is in the environment variable {env}, which is not set"),

@@ -12,9 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use becalm_cluster::{Cluster, Key, Machine, certificate_name, machine_certificate, nonce};
+use becalm_cluster::{Cluster, Key, Machine, certificate_name, machine_certificate, nonce, read_text};
 use rustls::crypto::{CryptoProvider, ring};
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection, StreamOwned};
 
@@ -89,7 +89,8 @@ impl Door {
         let show = |folder: &Path| {
             let file = |extension| folder.join(format!("{}.{extension}", machine_certificate(machine)));
             let chain = certificates(&file("pem"))?;
-            let key = PrivateKeyDer::from_pem_file(file("key"));
+            let key = read_text(file("key")).map_err(pem::Error::Io);
+            let key = key.and_then(|text| PrivateKeyDer::from_pem_slice(text.as_bytes()));
             let key = key.with_context(|| format!("cannot read {}", file("key").display()))?;
             let config = ServerConfig::builder_with_provider(cryptography());
             let config = config.with_safe_default_protocol_versions()?.with_no_client_auth();
@@ -167,6 +168,7 @@ fn cryptography() -> Arc<CryptoProvider> {
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
+    let read = read_text(path).map_err(pem::Error::Io);
+    let read = read.and_then(|text| CertificateDer::pem_slice_iter(text.as_bytes()).collect());
     read.with_context(|| format!("cannot read {}: `becalm certs` makes it", path.display()))
 }

@@ -101,7 +101,7 @@ impl Existing {
 pub fn run(args: Args) -> Result<()> {
     ensure!(!args.out.exists(), "{} exists, and a new one would orphan its cluster's data", args.out.display());
     let loaded = load(&args.path)?;
-    let list = std::fs::read_to_string(&args.machines);
+    let list = becalm_cluster::read_text(&args.machines);
     let secrets = args.out.with_extension("secrets");
     let mut cluster = Cluster {
         agent_port: None,

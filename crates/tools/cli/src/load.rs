@@ -71,7 +71,7 @@ impl Source {
     /// `path` is a `.calm` file, or a folder with exactly one.
     pub fn read(path: &Path) -> Result<Source> {
         let path = if path.is_dir() { only_program_in(path)? } else { path.to_owned() };
-        let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text = becalm_cluster::read_text(&path).with_context(|| format!("cannot read {}", path.display()))?;
         Ok(Source { path, text })
     }
 

@@ -112,7 +112,7 @@ impl Args {
 }
 
 fn set_serve(file: &Path, version: u64) -> Result<()> {
-    let text = with_serve(&fs::read_to_string(file)?, version);
+    let text = with_serve(&becalm_cluster::read_text(file)?, version);
     Cluster::parse(&text)?;
     // The file may have secrets in it, so the draft gets its permissions before its contents.
     let (draft, permissions) = (file.with_extension("new"), fs::metadata(file)?.permissions());
@@ -126,7 +126,7 @@ fn set_serve(file: &Path, version: u64) -> Result<()> {
 /// Leaves every other line as it is. `serve` is a key of the top level, so it comes before the first table.
 fn with_serve(text: &str, version: u64) -> String {
     let mut is_at_top = true;
-    let others = text.trim_start_matches('\u{feff}').split_inclusive('\n').filter(|line| {
+    let others = text.split_inclusive('\n').filter(|line| {
         is_at_top &= !line.trim_start().starts_with('[');
         !(is_at_top && line.split('=').next().is_some_and(|key| key.trim().trim_matches(['"', '\'']) == "serve"))
     });
@@ -135,7 +135,7 @@ fn with_serve(text: &str, version: u64) -> String {
 
 #[test]
 fn only_the_top_level_serve_of_a_cluster_file_is_replaced() {
-    let before = "\u{feff}# ours\r\nname = \"a\"\r\n  serve=\"1\"\r\n[settings]\r\nserve = \"tea\"\r\n";
+    let before = "# ours\r\nname = \"a\"\r\n  serve=\"1\"\r\n[settings]\r\nserve = \"tea\"\r\n";
     let after = "serve = \"00000000000000ff\"\n# ours\r\nname = \"a\"\r\n[settings]\r\nserve = \"tea\"\r\n";
     assert_eq!(with_serve(before, 255), after);
 }

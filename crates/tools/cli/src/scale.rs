@@ -53,7 +53,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 pub fn read_list(path: &Path) -> Result<Vec<(Machine, Duty)>> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = becalm_cluster::read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
     parse_list(&text).with_context(|| format!("cannot use {}", path.display()))
 }
 

@@ -53,7 +53,7 @@ pub struct Request {
 impl Demo {
     pub fn load(folder: &Path) -> Result<Demo> {
         let path = folder.join(FILE);
-        match std::fs::read_to_string(&path) {
+        match becalm_cluster::read_text(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Demo::default()),
             text => toml::from_str(&text?).with_context(|| format!("cannot read {}", path.display())),
         }

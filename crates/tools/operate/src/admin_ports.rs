@@ -72,7 +72,8 @@ fn endpoint(cluster: &Cluster, node: &Node) -> String {
 
 /// Trusts only the cluster's own authority, whose certificate is in this file.
 fn trusting(authority: &Path) -> Result<TlsConfig> {
-    let read = CertificateDer::pem_file_iter(authority).and_then(|all| all.collect::<Result<Vec<_>, _>>());
+    let text = becalm_cluster::read_text(authority).unwrap_or_default();
+    let read = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>();
     let roots = read.ok().filter(|roots| !roots.is_empty()).with_context(|| {
         format!("cannot read a certificate from {}: copy it from where `becalm certs` was run", authority.display())
     })?;

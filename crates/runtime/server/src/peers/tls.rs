@@ -117,8 +117,9 @@ fn names(certificate: &CertificateDer, node: &str) -> bool {
 
 /// Reads the items of a PEM file, and fails if there are none.
 fn read_pem<T: PemObject>(path: &Path) -> anyhow::Result<Vec<T>> {
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let items = T::pem_slice_iter(&bytes).collect::<Result<Vec<T>, _>>().ok().filter(|items| !items.is_empty());
+    let text = becalm_cluster::read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let items =
+        T::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<T>, _>>().ok().filter(|items| !items.is_empty());
     items.with_context(|| format!("{} does not hold what it should, in PEM form", path.display()))
 }
 

@@ -20,15 +20,11 @@ pub struct Row {
 }
 
 pub fn read(program: &Program, path: &Path, columns: &[Column]) -> Result<Vec<Row>> {
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let text = String::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
-    let rows =
-        text.context("it is not UTF-8. Save it as \"CSV UTF-8\"").and_then(|text| parse(program, &text, columns));
-    rows.with_context(|| format!("nothing was changed, because of {}", path.display()))
+    let text = becalm_cluster::read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
+    parse(program, &text, columns).with_context(|| format!("nothing was changed, because of {}", path.display()))
 }
 
 fn parse(program: &Program, text: &str, columns: &[Column]) -> Result<Vec<Row>> {
-    let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
     // Spreadsheets use semicolons or tabs in many countries.
     let first_line = text.trim_start().lines().next().unwrap_or_default();
     let delimiter = first_line.bytes().find(|byte| b",;\t".contains(byte));
@@ -107,7 +103,9 @@ mod tests {
     fn read(text: &str) -> Result<Vec<(usize, String, i64)>, String> {
         let columns = [("key", Type::Text(None)), ("unsold", Type::Int(Some((0, 1000))))];
         let columns = columns.map(|(name, ty)| Column { name: name.into(), ty });
-        let rows = parse(&Program::default(), text, &columns).map_err(|error| format!("{error:#}"))?;
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        let rows = super::read(&Program::default(), file.path(), &columns).map_err(|error| format!("{error:#}"))?;
         Ok(rows.iter().map(|row| (row.line, row.values[0].text().into(), row.values[1].int())).collect())
     }
 

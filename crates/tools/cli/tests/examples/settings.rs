@@ -130,7 +130,7 @@ fn run_up_and_cluster_refuse_a_setting_that_cannot_work_and_name_it() {
     for (url, key, named) in [
         ("bank.test", &b"hunter2"[..], "the setting `url`, cannot be used: it does not begin with `https://`"),
         ("http://bank.test/", b"hunter2", "the setting `url`, cannot be used: it has `//`"),
-        ("http://bank.test", b"\xff\xfeh\0u\0", "key, which is UTF-16"),
+        ("http://bank.test", b"h\0u\0", "key, which cannot be read: line 1 is in another encoding"),
         ("http://bank.test", b"Bearer hunter2", "setting `key` must be one key"),
         ("http://bank.test", b"address=http://other.test key=hunter2", "setting `key` is not for the address"),
     ] {

@@ -18,7 +18,12 @@ spec:
       # The pause before SIGTERM, and then up to 15 s of draining.
       terminationGracePeriodSeconds: 25
       automountServiceAccountToken: false
-      securityContext: { runAsNonRoot: true, fsGroup: 10001, seccompProfile: { type: RuntimeDefault } }
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 10001
+        seccompProfile: { type: RuntimeDefault }
+        # Lets the node listen on a port such as 443 with no capability.
+        sysctls: [{ name: net.ipv4.ip_unprivileged_port_start, value: "0" }]
       containers:
         - name: node
           image: @image@

@@ -28,7 +28,7 @@ pub fn files(cluster: &Cluster, endpoint: impl Fn(&Node) -> String) -> Result<Ve
     let mut files = vec![("becalm/jobs.yml".into(), jobs), ("becalm/alerts.yml".into(), alerts())];
     if let Some(authority) = cluster.tls.as_ref().map(|folder| folder.join("ca.pem")) {
         let text =
-            std::fs::read_to_string(&authority).with_context(|| format!("cannot read {}", authority.display()))?;
+            becalm_cluster::read_text(&authority).with_context(|| format!("cannot read {}", authority.display()))?;
         files.push(("becalm/ca.pem".into(), text));
     }
     files.push((TOKEN_FILE.into(), cluster.load_secrets()?.admin_key.metrics_token()));

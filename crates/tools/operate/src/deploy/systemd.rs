@@ -1,17 +1,19 @@
 //! A folder for each machine, with a unit for each of its nodes.
 
-use becalm_cluster::{Cluster, Machine};
+use becalm_cluster::{Cluster, Machine, Node};
 
 use super::{File, fill};
 
 /// The one unit of a machine whose agent runs its nodes.
 pub fn agent(cluster: &Cluster, machine: &Machine) -> File {
-    let values = [("cluster", &*cluster.name), ("address", &machine.address)];
+    // The agent may be given a node like any other, and its nodes inherit its capabilities.
+    let capabilities = capabilities(cluster.nodes.iter().flat_map(ports).chain(cluster.agent_port));
+    let values = [("cluster", &*cluster.name), ("address", &machine.address), ("capabilities", capabilities)];
     (format!("{}/becalm-agent.service", machine.name), fill(include_str!("agent.service"), &values))
 }
 
 pub fn files(cluster: &Cluster) -> Vec<File> {
-    let unit = |node: &becalm_cluster::Node| {
+    let unit = |node: &Node| {
         let name = &node.name;
         let storage = match node.keeps_data() {
             false => String::new(),
@@ -29,8 +31,18 @@ pub fn files(cluster: &Cluster) -> Vec<File> {
             ("role", &role),
             ("storage", &storage),
             ("prepare", &prepare),
+            ("capabilities", capabilities(ports(node))),
         ];
         (format!("{}/becalm-{name}.service", node.machine), fill(include_str!("node.service"), &values))
     };
     cluster.nodes.iter().map(unit).collect()
+}
+
+fn ports(node: &Node) -> impl Iterator<Item = u16> {
+    [node.peer_port, node.admin_port].into_iter().chain(node.http.map(|address| address.port()))
+}
+
+/// What a unit's unprivileged user needs in order to listen on these ports.
+fn capabilities(mut ports: impl Iterator<Item = u16>) -> &'static str {
+    if ports.any(|port| port < 1024) { "CAP_NET_BIND_SERVICE" } else { "" }
 }
