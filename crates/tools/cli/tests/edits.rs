@@ -81,6 +81,7 @@ fn ordinary_edits_are_accepted() {
         ("request pay;;\npay\n", "request buy was pay;;\nbuy\n"),
         ("attempt: Int;;once attempt", "round was attempt: Int;;once round"),
         ("\"/pay/{id}\"", "\"/v2/pay/{id}\" bearer other_key"),
+        ("bearer key json { cents }", r#"header "Key" key header "Cents" "{cents}""#),
         ("23 hours;;paid: {}", "20 hours;;paid: {} answer 201 paid: {}"),
         ("  |> call", "  |> if cents == 0 => reply 0 |> merge cents into fans[id] |> call"),
         ("  |> if cents < 0 => error 400 \"negative\" \"No.\"\n", ""),
@@ -184,4 +185,11 @@ fn the_words_for_edits_are_formatted_and_their_misuse_is_rejected() {
         let errors = becalm_resolve::resolve(text).unwrap_err();
         assert!(errors[0].title.contains(said), "{text}: {errors:?}");
     }
+}
+
+#[test]
+fn todays_quillmart_can_follow_that_of_the_first_release() {
+    let first = include_str!("../../../compiler/emit-tests/tests/frozen/6791b508/quillmart.calm");
+    let today = include_str!("../../../../examples/quillmart/quillmart.calm");
+    assert_eq!(refusals(first, today, Terms { accepts_expiry: true, ..Terms::default() }), "");
 }

@@ -1,6 +1,6 @@
 //! A service with a private authority, which wants headers and no body, asks for a pause, and encodes its response.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use flate2::write::GzEncoder;
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
 
 use crate::Start;
-use crate::client::Client;
+use crate::client::{Client, TOKEN};
 use crate::service::Service;
 
 pub const PROGRAM: &str = "../crates/tools/cli/tests/examples/edges.calm";
@@ -68,4 +68,28 @@ fn the_reference_interpreter_calls_a_demanding_service() {
 #[test]
 fn a_cluster_calls_a_demanding_service() {
     scenario(Service::up);
+}
+
+#[test]
+fn quillmart_takes_every_final_refusal_for_one() {
+    let provider = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("payments_url=http://{}", provider.local_addr().unwrap());
+    let service = Service::run("quillmart", &[url, "payments_key=k".into(), format!("admin_token={TOKEN}")]);
+    let refusals = [(402, r#"{"error": {"type": "invalid_request_error"}}"#), (200, r#"{"status": "canceled"}"#)];
+    std::thread::spawn(move || {
+        for (status, body) in refusals {
+            let (mut stream, _) = provider.accept().unwrap();
+            stream.read_exact(&mut [0]).unwrap();
+            write!(stream, "HTTP/1.0 {status} \r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+            let _ = stream.read_to_end(&mut Vec::new());
+        }
+    });
+    let client = Client(service.address);
+    client.ok(r#"PUT /items/pen {"price_cents": 500, "version": 1}"#);
+    client.ok(r#"POST /items/pen/restocks {"id": "r", "qty": 1}"#);
+    client.ok(r#"POST /carts/c/lines {"id": "a", "sku": "pen", "qty": 1}"#);
+    for (id, _) in refusals {
+        let answer = client.ok(&format!(r#"POST /carts/c/checkouts {{"id": "{id}", "payment_method": "pm"}}"#));
+        assert_eq!(answer["reason"], "payment_declined");
+    }
 }

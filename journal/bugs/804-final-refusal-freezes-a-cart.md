@@ -1,0 +1,14 @@
+# 804. A final refusal left a cart frozen
+
+## How it showed
+A mock provider gave a 402 whose type was `invalid_request_error`. That fitted none of Quillmart's answers, and every retry got it again, so the cart and its units stayed held.
+
+## Fix
+Quillmart takes that 402, and a payment that is `canceled`, as not charged. In doubt, each counts only with `Idempotent-Replayed`, like a decline. A 402 of any other type is still no answer.
+
+## Test
+`quillmart_takes_every_final_refusal_for_one`.
+
+## Cost
+Answers are in the fingerprint. So today's Quillmart no longer opens data of formats 18 and 19 by itself: it follows the version that wrote them, given to `--keep`, as any edit does.
+The test that compared the two fingerprints now checks that the edit is accepted.
