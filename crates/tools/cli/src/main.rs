@@ -6,6 +6,7 @@ extern crate anstream;
 
 mod acknowledge_rollback;
 mod agent;
+mod balancer;
 mod build;
 mod cancel;
 mod certs;
@@ -84,6 +85,8 @@ enum Command {
     Agent(agent::Args),
     /// Add or remove machines, or split or merge shards, while a cluster serves
     Scale(scale::Args),
+    /// Write a configuration with which HAProxy sends each request to the machines that hold its key, and keep it current
+    Balancer(balancer::Args),
     /// Write the map by which a client of your own can send each request to the machines that hold its key
     Routes(routes::Args),
     /// Roll an edited program out to a running cluster
@@ -133,6 +136,7 @@ fn main() -> ExitCode {
         Command::Stop(args) => stop::run(args),
         Command::Agent(args) => agent::run(args),
         Command::Scale(args) => scale::run(args),
+        Command::Balancer(args) => balancer::run(args),
         Command::Routes(args) => routes::run(args),
         Command::Upgrade(args) => upgrade::run(args),
         Command::Rollback(args) => rollback::run(args),

@@ -3,9 +3,15 @@
 //! These tests judge answers and eventual progress, never speed. A fault is `ACTION:NODES@AT+SECONDS`; see
 //! `quillmart-load run --help`. A test that fails keeps its folder, with the nodes' logs and disks and the history.
 
+#[cfg(target_os = "linux")]
+#[path = "faults/balanced.rs"]
+mod balanced;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[path = "faults/disks.rs"]
 mod disks;
+#[cfg(target_os = "linux")]
+#[path = "faults/haproxy.rs"]
+mod haproxy;
 #[cfg(target_os = "linux")]
 #[path = "faults/machines.rs"]
 mod machines;

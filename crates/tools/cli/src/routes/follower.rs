@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use becalm_agent::Agents;
 use becalm_cluster::{Cluster, Map, Node};
 use becalm_ir::Program;
@@ -21,6 +21,8 @@ use crate::terminal::printable;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// The silence of every node for this long is reported.
+const LONG_SILENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Source {
@@ -38,11 +40,12 @@ pub struct Follower<'a> {
     /// The program that most nodes serve, after its version.
     served: Option<(u64, Program)>,
     looks: usize,
+    last_heard: Instant,
 }
 
 impl<'a> Follower<'a> {
     pub fn new(source: &'a Source) -> Follower<'a> {
-        Follower { source, map: None, served: None, looks: 0 }
+        Follower { source, map: None, served: None, looks: 0, last_heard: Instant::now() }
     }
 
     /// Gives the routing map to `publish`, which says what it has done. If this `follows`, it goes on for ever, and a failure
@@ -63,7 +66,9 @@ impl<'a> Follower<'a> {
             if !follows || published.is_none() {
                 return outcome;
             }
-            let problem = outcome.err().map(|error| format!("warning: the routing may be stale: {error:#}"));
+            let silence = (self.last_heard.elapsed() > LONG_SILENCE).then(|| anyhow!("no node answers"));
+            let problem =
+                outcome.err().or(silence).map(|error| format!("warning: the routing may be stale: {error:#}"));
             problem.iter().filter(|_| problem != complaint).for_each(|problem| say(problem));
             complaint = problem;
             std::thread::sleep(LOOK_EVERY);
@@ -90,6 +95,7 @@ impl<'a> Follower<'a> {
         let mut cluster = Cluster::load(&self.source.cluster.file())?;
         // Under `becalm up`, the map beside the file is the agent's own.
         if cluster.map.as_ref().is_some_and(|map| map.is_on_one_host) {
+            self.last_heard = Instant::now();
             return Ok(cluster);
         }
         if let Some(map) =
@@ -99,6 +105,9 @@ impl<'a> Follower<'a> {
         }
         // A node that does not answer may have been moved or retired.
         let theirs = Admin::new(&cluster, TIMEOUT)?.layout(self.informant(&cluster)?);
+        if theirs.is_ok() {
+            self.last_heard = Instant::now();
+        }
         if !theirs.is_ok_and(|layout| layout.version <= version(&cluster))
             && let Some(latest) = Agents::new(&cluster)?.latest(&cluster)
         {

@@ -24,22 +24,23 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    expect_own(&args.to, "\"hash_seed\":", "a routing map")?;
+    read_own(&args.to, "\"hash_seed\":", "a routing map")?;
     Follower::new(&args.source).run(args.follow, |map| {
         write_privately(&args.to, &(serde_json::to_string_pretty(map)? + "\n"))?;
         Ok(format!("Wrote {}", args.to.display()))
     })
 }
 
-/// Refuses a file that this command did not write, and so must not replace. Those that it writes have `mark` in them.
-pub fn expect_own(path: &Path, mark: &str, what: &str) -> Result<()> {
-    let Ok(found) = path.symlink_metadata() else { return Ok(()) };
-    let is_own = found.is_file() && {
-        let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        bytes.is_empty() || String::from_utf8_lossy(&bytes).contains(mark)
-    };
-    ensure!(is_own, "{} exists, and is not {what}: move it away, or name another file with --to", path.display());
-    Ok(())
+/// Reads a file that is to be replaced, unless it is missing or empty. One without `mark` in it is somebody else's, and is refused.
+pub fn read_own(path: &Path, mark: &str, what: &str) -> Result<Option<String>> {
+    let (Ok(found), shown) = (path.symlink_metadata(), path.display()) else { return Ok(None) };
+    ensure!(found.is_file(), "{shown} is a folder, a link or a device: name a file with --to");
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {shown}"))?;
+    if text.trim().is_empty() {
+        return Ok(None);
+    }
+    ensure!(text.contains(mark), "{shown} exists, and is not {what}: move it away, or name another file with --to");
+    Ok(Some(text.trim_start_matches('\u{feff}').into()))
 }
 
 /// Replaces a file all at once, with one that only its owner can read.

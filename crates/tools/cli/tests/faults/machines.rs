@@ -10,7 +10,6 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use becalm_cluster::{Duty, Map};
-use quillmart_load::provider::Provider;
 use quillmart_load::report::Report;
 use quillmart_load::{fill, run};
 use tempfile::TempDir;
@@ -180,7 +179,7 @@ fn a_machine_changes_its_address_and_no_other_restarts() {
 /// Starts three machines, and makes the change under load.
 fn with_fleet(placement: &str, change: impl FnOnce(&Fleet) + Send) {
     let (_share, provider) = (MACHINE.read().unwrap_or_else(PoisonError::into_inner), provider());
-    let fleet = Fleet::launch(&provider, placement);
+    let fleet = Fleet::launch(&provider.url(), placement);
     let urls = [1, 2].map(|machine| format!("http://{}:16680", fleet.address(machine))).join(",");
     let target = format!("--admin-token token --threads 2 --url {urls}");
     fill::fill(&parse(&format!("--carts 50000 --window 128 {target}"), [])).unwrap();
@@ -194,8 +193,8 @@ fn with_fleet(placement: &str, change: impl FnOnce(&Fleet) + Send) {
     under_load(run, || change(&fleet));
 }
 
-struct Fleet {
-    dir: TempDir,
+pub struct Fleet {
+    pub dir: TempDir,
     /// The first three numbers of each address. No other test has them while `_claim` listens.
     network: String,
     _claim: TcpListener,
@@ -204,7 +203,7 @@ struct Fleet {
 }
 
 impl Fleet {
-    fn launch(provider: &Provider, placement: &str) -> Fleet {
+    pub fn launch(provider: &str, placement: &str) -> Fleet {
         let claim = |network: String| Some((TcpListener::bind(format!("{network}.254:16500")).ok()?, network));
         let networks = (0..=255).map(|third| format!("127.{}.{third}", 1 + std::process::id() % 250));
         let (_claim, network) = networks.filter_map(claim).next().expect("a free loopback network");
@@ -217,7 +216,7 @@ impl Fleet {
         fleet.succeeds(&format!(
             "cluster program --machines machines --nodes gateway=3 {placement} --memory 128MiB --first-port 16600 --http-port \
              16680 --set payments_url={} --set-env admin_token=TOKEN --set-env payments_key=KEY",
-            provider.url()
+            provider
         ));
         fleet.succeeds("certs .");
         for machine in 1..=3 {
@@ -231,7 +230,7 @@ impl Fleet {
         fleet
     }
 
-    fn address(&self, machine: usize) -> String {
+    pub fn address(&self, machine: usize) -> String {
         format!("{}.{machine}", self.network)
     }
 
@@ -242,12 +241,12 @@ impl Fleet {
         fs::write(self.dir.path().join("machines"), String::from_iter(lines)).unwrap();
     }
 
-    fn list(&self, serving: &[usize], spares: &[usize]) {
+    pub fn list(&self, serving: &[usize], spares: &[usize]) {
         self.write_list(serving, spares);
         self.succeeds("certs . --machines machines");
     }
 
-    fn start(&self, machine: usize, options: &str) {
+    pub fn start(&self, machine: usize, options: &str) {
         let (dir, address, starts) =
             (self.dir.path(), self.address(machine), self.log(machine).matches("has started").count());
         fs::create_dir_all(dir.join(format!("m{machine}"))).unwrap();
@@ -257,7 +256,7 @@ impl Fleet {
         await_that(|| self.log(machine).matches("has started").count() > starts);
     }
 
-    fn cut_power(&self, machine: usize) {
+    pub fn cut_power(&self, machine: usize) {
         let mut agent = self.agents.lock().unwrap().remove(&machine).unwrap();
         signal("KILL", &format!("-{}", agent.id()));
         agent.wait().unwrap();
@@ -273,7 +272,7 @@ impl Fleet {
     }
 
     #[track_caller]
-    fn succeeds(&self, words: &str) -> String {
+    pub fn succeeds(&self, words: &str) -> String {
         succeeds(self.dir.path(), words)
     }
 

@@ -2,6 +2,8 @@
 //!
 //! `docs/operations/balancer.md` documents its JSON, so fields may be added, and none may change.
 
+pub mod haproxy;
+
 use anyhow::Result;
 use becalm_cluster::Cluster;
 use becalm_data::{Text, Value};

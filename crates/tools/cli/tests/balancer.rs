@@ -1,0 +1,266 @@
+//! The files of `becalm routes` and `becalm balancer`, and a real HAProxy in front of gateways that only say their names.
+
+#![cfg(target_os = "linux")]
+
+#[path = "faults/haproxy.rs"]
+mod haproxy;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::sync::{Arc, Mutex};
+
+use becalm_cluster::Cluster;
+use becalm_data::{Text, Value};
+use clap::Parser;
+use haproxy::{Haproxy, await_that};
+use tempfile::TempDir;
+
+const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/balancer.calm");
+const QUILLMART: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/quillmart");
+
+#[test]
+fn only_their_owner_can_read_the_files_with_the_seed_and_no_other_file_is_replaced() {
+    let site = Site::new();
+    for (command, file) in [("routes", "routes.json"), ("balancer", "haproxy.cfg")] {
+        (0..2).for_each(|_| site.becalm(command, "").unwrap());
+        assert!(site.read(file).contains(&site.cluster.load_secrets().unwrap().hash_seed.to_string()));
+        assert_eq!(fs::metadata(site.dir.path().join(file)).unwrap().permissions().mode() & 0o777, 0o600);
+        let secrets = site.read("cluster.secrets");
+        assert!(site.becalm(command, "--to cluster.secrets").unwrap_err().contains("exists, and is not"));
+        assert_eq!(site.read("cluster.secrets"), secrets);
+    }
+}
+
+#[test]
+fn an_operators_own_lines_stay_when_the_configuration_is_written_again() {
+    let site = Site::new();
+    site.becalm("balancer", "").unwrap();
+    let edited = format!("# before\n{}# after\n", site.read("haproxy.cfg"));
+    site.write("haproxy.cfg", &edited.replace("backend anywhere", "backend stale"));
+    site.becalm("balancer", "").unwrap();
+    assert_eq!(site.read("haproxy.cfg"), edited);
+    assert!(site.becalm("balancer", "--listen 127.0.0.1:81").unwrap_err().contains("edit its `bind`"));
+    assert!(site.becalm("balancer", "--reload false").unwrap_err().contains("--reload ended with"));
+    site.write("haproxy.cfg", &edited.replace("# END", "#"));
+    assert!(site.becalm("balancer", "").unwrap_err().contains("lacks the line `# END"));
+}
+
+#[test]
+#[ignore = "needs HAProxy; `.ci/run` runs it"]
+fn every_kind_of_key_reaches_a_machine_that_holds_it() {
+    let site = Site::new();
+    let (haproxy, _) = site.serve();
+    let text = |text: &str| Text::from(text).to_bytes().to_vec();
+    let ints = (0..63).flat_map(|bit| [1i64 << bit, (1 << bit) - 1]).chain([239, 240, i64::MAX]);
+    for int in ints {
+        for (written, room) in
+            [(format!("r{int}"), format!("r{int}")), (format!("%C3%a9+%2F%3F+%25{int}"), format!("é+/?+%{int}"))]
+        {
+            let requests = [
+                (format!("/v1.0/@rooms:all/{written}?x=/y"), 0, text(&room)),
+                (format!("/rows/{int}/widths"), 1, int.to_bytes().to_vec()),
+                (format!("/seats/{int}/{written}"), 2, [text(&room), int.to_bytes().to_vec()].concat()),
+                (format!("/pages/{written}/{int}"), 0, text(&format!("é #,)'$HOME%\n{room}/{int}"))),
+            ];
+            for (target, role, key) in requests {
+                let (reached, holders) = (haproxy.get(&target).body, site.holders(role, &key));
+                assert!(holders.contains(&reached), "{target} reached {reached}, and not one of {holders:?}");
+            }
+        }
+    }
+    for target in
+        ["/rows/-5/widths", "/rows/x/widths", "/rows//widths", "/pages/%zz/1", "/pages/%00/01", "/", "/no/such"]
+    {
+        assert_eq!(haproxy.get(target).status, 200, "{target}");
+    }
+    for target in ["/rooms/search?room=a", "/v1x0/@rooms:all/a"] {
+        assert_eq!(BTreeSet::from_iter((0..90).map(|_| haproxy.get(target).body)).len(), 9, "{target}");
+    }
+}
+
+#[test]
+#[ignore = "needs HAProxy; `.ci/run` runs it"]
+fn a_request_leaves_its_cell_only_while_all_of_that_is_down() {
+    let site = Site::new();
+    let (haproxy, unready) = site.serve();
+    let holders = site.holders(1, &7.to_bytes());
+    let reached = || BTreeSet::from_iter((0..30).map(|_| haproxy.get("/rows/7/widths").body));
+    *unready.lock().unwrap() = holders.iter().skip(1).cloned().collect();
+    await_that(|| reached().iter().eq(holders.first()));
+    *unready.lock().unwrap() = holders.clone();
+    await_that(|| reached().difference(&holders).count() == 6);
+    *unready.lock().unwrap() = site.cluster.machines.iter().map(|machine| machine.name.clone()).collect();
+    await_that(|| haproxy.get("/rows/7/widths").problem() == Some((503, "refused".into())));
+    unready.lock().unwrap().clear();
+    await_that(|| reached() == holders);
+    assert_eq!(haproxy.get("/hang-up").problem(), Some((504, "unknown".into())));
+}
+
+#[test]
+#[ignore = "needs HAProxy; `.ci/run` runs it"]
+fn a_connection_that_was_idle_through_a_reload_is_still_answered() {
+    let site = Site::new();
+    let (haproxy, _) = site.serve();
+    let ask = |mut stream: &TcpStream| {
+        stream.write_all(b"GET /rows/7/widths HTTP/1.1\r\nhost: site\r\n\r\n").unwrap();
+        read_message(stream).filter(|head| head.starts_with("HTTP/1.1 200")).expect("an answer")
+    };
+    let idle = TcpStream::connect(haproxy.address).unwrap();
+    assert!(!ask(&idle).contains("connection: close"));
+    site.write(
+        "haproxy.cfg",
+        &site.read("haproxy.cfg").replace("# BEGIN", "http-response set-header is-new 1\n# BEGIN"),
+    );
+    assert!(
+        Command::new("sh").arg("-c").arg(format!("kill -USR2 {}", haproxy.master.id())).status().unwrap().success()
+    );
+    await_that(|| (0..100).all(|_| haproxy.get("/").head.contains("is-new")));
+    ask(&idle);
+}
+
+#[test]
+fn the_load_generator_sends_each_write_to_a_machine_that_holds_its_key() {
+    let site = Site::of(QUILLMART, ["cart", "checkout", "stock"]);
+    site.becalm("routes", "").unwrap();
+    site.stand_in();
+    let words = "fill --admin-token token --carts 200 --threads 3 --window 6 --routes".split(' ').map(Into::into);
+    let options = quillmart_load::fill::Options::parse_from(words.chain([site.dir.path().join("routes.json")]));
+    quillmart_load::fill::fill(&options).unwrap();
+    let mut keys = BTreeSet::new();
+    for (machine, head) in site.requests.lock().unwrap().iter().filter(|(_, head)| head.contains("host: quillmart")) {
+        let [_, _, kind, key, ..] = Vec::from_iter(head.split([' ', '/']))[..] else { panic!("{head}") };
+        let role = if kind == "carts" { 0 } else { 2 };
+        assert!(site.holders(role, &Text::from(key).to_bytes()).contains(machine), "{head} reached {machine}");
+        keys.insert(key.to_owned());
+    }
+    assert_eq!(keys.len(), 200 + 10);
+}
+
+/// The files of a cluster of nine machines, which have three shards of each role.
+struct Site {
+    dir: TempDir,
+    program: &'static str,
+    roles: [&'static str; 3],
+    cluster: Cluster,
+    /// The head of each request that a gateway has been sent, after its machine.
+    requests: Requests,
+    /// No other test has the network of this address while it listens.
+    claim: TcpListener,
+}
+
+/// The machines that say that they are not ready.
+type Unready = Arc<Mutex<BTreeSet<String>>>;
+
+type Requests = Arc<Mutex<Vec<(String, String)>>>;
+
+impl Site {
+    fn new() -> Site {
+        Site::of(PROGRAM, ["room", "row", "seat"])
+    }
+
+    fn of(program: &'static str, roles: [&'static str; 3]) -> Site {
+        let claim = |network: String| Some((TcpListener::bind(format!("{network}.254:16500")).ok()?, network));
+        let networks = (0..=255).map(|third| format!("127.{}.{third}", 1 + std::process::id() % 250));
+        let (claim, network) = networks.filter_map(claim).next().expect("a free loopback network");
+        let dir = TempDir::new().unwrap();
+        let machines = (1..=9).map(|machine| format!("{network}.{machine} zone-{}\n", machine % 3));
+        fs::write(dir.path().join("machines"), String::from_iter(machines)).unwrap();
+        let nodes = String::from_iter(roles.iter().chain(&["gateway"]).map(|role| format!("--nodes {role}=9 ")));
+        run(
+            &dir,
+            program,
+            &format!(
+                "cluster --machines machines --trust-network --separate {nodes} --first-port 16600 --http-port 16680"
+            ),
+        )
+        .unwrap();
+        Site {
+            cluster: Cluster::load(&dir.path().join("cluster.toml")).unwrap(),
+            dir,
+            claim,
+            program,
+            roles,
+            requests: Requests::default(),
+        }
+    }
+
+    fn becalm(&self, command: &str, options: &str) -> Result<(), String> {
+        run(&self.dir, self.program, &format!("{command} . {options} --program"))
+    }
+
+    fn read(&self, file: &str) -> String {
+        fs::read_to_string(self.dir.path().join(file)).unwrap()
+    }
+
+    fn write(&self, file: &str, text: &str) {
+        fs::write(self.dir.path().join(file), text).unwrap();
+    }
+
+    /// The machines on which the runtime puts a key.
+    fn holders(&self, role: u16, key: &[u8]) -> BTreeSet<String> {
+        let mut layout = self.cluster.layout(&self.roles.map(|role| (role, 3))).unwrap();
+        layout.seed = self.cluster.load_secrets().unwrap().hash_seed;
+        let replicas = layout.replicas(layout.shard_of(role, key)).iter();
+        replicas.map(|&id| self.cluster.nodes[id as usize].machine.clone()).collect()
+    }
+
+    /// Starts, for each gateway, a server that answers with its machine's name.
+    fn stand_in(&self) -> Unready {
+        let unready = Unready::default();
+        for (_, node) in self.cluster.http_nodes() {
+            for address in
+                [self.cluster.http_endpoint(node).unwrap(), self.cluster.machine_of(node).endpoint(node.admin_port)]
+            {
+                let (listener, machine, unready) =
+                    (TcpListener::bind(address).unwrap(), node.machine.clone(), unready.clone());
+                // The servers outlive the test, so they keep its claim.
+                let (claim, requests) = (self.claim.try_clone().unwrap(), self.requests.clone());
+                std::thread::spawn(move || {
+                    stand_in(&listener, &machine, &unready, &requests);
+                    drop(claim);
+                });
+            }
+        }
+        unready
+    }
+
+    fn serve(&self) -> (Haproxy, Unready) {
+        let unready = self.stand_in();
+        let address = SocketAddr::new(self.claim.local_addr().unwrap().ip(), 16680);
+        self.becalm("balancer", &format!("--listen {address}")).unwrap();
+        (Haproxy::start(self.dir.path(), address), unready)
+    }
+}
+
+fn stand_in(listener: &TcpListener, machine: &str, unready: &Unready, requests: &Requests) {
+    for mut stream in listener.incoming().flatten() {
+        let Some(head) = read_message(&stream).filter(|head| !head.starts_with("GET /hang-up ")) else { continue };
+        let status =
+            if head.starts_with("GET /ready ") && unready.lock().unwrap().contains(machine) { 503 } else { 200 };
+        let body = if head.contains(" /carts/") || head.contains(" /items/") { r#"{"lines":[]}"# } else { machine };
+        requests.lock().unwrap().push((machine.into(), head));
+        let response =
+            format!("HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        _ = stream.write_all(response.as_bytes());
+    }
+}
+
+/// Reads a request or a response, and returns its head.
+fn read_message(stream: &TcpStream) -> Option<String> {
+    let mut reader = BufReader::new(stream);
+    let lines = Vec::from_iter(reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+    let length = lines.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    reader.read_exact(&mut vec![0; length.unwrap_or(0)]).ok()?;
+    (!lines.is_empty()).then(|| lines.join("\n"))
+}
+
+/// Runs `becalm` with the program as its last argument. The error is what it printed.
+fn run(dir: &TempDir, program: &str, words: &str) -> Result<(), String> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_becalm"));
+    let output = command.current_dir(dir).args(words.split_whitespace()).arg(program).output().unwrap();
+    if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+}

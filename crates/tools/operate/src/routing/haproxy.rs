@@ -1,0 +1,152 @@
+//! A routing map as a configuration of HAProxy 2.6 or later.
+//!
+//! The file is its operator's, but for the lines from [`BEGIN`] to [`END`]. Those end a frontend with the rules that hash a
+//! request's key, and give a backend to each cell. A second file maps partitions to those backends.
+
+use anyhow::{Context, Result, ensure};
+
+use super::{Gateway, KeyPart, Route, RoutingMap};
+
+pub const BEGIN: &str = "# BEGIN becalm balancer";
+const END: &str = "# END becalm balancer";
+const STARTER: &str = include_str!("haproxy.cfg");
+/// The line of the starter that an operator must fill in if the gateways have a certificate.
+pub const TLS_LINE: &str = "default-server ssl ca-file FILE verifyhost NAME";
+
+impl RoutingMap {
+    /// A new configuration, which [`RoutingMap::haproxy`] completes.
+    pub fn haproxy_starter(&self, listen: std::net::SocketAddr) -> String {
+        let tls = if self.https { format!("    {TLS_LINE}\n") } else { String::new() };
+        let lost = "http-after-response set-status 504 if { status 502 } { res.hdr(gateway-lost) -m found }";
+        format!("{STARTER}{tls}\nfrontend service\n    bind {listen}\n    {lost}\n{BEGIN}\n{END}\n")
+    }
+
+    /// The configuration with its generated lines brought up to date.
+    pub fn haproxy(&self, configuration: &str) -> Result<String> {
+        let (before, rest) = configuration.split_once(BEGIN).with_context(|| format!("it lacks the line `{BEGIN}`"))?;
+        let (_, after) = rest.split_once(END).with_context(|| format!("it lacks the line `{END}`"))?;
+        ensure!(!rest.contains(BEGIN), "it has the line `{BEGIN}` twice");
+        let lines = [self.rules(), self.backends()?].concat().join("\n");
+        Ok(format!("{before}{BEGIN}: it writes these lines again, and they hold a secret\n{lines}\n{END}{after}"))
+    }
+
+    /// The name of the second file, which belongs beside the configuration.
+    pub fn haproxy_map_name(&self) -> String {
+        format!("becalm-{}.map", self.cluster.replace(|it: char| !it.is_ascii_alphanumeric(), "-"))
+    }
+
+    /// Has a line for each partition of each tier, since HAProxy finds a word in a tree, and a range only in a list.
+    pub fn haproxy_map(&self) -> String {
+        let (mut lines, sets) = (String::new(), self.gateway_sets());
+        for (tier, cell) in self.tiers.iter().enumerate().flat_map(|(tier, all)| all.iter().map(move |it| (tier, it))) {
+            let set = sets.binary_search(&&cell.gateways).expect("each cell has a set");
+            let places = (cell.first..=cell.last).map(|partition| tier * self.partitions + usize::from(partition));
+            lines.extend(places.map(|place| format!("{place} cell-{set}\n")));
+        }
+        lines
+    }
+
+    /// Cells with the same gateways share a backend, so that HAProxy counts all of a gateway's requests together.
+    fn gateway_sets(&self) -> Vec<&Vec<usize>> {
+        let mut sets = Vec::from_iter(self.tiers.iter().flatten().map(|cell| &cell.gateways));
+        sets.sort();
+        sets.dedup();
+        sets
+    }
+
+    fn rules(&self) -> Vec<String> {
+        let (mut rules, mut keys) = (Vec::new(), Vec::new());
+        let is_divided =
+            |&tier: &u16| self.tiers[usize::from(tier)].iter().any(|it| it.gateways.len() < self.gateways.len());
+        for route in &self.routes {
+            let Some(key) = route.tier.filter(is_divided).map(|tier| (tier, &route.key)) else { continue };
+            let number = keys.iter().position(|known| *known == key).unwrap_or(keys.len());
+            keys.extend((number == keys.len()).then_some(key));
+            rules.push(format!("http-request set-var(req.shape) int({number}) if {}", condition(route)));
+        }
+        for (number, (tier, key)) in keys.into_iter().enumerate() {
+            let (mut steps, escaped) = escaped_key(key);
+            let (seed, map) = (&self.hash_seed, self.haproxy_map_name());
+            let (width, offset) = ((1u64 << 32) / self.partitions as u64, usize::from(tier) * self.partitions);
+            let place = format!("url_dec,xxh3({seed}),and({}),div({width}),add({offset})", u32::MAX);
+            steps.push(format!("set-var(req.cell) {escaped},{place},map_str({map})"));
+            rules.extend(
+                steps.iter().map(|step| format!("http-request {step} if {{ var(req.shape) -m int {number} }}")),
+            );
+        }
+        // After a reload, the old process finishes its clients' requests with a map that may be stale.
+        rules.push("use_backend %[var(req.cell)] if { var(req.cell),nbsrv -m int gt 0 } !{ stopping }".into());
+        rules.push("default_backend anywhere".into());
+        rules.iter().map(|rule| format!("    {rule}")).collect()
+    }
+
+    fn backends(&self) -> Result<Vec<String>> {
+        let retries = self.gateways.len().max(3);
+        let mut lines = vec![format!("\nbackend anywhere\n    retries {retries}\n    option httpchk GET /ready")];
+        for Gateway { name, address, admin, .. } in &self.gateways {
+            for word in [name, address, admin] {
+                let is_plain = word.chars().all(|it| it.is_ascii_alphanumeric() || "-_.:[]".contains(it));
+                ensure!(is_plain, "HAProxy cannot be given {word:?} as a name or an address");
+            }
+            let (host, port) = admin.rsplit_once(':').expect("an endpoint has a port");
+            let is_elsewhere = address.rsplit_once(':').is_none_or(|own| own.0 != host);
+            let host = if is_elsewhere { format!(" addr {host}") } else { String::new() };
+            lines.push(format!("    server {name} {address} check{host} port {port}"));
+        }
+        for (number, set) in self.gateway_sets().into_iter().enumerate() {
+            lines.push(format!("\nbackend cell-{number}\n    retries {}", set.len().max(3)));
+            let gateways = set.iter().map(|&index| &self.gateways[index]);
+            lines.extend(gateways.map(|it| format!("    server {0} {1} track anywhere/{0}", it.name, it.address)));
+        }
+        Ok(lines)
+    }
+}
+
+/// Whether a request is of this route. A segment's signs are written as numbers, so none means anything to HAProxy.
+fn condition(route: &Route) -> String {
+    let escape =
+        |byte: u8| if byte.is_ascii_alphanumeric() { char::from(byte).into() } else { format!("\\x{byte:02x}") };
+    let segment =
+        |text: &Option<String>| text.as_ref().map_or("[^/]*".into(), |it| String::from_iter(it.bytes().map(escape)));
+    let method = if route.method == "GET" { "GET HEAD" } else { route.method };
+    format!("{{ method {method} }} {{ path_reg '^/{}$' }}", Vec::from_iter(route.path.iter().map(segment)).join("/"))
+}
+
+/// An expression for a key's bytes, percent-encoded, after the actions that must come before it.
+fn escaped_key(key: &[KeyPart]) -> (Vec<String>, String) {
+    let segment = |index: &usize| format!("path,field({},/)", index + 2);
+    let (mut steps, mut whole) = (Vec::new(), "str()".to_owned());
+    for (place, part) in key.iter().enumerate() {
+        let variable = format!("req.part{place}");
+        match part {
+            KeyPart::Text(index) if place == 0 => whole = segment(index),
+            KeyPart::Bytes(bytes) => {
+                whole += &format!(",concat({})", String::from_iter(bytes.iter().map(|byte| format!("%{byte:02x}"))));
+            }
+            KeyPart::Text(index) => {
+                steps.push(format!("set-var({variable}) {}", segment(index)));
+                whole += &format!(",concat(,{variable})");
+            }
+            KeyPart::Int(index) => {
+                steps.extend(escaped_int(&segment(index), &variable));
+                whole += &format!(",concat(,{variable})");
+            }
+        }
+    }
+    (steps, whole)
+}
+
+/// Sets a variable to the encoding of an `Int`. A negative one comes out wrong, which costs its request only time.
+fn escaped_int(int: &str, variable: &str) -> [String; 4] {
+    const BYTE: &str = "htonl,bytes(3),hex";
+    [
+        format!("set-var-fmt(req.digits) %[{int},div(4294967296),htonl,hex]%[{int},htonl,hex]"),
+        r#"set-var(req.digits) 'var(req.digits),regsub("^(00)+(?=.)",)'"#.into(),
+        // Both forms, after a 1 if the long one is right.
+        format!(
+            "set-var-fmt(req.forms) %[{int},div(240),bool]%[{int},add(8),{BYTE}]\
+             %[var(req.digits),length,div(2),add(247),{BYTE}]%[var(req.digits)]"
+        ),
+        format!(r#"set-var({variable}) 'var(req.forms),regsub("^(?:0(..).*|1..)","\1"),regsub(..,"%\0",g)'"#),
+    ]
+}
