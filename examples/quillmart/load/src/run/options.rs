@@ -83,8 +83,8 @@ pub struct Options {
     #[arg(long, default_value_t = 16_000, help_heading = "The generator")]
     pub connections: usize,
     /// Over HTTP/2, let a thread write at most this often. The wait counts in every request's latency.
-    // With 1000, a thread at 30,000 requests a second writes about a third as many packets. It is off because it adds half
-    // of its time to each request. Turn it on where packets are expensive. See `journal/routing.md`.
+    // A busy thread otherwise writes up to 4,000 times a second. This is off because it adds half of its time to each
+    // request, and saved no CPU on loopback. Turn it on where packets are expensive. See `journal/routing.md`.
     #[arg(long, default_value_t = 0, value_name = "MICROSECONDS", requires = "http2", help_heading = "The generator")]
     pub write_every: u16,
     /// Give each thread a core, from the first that this process may use. Linux otherwise leaves two on one core at times.
