@@ -30,14 +30,14 @@ Two cases needed more.
 | An operator's own settings | Only marked lines are written again | An option for each setting. |
 | When to leave a cell | When all of it fails `/ready` | On a refused connection. An overloaded gateway refuses connections, and spilling then would bring all-to-all traffic back at the worst time. |
 
-After a reload, the old process answers each idle connection's next request, up to 30 s later. A small cluster shrank by a whole cell in about 6 s, so that process sends its requests to any gateway, and tries them all.
+After a reload, the old process answers each idle connection's next request, up to 30 s later. A small cluster shrank by a whole cell in a few seconds, so that process sends its requests to any gateway, and tries them all.
 
 HAProxy has no converter for our encoding of an `Int`. Four rules spell it in hexadecimal. Negative numbers would need as many again, and are left to go astray.
 
 **A wrong belief.** The manual said that a partition is the hash modulo 16,384. It is bits 18 to 31. The tests therefore compare HAProxy and the generator with the runtime's own `Layout`.
 
 **What is left.** Under `becalm up --fronts` at 500 requests a second, 350 attempts got 503 in a split and 55 in a merge, because the heirs listen elsewhere and HAProxy learns of them only after the commit.
-With gateways, none failed while three machines grew to six and shrank to the three new ones.
+With gateways, none failed in a run in which three machines grew to six and shrank to the three new ones.
 
 ### What HAProxy costs
 HAProxy 2.6 had one thread, and spoke HTTP/1.1 on both sides, in front of six gateways in two cells. The standard traffic ran at 15,000 requests a second for 8 s, alternately with and without the routing rules.

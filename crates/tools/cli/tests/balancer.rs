@@ -124,7 +124,8 @@ fn a_connection_that_was_idle_through_a_reload_is_still_answered() {
 
 #[test]
 fn the_load_generator_sends_each_write_to_a_machine_that_holds_its_key() {
-    let site = Site::of(QUILLMART, ["cart", "checkout", "stock"]);
+    let settings = "--set-env admin_token=TOKEN --set-env payments_key=KEY --set-env payments_url=URL";
+    let site = Site::of(QUILLMART, ["cart", "checkout", "stock"], settings);
     site.becalm("routes", "").unwrap();
     site.stand_in();
     let words = "fill --admin-token token --carts 200 --threads 3 --window 6 --routes".split(' ').map(Into::into);
@@ -159,10 +160,10 @@ type Requests = Arc<Mutex<Vec<(String, String)>>>;
 
 impl Site {
     fn new() -> Site {
-        Site::of(PROGRAM, ["room", "row", "seat"])
+        Site::of(PROGRAM, ["room", "row", "seat"], "")
     }
 
-    fn of(program: &'static str, roles: [&'static str; 3]) -> Site {
+    fn of(program: &'static str, roles: [&'static str; 3], settings: &str) -> Site {
         let claim = |network: String| Some((TcpListener::bind(format!("{network}.254:16500")).ok()?, network));
         let networks = (0..=255).map(|third| format!("127.{}.{third}", 1 + std::process::id() % 250));
         let (claim, network) = networks.filter_map(claim).next().expect("a free loopback network");
@@ -174,7 +175,8 @@ impl Site {
             &dir,
             program,
             &format!(
-                "cluster --machines machines --trust-network --separate {nodes} --first-port 16600 --http-port 16680"
+                "cluster --machines machines --trust-network --separate {nodes} {settings} \
+                 --first-port 16600 --http-port 16680"
             ),
         )
         .unwrap();
