@@ -25,6 +25,7 @@
 //! name = "m1"
 //! address = "10.0.0.1"        # or a host name
 //! zone = "a"
+//! cores = 8                   # optional: sizes the cluster when it is founded or scaled
 //!
 //! [[node]]
 //! name = "gateway-1"
@@ -65,6 +66,7 @@ mod secrets;
 mod setting;
 mod shape;
 mod size;
+mod sizing;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -101,6 +103,7 @@ pub use secrets::{AdminAnswer, AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
 pub use setting::SettingValue;
 pub use shape::{DEFAULT_FRONTS, Fronts, Placement, default_groups};
 pub use size::Size;
+pub use sizing::Sizing;
 pub use storage::{ANCHOR_BYTES, LOCK_FILE, Storage};
 pub use text_file::read_text;
 pub use tiers::{ALL_ROLES, Tier, has_role, node_stem};
@@ -200,13 +203,16 @@ pub struct Cluster {
 }
 
 /// What fails as one. Machines may share an address, as they do when one computer stands in for many.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Machine {
     pub name: String,
     /// An IP address or a host name.
     pub address: String,
     pub zone: String,
+    /// The cores that its nodes may use. Only [`Sizing`] and the placing of nodes depend on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cores: Option<std::num::NonZeroU16>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -296,6 +302,10 @@ impl Cluster {
 }
 
 impl Machine {
+    pub fn cores(&self) -> Option<usize> {
+        self.cores.map(|cores| cores.get().into())
+    }
+
     pub fn is_loopback(&self) -> bool {
         self.address == "localhost" || self.address.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
     }

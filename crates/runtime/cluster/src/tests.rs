@@ -11,7 +11,12 @@ fn cluster(places: &[(&str, &str)]) -> Cluster {
     let mut cluster = Cluster { name: "test".into(), version: 1, ..Cluster::default() };
     for (&(machine, zone), n) in places.iter().zip(1..) {
         if !cluster.machines.iter().any(|known| known.name == machine) {
-            cluster.machines.push(Machine { name: machine.into(), address: "127.0.0.1".into(), zone: zone.into() });
+            cluster.machines.push(Machine {
+                name: machine.into(),
+                address: "127.0.0.1".into(),
+                zone: zone.into(),
+                cores: None,
+            });
         }
         let (name, role, machine) = (format!("store-{n}"), "store".into(), machine.into());
         cluster.nodes.push(Node {

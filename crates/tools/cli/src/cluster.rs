@@ -17,10 +17,10 @@ use std::path::{Path, PathBuf};
 pub struct Args {
     /// A .calm file, or a folder with exactly one
     path: PathBuf,
-    /// A file with `ADDRESS [ZONE]` on each line
+    /// A file with `ADDRESS [ZONE] [cores=N]` on each line. With cores, the layout is chosen to use them all
     #[arg(long, value_name = "FILE")]
     machines: PathBuf,
-    /// The number of nodes of a role, of `gateway` or of `hub` [default: one shard; 2 gateways, or none with fronts; hubs from 60 machines]
+    /// The number of nodes of a role, of `gateway` or of `hub` [default: as the cores suit. Without cores: one shard; 2 gateways, or none with fronts; hubs from 60 machines]
     #[arg(long, value_name = "ROLE=N", value_parser = count)]
     nodes: Vec<(String, usize)>,
     #[command(flatten)]
@@ -126,7 +126,11 @@ pub fn run(args: Args) -> Result<()> {
     };
     let roles: Vec<_> = loaded.program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
     let sized = Vec::from_iter(args.nodes.iter().map(|(name, _)| name.as_str()));
-    let tiers = args.shape.placement().unwrap_or(Placement::Separate).tiers(&roles, &sized)?;
+    let usual = match cluster.machines.iter().any(|machine| machine.cores.is_some()) {
+        true => Placement::unless_given(&sized, args.shape.fronts.as_ref()),
+        false => Placement::Separate,
+    };
+    let tiers = args.shape.placement().unwrap_or(usual).tiers(&roles, &sized)?;
     cluster.groups.get_or_insert(default_groups(&tiers));
     place(
         &mut cluster,

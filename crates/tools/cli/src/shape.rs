@@ -6,10 +6,10 @@ use clap::builder::RangedU64ValueParser;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// Let all roles that keep the same number of replicas share their nodes. It cannot change later [default for `up`, unless --nodes or --fronts names a role]
+    /// Let all roles that keep the same number of replicas share their nodes. It cannot change later [default for `up`, and for machines with `cores=N`, unless --nodes or --fronts names a role]
     #[arg(long, overrides_with = "separate")]
     combine: bool,
-    /// Give each role nodes and a program of its own. It cannot change later [default for `cluster`]
+    /// Give each role nodes and a program of its own. It cannot change later [default for machines without `cores=N`]
     // Roles then share no core, memory or disk, and each can be sized by itself. It is off in `up` because storage nodes
     // then take half as much CPU again. Turn it on where one role must outlive the loss of another's nodes. The figures
     // are in `journal/tiers.md`.

@@ -248,7 +248,12 @@ pub fn place(
             let host = addresses.host();
             let (peer_port, admin_port) = (addresses.port(host)?.port(), addresses.port(host)?.port());
             let http = serves_http.then(|| first.take().map_or_else(|| addresses.port(host), Ok)).transpose()?;
-            cluster.machines.push(Machine { name: name.clone(), address: host.to_string(), zone: name.clone() });
+            cluster.machines.push(Machine {
+                name: name.clone(),
+                address: host.to_string(),
+                zone: name.clone(),
+                cores: None,
+            });
             cluster.nodes.push(Node {
                 machine: name.clone(),
                 name,

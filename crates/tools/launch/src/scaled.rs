@@ -84,7 +84,7 @@ fn resize(map: &mut Map, role: &str, count: usize) {
     living.iter_mut().skip(count).for_each(|node| node.is_retired = true);
     for _ in living.len()..count {
         let name = new_name(map.nodes.iter(), role);
-        let machine = Machine { name: name.clone(), address: String::new(), zone: name.clone() };
+        let machine = Machine { name: name.clone(), address: String::new(), zone: name.clone(), cores: None };
         map.members.push(Member { machine, duty: Duty::Serving, ledger: None });
         map.nodes.push(Node { machine: name.clone(), name, role: role.into(), ..Node::default() });
     }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZeroU16;
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node, Tier, node_stem, suggested_hubs};
+use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node, Sizing, Tier, node_stem, suggested_hubs};
 
 /// A machine's first node takes `first` and `first + 1`, and its first gateway or front takes `http`. Later ones
 /// count up.
@@ -14,28 +15,38 @@ pub struct Ports {
     pub http: u16,
 }
 
-/// One machine a line: `ADDRESS [ZONE]`. A machine without a zone is a zone of its own. `#` starts a comment.
+/// No machine is believed to have more cores than this.
+const MOST_CORES: u16 = 1024;
+
+/// One machine a line: `ADDRESS [ZONE] [cores=N]`. A machine without a zone is a zone of its own. `#` starts a comment.
 pub fn parse_machines(text: &str) -> Result<Vec<Machine>> {
     let mut machines = Vec::new();
-    for (line, number) in text.lines().zip(1..) {
-        let (address, zone) = match line.split('#').next().unwrap_or_default().split_whitespace().collect::<Vec<_>>()[..]
-        {
-            [] => continue,
+    for (line, number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
+        let mut words = Vec::from_iter(line.split('#').next().unwrap_or_default().split_whitespace());
+        let cores = words.pop_if(|word| word.to_ascii_lowercase().starts_with("cores=")).map(|word| {
+            let cores = word["cores=".len()..].parse().ok().filter(|cores: &NonZeroU16| cores.get() <= MOST_CORES);
+            cores.with_context(|| format!("line {number} of the list of machines needs 1 to {MOST_CORES} in `{word}`"))
+        });
+        let (address, zone) = match words[..] {
+            [] if cores.is_none() => continue,
             [address] => (address, address),
             [address, zone] => (address, zone),
-            _ => bail!("line {number} of the list of machines is not like `ADDRESS [ZONE]`"),
+            _ => bail!("line {number} of the list of machines is not like `ADDRESS [ZONE] [cores=N]`"),
         };
         let host =
             if address.parse::<IpAddr>().is_ok() { address } else { address.split('.').next().unwrap_or(address) };
-        machines.push(Machine { name: host.replace(['.', ':'], "-"), address: address.into(), zone: zone.into() });
+        let (name, cores) = (host.replace(['.', ':'], "-"), cores.transpose()?);
+        machines.push(Machine { name, address: address.into(), zone: zone.into(), cores });
     }
     Ok(machines)
 }
 
 /// Adds nodes to a cluster that has only machines. `roles` are the program's, each with its number of replicas, and
 /// `counts` says how many nodes each of the `tiers` has, and how many gateways and hubs there are.
+/// What it leaves out follows from the machines' cores, if they have any.
 ///
-/// Each replica goes to a zone that its shard lacks, if there is one, and there to the machine with the fewest nodes.
+/// Each replica goes to a zone that its shard lacks, if there is one, and there to the machine with the fewest nodes for
+/// its cores.
 pub fn place(
     cluster: &mut Cluster,
     roles: &[(&str, usize)],
@@ -48,9 +59,14 @@ pub fn place(
     let usual = Fronts::unless_given(counts.get(GATEWAY).copied());
     let fronts = fronts.unwrap_or(&usual).among(tiers)?;
     let mut load = vec![Load::default(); cluster.machines.len()];
-    for tier in tiers {
+    let sizing = Sizing::of(&Vec::from_iter(tiers.iter().map(|tier| tier.replicas)), &cluster.machines);
+    if let Some(machine) = cluster.machines.iter().find(|machine| machine.cores.is_none()) {
+        let are_all_so = cluster.machines.iter().all(|machine| machine.cores.is_none());
+        ensure!(are_all_so, "give `cores=N` for every machine or for none: {} has none", machine.address);
+    }
+    for (at, tier) in tiers.iter().enumerate() {
         let (role, replicas) = (tier.name.clone(), tier.replicas);
-        let count = tier.take_count(&mut counts)?.unwrap_or(replicas);
+        let count = tier.take_count(&mut counts)?.unwrap_or(replicas * sizing.as_ref().map_or(1, |it| it.shards[at]));
         ensure!(cluster.machines.len() >= replicas, "`{role}` keeps {replicas} replicas, so it needs as many machines");
         let mut shard: Vec<usize> = Vec::new();
         for number in 0..count {
@@ -60,7 +76,8 @@ pub fn place(
             let zone = |index: usize| &cluster.machines[index].zone;
             let neighbours = |index: usize| shard.iter().filter(|&&other| zone(other) == zone(index)).count();
             let free = (0..load.len()).filter(|index| !shard.contains(index));
-            let index = free.min_by_key(|&index| (neighbours(index), load[index].nodes)).expect("there are enough");
+            let share = |index: usize| crowding(load[index].nodes, &cluster.machines[index]);
+            let index = free.min_by_key(|&index| (neighbours(index), share(index))).expect("there are enough");
             shard.push(index);
             cluster.nodes.push(load[index].take(
                 &cluster.machines[index],
@@ -72,14 +89,22 @@ pub fn place(
         }
     }
 
-    let gateways = counts.remove(GATEWAY).unwrap_or(if fronts.is_empty() { 2 } else { 0 });
+    let usual_gateways = sizing.as_ref().map_or(2, |it| it.gateways);
+    let gateways = counts.remove(GATEWAY).unwrap_or(if fronts.is_empty() { usual_gateways } else { 0 });
     ensure!(gateways > 0 || !fronts.is_empty(), "there must be a gateway or a front");
-    let hubs = counts.remove(HUB).unwrap_or(suggested_hubs((cluster.nodes.len() + gateways).min(load.len())));
+    let hubs = counts.remove(HUB).or(sizing.as_ref().map(|it| it.hubs).filter(|&hubs| hubs > 0));
+    let hubs = hubs.unwrap_or(suggested_hubs((cluster.nodes.len() + gateways).min(load.len())));
     for (role, count) in [(GATEWAY, gateways), (HUB, hubs)] {
         let mut by_zone: BTreeMap<&str, usize> = cluster.machines.iter().map(|machine| (&*machine.zone, 0)).collect();
+        // Where cores are known, every machine has its share of each kind of node.
+        let mut rivals = Vec::from_iter(load.iter().map(|load| if sizing.is_some() { 0 } else { load.nodes }));
         for number in 0..count {
-            let crowding = |&index: &usize| (load[index].nodes, by_zone[&*cluster.machines[index].zone]);
-            let index = (0..load.len()).min_by_key(crowding).context("there are no machines")?;
+            let cost = |&index: &usize| {
+                let machine = &cluster.machines[index];
+                (if role == HUB { rivals[index] } else { crowding(rivals[index], machine) }, by_zone[&*machine.zone])
+            };
+            let index = (0..load.len()).min_by_key(cost).context("there are no machines")?;
+            rivals[index] += 1;
             *by_zone.entry(&cluster.machines[index].zone).or_default() += 1;
             cluster.nodes.push(load[index].take(&cluster.machines[index], role, number, role == GATEWAY, ports)?);
         }
@@ -90,6 +115,12 @@ pub fn place(
     }
     cluster.validate()?;
     Ok(cluster.layout(roles).map(drop)?)
+}
+
+/// Orders machines by how many nodes they have for each core. Half of the next node is counted, which rounds each share
+/// to the nearest.
+fn crowding(nodes: usize, machine: &Machine) -> usize {
+    ((2 * nodes + 1) << 20) / machine.cores().unwrap_or(1)
 }
 
 /// What one machine has been given.
@@ -151,6 +182,46 @@ mod tests {
                 let nodes = cluster.nodes.iter().filter(|node| node.machine == machine.name).count();
                 assert_eq!(nodes, cluster.nodes.len() / machines);
             }
+        }
+    }
+
+    /// The replicas, gateways and hubs of each machine, when nothing but this list is given.
+    fn sized(list: &str) -> Result<(Cluster, Vec<[usize; 3]>)> {
+        let machines = parse_machines(list)?;
+        let mut cluster = Cluster { name: "test".into(), machines, trust_network: true, ..Cluster::default() };
+        let tiers = Tier::all(&ROLES, ["store+ledger"])?;
+        place(&mut cluster, &ROLES, &tiers, &[], None, Ports { first: 7000, http: 8080 })?;
+        let count = |machine: &Machine, role| {
+            cluster.nodes.iter().filter(|node| node.machine == machine.name && node.has_role(role)).count()
+        };
+        let counts = cluster.machines.iter().map(|it| ["store", GATEWAY, HUB].map(|role| count(it, role))).collect();
+        Ok((cluster, counts))
+    }
+
+    #[test]
+    fn machines_that_are_alike_get_the_same_nodes_and_share_their_shards_with_two_others() {
+        let (cluster, counts) =
+            sized(&String::from_iter((0..30).map(|n| format!("m{n} z{} cores=8\n", n % 3)))).unwrap();
+        assert_eq!(counts, [[3, 3, 1]; 30]);
+        let machine = |&id: &u32| cluster.machine_of(&cluster.nodes[id as usize]);
+        let shards = cluster.layout(&ROLES).unwrap().tiers.concat();
+        let cell = |shard: &Vec<u32>| BTreeMap::from_iter(shard.iter().map(machine).map(|it| (&it.zone, &it.name)));
+        let cells: HashSet<_> = shards.iter().map(cell).collect();
+        assert!(cells.len() == 10 && cells.iter().all(|cell| cell.len() == 3), "{cells:?}");
+    }
+
+    #[test]
+    fn a_larger_machine_gets_more_nodes_but_only_one_hub() {
+        let list = "\u{feff}a1 a cores=16\r\nb1 b cores=16\r\nc1 c CORES=16\r\na2 a cores=8\nb2 b cores=8\nc2 c cores=8 # new\n\n";
+        assert_eq!(sized(list).unwrap().1, [[[6, 6, 1]; 3], [[3, 3, 1]; 3]].concat());
+    }
+
+    #[test]
+    fn cores_that_are_missing_or_senseless_are_refused_by_line() {
+        let error = |list| sized(list).unwrap_err().to_string();
+        assert!(error("a cores=8\nb\nc cores=8").contains("b has none"));
+        for line in ["b cores=0", "b z cores=many", "b cores=9999", "cores=8", "b z 8"] {
+            assert!(sized(&format!("a cores=8\n{line}")).unwrap_err().to_string().contains("line 2"), "{line}");
         }
     }
 

@@ -133,7 +133,12 @@ mod tests {
             let mut cluster: Cluster =
                 serde_json::from_str(r#"{"name": "test", "version": 1, "machine": [], "node": []}"#).unwrap();
             for (name, address) in ["near", "far"].into_iter().zip(addresses) {
-                cluster.machines.push(Machine { name: name.into(), address: address.into(), zone: name.into() });
+                cluster.machines.push(Machine {
+                    name: name.into(),
+                    address: address.into(),
+                    zone: name.into(),
+                    cores: None,
+                });
             }
             for (role, machine) in [("store", "near"), ("store", "near"), ("gateway", "near"), ("store", "far")] {
                 let node = json!({ "name": "any", "role": role, "machine": machine, "peer_port": 1, "admin_port": 2 });

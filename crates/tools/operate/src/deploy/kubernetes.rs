@@ -77,7 +77,7 @@ fn in_pods(given: &Cluster, program: &Program) -> Result<Cluster> {
     cluster.https = cluster.https.map(|_| Https { certificate: "site.https.pem".into(), key: "site.https.key".into() });
     for node in &mut cluster.nodes {
         let (name, zone) = (label(&node.name), given.machine_of(node).zone.clone());
-        cluster.machines.push(Machine { address: host_name(node), name: name.clone(), zone });
+        cluster.machines.push(Machine { address: host_name(node), name: name.clone(), zone, cores: None });
         (node.machine, node.peer_port, node.admin_port) = (name, PEER_PORT, ADMIN_PORT);
         node.http = node.http.map(|_| ([0, 0, 0, 0], HTTP_PORT).into());
     }
