@@ -1,8 +1,8 @@
 //! Gives each node the hubs through which it talks to the rest of a large cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::NodeId;
+use becalm_node::{Distance, MILLISECOND, Micros, Near, NodeId};
 
 use crate::tiers::roles_in;
 use crate::{Cluster, Node};
@@ -14,7 +14,12 @@ use crate::{Cluster, Node};
 /// 2.4 ms to 14.5. Turn them on earlier, with `--nodes hub=N`, if most packets carry a single message and the nodes'
 /// time goes on packets. See `journal/hubs.md`.
 const HUBS_FROM: usize = 60;
-const DEFAULT_BATCH_MS: u8 = 4;
+/// The batch of hubs that have machines to themselves.
+const DEFAULT_BATCH: Micros = 4 * MILLISECOND;
+/// A hub beside its leaves waits this long for each other hub, so it writes 8,000 times a second however many there are.
+const GAP_FOR_EACH_LINK: Micros = 125;
+/// A longer wait would cost requests more than the packets do.
+const LONGEST_BATCH: Micros = 8 * MILLISECOND;
 
 /// How many hubs suit so many other nodes. A hub has a link to each of its leaves and to most other hubs, which is
 /// fewest at about the square root. It is a multiple of three, for three zones.
@@ -23,33 +28,50 @@ pub fn suggested_hubs(nodes: usize) -> usize {
 }
 
 impl Cluster {
-    pub fn hub_batch_ms(&self) -> u8 {
-        self.hub_batch_ms.unwrap_or(DEFAULT_BATCH_MS)
+    /// The time between two writes on a busy link to or from a hub on another machine.
+    pub fn hub_batch(&self) -> Micros {
+        let hubs = || self.nodes.iter().filter(|node| node.is_hub() && !node.is_retired);
+        match self.hub_batch_ms {
+            Some(given) => Micros::from(given) * MILLISECOND,
+            None if hubs().all(|hub| self.has_leaves_beside(hub)) => {
+                (GAP_FOR_EACH_LINK * hubs().skip(1).count() as Micros).min(LONGEST_BATCH)
+            }
+            None => DEFAULT_BATCH,
+        }
+    }
+
+    /// Whether a hub shares its machine with nodes that it can carry for.
+    pub fn has_leaves_beside(&self, hub: &Node) -> bool {
+        self.nodes.iter().any(|node| node.machine == hub.machine && !node.is_hub() && !node.is_retired)
     }
 
     /// Whether these two talk through the hubs, if there are hubs and the two are not of one shard.
     pub fn uses_hubs(&self, a: &Node, b: &Node) -> bool {
         let fits = |[x, y]: &[String; 2]| a.has_role(x) && b.has_role(y) || a.has_role(y) && b.has_role(x);
-        self.through_hubs.is_empty() || self.through_hubs.iter().any(fits)
+        a.machine != b.machine && (self.through_hubs.is_empty() || self.through_hubs.iter().any(fits))
     }
 
-    /// The nodes that this one should contact if it has the choice. Within its zone, their hubs need fewer links.
-    pub fn near(&self, own: NodeId) -> Vec<NodeId> {
-        if !self.nodes.iter().any(Node::is_hub) {
-            return Vec::new();
-        }
-        let zone = &self.machine_of(&self.nodes[own as usize]).zone;
-        self.nodes.iter().zip(0..).filter(|(node, _)| self.machine_of(node).zone == *zone).map(|(_, id)| id).collect()
+    /// The nodes that this one should contact if it has the choice.
+    pub fn near(&self, own: NodeId) -> Near {
+        let own = self.machine_of(&self.nodes[own as usize]);
+        let zone = BTreeSet::from_iter(self.machines.iter().filter(|it| it.zone == own.zone).map(|it| &it.name));
+        let distance = |node: &Node| match &node.machine {
+            machine if *machine == own.name => Distance::SameMachine,
+            machine if zone.contains(machine) => Distance::SameZone,
+            _ => Distance::Far,
+        };
+        Near(self.nodes.iter().map(distance).collect())
     }
 
     /// By node: its home hub and its spare, or `None` for a hub. Empty if there are no hubs.
     ///
-    /// Both are in the node's zone, if that has any. Neighbours in the file share a home, and gateways have homes apart
+    /// Both are in the node's zone, if that has any. A hub on the node's own machine is its home. Otherwise neighbours in the file share a home, and gateways have homes apart
     /// from the rest where they can, because the hubs of roles that do not talk to each other then need no link.
     pub fn hubs(&self) -> Vec<Option<[NodeId; 2]>> {
         let node = |id: NodeId| &self.nodes[id as usize];
         let zone = |id: NodeId| self.machine_of(node(id)).zone.as_str();
-        let (all, leaves): (Vec<_>, Vec<_>) = (0..self.nodes.len() as NodeId).partition(|&id| node(id).is_hub());
+        let (mut all, leaves): (Vec<_>, Vec<_>) = (0..self.nodes.len() as NodeId).partition(|&id| node(id).is_hub());
+        all.retain(|&hub| !node(hub).is_retired);
         if all.is_empty() {
             return Vec::new();
         }
@@ -72,7 +94,13 @@ impl Cluster {
                 homes[leaf as usize] = Some([all[0]; 2]);
             }
         }
-        for (pool, leaves) in by_pool {
+        for (pool, mut leaves) in by_pool {
+            let spares = if pool.len() > 1 { pool } else { &all };
+            leaves.retain(|&leaf| {
+                let beside = pool.iter().copied().find(|&hub| node(hub).machine == node(leaf).machine);
+                homes[leaf as usize] = beside.map(|home| with_spare(home, spares, leaf as usize));
+                beside.is_none()
+            });
             let (gateways, replicas): (Vec<NodeId>, Vec<_>) = leaves.iter().partition(|&&id| node(id).is_gateway());
             let (for_gateways, for_replicas) = if pool.len() < 2 || gateways.is_empty() || replicas.is_empty() {
                 (pool, pool)
@@ -83,14 +111,16 @@ impl Cluster {
             for (leaves, hubs) in [(gateways, for_gateways), (replicas, for_replicas)] {
                 let spares = [hubs, pool, &all].into_iter().find(|spares| spares.len() > 1).unwrap_or(hubs);
                 for (index, &leaf) in leaves.iter().enumerate() {
-                    let home = hubs[index * hubs.len() / leaves.len()];
-                    // The leaves of a dead hub are shared out, and do not all fall on one other.
-                    let others = spares.iter().copied().filter(|&hub| hub != home);
-                    let spare = others.cycle().nth(index % (spares.len() - 1).max(1)).unwrap_or(home);
-                    homes[leaf as usize] = Some([home, spare]);
+                    homes[leaf as usize] = Some(with_spare(hubs[index * hubs.len() / leaves.len()], spares, index));
                 }
             }
         }
         homes
     }
+}
+
+/// A home, and one of the other `hubs` in `turn`, so that the leaves of a dead hub do not all fall on one other.
+fn with_spare(home: NodeId, hubs: &[NodeId], turn: usize) -> [NodeId; 2] {
+    let others = hubs.iter().copied().filter(|&hub| hub != home);
+    [home, others.cycle().nth(turn % (hubs.len() - 1).max(1)).unwrap_or(home)]
 }

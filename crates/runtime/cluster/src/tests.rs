@@ -161,7 +161,8 @@ fn hubs_serve_their_own_zone_evenly_and_keep_gateways_apart() {
             assert_ne!(spare, hub);
         }
     }
-    assert!(cluster.near(0).into_iter().eq((0..72).step_by(3)));
+    let near = cluster.near(0);
+    assert!((0..72).filter(|&node| near.distance(node) < becalm_node::Distance::Far).eq((0..72).step_by(3)));
 
     // A role that uses no hub leaves them all to the others.
     cluster.nodes[15..30].iter_mut().for_each(|node| node.role = "ledger".into());

@@ -24,7 +24,12 @@ pub fn run(setup: &NodeSetup) -> Result<Infallible> {
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1024));
     let mut peers = Peers::start(setup, None, poll.registry())?;
     let mut admin = Admin::listen(setup, poll.registry())?;
-    let (mut clock, mut batch_interval) = (Clock::new(), BatchInterval::new(Some(setup.cluster.hub_batch_ms())));
+    // A hub beside its leaves spaces its writes to other machines, and so need not keep what arrives from them waiting.
+    let longest_ms = match setup.cluster.has_leaves_beside(setup.node()) {
+        true => setup.cluster.batch_ms,
+        false => u8::try_from(setup.cluster.hub_batch() / becalm_node::MILLISECOND).ok(),
+    };
+    let (mut clock, mut batch_interval) = (Clock::new(), BatchInterval::new(longest_ms));
     tracing::info!(node = %setup.node().name, role = %setup.node().role, address = %setup.ip, "started");
     loop {
         let (began, before) = (clock.now(), peers.counts().packets_forwarded);

@@ -15,6 +15,7 @@ pub mod backup;
 mod batch_interval;
 mod calls;
 mod clock;
+mod core_wait;
 mod disk;
 mod drain;
 mod driver;

@@ -7,6 +7,7 @@ mod last_read;
 mod latency;
 mod layout;
 mod lifetimes;
+mod near;
 mod numbers;
 mod panics;
 mod program;
@@ -23,6 +24,7 @@ pub(crate) use last_read::{LastRead, Seen};
 pub use latency::*;
 pub use layout::*;
 pub use lifetimes::*;
+pub use near::*;
 pub use numbers::*;
 pub(crate) use panics::contain;
 #[cfg(feature = "sim")]

@@ -6,6 +6,11 @@ use super::Node;
 use crate::{Layout, NodeId, RecutState};
 
 impl Node {
+    /// Takes the distances of a later map.
+    pub fn set_near(&mut self, near: crate::Near) {
+        self.env.config.near = near;
+    }
+
     /// A node that has a later layout than this one, if any has shown that. The host should fetch it from there.
     pub fn newer_layout(&self) -> Option<NodeId> {
         self.env.newer_layout.map(|(_, node)| node)

@@ -237,6 +237,11 @@ impl Node {
         self.env.grant.report_delay(self.env.now + delay, delay);
     }
 
+    /// Tells the node, once a second, for what percentage of that second it was ready to run and had no core.
+    pub fn report_core_wait(&mut self, percent: u8) {
+        self.env.starvation.report_second(percent);
+    }
+
     /// The node's account of memory, to which the host adds what its clients' connections hold.
     pub fn memory(&mut self) -> &mut Memory {
         &mut self.env.memory

@@ -44,7 +44,7 @@ fn keys() -> Keys {
     let config = Config {
         node: 0,
         layout,
-        near: Vec::new(),
+        near: Default::default(),
         non_witnesses: Vec::new(),
         cluster: String::new(),
         settings: Vec::new(),

@@ -30,6 +30,7 @@ pub struct Heartbeat {
     /// The nonce of the receiver's request, if the sender has obeyed it. Its logs then grow no more.
     pub stopped_for: Option<u64>,
     pub fitness: Fitness,
+    pub cpu: Cpu,
     /// How long the sender last waited for a sync, which tells slow disks apart.
     pub sync_wait: Micros,
     /// The highest Raft term that the sender has heard of, in any shard.
@@ -39,6 +40,16 @@ pub struct Heartbeat {
     pub low_on_space: bool,
     /// Whether a part of the sender's store cannot be read.
     pub is_unreadable: bool,
+}
+
+/// Whether a replica gets a core when it wants one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cpu {
+    #[default]
+    Ample,
+    /// It keeps the groups that it has, and relieves nobody of theirs.
+    Tight,
+    Starved,
 }
 
 /// How good a leader a replica would make, from worst to best.

@@ -210,7 +210,7 @@ impl Cluster {
         let config = Config {
             node,
             layout: Arc::new(layout),
-            near: vec![],
+            near: Default::default(),
             non_witnesses: vec![],
             cluster,
             settings: vec![self.settings.clone(); program.versions().count()],

@@ -79,6 +79,11 @@ impl Orders {
         self.adopt(Ok(map), peers)
     }
 
+    /// How far the other nodes are, by the latest map.
+    pub fn near(&self) -> becalm_node::Near {
+        self.cluster.near(self.id)
+    }
+
     fn adopt(&mut self, read: Result<Option<Map>, Error>, peers: &mut Peers) -> Arc<Layout> {
         let joined = |read: Map| self.cluster.map.as_ref().map_or(read.clone(), |own| own.joined(&read));
         let read = read.and_then(|map| map.map(|map| self.cluster.following(joined(map).into())).transpose());

@@ -46,9 +46,13 @@ impl Driver {
     fn obey(&mut self, now: Time, order: Order) -> io::Result<()> {
         match order {
             Order::Follow(path) => {
-                self.node.handle(now, Input::Layout(self.admin.orders.follow(&path, &mut self.peers)))
+                let layout = self.admin.orders.follow(&path, &mut self.peers);
+                self.take_layout(now, layout)
             }
-            Order::Take(piece) => self.node.handle(now, Input::Layout(self.admin.orders.take(piece, &mut self.peers))),
+            Order::Take(piece) => {
+                let layout = self.admin.orders.take(piece, &mut self.peers);
+                self.take_layout(now, layout)
+            }
             Order::Stop => signal_hook::low_level::raise(SIGTERM)?,
             _ if self.disk.is_none() => {}
             Order::Checkpoint => self.node.handle(now, Input::Checkpoint),
@@ -68,6 +72,11 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    fn take_layout(&mut self, now: Time, layout: std::sync::Arc<becalm_node::Layout>) {
+        self.node.set_near(self.admin.orders.near());
+        self.node.handle(now, Input::Layout(layout));
     }
 
     fn pin(&mut self, extends_the_last: bool, position: Option<Position>) -> io::Result<Pending> {

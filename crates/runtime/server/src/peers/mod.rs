@@ -66,7 +66,6 @@ pub struct Peers {
     pub disconnected: BTreeSet<NodeId>,
     /// A peer whose handshake has shown a later version of the map, and that version. The driver takes this.
     pub later_map: Option<(NodeId, u64)>,
-    hub_batch: Micros,
     router: Router,
     directory: PeerDirectory,
     listener: TcpListener,
@@ -95,7 +94,7 @@ struct Peer {
     /// Open links: that dialed by the lower id, and that by the higher. If both exist, both sides send on the first.
     links: [Option<usize>; 2],
     process: u64,
-    /// Spaces a leaf's writes to a hub, so that each carries a batch. A hub's own iterations are as long as a batch.
+    /// Spaces the writes on a hub's link between machines, so that each carries a batch.
     batching: Option<TokenBucket>,
     redial: Redial,
     /// Whether a link has carried anything since the last sweep.
@@ -110,12 +109,7 @@ fn refusal(reason: impl Into<String>) -> io::Error {
 impl Peers {
     pub fn start(setup: &NodeSetup, disk: Option<&crate::disk::Disk>, registry: &Registry) -> anyhow::Result<Peers> {
         let map = Map::of(&setup.cluster, &setup.layout, setup.id);
-        Peers::listen(
-            PeerDirectory::new(setup, disk)?,
-            map,
-            Micros::from(setup.cluster.hub_batch_ms()) * MILLISECOND,
-            registry,
-        )
+        Peers::listen(PeerDirectory::new(setup, disk)?, map, setup.cluster.hub_batch(), registry)
     }
 
     /// How many of a process's `files` are set aside for callers that have yet to prove who they are. That is enough for
@@ -133,9 +127,8 @@ impl Peers {
             listener: net::listen(directory.address, registry, Source::Peers)?,
             may_accept: false,
             most_strangers: Peers::most_strangers(nodes, os::raise_file_limit()),
-            peers: (0..nodes as NodeId).map(|id| Peer::new(&router, own, id, hub_batch)).collect(),
+            peers: (0..nodes as NodeId).map(|id| Peer::new(&router, id, hub_batch)).collect(),
             later_map: None,
-            hub_batch,
             router,
             directory,
             links: Slab::new(),
@@ -155,8 +148,10 @@ impl Peers {
     pub fn follow(&mut self, cluster: &Cluster, layout: &Layout) {
         let (own, nodes) = (self.directory.hello.id, cluster.nodes.len());
         self.router.follow(nodes, Map::of(cluster, layout, own));
-        let added = self.peers.len() as NodeId..nodes as NodeId;
-        self.peers.extend(added.map(|id| Peer::new(&self.router, own, id, self.hub_batch)));
+        let hub_batch = cluster.hub_batch();
+        let mut fresh = (0..nodes as NodeId).map(|id| Peer::new(&self.router, id, hub_batch));
+        self.peers.iter_mut().zip(fresh.by_ref()).for_each(|(known, fresh)| known.batching = fresh.batching);
+        self.peers.extend(fresh);
         for id in self.directory.follow(cluster, layout) {
             self.peers[id as usize].links.into_iter().flatten().for_each(|link_id| self.close(link_id));
             self.peers[id as usize].redial = Redial::default();
@@ -451,8 +446,8 @@ impl Peers {
 }
 
 impl Peer {
-    fn new(router: &Router, own: NodeId, id: NodeId, hub_batch: Micros) -> Peer {
-        let batching = (router.is_hub(id) && !router.is_hub(own)).then(|| TokenBucket::new(hub_batch, HUB_BURST));
+    fn new(router: &Router, id: NodeId, hub_batch: Micros) -> Peer {
+        let batching = router.batches_for(id).then(|| TokenBucket::new(hub_batch, HUB_BURST));
         Peer { links: [None; 2], process: 0, batching, redial: Redial::default(), in_use: false }
     }
 

@@ -141,7 +141,7 @@ fn start(now: Time, node: NodeId, layout: Arc<Layout>, emitted: Emitted<'static>
     let config = Config {
         node,
         layout,
-        near: vec![],
+        near: Default::default(),
         non_witnesses: vec![],
         cluster: "test".into(),
         settings: vec![program.schema.settings.iter().map(value).collect()],

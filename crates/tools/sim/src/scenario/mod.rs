@@ -2,6 +2,7 @@
 
 mod ageing;
 mod builds;
+pub mod cells;
 mod faults;
 mod overload;
 mod shape;
@@ -36,6 +37,8 @@ pub struct Scenario<'s> {
     /// The nodes that take requests: the fronts, and then the gateways.
     pub http_nodes: Vec<NodeId>,
     pub tuning: Tuning,
+    /// Whether the nodes share the machines of [`cells`].
+    pub has_cells: bool,
     /// Whether the fault phase begins before the new cluster has formed.
     pub rushed: bool,
     pub fault_phase: FaultPhase,
@@ -105,6 +108,7 @@ impl<'s> Scenario<'s> {
         let (requests, liveness_requests) =
             traffic::generate(random, under_test, lasts, options.requests, Names::First);
         let faults = if options.calm { Vec::new() } else { faults::generate(random, &layout, &requests, lasts) };
+        let faults = if options.cells { cells::fail_together(&layout, &faults) } else { faults };
         let rushed = !options.calm && random.chance(0.05);
         let rewound = Some(random.below(layout.nodes) as NodeId).filter(|_| !options.calm && random.chance(0.2));
         let layout = Arc::new(layout);
@@ -117,6 +121,7 @@ impl<'s> Scenario<'s> {
             layout,
             http_nodes,
             tuning,
+            has_cells: options.cells,
             rushed,
             fault_phase,
             liveness_requests,
@@ -298,10 +303,14 @@ fn layout(random: &mut Random, mut shape: Shape, variant: &Variant, options: &Op
         if usize::from(tier) < tiers.len() {
             continue;
         }
-        let shards = asked(&role.name).map_or(random.pick(&[1, 1, 2]), |nodes| nodes.div_ceil(role.replicas).max(1));
+        let shards = asked(&role.name)
+            .map_or(random.pick(if options.cells { &cells::SHARDS } else { &[1, 1, 2] }), |nodes| {
+                nodes.div_ceil(role.replicas).max(1)
+            });
         tiers.push((0..shards).map(|_| ids.by_ref().take(role.replicas).collect()).collect());
     }
-    let (mut http_nodes, gateways) = (shape.fronts(ids.start), asked("gateway").unwrap_or(1 + random.below(3)).max(1));
+    let usual_gateways = if options.cells { cells::GATEWAYS } else { 1 + random.below(3) };
+    let (mut http_nodes, gateways) = (shape.fronts(ids.start), asked("gateway").unwrap_or(usual_gateways).max(1));
     if shape.has_gateways() || asked("gateway").is_some() {
         http_nodes.extend(ids.by_ref().take(gateways));
     }

@@ -176,7 +176,11 @@ impl World<'_> {
         let is_replica = self.layout.shard_and_index(id).is_some();
         let config = Config {
             front: is_replica && self.machines[id as usize].takes_requests,
-            near: Vec::new(),
+            near: if scenario.has_cells {
+                crate::scenario::cells::near(random, &self.layout, id)
+            } else {
+                Default::default()
+            },
             // The id that is kept for reading the final state runs no node until then, as a hub does not.
             non_witnesses: (scenario.machines as NodeId..scenario.layout.nodes as NodeId).collect(),
             node: id,

@@ -97,7 +97,7 @@ impl Cluster {
         let config = Config {
             node,
             layout: self.layout.clone(),
-            near: Vec::new(),
+            near: Default::default(),
             non_witnesses: Vec::new(),
             cluster: String::new(),
             settings: vec![Vec::new()],

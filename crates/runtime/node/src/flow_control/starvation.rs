@@ -1,0 +1,42 @@
+//! Whether a node's machine gives it the CPU that it asks for.
+//!
+//! The measure is the time for which the node was ready to run and had no core. The length of its iterations would not do:
+//! a flood at one key makes those long wherever its leader is, and would chase the leader round the shard.
+
+use crate::wire::Cpu;
+
+/// A node that waits for a core for this percentage of each of so many seconds in a row is starved.
+const STARVED_PERCENT: u8 = 50;
+const STARVED_AFTER_SECONDS: u8 = 3;
+/// It stays so until it has waited for less than this percentage of each of so many, since giving up the lead eases it.
+const AMPLE_PERCENT: u8 = 20;
+const FED_AFTER_SECONDS: u8 = 30;
+
+#[derive(Default)]
+pub struct Starvation {
+    pub cpu: Cpu,
+    /// The seconds in a row that have spoken for becoming starved, or for ceasing to be.
+    seconds: u8,
+}
+
+impl Starvation {
+    /// Whether the node is starved, and had too little in the last second too.
+    pub fn is_acute(&self) -> bool {
+        self.cpu == Cpu::Starved && self.seconds == 0
+    }
+
+    pub fn report_second(&mut self, percent_waited: u8) {
+        let (is_starved, is_ample) = (self.cpu == Cpu::Starved, percent_waited < AMPLE_PERCENT);
+        let (is_evidence, needed) = match is_starved {
+            true => (is_ample, FED_AFTER_SECONDS),
+            false => (percent_waited >= STARVED_PERCENT, STARVED_AFTER_SECONDS),
+        };
+        self.seconds = if is_evidence { (self.seconds + 1) % needed } else { 0 };
+        let changes = is_evidence && self.seconds == 0;
+        self.cpu = match () {
+            () if is_starved != changes => Cpu::Starved,
+            () if is_ample => Cpu::Ample,
+            () => Cpu::Tight,
+        };
+    }
+}

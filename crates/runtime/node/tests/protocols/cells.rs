@@ -1,0 +1,84 @@
+//! Machines that differ: in how far they are from a caller, and in how much CPU they give their nodes.
+
+use becalm_node::{Distance, Near, Node, NodeId, SECOND};
+
+use crate::cluster::{Cluster, FLOWS, GATE, SETS};
+
+fn tell(cluster: &mut Cluster, id: NodeId, news: impl FnOnce(&mut Node)) {
+    let mut node = cluster.swap(id, None).unwrap();
+    news(&mut node);
+    cluster.swap(id, Some(node));
+}
+
+/// Lets time pass while each replica of `FLOWS` waits for a core for this percentage of it. Returns how many groups each leads.
+fn after_waiting(cluster: &mut Cluster, seconds: usize, percentages: [u8; 3]) -> [usize; 3] {
+    for _ in 0..seconds {
+        for (id, percent) in FLOWS.into_iter().zip(percentages) {
+            tell(cluster, id, |node| node.report_core_wait(percent));
+        }
+        cluster.wait(SECOND);
+    }
+    FLOWS.map(|node| cluster.status(node).leads.len())
+}
+
+fn spread() -> Cluster {
+    let mut cluster = Cluster::with_groups(3);
+    assert_eq!(after_waiting(&mut cluster, 3, [0; 3]), [1; 3]);
+    cluster
+}
+
+#[test]
+fn a_starved_replica_gives_up_its_group_and_gets_it_back_only_after_a_long_time_with_enough_cpu() {
+    let mut cluster = spread();
+    assert_eq!(after_waiting(&mut cluster, 2, [5, 80, 5]), [1; 3]);
+    assert_eq!(after_waiting(&mut cluster, 4, [5, 80, 5])[1], 0);
+    assert_eq!(after_waiting(&mut cluster, 40, [5, 30, 5])[1], 0);
+    assert_eq!(after_waiting(&mut cluster, 25, [5; 3])[1], 0);
+    assert_eq!(after_waiting(&mut cluster, 10, [5; 3]), [1; 3]);
+}
+
+#[test]
+fn no_leader_moves_while_every_replica_is_short_of_cpu() {
+    let mut cluster = spread();
+    cluster.notices.clear();
+    for percentages in [[80, 30, 30], [80, 80, 30], [80; 3]] {
+        assert_eq!(after_waiting(&mut cluster, 6, percentages), [1; 3]);
+    }
+    assert_eq!(cluster.notices, []);
+}
+
+#[test]
+fn a_surge_that_starved_one_replica_moves_no_leader_once_it_is_over() {
+    let mut cluster = spread();
+    after_waiting(&mut cluster, 6, [80, 40, 40]);
+    assert_eq!(after_waiting(&mut cluster, 6, [5; 3]), [1; 3]);
+}
+
+/// How many of 300 reads the gateway sends to each replica of `SETS`, when it shares a machine with `local`.
+fn reads_sent(cluster: &mut Cluster, local: NodeId) -> [usize; 3] {
+    let near = Near((0..GATE).map(|id| if id == local { Distance::SameMachine } else { Distance::Far }).collect());
+    tell(cluster, GATE, |node| node.set_near(near));
+    assert_eq!(cluster.ask("add the-key a"), "Done");
+    cluster.drain();
+    cluster.history.clear();
+    (0..300).for_each(|_| assert_eq!(cluster.ask("read the-key"), "a"));
+    let is_read = |packet: &[u8]| packet.windows(7).any(|bytes| bytes == b"the-key");
+    SETS.map(|id| cluster.history.iter().filter(|it| (it.0, it.1) == (GATE, id) && is_read(&it.2)).count())
+}
+
+#[test]
+fn every_read_goes_to_the_replica_on_the_callers_machine_and_the_others_share_the_rest() {
+    let sent = reads_sent(&mut Cluster::new(), SETS[1]);
+    assert!(sent[1] == 300 && sent[0] + sent[2] == 300 && sent[0].abs_diff(sent[2]) <= 20, "{sent:?}");
+}
+
+#[test]
+fn the_coordinator_is_the_replica_on_the_callers_machine_until_that_fails() {
+    let mut cluster = Cluster::new();
+    cluster.coordinators = true;
+    cluster.start(GATE);
+    assert_eq!(reads_sent(&mut cluster, SETS[2]), [0, 0, 300]);
+    assert_eq!(reads_sent(&mut cluster, SETS[1]), [0, 300, 0]);
+    cluster.kill(SETS[1]);
+    assert_eq!(reads_sent(&mut cluster, SETS[1])[1], 0);
+}
