@@ -11,9 +11,9 @@ bin=$root/dist/bin
 cluster=${BECALM_BENCH_CLUSTER:-$root/dist/cluster}
 provider_port=9090
 
-# The nodes of the machine $1, one a line, each with the number of its shard.
+# The nodes of the machine $1, one a line, each with its place among all nodes.
 nodes_of() {
-  awk -v host="${1//./-}" -v short="${1%%.*}" '$4 == host || $4 == short { print $1, $3 + 0 }' "$cluster/places.tsv"
+  awk -v host="${1//./-}" -v short="${1%%.*}" '$4 == host || $4 == short { print $1, NR }' "$cluster/places.tsv"
 }
 
 # The gateways and fronts of generator $1, as I/N: all, or a stretch so long that each has $BECALM_BENCH_OVERLAP generators.
