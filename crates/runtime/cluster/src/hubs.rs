@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::{Distance, MILLISECOND, Micros, Near, NodeId};
+use becalm_node::{Distance, Layout, MILLISECOND, Micros, Near, NodeId};
 
 use crate::tiers::roles_in;
 use crate::{Cluster, Node};
@@ -45,10 +45,21 @@ impl Cluster {
         self.nodes.iter().any(|node| node.machine == hub.machine && !node.is_hub() && !node.is_retired)
     }
 
-    /// Whether these two talk through the hubs, if there are hubs and the two are not of one shard.
+    /// Whether these two talk through the hubs, if there are hubs and the two are not of one cell.
     pub fn uses_hubs(&self, a: &Node, b: &Node) -> bool {
         let fits = |[x, y]: &[String; 2]| a.has_role(x) && b.has_role(y) || a.has_role(y) && b.has_role(x);
-        a.machine != b.machine && (self.through_hubs.is_empty() || self.through_hubs.iter().any(fits))
+        self.through_hubs.is_empty() || self.through_hubs.iter().any(fits)
+    }
+
+    /// The nodes that this one talks to without hubs. They include its *cell*: its own machine, and those that share a
+    /// shard with that. Packets there are full already, so a hub would only add two hops.
+    pub fn direct_peers(&self, layout: &Layout, own: NodeId) -> Vec<NodeId> {
+        let own = &self.nodes[own as usize];
+        let machines = |shard| layout.replicas(shard).iter().map(|&id| &self.nodes[id as usize].machine);
+        let here = layout.shards().filter(|&shard| machines(shard).any(|machine| *machine == own.machine));
+        let cell = BTreeSet::from_iter(here.flat_map(machines).chain([&own.machine]));
+        let is_direct = |node: &Node| cell.contains(&node.machine) || !self.uses_hubs(own, node);
+        self.nodes.iter().zip(0..).filter(|(node, _)| is_direct(node)).map(|(_, id)| id).collect()
     }
 
     /// The nodes that this one should contact if it has the choice.

@@ -181,6 +181,22 @@ fn hubs_serve_their_own_zone_evenly_and_keep_gateways_apart() {
 }
 
 #[test]
+fn a_hub_on_each_machine_carries_only_what_leaves_its_cell() {
+    let places = [("m0", "a"), ("m1", "b"), ("m2", "c"), ("m3", "a"), ("m4", "b"), ("m5", "c")];
+    let mut cluster = cluster(&places.repeat(3));
+    cluster.nodes[6..12].iter_mut().for_each(|node| node.role = GATEWAY.into());
+    cluster.nodes[12..].iter_mut().for_each(|node| node.role = HUB.into());
+    let hubs = cluster.hubs();
+    assert!((0..12).all(|leaf| hubs[leaf as usize] == Some([12 + leaf % 6, 12 + (leaf + 3) % 6])), "{hubs:?}");
+    let layout = cluster.layout(&[("Store", 3)]).unwrap();
+    assert_eq!(cluster.direct_peers(&layout, 7), [0, 1, 2, 6, 7, 8, 12, 13, 14]);
+    assert_eq!(cluster.hub_batch(), 5 * 125);
+
+    cluster.nodes[12].is_retired = true;
+    assert!(cluster.hubs().into_iter().flatten().flatten().all(|hub| hub != 12));
+}
+
+#[test]
 fn secrets_are_fresh_never_replaced_and_never_quoted() {
     let folder = tempfile::tempdir().unwrap();
     let [(path, a), (_, b)] = ["a", "b"].map(|name| {

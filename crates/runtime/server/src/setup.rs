@@ -151,8 +151,6 @@ impl NodeSetup {
         let shrink = |size: usize| scale(size).min(size);
         let tuning = Tuning {
             cache_bytes: scale(default.cache_bytes),
-            coordinator_from_shards: std::env::var("TRIAL_COORD")
-                .map_or(default.coordinator_from_shards, |it| it.parse().unwrap()), // TRIAL
             log_bytes: shrink(default.log_bytes),
             retained_bytes: shrink(default.retained_bytes),
             max_calls: max_calls(shrink(default.max_calls), self.for_clients(sockets)),

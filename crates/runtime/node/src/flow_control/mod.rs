@@ -9,11 +9,9 @@ mod memory;
 mod precedence;
 mod queue;
 mod room;
-mod starvation;
 
 pub(crate) use grant::{Grant, credits_for};
 pub use memory::{Holder, Memory};
 pub(crate) use precedence::Precedence;
 pub use queue::{LONGEST_WAIT, Queue, STANDING, Turn};
 pub(crate) use room::{Charge, Room};
-pub(crate) use starvation::Starvation;

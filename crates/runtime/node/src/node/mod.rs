@@ -233,8 +233,14 @@ impl Node {
 
     /// Tells the node how long the host's last iteration took, which is how long an input waits before it is handled.
     pub fn report_delay(&mut self, delay: Micros) {
+        self.report_iteration(delay, 0);
+    }
+
+    /// The same, for an iteration of which the host `lost` a part for want of a core. Fewer credits would not shorten that
+    /// part, so it counts against the grant only once the node gets less than a quarter of a core.
+    pub fn report_iteration(&mut self, delay: Micros, lost: Micros) {
         self.env.host_delay = delay;
-        self.env.grant.report_delay(self.env.now + delay, delay);
+        self.env.grant.report_delay(self.env.now + delay, (delay - lost).max(delay / 4));
     }
 
     /// Tells the node, once a second, for what percentage of that second it was ready to run and had no core.

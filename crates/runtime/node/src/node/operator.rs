@@ -61,7 +61,7 @@ impl Node {
         status.gauges.push(("rpcs_in_flight".into(), self.caller.rpcs() as u64));
         status.gauges.push(("flow_bytes".into(), self.env.memory.total() as u64));
         status.gauges.push(("buffered_bytes".into(), self.env.memory.held(Holder::Reads) as u64));
-        status.gauges.push(("cpu_starved".into(), (self.env.starvation.cpu == crate::wire::Cpu::Starved).into()));
+        status.gauges.push(("core_wait_percent".into(), self.env.starvation.percent_waited.into()));
         status.gauges.push(("credits_granted".into(), self.env.grant.credits.into()));
         status.remembers = self.rollback_detector.remembered().collect();
         status.counters.push(("statuses".into(), self.statuses.replace(self.statuses.get() + 1)));

@@ -54,31 +54,42 @@ fn a_surge_that_starved_one_replica_moves_no_leader_once_it_is_over() {
     assert_eq!(after_waiting(&mut cluster, 6, [5; 3]), [1; 3]);
 }
 
-/// How many of 300 reads the gateway sends to each replica of `SETS`, when it shares a machine with `local`.
-fn reads_sent(cluster: &mut Cluster, local: NodeId) -> [usize; 3] {
-    let near = Near((0..GATE).map(|id| if id == local { Distance::SameMachine } else { Distance::Far }).collect());
+/// How many of 300 reads the gateway sends to each replica of `SETS`, when `local` is at this distance and the others are far.
+fn reads_sent(cluster: &mut Cluster, local: NodeId, distance: Distance) -> [usize; 3] {
+    let near = Near((0..GATE).map(|id| if id == local { distance } else { Distance::Far }).collect());
     tell(cluster, GATE, |node| node.set_near(near));
     assert_eq!(cluster.ask("add the-key a"), "Done");
     cluster.drain();
     cluster.history.clear();
-    (0..300).for_each(|_| assert_eq!(cluster.ask("read the-key"), "a"));
+    (0..300).for_each(|_| assert_eq!(cluster.ask("read the-key"), "open a"));
     let is_read = |packet: &[u8]| packet.windows(7).any(|bytes| bytes == b"the-key");
     SETS.map(|id| cluster.history.iter().filter(|it| (it.0, it.1) == (GATE, id) && is_read(&it.2)).count())
 }
 
 #[test]
 fn every_read_goes_to_the_replica_on_the_callers_machine_and_the_others_share_the_rest() {
-    let sent = reads_sent(&mut Cluster::new(), SETS[1]);
+    let sent = reads_sent(&mut Cluster::new(), SETS[1], Distance::SameMachine);
     assert!(sent[1] == 300 && sent[0] + sent[2] == 300 && sent[0].abs_diff(sent[2]) <= 20, "{sent:?}");
 }
 
 #[test]
-fn the_coordinator_is_the_replica_on_the_callers_machine_until_that_fails() {
+fn the_coordinator_is_in_the_callers_zone_until_that_fails_and_its_own_cell_has_none() {
     let mut cluster = Cluster::new();
     cluster.coordinators = true;
     cluster.start(GATE);
-    assert_eq!(reads_sent(&mut cluster, SETS[2]), [0, 0, 300]);
-    assert_eq!(reads_sent(&mut cluster, SETS[1]), [0, 300, 0]);
+    assert_eq!(reads_sent(&mut cluster, SETS[0], Distance::SameMachine).iter().sum::<usize>(), 600);
+    assert_eq!(reads_sent(&mut cluster, SETS[2], Distance::SameZone), [0, 0, 300]);
+    assert_eq!(reads_sent(&mut cluster, SETS[1], Distance::SameZone), [0, 300, 0]);
     cluster.kill(SETS[1]);
-    assert_eq!(reads_sent(&mut cluster, SETS[1])[1], 0);
+    assert_eq!(reads_sent(&mut cluster, SETS[1], Distance::SameZone)[1], 0);
+}
+
+#[test]
+fn iterations_that_are_long_only_for_want_of_a_core_do_not_shrink_the_grant_until_little_is_left() {
+    let grant_after = |took: u64, lost: u64| {
+        let mut cluster = Cluster::new();
+        tell(&mut cluster, SETS[0], |node| (0..3).for_each(|_| node.report_iteration(took * 1000, lost * 1000)));
+        cluster.figure(SETS[0], "credits_granted")
+    };
+    assert_eq!([grant_after(20, 0), grant_after(20, 15), grant_after(80, 79)], [512, 4096, 512]);
 }

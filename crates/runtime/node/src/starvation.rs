@@ -15,6 +15,8 @@ const FED_AFTER_SECONDS: u8 = 30;
 #[derive(Default)]
 pub struct Starvation {
     pub cpu: Cpu,
+    /// As of the last second.
+    pub percent_waited: u8,
     /// The seconds in a row that have spoken for becoming starved, or for ceasing to be.
     seconds: u8,
 }
@@ -26,6 +28,7 @@ impl Starvation {
     }
 
     pub fn report_second(&mut self, percent_waited: u8) {
+        self.percent_waited = percent_waited;
         let (is_starved, is_ample) = (self.cpu == Cpu::Starved, percent_waited < AMPLE_PERCENT);
         let (is_evidence, needed) = match is_starved {
             true => (is_ample, FED_AFTER_SECONDS),
