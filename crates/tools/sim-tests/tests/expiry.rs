@@ -1,7 +1,7 @@
 //! Runs whose lifetimes are all a few seconds.
 
 use becalm_node::sim_hooks::Bug;
-use becalm_sim::{Options, run, survey};
+use becalm_sim::{Builds, Options, run, survey};
 use becalm_sim_tests as programs;
 
 fn expiring() -> Options {
@@ -41,6 +41,16 @@ fn expiry_holds_when_roles_share_nodes_and_across_splits_and_merges() {
 #[test]
 fn quillmarts_carts_and_answers_expire_whatever_fails() {
     assert_eq!(survey(&programs::quillmart(), 0..300, &expiring(), programs::cores()).failures, []);
+}
+
+#[test]
+fn a_key_that_expiry_has_fenced_since_is_not_blamed_on_the_workflow_that_reopened_it() {
+    let unoptimised = Options { builds: Some(Builds::Unoptimised), ..Options::default() };
+    for seed in [9177, 12978] {
+        let summary = survey(&programs::quillmart(), seed..seed + 1, &unoptimised, 1);
+        assert_eq!(summary.failures, []);
+        assert!(summary.counts.keys().any(|it| it.ends_with("frozen by expiry as their workflow ended")), "{seed}");
+    }
 }
 
 /// The runtime's own tests plant the other two, which too few seeds show.

@@ -59,7 +59,7 @@ fn describe(under_test: &ProgramUnderTest, entry: &Entry) -> String {
                 Trace::MergeGranted { run, step } => (run, format!("had room for its merge at step {step}")),
                 Trace::CommittedByOperator { run, take } => (run, format!("has its take of step {take} committed")),
                 Trace::Cancelled { run, .. } => (run, "is cancelled".to_owned()),
-                Trace::FencedToExpire { .. } => unreachable!("the history has only the traces of runs"),
+                Trace::FencedToExpire(_) => unreachable!("the history has only the traces of runs"),
                 Trace::Finished { run } => (run, "is over".to_owned()),
                 Trace::Logged { run, step: CLEANUP_STEP, .. } => (run, "has released its holds".to_owned()),
                 Trace::Logged { run, step, outcome } => {

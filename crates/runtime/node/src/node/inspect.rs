@@ -57,11 +57,16 @@ impl Node {
         self.storage_node.as_ref().is_some_and(|it| it.is_on_probation())
     }
 
-    /// Tells the simulator in which term the token was given under which this node has a key frozen.
-    pub fn term_of_freeze(&self, table: TableId, key: &[u8]) -> Option<Term> {
+    /// Tells the simulator under which token this node has a key frozen.
+    pub fn token_of_freeze(&self, table: TableId, key: &[u8]) -> Option<crate::FencingToken> {
         let disk = &self.storage_node.as_ref().filter(|_| self.is_frozen(table, key))?.disk;
         let stored = disk.cache.get_uncached(&disk.keys.lattice(table, key));
-        let token = StoredValue::decode(&stored).phase.freezing_token()?;
+        StoredValue::decode(&stored).phase.freezing_token()
+    }
+
+    /// Tells the simulator in which term the token was given under which this node has a key frozen.
+    pub fn term_of_freeze(&self, table: TableId, key: &[u8]) -> Option<Term> {
+        let token = self.token_of_freeze(table, key)?;
         Some(Term(token.0 / crate::leader::Numbers::start_of(Term(1))))
     }
 

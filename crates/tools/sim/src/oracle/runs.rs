@@ -200,7 +200,7 @@ impl<'h> Runs<'h> {
                 Entry::TargetedScenario => runs.liveness_requests.end = moment,
                 Entry::Traced(
                     _,
-                    Trace::Errored { .. } | Trace::MergeIntended { .. } | Trace::FencedToExpire { .. },
+                    Trace::Errored { .. } | Trace::MergeIntended { .. } | Trace::FencedToExpire(_),
                 )
                 | Entry::Served { .. }
                 | Entry::Remark(_) => {}

@@ -56,7 +56,7 @@ impl Flows {
             Trace::Began { run, step, op } => self.began(now, *run, *step, op),
             Trace::Ended { .. } | Trace::Errored { .. } | Trace::Finished { .. } => {}
             Trace::MergeGranted { .. } | Trace::CommittedByOperator { .. } => {}
-            Trace::MergeIntended { .. } | Trace::FencedToExpire { .. } => return false,
+            Trace::MergeIntended { .. } | Trace::FencedToExpire(_) => return false,
             Trace::Cancelled { run, .. } if !self.cancelled.insert(*run) => return false,
             Trace::Cancelled { run, .. } => {
                 self.waiting.remove(run);

@@ -401,7 +401,7 @@ impl World<'_> {
                 }
                 self.remark(format!("node {id} says: {notice}"))
             }
-            Effect::Trace(Trace::FencedToExpire { table, key }) => self.note_fence_to_expire((table, key)),
+            Effect::Trace(Trace::FencedToExpire(fence)) => self.note_fence_to_expire(fence),
             Effect::Trace(trace) if let Err(violation) = self.doubts.follow(&trace) => self.violation = Some(violation),
             Effect::Trace(trace) if let Some(entry) = machine.second_end(&trace) => self.record(entry),
             Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.isolated.contains(&id)) => {

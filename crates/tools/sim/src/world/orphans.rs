@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::{Bytes, NodeId, Op, Outcome, Run, StepId, TableId, Trace};
+use becalm_node::{Bytes, Fence, FencingToken, NodeId, Op, Outcome, Run, StepId, TableId, Trace};
 
 use super::World;
 use crate::Violation;
@@ -22,8 +22,8 @@ pub struct Seals {
     /// Keys that were frozen at a majority when a leader said that their workflow was over. Whether that ending was the
     /// true one is known only later.
     suspects: Vec<(Moment, Run, StateKey)>,
-    /// When each key was last fenced so that it might expire.
-    fenced_to_expire: BTreeMap<StateKey, Moment>,
+    /// The tokens under which each key has been fenced so that it might expire.
+    fenced_to_expire: BTreeMap<StateKey, BTreeSet<FencingToken>>,
 }
 
 impl World<'_> {
@@ -35,27 +35,34 @@ impl World<'_> {
                 self.seals.begun.entry(*run).or_default().push((moment, (*table, key.clone())))
             }
             Trace::Finished { run } => {
+                let keys = self.seals.begun.get(run).into_iter().flatten().map(|(_, key)| key);
+                let frozen = keys.filter(|key| self.is_frozen_at_a_majority(key, |_| true));
                 // A workflow lets go of a key before it is over, and expiry may have fenced the key since.
-                let is_last_fence = |(began, key): &&(Moment, StateKey)| {
-                    self.seals.fenced_to_expire.get(key).is_none_or(|at| at <= began)
-                };
-                let keys = self.seals.begun.get(run).into_iter().flatten().filter(is_last_fence).map(|(_, key)| key);
-                let frozen = keys.filter(|key| self.is_frozen_at_a_majority(key));
-                let suspects = Vec::from_iter(frozen.map(|key| (moment, *run, key.clone())));
+                let (left, fenced_again): (Vec<_>, Vec<_>) =
+                    frozen.partition(|key| self.is_frozen_at_a_majority(key, |node| !self.is_frozen_to_expire(node, key)));
+                let suspects = Vec::from_iter(left.into_iter().map(|key| (moment, *run, key.clone())));
+                if !fenced_again.is_empty() {
+                    self.counts.add("world: keys frozen by expiry as their workflow ended", fenced_again.len() as u64);
+                }
                 self.seals.suspects.extend(suspects);
             }
             _ => {}
         }
     }
 
-    pub(super) fn note_fence_to_expire(&mut self, key: StateKey) {
-        self.seals.fenced_to_expire.insert(key, self.history.len());
+    pub(super) fn note_fence_to_expire(&mut self, Fence { table, key, token }: Fence) {
+        self.seals.fenced_to_expire.entry((table, key)).or_default().insert(token);
+    }
+
+    fn is_frozen_to_expire(&self, node: NodeId, state_key @ (table, key): &StateKey) -> bool {
+        let token = self.machines[node as usize].node.as_ref().and_then(|it| it.token_of_freeze(*table, key));
+        token.zip(self.seals.fenced_to_expire.get(state_key)).is_some_and(|(token, tokens)| tokens.contains(&token))
     }
 
     /// A replica that is down or catching up does not count as frozen, since its disk may have forgotten a reopening.
-    fn is_frozen_at_a_majority(&self, (table, key): &StateKey) -> bool {
+    fn is_frozen_at_a_majority(&self, (table, key): &StateKey, counts: impl Fn(NodeId) -> bool) -> bool {
         let replicas = self.replicas_of_key(*table, key);
-        let frozen = || replicas.iter().filter(|&&node| self.is_frozen(node, *table, key));
+        let frozen = || replicas.iter().filter(|&&node| self.is_frozen(node, *table, key) && counts(node));
         let is_ready = |node: &&NodeId| self.status(**node).is_some_and(|status| status.ready);
         frozen().count() == replicas.len() || frozen().filter(is_ready).count() > replicas.len() / 2
     }
@@ -98,12 +105,14 @@ impl World<'_> {
         self.check_endings()?;
         for node in self.nodes() {
             let frozen = self.frozen_keys(node);
-            // Any key that is about to expire may be frozen, and must then be thawed or go as an orphan must.
-            if frozen == 0 || self.scenario.variant.expires_within_a_run() {
+            if frozen == 0 {
                 continue;
             }
 
-            let possible = self.possible_orphans(self.history.len());
+            let mut possible = self.possible_orphans(self.history.len());
+            // A key that expiry has frozen must be thawed or go, as an orphan must.
+            let expiring = self.seals.fenced_to_expire.keys().filter(|key| self.is_frozen_to_expire(node, key));
+            possible.extend(expiring.map(|(table, key)| (*table, key)));
             let orphans = possible.iter().filter(|(table, key)| self.is_frozen(node, *table, key)).count();
             if frozen > orphans as u64 {
                 let detail = format!("node {node} has {frozen} frozen keys, and only {orphans} of them can be orphans");

@@ -109,7 +109,7 @@ impl SchedulerState {
             );
             return;
         };
-        cx.env.trace(|| Trace::FencedToExpire { table, key: key.clone() });
+        cx.env.trace(|| Trace::FencedToExpire(Fence { table, key: key.clone(), token }));
         let work = match self.doubted_below(cx.disk.keys.partition(&key)) {
             FencingToken(0) => Work::fence(cx.env, table, key, token),
             doubted_below => {
