@@ -8,7 +8,7 @@ use std::{env, fs};
 use becalm_emit::{Passes, Source};
 use becalm_ir::{Op, Program, Step};
 
-const PROGRAMS: [(&str, &str); 18] = [
+const PROGRAMS: [(&str, &str); 19] = [
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
     ("poll", "../../../examples/poll/poll.calm"),
     ("seats", "../../../examples/seats/seats.calm"),
@@ -25,6 +25,7 @@ const PROGRAMS: [(&str, &str); 18] = [
     ("rules", "rules.calm"),
     ("limits", "limits.calm"),
     ("expiring", "expiring.calm"),
+    ("erasing", "erasing.calm"),
     ("shop", "shop.calm"),
     ("stateless", "stateless.calm"),
 ];

@@ -10,11 +10,11 @@ syntax match becalmType /\<\u\w*/
 syntax match becalmNumber /\<\d[0-9_]*/
 syntax match becalmOperator /|>\|=>\|->\|??/
 syntax match becalmItem /^\(setting\|type\|enum\|role\|state\|request\|service\|fn\|stream\|watch\)\ze\s\+\w/
-syntax match becalmKeyword /\.\@1<!\<\(as\|at\|by\|into\|from\|to\|until\|with\|expecting\|replicas\|limit\|bearer\|header\|answer\|unless\|when in doubt needs\|retry\|form\|json\|tally\)\ze\s\+-\=[[:alnum:]_"{[(]/
+syntax match becalmKeyword /\.\@1<!\<\(as\|at\|by\|into\|from\|to\|until\|within\|with\|expecting\|replicas\|limit\|bearer\|header\|answer\|unless\|when in doubt needs\|retry\|form\|json\|tally\)\ze\s\+-\=[[:alnum:]_"{[(]/
 syntax match becalmKeyword /\<sealed\ze\s\+with\>/
 syntax match becalmKeyword /\<\(was\|later\|retired\)\ze\s\+\w/
 syntax match becalmKeyword /\<expires\s\+after\>/
-syntax match becalmStep /\([|=]>\_s*\)\@40<=\<\(merge\|read\|close\|once\|seal\|take\|fold\|first\|last\|call\|commit\|release\|reply\|error\|each\|filter\)\>\ze\(\s*[[:alnum:]_"{[]\|\s\+-\w\|\s\+(\|\s*$\)/
+syntax match becalmStep /\([|=]>\_s*\)\@40<=\<\(merge\|read\|close\|once\|seal\|take\|fold\|first\|last\|call\|commit\|release\|erase\|reply\|error\|each\|filter\)\>\ze\(\s*[[:alnum:]_"{[]\|\s\+-\w\|\s\+(\|\s*$\)/
 syntax match becalmMark /\<\(ordered\|global\)\ze\s*"/
 syntax match becalmMark /\<so\s\+far\>/
 syntax match becalmComment "//.*" contains=@Spell

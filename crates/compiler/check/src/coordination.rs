@@ -65,7 +65,7 @@ impl Checker<'_> {
         self.errors.push(error);
     }
 
-    fn coordination_key(&mut self, key: &Key) {
+    pub(crate) fn coordination_key(&mut self, key: &Key) {
         self.require_fixed(&key.value, Need::Key);
         match (&key.global, self.values.depends_on_event(&key.value)) {
             (Some(mark), false) => self.reason(mark),

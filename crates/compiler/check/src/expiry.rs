@@ -105,7 +105,7 @@ impl Path {
     fn go_on_from(&mut self, step: &Step) {
         match &step.op {
             Op::Once { .. } => self.change = None,
-            Op::Merge(_) | Op::Fold { .. } => _ = self.change.get_or_insert(step.span),
+            Op::Merge(_) | Op::Fold { .. } | Op::Erase { .. } => _ = self.change.get_or_insert(step.span),
             Op::Seal { name, .. } | Op::Take { name, .. } => _ = self.holds.insert(*name),
             Op::Commit { holds } => {
                 self.change.get_or_insert(step.span);

@@ -142,6 +142,10 @@ impl<'a> Checker<'a> {
                 let inputs = Inputs { event: true, ..self.values.inputs(args) };
                 self.results([*name], inputs)
             }
+            Op::Erase { role, key, .. } => {
+                self.erase(step, *role, key, path);
+                Inputs::default()
+            }
             Op::Commit { .. } | Op::Release { .. } => {
                 self.settle(step, path);
                 Inputs::default()

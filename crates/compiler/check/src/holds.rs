@@ -100,6 +100,11 @@ impl Checker<'_> {
                 "this waits while any event holds a seal on its key",
                 "That can last as long as an external call, or for ever if the seal is this event's own.",
             ),
+            Op::Erase { .. } => (
+                held.next(),
+                "this waits while any event holds a seal on its key",
+                "That can last as long as an external call, or for ever if the seal is this event's own.",
+            ),
             Op::Seal { .. } => (
                 held.find(|hold| hold.is_seal),
                 "this asks for a second seal",

@@ -6,6 +6,7 @@
 
 mod answer;
 mod coordination;
+mod erasure;
 mod expiry;
 mod finiteness;
 mod flow;

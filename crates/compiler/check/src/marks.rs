@@ -72,6 +72,7 @@ impl Checker<'_> {
                 "`close`",
                 "If two elements have one identity, it goes on before the second arrives, and gives `conflict` after.",
             )),
+            Op::Erase { .. } => Some(("`erase`", "A request that races with it is either served or told 410.")),
             Op::Take { .. } => Some(("`take`", "When units run short, those who come first get them.")),
             Op::Fold { .. } => Some((
                 "`fold`, `first` or `last`",

@@ -117,7 +117,8 @@ impl Walk<'_> {
 impl Path {
     /// The main line after this step.
     fn after(self, step: &Step) -> Path {
-        let has_effect = matches!(step.op, Op::Merge(_) | Op::Fold { .. } | Op::Call { .. } | Op::Commit { .. });
+        let has_effect =
+            matches!(step.op, Op::Merge(_) | Op::Fold { .. } | Op::Call { .. } | Op::Commit { .. } | Op::Erase { .. });
         let holds = match &step.op {
             Op::Seal { .. } | Op::Take { .. } => self.holds + 1,
             Op::Commit { holds } => self.holds - holds.len(),

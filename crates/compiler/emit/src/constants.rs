@@ -112,6 +112,7 @@ fn words(operation: &Operation, program: &Program) -> Option<String> {
     let verb = match operation.action {
         Action::Let { .. } | Action::Narrow { .. } | Action::If { .. } => return None,
         Action::Once { .. } => return Some("once".to_owned()),
+        Action::Erase { .. } => return Some("erase".to_owned()),
         Action::Call { service, .. } => return Some(format!("call {}", program.services[service].name)),
         Action::Settle { verdict, ref holds } => {
             let verb = if verdict == Verdict::Commit { "commit" } else { "release" };

@@ -69,6 +69,7 @@ impl Emitter<'_> {
             Action::Call { service, args, ref prepaid, name } => {
                 self.call_service(operation, service, args, prepaid, name)
             }
+            Action::Erase { role, key } => self.erase(operation, role, key),
             Action::Settle { verdict, ref holds } => self.settle(operation, verdict, holds),
         }
     }

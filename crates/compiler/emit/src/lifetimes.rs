@@ -1,6 +1,7 @@
-//! The schema's list of what expires, and when.
+//! The schema's list of what expires, and when; and the step that erases a key.
 
-use becalm_ir::{Count, Duration, RoleId};
+use becalm_ir::{Count, Duration, Key, RoleId};
+use becalm_plan::Operation;
 use proc_macro2::{Literal, TokenStream};
 use quote::quote;
 
@@ -22,7 +23,17 @@ impl Emitter<'_> {
                 all.extend(once.op.kept_for().map(|duration| self.lifetime(quote!(Answers(#step)), role, duration)));
             }
         }
+        for (role, within) in self.program.erasures() {
+            let name = self.constants.role(role);
+            all.push(self.lifetime(quote!(ErasedBytes(#name)), role, within));
+        }
         all
+    }
+
+    pub fn erase(&mut self, operation: &Operation, role: RoleId, key: &Key) -> TokenStream {
+        let tables = Vec::from_iter(self.program.erased_states(role).map(|state| self.constants.table(state)));
+        let (key, step, role) = (self.sent(&key.value), self.constants.step(operation.step), self.constants.role(role));
+        quote!(flow::erase(&cx, #step, #role, #key, &[#(#tables),*]).await;)
     }
 
     fn lifetime(&self, of: TokenStream, role: RoleId, Duration { count, unit, .. }: Duration) -> TokenStream {

@@ -84,11 +84,11 @@ fn responses(program: &Program, request: &Request) -> Value {
     if has(|op| matches!(op, Op::Once { .. })) {
         codes.extend([(409, vec!["cancelled"]), (500, vec!["abandoned"])]);
     }
-    if has(|op| matches!(op, Op::Merge(_) | Op::Fold { .. } | Op::Commit { .. })) {
+    if has(|op| matches!(op, Op::Merge(_) | Op::Fold { .. } | Op::Commit { .. } | Op::Erase { .. })) {
         codes.entry(500).or_default().push("partly_done");
     }
     let may_meet_what_is_gone = |step: &&Step| {
-        step.op.kept_for().is_some()
+        program.may_lose_its_answer(&step.op)
             || program.expiring_state(&step.op).is_some() && step.arm(&Outcome::Expired).is_none()
     };
     if request.flow.all_steps().iter().any(may_meet_what_is_gone) {

@@ -26,6 +26,8 @@ pub enum Action {
     Commit(Vec<(Held, Option<Value>)>),
     /// Also asked for by a step that faults while its event holds something and has no lasting effect. Outcome: `Done`.
     Release(Vec<Held>),
+    /// Outcome: `Done`.
+    Erase { role: RoleId, key: Value },
 }
 
 /// What a hold is on, and the step that made it.

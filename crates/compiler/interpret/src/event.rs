@@ -277,6 +277,7 @@ impl<'p> Event<'p> {
                 let notes = notes.collect::<Result<Vec<_>, _>>()?;
                 Action::Commit(holds.iter().map(|(hold, _)| self.give_up(hold)).zip(notes).collect())
             }
+            Op::Erase { role, key, .. } => Action::Erase { role: *role, key: scope.send(&key.value)? },
             Op::Release { holds } => Action::Release(holds.iter().map(|hold| self.give_up(hold)).collect()),
         }))
     }
@@ -284,11 +285,14 @@ impl<'p> Event<'p> {
     fn finish_step(&mut self, action: Action, outcome: Outcome) -> Result<Turn, Fault> {
         let step = &self.steps[0];
         let (name, value) = match (&step.op, action, outcome) {
-            (Op::Merge(_) | Op::Commit { .. } | Op::Release { .. }, _, Outcome::Done) => return Ok(Turn::Onward),
+            (Op::Merge(_) | Op::Commit { .. } | Op::Release { .. } | Op::Erase { .. }, _, Outcome::Done) => {
+                return Ok(Turn::Onward);
+            }
             (Op::Once { .. }, _, Outcome::Done) => return self.too_large.map_or(Ok(Turn::Onward), Err),
             (Op::Once { .. }, _, Outcome::Repeat(answer)) => return Ok(Turn::Answer(answer)),
             (op, _, Outcome::Expired) => {
-                if op.kept_for().is_none() && self.scope.context.program.expiring_state(op).is_none() {
+                let program = self.scope.context.program;
+                if !program.may_lose_its_answer(op) && program.expiring_state(op).is_none() {
                     return Ok(Turn::Stay(Resumed::Impossible));
                 }
                 self.second_read = None;
@@ -399,6 +403,7 @@ fn may_have_changed(action: &Action, outcome: &Outcome) -> bool {
         (Action::Merge { facts, .. }, Outcome::Done) => !facts.is_empty(),
         (Action::Merge { facts, .. }, Outcome::Sealed | Outcome::Full | Outcome::Expired) => facts.len() > 1,
         (Action::Fold { .. }, _) => *outcome != Outcome::Expired,
+        (Action::Erase { .. }, _) => true,
         (Action::Commit(holds), _) => !holds.iter().all(|(held, _)| is_empty(held)),
         _ => false,
     }

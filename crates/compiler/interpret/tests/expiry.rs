@@ -173,6 +173,35 @@ fn a_held_key_stays_and_goes_when_it_is_released() {
 }
 
 #[test]
+fn an_erasure_waits_for_a_hold_and_then_takes_every_answer_but_its_own_and_only_states_that_expire() {
+    let forget = r#"request forget(box: Int, id: Int) = PUT "/forget/{box}/{id}"
+        forget |> once id at Desk[box] for 1 minute |> erase Desk[box] within 1 day ordered "a race" |> reply "erased""#;
+    let mut machine =
+        Machine::new(Context { settings: vec![Value::Int(100)].leak(), ..load(&[PROGRAM, forget].concat()) });
+    for request in ["PUT /drafts/1/5 {}", "PUT /drafts/2/5 {}", "PUT /tokens/1 {}", "PUT /turns/1/1 {}"] {
+        machine.ask(request);
+    }
+    let finish = machine.until_the_call("PUT /finish/1/1 {}");
+    let forget = machine.start("PUT /forget/1/1 {}").unwrap();
+    machine.settle();
+    assert_eq!(["GET /drafts/1", "PUT /turns/1/1 {}"].map(|it| machine.ask(it)), ["200 [5]", "200 1"]);
+    assert_eq!([machine.answer_the_call(finish), machine.answer(forget)], [r#"200 "sealed""#, r#"200 "erased""#]);
+    for request in [
+        "GET /drafts/1",
+        "GET /records/1",
+        "GET /turns/1",
+        "PUT /turns/1/1 {}",
+        "PUT /finish/1/1 {}",
+        "PUT /forget/1/2 {}",
+    ] {
+        assert_eq!(machine.ask(request), GONE, "{request}");
+    }
+    let kept = ["GET /drafts/2", "GET /tokens/1", "PUT /forget/1/1 {}"].map(|it| machine.ask(it));
+    assert_eq!(kept, ["200 [5]", "200 1", r#"200 "erased""#]);
+    assert_eq!(machine.at(60).ask("PUT /forget/1/1 {}"), GONE);
+}
+
+#[test]
 fn a_sealed_key_has_its_own_time_from_the_commit() {
     let mut machine = machine();
     machine.ask("PUT /drafts/1/5 {}");

@@ -99,12 +99,28 @@ impl Program {
         self.states[state].expiry.span().map(|_| state)
     }
 
-    /// Each duration that the program keeps something for.
+    /// The states that an `erase` at this role takes its key from: those that say `expires … at` that role.
+    pub fn erased_states(&self, role: RoleId) -> impl Iterator<Item = StateId> {
+        (0..self.states.len()).filter(move |&id| self.states[id].expiry.idle.as_ref().is_some_and(|it| it.role == role))
+    }
+
+    /// The role and the duration of each `erase`.
+    pub fn erasures(&self) -> impl Iterator<Item = (RoleId, Duration)> {
+        let steps = self.requests.iter().flat_map(|request| request.flow.all_steps());
+        steps.filter_map(|step| if let Op::Erase { role, within, .. } = step.op { Some((role, within)) } else { None })
+    }
+
+    /// Whether this is a `once` whose answers can expire or be erased.
+    pub fn may_lose_its_answer(&self, op: &Op) -> bool {
+        matches!(*op, Op::Once { role, kept_for, .. } if kept_for.is_some() || self.erasures().any(|it| it.0 == role))
+    }
+
+    /// Each duration that the program keeps something for, or erases it within.
     pub fn lifetimes(&self) -> impl Iterator<Item = Duration> {
         let of_keys =
             self.states.iter().flat_map(|it| [it.expiry.idle.as_ref().map(|idle| idle.after), it.expiry.sealed]);
         let steps = self.requests.iter().flat_map(|request| request.flow.all_steps());
-        of_keys.chain(steps.map(|step| step.op.kept_for())).flatten()
+        of_keys.chain(steps.map(|step| step.op.kept_for())).flatten().chain(self.erasures().map(|it| it.1))
     }
 }
 

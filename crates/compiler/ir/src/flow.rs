@@ -143,6 +143,12 @@ pub enum Op {
     Commit { holds: Vec<(Hold, Option<Expr>)> },
     /// `release a, b`. It reaches each key separately too, but all of them before the answer.
     Release { holds: Vec<Hold> },
+    /// `erase Role[key] within 30 days`, for the role and key of the event's own `once`.
+    ///
+    /// It waits until no seal holds the key. Then every other answer of a `once` at that role and key is gone, even of an
+    /// identity that is yet to come; and after that the key, in one [erased state](crate::Program::erased_states) after
+    /// another. The duration is for a cluster's files, and no event can observe it.
+    Erase { role: RoleId, key: Key, within: Duration },
 }
 
 /// A use of the name that a `seal` or `take` bound. `check` reports one that is not a hold.

@@ -87,7 +87,7 @@ impl Op {
                 entry_keys(path).chain(manifest).chain([identity, &key.value]).collect()
             }
             Op::Once { identity, key, .. } => identity.iter().chain([&key.value]).collect(),
-            Op::Seal { key, .. } => vec![&key.value],
+            Op::Seal { key, .. } | Op::Erase { key, .. } => vec![&key.value],
             Op::Take { amount, key, clauses, .. } => {
                 clauses.iter().map(Clause::input).chain([amount, &key.value]).collect()
             }

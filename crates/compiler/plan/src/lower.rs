@@ -107,6 +107,7 @@ impl<'a> Lowering<'a> {
                 let variable = |input| if let Input::Variable(id) = input { Some(id) } else { None };
                 Action::Call { service, args, prepaid: later.into_iter().filter_map(variable).collect(), name }
             }
+            Op::Erase { role, ref key, .. } => Action::Erase { role, key },
             Op::Commit { ref holds } => {
                 let holds = holds.iter().map(|(hold, note)| (held(hold), note.as_ref())).collect();
                 Action::Settle { verdict: Verdict::Commit, holds }
@@ -181,6 +182,14 @@ impl<'a> Lowering<'a> {
             Action::Settle { verdict, ref holds } => {
                 return holds.iter().map(|&(hold, _)| self.settlement(hold, verdict, scope)).collect();
             }
+            Action::Erase { role, .. } => {
+                let lattices = self.plan.program.erased_states(role).filter(|&state| is_lattice(state));
+                let tombstones = lattices.map(|state| self.plan.tables[state].state.role).map(|home| Message {
+                    is_for_own_key: home == role,
+                    ..message(Destination::Role(home), Mechanism::Tombstone)
+                });
+                return std::iter::once(message(Destination::Role(role), Mechanism::Erase)).chain(tombstones).collect();
+            }
             Action::Merge(merge) if is_lattice(merge.state) => (merge.state, Mechanism::MajorityMerge),
             Action::Merge(merge) => (merge.state, Mechanism::Increment),
             Action::Read { read, until: Some(_), .. } | Action::Close { read, .. } => {
@@ -245,6 +254,6 @@ fn bound(op: &Op) -> Vec<VarId> {
         | Op::Call { name, .. } => vec![name],
         Op::Fold { before, after, .. } => vec![before, after],
         Op::Narrow { .. } | Op::If { .. } | Op::Merge(_) | Op::Once { .. } => Vec::new(),
-        Op::Commit { .. } | Op::Release { .. } => Vec::new(),
+        Op::Commit { .. } | Op::Release { .. } | Op::Erase { .. } => Vec::new(),
     }
 }

@@ -23,6 +23,8 @@ pub enum Mechanism {
     LeaderRead,
     Call,
     Expiry,
+    Erase,
+    Tombstone,
 }
 
 impl Mechanism {
@@ -33,12 +35,14 @@ impl Mechanism {
         match self {
             MajorityRead | RacyRead | Wait | Once => there_and_back,
             // Each replica syncs before it replies.
-            MajorityMerge | Forward | Seal | SealDecision => Latency { syncs: 1, ..there_and_back },
+            MajorityMerge | Forward | Seal | SealDecision | Tombstone => Latency { syncs: 1, ..there_and_back },
             // The leader asks its followers whether it still leads.
             LeaderRead => there_and_back + there_and_back,
             Take | Fold | Settle | Increment | Expiry => there_and_back + COMMIT,
             // The service is not part of the cluster.
             Call => Latency::default(),
+            // It is in the entry that has its workflow's intent.
+            Erase => Latency::default(),
         }
     }
 
@@ -91,6 +95,12 @@ impl Mechanism {
             Mechanism::LeaderRead => ("leader read", "answered by the leader of the key's shard"),
             Mechanism::Expiry => {
                 ("expiry", "in the background, the consensus group of the key's shard logs that an idle key goes")
+            }
+            Mechanism::Erase => {
+                ("erase", "the event's group waits until no seal holds the key, and logs that it is gone")
+            }
+            Mechanism::Tombstone => {
+                ("tombstone", "the logged end of a key, sent until a majority of its replicas has it on disk")
             }
             Mechanism::Call => ("call", "a durable intent, then retries under one key derived from the event"),
         }

@@ -90,6 +90,10 @@ pub enum Action<'a> {
         prepaid: Vec<VarId>,
         name: VarId,
     },
+    Erase {
+        role: RoleId,
+        key: &'a Key,
+    },
     /// Ends each hold in the same way. The commit of a seal has a note.
     Settle {
         verdict: Verdict,
@@ -199,7 +203,7 @@ impl<'a> Action<'a> {
             Action::Read { read, .. } | Action::Close { read, .. } => Some(read.place),
             Action::Seal { place, .. } | Action::Take { place, .. } | Action::Fold { place, .. } => Some(place),
             Action::Let { .. } | Action::Narrow { .. } | Action::If { .. } => None,
-            Action::Once { .. } | Action::Call { .. } | Action::Settle { .. } => None,
+            Action::Once { .. } | Action::Call { .. } | Action::Settle { .. } | Action::Erase { .. } => None,
         }
     }
 }

@@ -309,6 +309,10 @@ pub enum Op {
         args: Vec<Expr>,
         name: Name,
     },
+    Erase {
+        place: Place,
+        within: Duration,
+    },
     Commit(Vec<(Name, Option<Expr>)>),
     Release(Vec<Name>),
     Reply {

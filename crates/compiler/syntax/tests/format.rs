@@ -106,6 +106,8 @@ fn the_clauses_of_an_expiry_are_indented_under_their_state() {
 a
   |> once id at R[k] for 1 hour
        ordered "why"
+  |> erase R[k] within 30 days
+       ordered "why"
   |> reply 1
 "#,
     );

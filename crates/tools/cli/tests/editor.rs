@@ -165,3 +165,14 @@ fn the_setting_and_the_role_of_an_expiry_lead_to_their_definitions() {
     assert!(editor.hover(9, 17).contains("setting idle: Int(1..86_400)"));
     assert!(editor.hover(9, 33).contains("role Desk by pad"));
 }
+
+#[test]
+fn the_setting_and_the_role_of_an_erasure_lead_to_their_definitions() {
+    let (mut editor, errors) = Editor::open(
+        "setting grace: Int(1..30)\nrole Desk by pad: Text, replicas 3\nrequest forget(pad: Text) = DELETE \"/{pad}\"\n\
+         forget |> once pad at Desk[pad] for 1 day\n|> erase Desk[pad] within grace days ordered \"a race\" |> reply {}",
+    );
+    assert_eq!(errors, json!([]));
+    assert!(editor.hover(4, 10).contains("role Desk by pad"));
+    assert!(editor.hover(4, 28).contains("setting grace: Int(1..30)"));
+}

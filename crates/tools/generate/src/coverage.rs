@@ -91,6 +91,7 @@ impl Uses {
             Op::Once { key, .. } => self.coordinated("once", key),
             Op::Seal { key, .. } => self.coordinated("seal", key),
             Op::Take { key, .. } => self.coordinated("take", key),
+            Op::Erase { key, .. } => self.coordinated("erase", key),
             Op::Fold { key, .. } => self.coordinated("fold", key),
             Op::Call { .. } => self.note("mechanisms", "call"),
             Op::Read { .. } | Op::Commit { .. } | Op::Release { .. } => {}

@@ -19,7 +19,7 @@ use becalm_ir::{Lattice, RoleId, StateId, Type};
 
 pub use coverage::Coverage;
 pub use edit::{Edit, edit};
-pub use lifetimes::with_lifetimes;
+pub use lifetimes::{with_an_erasure, with_lifetimes};
 
 /// The same seed always gives the same program. Every setting but a secret has a default.
 pub fn generate(seed: u64) -> String {

@@ -1,6 +1,6 @@
 //! Adds lifetimes to a program. Where one may go depends on all of the program, so this does ask the checker.
 
-use becalm_ir::{Op, Program, StateKind};
+use becalm_ir::{End, Op, Program, StateKind};
 
 use crate::Dice;
 
@@ -31,4 +31,22 @@ pub fn with_lifetimes(text: &str, program: &Program, seed: u64, compiles: impl F
         }
     }
     text
+}
+
+/// Lets one workflow of `text`, whose meaning is `program`, erase its key before an answer, if it then still `compiles`.
+pub fn with_an_erasure(text: &str, program: &Program, seed: u64, compiles: impl Fn(&str) -> bool) -> String {
+    let mut candidates = Vec::new();
+    for flow in program.requests.iter().map(|request| &request.flow) {
+        let arms = flow.all_steps().into_iter().flat_map(|step| &step.arms);
+        for End::Reply { span, .. } | End::Error { span, .. } in arms.map(|arm| &arm.flow.end).chain([&flow.end]) {
+            for step in flow.all_steps() {
+                let Op::Once { role, key, .. } = &step.op else { continue };
+                let (role, key) = (&program.roles[*role].name, &text[key.value.span.start..key.value.span.end]);
+                let erase = format!("erase {role}[{key}] within 30 days ordered \"a race\" |> ");
+                candidates.push([&text[..span.start], &erase, &text[span.start..]].concat());
+            }
+        }
+    }
+    fastrand::Rng::with_seed(seed).shuffle(&mut candidates);
+    candidates.into_iter().find(|candidate| compiles(candidate)).unwrap_or_else(|| text.to_owned())
 }

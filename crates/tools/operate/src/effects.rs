@@ -16,6 +16,7 @@ pub fn describe(summary: &WorkflowSummary, program: Option<&Program>) -> Vec<Str
         LastingEffect::CommittedTake(keys) => format!("took for good {}", list(keys, "from")),
         LastingEffect::CommittedSeal(keys) => format!("sealed for good {}", list(keys, "")),
         LastingEffect::Call { idempotency_key } => format!("called a service under the key {idempotency_key}"),
+        LastingEffect::Erasure => "erased its key".to_owned(),
         LastingEffect::Forgotten => "may have done more in what a forced recovery forgot".to_owned(),
     });
     let takes =

@@ -61,6 +61,9 @@ fn every_bug_planted_in_the_runtime_is_caught() {
                 continue;
             }
             Bug::TombstonesAreNotCopied | Bug::NewFactKeepsOldStamp => continue,
+            // These show only in a program that erases, which has tests of its own.
+            Bug::ErasureIgnoresLocks | Bug::ErasureOnOneReplica | Bug::ErasureSparesAnswers => continue,
+            Bug::ErasureSparesOrderedValues | Bug::ErasedAnswersAreNotSwept => continue,
             Bug::CondemnationForgotten | Bug::OneTombstoneSuffices => continue,
             // These show only in backups, which have tests of their own.
             Bug::BackupOfOneReplica | Bug::CutAtLastCheckpoint | Bug::CutIsNotLogged => continue,

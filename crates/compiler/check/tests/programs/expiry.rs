@@ -3,6 +3,12 @@
 use crate::{accept, programs, reject};
 
 programs! { accept;
+    erasure_of_the_key_of_its_own_once: r#"
+        state recent at Box: Set<Text> expires after 1 day at Desk ordered "a late word"
+        go |> once id at Desk[key] for 1 day ordered "the first counts"
+           |> read recent[key] as last ordered "as it stands"
+           |> erase Desk[key] within 30 days ordered "a late word"
+           |> reply last"#
     expiry_of_idle_keys_sealed_keys_and_answers: r#"
         setting days: Int(1..365) = 30
         state draft at Box: Set<Text> sealed with Int for 7 years expires after days days at Desk ordered "a late word"
@@ -26,6 +32,19 @@ programs! { accept;
 }
 
 programs! { reject;
+    erasure_without_a_once_or_a_mark: r#"
+        go |> erase Desk[key] within 30 days |> reply {}"#
+    erasure_of_another_key_or_role: r#"
+        go |> once id at Desk[key] for 1 day ordered "the first counts"
+           |> erase Desk[id] within 30 days ordered "a race"
+           |> erase Box[key] within 30 days ordered "a race"
+           |> reply {}"#
+    erasure_with_a_hold_and_an_answer_that_stays: r#"
+        go |> once id at Desk[key] ordered "the first counts"
+           |> take 1 from units[key] as unit ordered "one each" else short, busy, unavailable => reply 0
+           |> erase Desk[key] within 30 days ordered "a race"
+           |> commit unit
+           |> reply 1"#
     expiry_without_a_mark_or_a_reason: r#"
         state one at Box: Flag expires after 1 day at Box
         state two at Box: Flag expires after 1 day at Box ordered " "

@@ -114,6 +114,13 @@ impl Digester<'_> {
                     .iter()
                     .map(|(hold, note)| list([self.hold(hold), operands(self, &|it| it.optional(note.as_ref()))])),
             ),
+            Op::Erase { role, key, within: _ } => {
+                let states = list(self.program.erased_states(*role).map(|state| self.state_name(state)));
+                node(
+                    "erase",
+                    [text(&self.program.roles[*role].name), operands(self, &|it| list([it.key(key), states]))],
+                )
+            }
             Op::Release { holds } => node("release", holds.iter().map(|hold| self.hold(hold))),
         }
     }
@@ -167,7 +174,7 @@ fn results(op: &Op) -> Vec<VarId> {
         | Op::Call { name, .. } => vec![name],
         Op::Fold { before, after, .. } => vec![before, after],
         Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } => vec![],
-        Op::Merge(_) | Op::Once { .. } | Op::Commit { .. } | Op::Release { .. } => vec![],
+        Op::Merge(_) | Op::Once { .. } | Op::Commit { .. } | Op::Release { .. } | Op::Erase { .. } => vec![],
     }
 }
 

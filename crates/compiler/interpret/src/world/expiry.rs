@@ -2,6 +2,7 @@
 //!
 //! No event can read the clock. All that one can learn is that something is gone, and so that its duration has passed.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use becalm_ir::{self as ir, Count};
 
 use super::stored_value::Phase;
 use super::{Address, Kept, OnceKey, World};
-use crate::{Anomaly, Schedule};
+use crate::{Anomaly, Schedule, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Expiring {
@@ -61,6 +62,28 @@ impl World<'_> {
             Expiring::Answer(once_key) => _ = self.answers.insert(once_key.clone(), Kept::Gone),
         }
         self.calendar.keep(thing, None);
+        self.changes += 1;
+        true
+    }
+
+    /// Whether a seal holds the key in any state that this role erases.
+    pub(super) fn is_held_at(&self, role: ir::RoleId, key: &Value) -> bool {
+        self.context
+            .program
+            .erased_states(role)
+            .any(|state| self.stored_value(&(state, key.clone())).phase == Phase::Held)
+    }
+
+    /// Erases the key's answers, or else the key in one more state. Says whether there was any such thing left to do.
+    pub(super) fn erase_a_part(&mut self, id: u64, role: ir::RoleId, key: &Value) -> bool {
+        if let Entry::Vacant(entry) = self.erased.entry((role, key.clone())) {
+            entry.insert(self.running[&id].0.clone());
+            return true;
+        }
+        let mut addresses = self.context.program.erased_states(role).map(|state| (state, key.clone()));
+        let Some(address) = addresses.find(|it| self.stored_value(it).phase != Phase::Gone) else { return false };
+        self.stored_value_mut(&address).expire();
+        self.calendar.keep(Expiring::Key(address), None);
         self.changes += 1;
         true
     }

@@ -27,6 +27,8 @@ pub struct World<'p> {
     /// The key of each event that is past its `once` and not yet answered, and how long its answer will be kept.
     running: BTreeMap<u64, (OnceKey, Option<ir::Duration>)>,
     calendar: Calendar,
+    /// Each key that is erased at a role, with the `once` of the event that erased it first.
+    erased: BTreeMap<(ir::RoleId, Value), OnceKey>,
     /// The step that each event is in the middle of.
     in_flight: BTreeMap<u64, InFlight>,
     tasks: Vec<Task>,
@@ -58,13 +60,14 @@ enum Kept {
 impl<'p> World<'p> {
     pub fn new(context: Context<'p>) -> World<'p> {
         let (stored_values, answers, running, in_flight, tasks, grown, over_budget, waiting) = Default::default();
-        let (calendar, changes) = Default::default();
+        let (calendar, erased, changes) = Default::default();
         World {
             context,
             stored_values,
             answers,
             running,
             calendar,
+            erased,
             in_flight,
             tasks,
             grown,
@@ -95,10 +98,13 @@ impl<'p> World<'p> {
             }
         };
         let outcome = match action {
-            Action::Once { key, identity, .. } => self.once(id, event, (step, key.clone(), identity.clone())),
+            Action::Once { role, key, identity } => self.once(id, event, *role, (step, key.clone(), identity.clone())),
             Action::Seal { .. } if gives_up(event, schedule) => Some(Outcome::Unavailable),
             Action::Seal { state, key } => Some(self.seal((*state, key.clone()))),
             Action::Fold { state, key } => Some(self.fold(event, (*state, key.clone()))),
+            Action::Erase { role, key } if self.is_held_at(*role, key) => None,
+            Action::Erase { role, key } if self.erase_a_part(id, *role, key) => return true,
+            Action::Erase { .. } => Some(Outcome::Done),
             Action::Call(_) => None,
             _ => return self.advance_by_a_part(id, event, schedule),
         };
@@ -162,9 +168,11 @@ impl<'p> World<'p> {
         true
     }
 
-    fn once(&mut self, id: u64, event: &Event, once_key: OnceKey) -> Option<Outcome> {
+    fn once(&mut self, id: u64, event: &Event, role: ir::RoleId, once_key: OnceKey) -> Option<Outcome> {
+        let is_erased = self.erased.get(&(role, once_key.1.clone())).is_some_and(|eraser| *eraser != once_key);
         match self.answers.get(&once_key) {
             Some(Kept::Running) => return None,
+            _ if is_erased => return Some(Outcome::Expired),
             Some(Kept::Answer(answer)) => return Some(Outcome::Repeat(answer.clone())),
             Some(Kept::Gone) => return Some(Outcome::Expired),
             None => {}

@@ -131,7 +131,7 @@ impl<'a> Describer<'a> {
     /// Lists the operation as a point of coordination or as a race, if it is either.
     fn coordination(&mut self, flow: &str, operation: &Operation) {
         let (role, key) = match (&operation.action, operation.action.place()) {
-            (&Action::Once { role, key, .. }, _) => (role, key),
+            (&Action::Once { role, key, .. } | &Action::Erase { role, key }, _) => (role, key),
             (_, Some(place)) => (self.program.states[place.state].role, place.key),
             // Settling a hold and calling out add no agreement of their own: they ride on that of the event's `once`.
             (_, None) => return,
@@ -289,6 +289,9 @@ impl<'a> Describer<'a> {
         let object = match *action {
             Action::Once { role, key, .. } => {
                 format!("at {}[{}]", self.program.roles[role].name, self.source.quote(key.value.span))
+            }
+            Action::Erase { role, key } => {
+                format!("{}[{}]", self.program.roles[role].name, self.source.quote(key.value.span))
             }
             Action::Let { name, .. } | Action::Narrow { pattern: &ir::Pattern::Variant(_, Some(name)), .. } => {
                 self.name(name).to_owned()

@@ -182,6 +182,8 @@ pub enum Lifetime {
     StaysBecause(&'static str),
     /// The duration as it is written, and from when it counts. A tombstone stays.
     ExpiresAfter(String),
+    /// The duration of an `erase`, as it is written.
+    ErasedWithin(String),
 }
 
 /// Describes a plan. `source` is the program's text, from which the description quotes lines and keys.

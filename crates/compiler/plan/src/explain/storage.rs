@@ -4,7 +4,7 @@
 
 use becalm_ir::{Lattice, Op, Program, RoleId, State, StateKind};
 
-use super::Lifetime::{self, ExpiresAfter, FreedBy, StaysBecause};
+use super::Lifetime::{self, ErasedWithin, ExpiresAfter, FreedBy, StaysBecause};
 use super::Storage;
 use super::source::Source;
 use crate::Plan;
@@ -21,6 +21,7 @@ pub fn describe(plan: &Plan, source: &Source) -> Vec<Storage> {
             kinds.push(("the log of each running event".to_owned(), FreedBy("the event's end")));
             kinds.extend(of_answers(plan.program, id, source));
         }
+        kinds.extend(of_erasures(plan.program, id, source));
         if !role.rules.is_empty() {
             kinds.push(("what its rules have yet to forward".to_owned(), FreedBy("a durable majority at the target")));
         }
@@ -31,6 +32,15 @@ pub fn describe(plan: &Plan, source: &Source) -> Vec<Storage> {
         }));
     }
     storage
+}
+
+fn of_erasures(program: &Program, role: RoleId, source: &Source) -> Vec<(String, Lifetime)> {
+    let states = String::from_iter(program.erased_states(role).map(|id| format!("{}, ", program.states[id].name)));
+    let each = program.erasures().filter(|it| it.0 == role).map(|(_, within)| {
+        let what = format!("an erased key: {states}its answers, and nothing else (line {})", source.line(within.span));
+        (what, ErasedWithin(source.quote(within.span)))
+    });
+    each.collect()
 }
 
 fn of_answers(program: &Program, role: RoleId, source: &Source) -> Vec<(String, Lifetime)> {

@@ -37,6 +37,7 @@ impl Display for Lifetime {
         match self {
             Lifetime::FreedBy(what) => write!(f, "freed by {what}"),
             Lifetime::StaysBecause(why) => write!(f, "stays, because {why}"),
+            Lifetime::ErasedWithin(when) => write!(f, "leaves every replica's files within {when}; a tombstone stays"),
             Lifetime::ExpiresAfter(when) => write!(f, "expires after {when}; a tombstone stays"),
         }
     }

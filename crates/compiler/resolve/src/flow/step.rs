@@ -17,7 +17,8 @@ pub(super) fn names(step: &ast::Step) -> Vec<&Name> {
         Read { name, .. } | Close { name, .. } | Seal { name, .. } | Take { name, .. } => vec![name],
         Keep { name, .. } | Call { name, .. } | Clause(ast::Clause::Each(name, _)) => vec![name],
         Fold { before, after, .. } | Clause(ast::Clause::EachEntry(before, after, _)) => vec![after, before],
-        If(_) | Clause(_) | Merge(_) | Once { .. } | Commit(_) | Release(_) | Reply { .. } | Error { .. } => vec![],
+        If(_) | Clause(_) | Merge(_) | Once { .. } | Commit(_) | Release(_) | Erase { .. } => vec![],
+        Reply { .. } | Error { .. } => vec![],
     }
 }
 
@@ -28,7 +29,7 @@ pub(super) fn bound(op: &Op) -> Vec<VarId> {
         Let { name, .. } | Read { name, .. } | Close { name, .. } | Seal { name, .. } => vec![*name],
         Take { name, .. } | Call { name, .. } | Narrow { pattern: Pattern::Variant(_, Some(name)), .. } => vec![*name],
         Fold { before, after, .. } => vec![*after, *before],
-        Narrow { .. } | If { .. } | Merge(_) | Once { .. } | Commit { .. } | Release { .. } => vec![],
+        Narrow { .. } | If { .. } | Merge(_) | Once { .. } | Commit { .. } | Release { .. } | Erase { .. } => vec![],
     }
 }
 
@@ -85,6 +86,12 @@ impl Resolver {
                 Ok(Op::Commit { holds })
             }
             ast::Op::Release(holds) => Ok(Op::Release { holds: self.all(holds, Self::hold)? }),
+            ast::Op::Erase { place, within } => {
+                let within = self.duration(within);
+                self.no_path(place)?;
+                let role = self.lookup(Kind::Role, &place.name)?;
+                Ok(Op::Erase { key: self.key(role, place)?, role, within: within? })
+            }
             ast::Op::Reply { .. } | ast::Op::Error { .. } => unreachable!("an answer ends its flow"),
         }
     }

@@ -1,8 +1,8 @@
-//! Durations, and the clause by which a state's idle keys expire.
+//! Durations, the clause by which a state's idle keys expire, and `erase`.
 
 use super::{Parsed, Parser};
 use crate::Diagnostic;
-use crate::ast::{Count, Duration, IdleExpiry};
+use crate::ast::{Count, Duration, IdleExpiry, Op};
 use crate::lexer::Kind;
 use becalm_ir::Unit;
 
@@ -28,6 +28,16 @@ impl Parser<'_> {
             return self.fail(error);
         }
         Ok(Some(IdleExpiry { after, role, ordered, span: self.since(start) }))
+    }
+
+    pub(super) fn erase(&mut self) -> Parsed<Op> {
+        let place = self.place()?;
+        if !self.eat("within") {
+            let error = self.unexpected("`within`");
+            return self
+                .fail(error.hint("say how soon the bytes must leave the disks: `erase Role[key] within 30 days`"));
+        }
+        Ok(Op::Erase { place, within: self.duration()? })
     }
 
     pub(super) fn duration(&mut self) -> Parsed<Duration> {

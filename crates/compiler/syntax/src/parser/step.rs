@@ -7,7 +7,7 @@ use crate::lexer::Kind;
 use becalm_ir::Span;
 
 const STEPS: &str = "the steps are let, if, merge, read, close, once, seal, take, fold, first, last, call, commit, \
-                     release, reply and error; after `watch` they are each, filter, let and merge";
+                     release, erase, reply and error; after `watch` they are each, filter, let and merge";
 
 impl Parser<'_> {
     /// `|> step |> step …`: the main line of a pipeline. A broken step does not hide errors in those after it.
@@ -98,6 +98,7 @@ impl Parser<'_> {
                 parser.separated(|parser| Ok((parser.name()?, parser.after("with", Self::expr)?))).map(Op::Commit)
             },
             "release" => |parser| parser.separated(Self::name).map(Op::Release),
+            "erase" => Self::erase,
             "reply" => Self::reply,
             "error" => Self::error,
             _ => {
@@ -204,7 +205,7 @@ impl Parser<'_> {
         self.place()
     }
 
-    fn place(&mut self) -> Parsed<Place> {
+    pub(super) fn place(&mut self) -> Parsed<Place> {
         let name = self.name()?;
         if !self.attached("[").eat("[") {
             let error = self.unexpected("`[`");

@@ -127,6 +127,14 @@ impl Program {
         self.part.roles().any(|part| matches!(*part, Part::Role { role, workflows: [_, ..], .. } if is_own(role)))
     }
 
+    /// The step and the role of each `once` in any version.
+    pub(crate) fn onces(&self) -> impl Iterator<Item = (StepId, RoleId)> {
+        self.versions().flat_map(|it| it.part.roles()).flat_map(|part| match *part {
+            Part::Role { role, workflows, .. } => workflows.iter().map(|it| (it.0, role)).collect(),
+            _ => Vec::new(),
+        })
+    }
+
     /// Finds exactly this version of a workflow, and the index in [`Program::versions`] of the program that has it.
     pub(crate) fn workflow(&self, once: StepId, version: Version) -> Option<(usize, WorkflowFn)> {
         let mut parts =

@@ -314,6 +314,8 @@ pub enum LastingEffect {
     Call {
         idempotency_key: String,
     },
+    /// It has erased its own key.
+    Erasure,
     /// Whatever its request did in what a forced recovery forgot.
     Forgotten,
 }
@@ -348,7 +350,7 @@ impl LastingEffect {
             | LastingEffect::Fold(keys)
             | LastingEffect::CommittedTake(keys)
             | LastingEffect::CommittedSeal(keys) => Some(keys),
-            LastingEffect::Call { .. } | LastingEffect::Forgotten => None,
+            LastingEffect::Call { .. } | LastingEffect::Erasure | LastingEffect::Forgotten => None,
         }
     }
 }

@@ -106,6 +106,8 @@ pub enum Stage {
         payload: Bytes,
     },
     Probe(Probe),
+    /// Gives a majority the key's tombstone, whatever its phase.
+    Erase,
     /// Some replica has said that the key is sealed, or gone. That is told only once a majority knows it, or a later read could
     /// find the key open. `outcome` is `None` for a read, which gives the sealed value.
     Sealed {
@@ -225,7 +227,7 @@ impl Quorum {
         self.choose_recipients(env, peers);
         let is_direct = match self.stage {
             Stage::Check { .. } => self.merger != Some(Merger::Ordinary),
-            Stage::Probe { .. } | Stage::Reserve { .. } => true,
+            Stage::Probe { .. } | Stage::Reserve { .. } | Stage::Erase => true,
             _ => self.is_claim(),
         };
         self.coordinator = peers.coordinator(env, self.shard).filter(|_| !is_direct);
@@ -325,6 +327,7 @@ impl Quorum {
             Stage::SealDecision { phase, payload } => {
                 ToReplica::SealDecision { phase: *phase, sealed_value: facts, payload }
             }
+            Stage::Erase => ToReplica::WriteSealBack { sealed_value: facts, payload: &[], suppliers: self.suppliers() },
             Stage::Sealed { payload, .. } => {
                 ToReplica::WriteSealBack { sealed_value: facts, payload, suppliers: self.suppliers() }
             }
@@ -403,7 +406,9 @@ impl Quorum {
             (self.stage, self.facts) = replace(&mut **before, (Stage::Read, Facts::default()));
         }
         (self.stage, self.facts) = match replace(&mut self.stage, Stage::Read) {
-            same @ (Stage::SealDecision { .. } | Stage::Check { .. }) => (same, std::mem::take(&mut self.facts)),
+            same @ (Stage::SealDecision { .. } | Stage::Check { .. } | Stage::Erase) => {
+                (same, std::mem::take(&mut self.facts))
+            }
             // A promotion has no caller that still waits for its facts, so they may only be forced.
             Stage::Merge { .. } if self.merger.is_none() && self.founding.take().is_some() => {
                 (Stage::Reserve { reserver: Reserver::Replica, forced: false }, std::mem::take(&mut self.facts))

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::storage::Disk;
-use crate::storage::key::{Space, split};
+use crate::storage::key::{Key, Space, split};
 use crate::stored::{Answer, Name, Phase, StoredValue};
 use crate::{Bytes, Expiring, GroupId, NodeId, TableId, Term};
 
@@ -88,10 +88,25 @@ impl Node {
                 split(Space::Lattice, key).is_some_and(|(table, _)| lifetimes.of(things(table)).is_some())
                     || owner.is_some_and(|it| !cache.get_uncached(&keys.tombstone(&it)).is_empty())
             });
+        let marker = |of: Key| Some(cache.get_uncached(&Name::marker_of(*keys, &of))).filter(|it| !it.is_empty());
+        let is_erased = |answer: &[u8]| {
+            let name = Key::from_slice(answer);
+            let request = Name::request_of(&name);
+            lifetimes
+                .role_of_once(request.once)
+                .and_then(|role| marker(Name::Erased(role, request.key).key(keys, 0)))
+                .is_some()
+        };
         let others = cache.scan_groups(keys.hashes(), usize::MAX).0.into_iter().filter(|(key, value)| {
             let things = match split(Space::Group, key) {
                 Some((table, [Name::VALUE, ..])) => Expiring::IdleKeys(table),
                 Some((table, [Name::SEALED, ..])) => Expiring::SealedKeys(table),
+                Some((table, _)) if let Some((_, key)) = Name::of_fold_outcome(key) => {
+                    return marker(Name::Value(&key).key(keys, table)).is_some();
+                }
+                Some((_, [Name::ANSWER, ..])) if Answer::stamp_if_given(value).is_some() && is_erased(key) => {
+                    return true;
+                }
                 Some((_, [Name::ANSWER, ..])) if Answer::stamp_if_given(value).is_some() => {
                     Expiring::Answers(Name::request_of(&key[..].into()).once)
                 }

@@ -57,6 +57,7 @@ fates! {
     Sealed SEALED => FollowsItsPartition,
     Barred BARRED => FollowsItsPartition,
     Marker MARKER => FollowsItsPartition,
+    Erased ERASED => FollowsItsPartition,
     Lowered LOWERED => FollowsItsPartition,
     RefusedLine REFUSED_LINE => FollowsItsPartition,
     // The heir's first leader refills the calendar from the directory.

@@ -62,6 +62,8 @@ pub enum Marker {
     /// The group has decided that the key goes, while it was frozen under this token. A majority of the key's replicas may
     /// not know that yet.
     Condemned(FencingToken),
+    /// Every answer at a role's key is gone, but for that of the request that erased it, whose name has this digest.
+    Erased([u8; 8]),
 }
 
 /// What is stored under [`Name::Value`](super::Name::Value) for an ordered state.

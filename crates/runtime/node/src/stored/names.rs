@@ -76,6 +76,8 @@ pub enum Name<'a> {
     SuspendedFolds(#[serde(skip)] Partition, TierId, u16),
     /// The [`Marker`](super::Marker) for another stored key of this partition, by a digest of that.
     Marker(#[serde(skip)] Partition, [u8; 10]),
+    /// That a role's key is erased. Only its marker is ever stored.
+    Erased(crate::RoleId, &'a [u8]),
 }
 
 /// A service's key and the base of its address, as a node has had them together. Each is a digest.
@@ -156,6 +158,7 @@ impl Name<'_> {
     pub const REFUSED_LINES: u8 = 19;
     pub const SUSPENDED_FOLDS: u8 = 20;
     pub const MARKER: u8 = 21;
+    pub const ERASED: u8 = 22;
 
     pub fn key(&self, keys: &impl AsRef<Keys>, table: TableId) -> Key {
         let keys = keys.as_ref();
@@ -168,6 +171,7 @@ impl Name<'_> {
             | Name::Hold(_, key)
             | Name::Folded(_, key)
             | Name::LargeOutcome(_, key) => keys.partition(key),
+            Name::Erased(_, key) => keys.partition(key),
             Name::Journal(partition, _)
             | Name::Lock(partition, _)
             | Name::Sealed(partition, _)
@@ -213,6 +217,12 @@ impl Name<'_> {
     /// The number that a stored key is for, if it is a key of [`Name::Suspended`].
     pub fn of_suspended(stored: &[u8]) -> Option<WorkflowNumber> {
         split(Space::Group, stored)?.1.strip_prefix(&[Name::SUSPENDED]).map(decode)
+    }
+
+    /// The fold and the program's key that a stored key is for, if it is a key of [`Name::Folded`] or [`Name::LargeOutcome`].
+    pub fn of_fold_outcome(stored: &[u8]) -> Option<(OperationId, Bytes)> {
+        let [Name::FOLDED | Name::LARGE_OUTCOME, name @ ..] = split(Space::Group, stored)?.1 else { return None };
+        crate::bytes::try_decode(name)
     }
 
     /// The take that a stored key is for, if it is a key of [`Name::StoredHold`].

@@ -34,6 +34,8 @@ pub enum Op {
     Fold { table: TableId, key: Bytes, event: Bytes },
     /// Ends holds, named by the steps that took them. Gives `Done`. A flow that ends releases any that are left.
     Settle { holds: Vec<(StepId, Verdict)> },
+    /// Ends the workflow's own key: its answers at this role, and the key in these lattices and ordered states. Gives `Done`.
+    Erase { role: RoleId, key: Bytes, tables: Vec<TableId> },
     /// Calls an external service, and retries until a response `resolves` the call. Gives `Response`.
     /// It is never logged or sent to a node. It comes last, since a variant that is not decoded takes no number.
     #[serde(skip_deserializing)]
@@ -56,7 +58,7 @@ impl Op {
             | Op::Seal { table, .. }
             | Op::Take { table, .. }
             | Op::Fold { table, .. } => Some(table),
-            Op::Poll | Op::Once { .. } | Op::Settle { .. } | Op::Call { .. } => None,
+            Op::Poll | Op::Once { .. } | Op::Settle { .. } | Op::Erase { .. } | Op::Call { .. } => None,
         }
     }
 

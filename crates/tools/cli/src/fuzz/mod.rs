@@ -12,7 +12,7 @@ use std::sync::Mutex;
 use std::thread;
 
 use anyhow::{Result, ensure};
-use becalm_generate::{Coverage, generate, with_lifetimes};
+use becalm_generate::{Coverage, generate, with_an_erasure, with_lifetimes};
 use becalm_launch::Simulated;
 
 use crate::load::{Loaded, load_leniently};
@@ -45,13 +45,17 @@ struct Verdict {
     report: String,
 }
 
-/// Every other program has lifetimes.
+/// Every other program has lifetimes, and every other one of those an `erase`.
 fn program_with_number(number: u64) -> String {
     let compiles =
         |text: &str| becalm_resolve::resolve(text).is_ok_and(|program| becalm_check::check(&program).is_ok());
     let text = generate(number);
-    match becalm_resolve::resolve(&text) {
+    let text = match becalm_resolve::resolve(&text) {
         Ok(program) if number % 2 == 1 => with_lifetimes(&text, &program, number, compiles),
+        _ => text,
+    };
+    match becalm_resolve::resolve(&text) {
+        Ok(program) if number % 4 == 3 => with_an_erasure(&text, &program, number, compiles),
         _ => text,
     }
 }

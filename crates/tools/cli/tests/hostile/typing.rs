@@ -130,6 +130,7 @@ impl Scope<'_> {
             }
             Op::If { condition } => self.is(condition, &Type::Bool),
             Op::Merge(merge) => self.merge(merge),
+            Op::Erase { role, key, .. } => self.is(&key.value, &self.program.roles[*role].key),
             Op::Once { identity, role, key, .. } => {
                 self.all(identity);
                 self.is(&key.value, &self.program.roles[*role].key);

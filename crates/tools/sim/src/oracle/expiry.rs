@@ -79,6 +79,12 @@ pub fn check_end(judge: &Judge, key: &StateKey, last: &Outcome, later: &Outcome)
 fn may_be_gone(judge: &Judge, ledger: &Ledger, key: &StateKey, by: Moment) -> bool {
     let state = &judge.context.program.states[key.0];
     let idle = state.expiry.idle.as_ref().map(|idle| idle.after);
+    if ledger.erasures.get(key).is_some_and(|all| all.iter().any(|erasure| erasure.began < by)) {
+        return ledger
+            .lattices
+            .get(key)
+            .is_none_or(|log| sealed_values(log).all(|(seal, _)| seal.ending.span.began < by));
+    }
     if let StateKind::Ordered { .. } = state.kind {
         return ledger.last_folds.get(key).is_some_and(|&began| judge.outlasts(idle, began, by));
     }

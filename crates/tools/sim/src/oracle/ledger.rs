@@ -39,6 +39,8 @@ pub struct Ledger<'p> {
     pub calls: Vec<(Span, Call, u16, Bytes)>,
     /// Operations that found one of their keys gone. Which key is not said.
     pub expired: Vec<(Span, Vec<StateKey>)>,
+    /// The steps that have erased each key.
+    pub erasures: BTreeMap<StateKey, Vec<Span>>,
     /// When the last fold began that each ordered value has had.
     pub last_folds: BTreeMap<StateKey, Moment>,
 }

@@ -42,6 +42,8 @@ struct Replay<'r, 's, 'h> {
     told: Vec<(Span, Admission<'h>, &'h Reply)>,
     /// When each of those workflows' answers first reached a gateway.
     told_at: BTreeMap<(StepId, &'h Bytes, &'h Bytes), Moment>,
+    /// The steps that have erased each key at each role, with their workflows.
+    erasures: BTreeMap<(ir::RoleId, &'h Bytes), Vec<(Span, Admission<'h>)>>,
 }
 
 pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result<Replayed<'s>, Violation> {
@@ -73,6 +75,9 @@ pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result
     for &(span, admission, reply) in &replay.told {
         let run = span.run.expect("only an attempt is told");
         let answer = answers.get(&admission.identity()).and_then(|(_, answer)| answer.as_ref());
+        if replay.is_answer_erased(span, admission, reply)? {
+            continue;
+        }
         if answer.is_some() && *reply == becalm_node::Fault::Expired.reply() && same_answer(answer, reply).is_err() {
             replay.check_expired_answer(&runs.workflows[&answers[&admission.identity()].0], span, reply)?;
             continue;
@@ -93,8 +98,8 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             end: runs.end,
             last_quiescent: runs.settled.last().copied().unwrap_or(0),
         };
-        let (offered, told, told_at) = Default::default();
-        Replay { judge, runs, counts, replayed, offered, told, told_at }
+        let (offered, told, told_at, erasures) = Default::default();
+        Replay { judge, runs, counts, replayed, offered, told, told_at, erasures }
     }
 
     /// A retry may meet the other version, so that must ask for the same operations, up to the key and identity of a
@@ -155,6 +160,12 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
                 format!("{:?}", workflow.admission),
             ));
         };
+        for &Performed { op, began, ended, .. } in &workflow.steps {
+            if let Op::Erase { role, key, .. } = op {
+                let erasure = (Span { run: Some(run), began, ended }, workflow.admission);
+                self.erasures.entry((usize::from(*role), key)).or_default().push(erasure);
+            }
+        }
         let mut event = event.clone();
         assert_eq!(event.resume(reference::Outcome::Done), Resumed::Moved, "the event was at a `once`");
         if self.follow(run, &mut event, &workflow.steps, false)? {
@@ -341,6 +352,29 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             self.counts.add(format!("{spread} {label}"), 1);
         }
         Ok(())
+    }
+
+    /// Whether an attempt was rightly `told` 410 because its key is erased. One that began after an erasure must be, unless it
+    /// repeats the first to erase the key, or its workflow was admitted before that and was not yet over.
+    fn is_answer_erased(&self, span: Span, admission: Admission, told: &Reply) -> Result<bool, Violation> {
+        let ir::Op::Once { role, .. } = self.judge.under_test.step(admission.step).op else { unreachable!() };
+        let Some(erasures) = self.erasures.get(&(role, admission.key)) else { return Ok(false) };
+        let mut of_others = erasures.iter().filter(|it| it.1.identity() != admission.identity()).map(|it| it.0);
+        if *told == becalm_node::Fault::Expired.reply() {
+            return Ok(of_others.any(|erasure| erasure.began < span.ended));
+        }
+        let Some(erased) = of_others.map(|it| it.ended).min().filter(|&ended| ended < span.began) else {
+            return Ok(false);
+        };
+        let may_be_first = erasures.iter().any(|it| it.1.identity() == admission.identity() && it.0.began < erased);
+        let own = self.runs.workflows.values().find(|it| it.admission.identity() == admission.identity());
+        let was_running = own.is_some_and(|it| it.admitted < erased && it.finished > span.began);
+        require!(
+            may_be_first || was_running,
+            FOR_GOOD,
+            "{span:?} got {told:?}, though its key was erased by @{erased}"
+        );
+        Ok(false)
     }
 
     /// Judges an attempt that was `told` that its workflow's answer has expired.

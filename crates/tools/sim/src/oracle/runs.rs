@@ -198,10 +198,7 @@ impl<'h> Runs<'h> {
                 Entry::Quiescent => runs.settled.push(moment),
                 Entry::LivenessPhase => runs.liveness_requests.start = moment,
                 Entry::TargetedScenario => runs.liveness_requests.end = moment,
-                Entry::Traced(
-                    _,
-                    Trace::Errored { .. } | Trace::MergeIntended { .. } | Trace::FencedToExpire(_),
-                )
+                Entry::Traced(_, Trace::Errored { .. } | Trace::MergeIntended { .. } | Trace::FencedToExpire(_))
                 | Entry::Served { .. }
                 | Entry::Remark(_) => {}
             }

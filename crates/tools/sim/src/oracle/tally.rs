@@ -70,6 +70,14 @@ impl Ledger<'_> {
                 let last = self.last_folds.entry(state_key(table, key)).or_default();
                 *last = span.began.max(*last);
             }
+            (Op::Erase { key, tables, .. }, _) => {
+                for state_key in tables.iter().map(|table| state_key(table, key)) {
+                    self.erasures.entry(state_key.clone()).or_default().push(span);
+                    if outcome.is_some() {
+                        self.find_gone(judge, span, vec![state_key]);
+                    }
+                }
+            }
             (Op::Call { call, .. }, Some(Outcome::Response { status, body })) => {
                 self.calls.push((span, (**call).clone(), *status, body.clone()));
             }

@@ -54,6 +54,11 @@ impl Judge<'_> {
             | (Action::Fold { state, key }, Op::Fold { table, key: given, .. }, _) => {
                 is(state, table) && wire.key(*state, key) == given.0
             }
+            (Action::Erase { role, key }, Op::Erase { role: given_role, key: given_key, tables }, _) => {
+                *role == usize::from(*given_role)
+                    && wire.encode(key, &wire.0.roles[*role].key) == given_key.0
+                    && wire.0.erased_states(*role).eq(tables.iter().map(|&table| self.state(table)))
+            }
             (Action::Take { state, amounts }, Op::Take { table, amounts: given }, _) => {
                 let expected = amounts.iter().map(|(key, amount)| (Bytes(wire.key(*state, key)), *amount as u64));
                 is(state, table) && expected.eq(given.iter().cloned())

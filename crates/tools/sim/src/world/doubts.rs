@@ -101,8 +101,12 @@ impl Doubts {
         match *trace {
             Trace::Began { run: run @ Run::Workflow { shard, number }, step, ref op } => {
                 self.latest.entry(shard).and_modify(|it| *it = number.max(*it)).or_insert(number);
-                if let Op::Merge { .. } | Op::Increment { .. } | Op::Fold { .. } | Op::Call { .. } | Op::Settle { .. } =
-                    op
+                if let Op::Merge { .. }
+                | Op::Increment { .. }
+                | Op::Fold { .. }
+                | Op::Call { .. }
+                | Op::Settle { .. }
+                | Op::Erase { .. } = op
                 {
                     self.acted.insert(run);
                 }

@@ -38,8 +38,8 @@ impl World<'_> {
                 let keys = self.seals.begun.get(run).into_iter().flatten().map(|(_, key)| key);
                 let frozen = keys.filter(|key| self.is_frozen_at_a_majority(key, |_| true));
                 // A workflow lets go of a key before it is over, and expiry may have fenced the key since.
-                let (left, fenced_again): (Vec<_>, Vec<_>) =
-                    frozen.partition(|key| self.is_frozen_at_a_majority(key, |node| !self.is_frozen_to_expire(node, key)));
+                let (left, fenced_again): (Vec<_>, Vec<_>) = frozen
+                    .partition(|key| self.is_frozen_at_a_majority(key, |node| !self.is_frozen_to_expire(node, key)));
                 let suspects = Vec::from_iter(left.into_iter().map(|key| (moment, *run, key.clone())));
                 if !fenced_again.is_empty() {
                     self.counts.add("world: keys frozen by expiry as their workflow ended", fenced_again.len() as u64);

@@ -25,7 +25,9 @@ impl Quorum {
                 return SubRequestStatus::Done(outcome.take().map_or_else(read, |outcome| *outcome));
             }
             Stage::Probe(probe) if enough => return self.judge_probe(env, correlation_id, probe),
-            Stage::Merge { .. } | Stage::SealDecision { .. } if enough => return SubRequestStatus::Done(Outcome::Done),
+            Stage::Merge { .. } | Stage::SealDecision { .. } | Stage::Erase if enough => {
+                return SubRequestStatus::Done(Outcome::Done);
+            }
             Stage::SealDecision { ref payload, .. } if self.votes != 0 && self.flagged != 0 => {
                 let (payload, outcome) = (payload.clone(), Some(Box::new(Outcome::Done)));
                 let before = Box::new((replace(&mut self.stage, Stage::Read), self.facts.clone()));
@@ -154,6 +156,7 @@ impl Quorum {
             Stage::Merge { .. } => planted(Bug::AckOnOneCopy),
             Stage::Fence { .. } => planted(Bug::SealFromOneReplica),
             Stage::Sealed { ref payload, .. } if SealPayload::is_gone(payload) => planted(Bug::OneTombstoneSuffices),
+            Stage::Erase => planted(Bug::ErasureOnOneReplica),
             Stage::Sealed { .. } => planted(Bug::OneSealedReplicaSuffices),
             _ => false,
         }

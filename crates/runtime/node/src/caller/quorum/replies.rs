@@ -27,6 +27,8 @@ impl Quorum {
         }
         let voter = 1 << from.replica_index;
         match (reply, &self.stage) {
+            (FromReplica::Final(_, payload), Stage::Erase) if SealPayload::is_gone(payload) => self.votes |= voter,
+            (_, Stage::Erase) => return SubRequestStatus::Waiting,
             (FromReplica::Changed, _) if self.frozen & voter != 0 => return SubRequestStatus::Woken,
             (FromReplica::Facts(_, facts), Stage::Merge { .. } | Stage::Reserve { .. }) => {
                 self.fill_those_that_wait(env, correlation_id, voter, facts);

@@ -22,18 +22,22 @@ pub struct Elapsed {
 }
 
 impl Elapsed {
-    pub fn resume(env: &Env, proposer: &mut Proposer, shard: Shard, mut logged: Micros) -> Elapsed {
+    pub fn resume(env: &Env, proposer: &mut Proposer, shard: Shard, logged: Micros) -> Elapsed {
         let own = env.lifetimes.iter().filter(|(lifetime, _)| env.config.layout.hosts(shard, lifetime.role));
         let shortest_lifetime = own.map(|(_, duration)| duration).min();
-        if logged == 0 && shortest_lifetime.is_some() {
-            logged = 1;
-            proposer.change(&Change::Elapsed(logged));
+        let counts_from = env.clocks.sure.passed() + MOST_OVERCOUNTED;
+        let mut elapsed = Elapsed { inherited: logged, counts_from, logged, shortest_lifetime };
+        if shortest_lifetime.is_some() {
+            elapsed.begin(proposer);
         }
-        Elapsed {
-            inherited: logged,
-            counts_from: env.clocks.sure.passed() + MOST_OVERCOUNTED,
-            logged,
-            shortest_lifetime,
+        elapsed
+    }
+
+    /// Makes every later leader look for markers.
+    pub fn begin(&mut self, proposer: &mut Proposer) {
+        if self.logged == 0 {
+            (self.inherited, self.logged) = (1, 1);
+            proposer.change(&Change::Elapsed(self.logged));
         }
     }
 

@@ -1,6 +1,7 @@
 //! A leader's part in expiry: its group's clock, the end of its answers and ordered values, and the decision on idle keys.
 
 mod elapsed;
+mod erased;
 mod idle_keys;
 mod sweep;
 

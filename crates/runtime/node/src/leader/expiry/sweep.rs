@@ -1,14 +1,15 @@
-//! Finds the group's answers and ordered values that are due, and puts a marker in the place of each.
+//! Finds the group's answers and ordered values that are due or erased, and puts a marker in the place of each.
 
 use crate::bytes::{decode, try_decode};
 use crate::clocks::Ageing;
 use crate::consensus::Group;
 use crate::leader::Context;
+use crate::leader::counters::Counters;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::Sweep;
 use crate::storage::key::{Key, Space, hashes, split};
 use crate::stored::{Answer, Marker, Name, OrderedValue, Stamp};
-use crate::{Expiring, Lifetimes, Micros, StepId, Time};
+use crate::{Expiring, Micros, StepId, Time};
 
 pub struct GroupSweep(Option<Sweep>);
 
@@ -23,17 +24,19 @@ impl GroupSweep {
     }
 
     /// Takes the next step, if that is due. An answer stays while it `is_untold` by its workflow.
-    pub fn fire_timers(&mut self, cx: &mut Context, is_untold: impl Fn(&Key) -> bool) {
+    pub fn fire_timers(&mut self, cx: &mut Context, counters: &mut Counters, is_untold: impl Fn(&Key) -> bool) {
         let Some(sweep) = self.0.as_mut().filter(|sweep| cx.env.now >= sweep.step_at) else { return };
         if cx.env.held.is_some() || !cx.proposer.has_room() {
             return sweep.put_off(cx.env.now);
         }
         let now = cx.elapsed.now(cx.env);
-        let is_wanted = |key: &[u8], _, value: &[u8]| ageing_of(&cx.env.lifetimes, now, key, value) != Ageing::Young;
+        let is_wanted = |key: &[u8], _, value: &[u8]| ageing_of(cx, now, key, value) != Ageing::Young;
         for key in sweep.step(cx.env.now, cx.disk, is_wanted).into_iter().filter(|key| !is_untold(key)) {
             let value = cx.proposer.get_once(cx.disk, &key);
-            match ageing_of(&cx.env.lifetimes, now, &key, &value) {
+            match ageing_of(cx, now, &key, &value) {
                 Ageing::Young => {}
+                Ageing::Due if let Some((fold, _)) = Name::of_fold_outcome(&key) => counters.offer_outcome(fold, key),
+                Ageing::Due if kind_of(&key) == Some(Name::BARRED) => cx.proposer.remove(key),
                 Ageing::Due => expire(cx, key),
                 Ageing::Unknown => {
                     let value = value.into_owned();
@@ -49,10 +52,27 @@ fn kind_of(key: &[u8]) -> Option<u8> {
     split(Space::Group, key)?.1.first().copied()
 }
 
-fn ageing_of(lifetimes: &Lifetimes, now: Micros, key: &[u8], value: &[u8]) -> Ageing {
+/// The role of a `once` that an edit has removed is not known. Nobody can ask for its answers, so any role's erasure takes them.
+fn is_erased(cx: &Context, answer: &[u8]) -> bool {
+    cx.env.lifetimes.erasures().any(|(role, _)| {
+        let name = Key::from_slice(answer);
+        cx.env.lifetimes.role_of_once(Name::request_of(&name).once).is_none_or(|own| own == role)
+            && cx.is_erased_at(role, &name)
+            && !planted(Bug::ErasedAnswersAreNotSwept)
+    })
+}
+
+fn ageing_of(cx: &Context, now: Micros, key: &[u8], value: &[u8]) -> Ageing {
+    let lifetimes = &cx.env.lifetimes;
     let judge = || {
         let (table, name) = split(Space::Group, key).filter(|_| !value.is_empty())?;
         let (lifetime, stamp) = match *name.first()? {
+            Name::ANSWER if is_erased(cx, key) => return Answer::stamp_if_given(value).map(|_| Ageing::Due),
+            Name::BARRED => return is_erased(cx, try_decode(&name[1..])?).then_some(Ageing::Due),
+            Name::FOLDED | Name::LARGE_OUTCOME => {
+                let value = Name::Value(&Name::of_fold_outcome(key)?.1).key(cx.disk, table);
+                return cx.marker(&value).map(|_| Ageing::Due);
+            }
             Name::ANSWER => {
                 let (step, _) = postcard::take_from_bytes::<StepId>(&name[1..]).ok()?;
                 (lifetimes.of(Expiring::Answers(step))?, Answer::stamp_if_given(value)?)
@@ -61,8 +81,12 @@ fn ageing_of(lifetimes: &Lifetimes, now: Micros, key: &[u8], value: &[u8]) -> Ag
                 let lifetime = lifetimes.of(Expiring::IdleKeys(table))?;
                 (lifetime, try_decode(postcard::take_from_bytes::<&[u8]>(value).ok()?.1))
             }
-            // This is from before the key had a lifetime, and would keep its name for ever.
-            Name::SEALED => return lifetimes.of(Expiring::SealedKeys(table)).map(|_| Ageing::Due),
+            // This would keep the name of a key that goes, and its marker says as much.
+            Name::SEALED => {
+                let is_erasable =
+                    lifetimes.erasures().any(|it| Some(it.0) == cx.env.table(table).and_then(|it| it.sealed_at));
+                return (is_erasable || lifetimes.of(Expiring::SealedKeys(table)).is_some()).then_some(Ageing::Due);
+            }
             _ => return None,
         };
         Some(Ageing::of(stamp, lifetime, now))

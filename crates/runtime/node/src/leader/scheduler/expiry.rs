@@ -3,6 +3,7 @@
 use super::Scheduler;
 use crate::env::Env;
 use crate::leader::Context;
+use crate::leader::counters::Counters;
 use crate::leader::expiry::GroupSweep;
 use crate::wire::Nomination;
 
@@ -14,10 +15,10 @@ impl Scheduler {
         }
     }
 
-    pub fn expire(&mut self, cx: &mut Context, sweep: &mut GroupSweep) {
+    pub fn expire(&mut self, cx: &mut Context, sweep: &mut GroupSweep, counters: &mut Counters) {
         self.shared.give_up_fences(cx);
         self.shared.expire_idle_keys(cx);
-        sweep.fire_timers(cx, |name| self.by_name.contains_key(name));
+        sweep.fire_timers(cx, counters, |name| self.by_name.contains_key(name));
     }
 
     pub fn expiry_committed(&mut self, cx: &mut Context, attempt: u64) {

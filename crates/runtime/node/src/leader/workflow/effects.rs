@@ -30,6 +30,7 @@ pub enum Done {
         keys: Keys,
     },
     Call(StepId),
+    Erasure(StepId),
 }
 
 /// The first keys of a step, each with its amount if it is a counter's.
@@ -81,6 +82,7 @@ impl Done {
             Op::Fold { table, key, .. } if !matches!(outcome, Outcome::RuntimeError | Outcome::Expired) => {
                 (LastingEffect::Fold, Keys::new(*table, [(key, None)]))
             }
+            Op::Erase { .. } => return Some(Done::Erasure(step)),
             _ => return None,
         };
         Done::change(kind, step, number, keys)
@@ -90,7 +92,7 @@ impl Done {
     pub fn id(&self) -> (StepId, u64) {
         match *self {
             Done::Change { step, number, .. } => (step, number),
-            Done::Call(step) => (step, 0),
+            Done::Call(step) | Done::Erasure(step) => (step, 0),
         }
     }
 }
@@ -106,6 +108,7 @@ impl Workflow {
         let pending = pending.and_then(|(step, intent)| Done::of(*step, intent, &Outcome::Done, true));
         let listed = self.obligations.effects.iter().chain(&pending).map(|done| match done {
             Done::Change { kind, keys, .. } => kind(keys.listed(env)),
+            Done::Erasure(_) => LastingEffect::Erasure,
             Done::Call(step) => {
                 let (config, request) = (&env.config, Name::request_of(&self.name));
                 LastingEffect::Call {

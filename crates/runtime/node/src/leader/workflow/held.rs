@@ -102,6 +102,10 @@ impl Workflow {
             return self.leave_to_operator(cx, shared);
         }
         covered("workflow waited for its shard to be resumed");
+        self.try_later(cx, step, op);
+    }
+
+    pub(super) fn try_later(&mut self, cx: &mut Context, step: StepId, op: Op) {
         self.state = State::Held { step, op: Box::new(op), until: cx.env.now + WAIT_LEASE };
         if !self.obligations.unsent.is_empty() {
             cx.proposer.then(Then::Committed(self.id));

@@ -49,13 +49,14 @@ pub(super) enum State {
     Doubting {
         until: Time,
     },
-    /// Waiting for the workflow's shard to be resumed after a forced recovery, before it begins this operation.
+    /// Waiting for the workflow's shard to be resumed after a forced recovery, before it begins this operation; or, if that
+    /// is an erasure, for the locks of its key.
     Held {
         step: StepId,
         op: Box<Op>,
         until: Time,
     },
-    /// Waiting for the same, before this answer is stored.
+    /// Waiting for the workflow's shard to be resumed, before this answer is stored.
     HeldAnswer {
         reply: Reply,
         until: Time,

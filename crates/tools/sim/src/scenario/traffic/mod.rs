@@ -165,6 +165,7 @@ fn uses<'p>(program: &'p Program, op: &'p Op) -> Vec<(&'p str, Use)> {
             let key_use = if identity.iter().all(is_key) { Use::PerishableKey } else { Use::Key };
             identity.iter().map(|identity| (identity, Use::Identity)).chain([(&key.value, key_use)]).collect()
         }
+        Op::Erase { key, .. } => vec![(&key.value, Use::PerishableKey)],
         Op::Read { state, key, .. }
         | Op::Close { state, key, .. }
         | Op::Seal { state, key, .. }

@@ -1,0 +1,33 @@
+//! `erase`: it is decided where the key's seals are, it holds nothing while it waits for them, and its own answer goes too.
+
+use becalm_ir::{Key, Op, RoleId, Step};
+use becalm_syntax::Diagnostic;
+
+use crate::flow::Path;
+use crate::{Checker, Duplication, Location};
+
+impl Checker<'_> {
+    pub(crate) fn erase(&mut self, step: &Step, role: RoleId, key: &Key, path: &Path) {
+        self.coordination_key(key);
+        let name = &self.program.roles[role].name;
+        let elsewhere = Diagnostic::new("`erase` needs a `once` at its own role and key", step.span, "")
+            .explain("The group that keeps a key's answers and decides its seals is the only one that can end them.")
+            .hint(format!("put `once id at {name}[key] for 1 day` before it, with the same key"));
+        let (Location::Role { role: home, key: home_key }, &Duplication::ExactlyOnce { once, .. }) =
+            (&path.stream.location, &path.stream.duplication)
+        else {
+            return self.errors.push(elsewhere);
+        };
+        if *home != role || home_key.number != self.values.number(&key.value) {
+            return self.errors.push(elsewhere.also(once, "this is for another"));
+        }
+        let mut steps = self.program.requests.iter().flat_map(|request| request.flow.all_steps());
+        if steps.any(|it| it.span == once && matches!(it.op, Op::Once { kept_for: None, .. })) {
+            let error = Diagnostic::new("the answer of an `erase` would be kept for ever", once, "this has no `for`")
+                .also(step.span, "this spares its own answer")
+                .explain("That answer is stored under the key's name, so that a client can repeat the request.")
+                .hint("add `for 1 day` after the key");
+            self.errors.push(error);
+        }
+    }
+}
