@@ -185,11 +185,19 @@ impl NodeSetup {
         }
     }
 
+    /// How soon erased bytes must leave this node's files, if it can have any.
+    pub fn erased_within(&self) -> Option<std::time::Duration> {
+        let schema = self.program.versions().nth(self.served).expect("it is carried").schema;
+        let (shard, _) = self.layout.shard_and_index(self.id)?;
+        let lifetimes = becalm_node::Lifetimes::new(self.program, Some(schema.version), &self.settings);
+        lifetimes.erased_within(schema, |role| self.layout.hosts(shard, role)).map(std::time::Duration::from_micros)
+    }
+
     pub fn remember_lifetimes(&self, data: &Path) -> Result<()> {
         let schema = self.program.versions().nth(self.served).expect("it is carried").schema;
         let value = |index: usize| self.settings[self.served][index].parse().expect("settings are checked at start-up");
-        let settings =
-            schema.lifetimes.iter().filter_map(|it| it.setting).map(|it| (schema.settings[it].name, value(it)));
+        let deleting = schema.lifetimes.iter().filter(|it| !matches!(it.of, becalm_node::Expiring::ErasedBytes(_)));
+        let settings = deleting.filter_map(|it| it.setting).map(|it| (schema.settings[it].name, value(it)));
         lifetimes::remember(data, &Vec::from_iter(settings), &std::env::var(lifetimes::VARIABLE).unwrap_or_default())
     }
 

@@ -32,6 +32,8 @@ pub struct AnchorFile {
     writes: u64,
     /// The origin that the file has yet to be given.
     unwritten: Option<Origin>,
+    /// Up to this many writes, each fills the rest of its copy with zeros.
+    clears_until: u64,
 }
 
 pub struct Found {
@@ -81,7 +83,7 @@ impl AnchorFile {
         }
         let unwritten = here.filter(|_| origin.is_none() || is_copy);
         let writes = found.as_ref().map_or(0, |found| found.writes);
-        let mut anchors = AnchorFile { file: BlockFile::open(path)?, owner, writes, unwritten };
+        let mut anchors = AnchorFile { file: BlockFile::open(path)?, owner, writes, unwritten, clears_until: 0 };
         make_private(path)?;
         if found.is_some() {
             anchors.fill(&bytes)?;
@@ -107,6 +109,12 @@ impl AnchorFile {
     /// covers the anchor's file, and the anchor can carry a copy of the log's last write. Otherwise the log is synced
     /// first, and then the anchor. If the disk is full, this may be called again.
     pub fn commit(&mut self, log: &mut Log, anchor: Anchor) -> io::Result<()> {
+        self.commit_to_one_copy(log, anchor)?;
+        // An idle node might not write the other copy for a long time.
+        if self.writes < self.clears_until { self.commit_to_one_copy(log, anchor) } else { Ok(()) }
+    }
+
+    fn commit_to_one_copy(&mut self, log: &mut Log, anchor: Anchor) -> io::Result<()> {
         let patch = log.write()?;
         // The patch is empty if an earlier attempt wrote the log, and then there is no copy to carry.
         if self.file.is_synced_by(log.file()) && (1..=COPY_BYTES - HEADER).contains(&patch.bytes.len()) {
@@ -117,6 +125,11 @@ impl AnchorFile {
             self.write(anchor, &Patch { segment: patch.segment, ..Patch::default() })?;
             self.file.sync()
         }
+    }
+
+    /// Has the next commit write both copies, and clear what longer ones have left behind them.
+    pub fn clear_old_copies(&mut self) {
+        self.clears_until = self.writes + 2;
     }
 
     pub(super) fn write(&mut self, anchor: Anchor, Patch { segment, offset, bytes }: &Patch) -> io::Result<()> {
@@ -136,7 +149,9 @@ impl AnchorFile {
         ];
         let numbers = numbers.map(u64::to_le_bytes);
         let checksum = checksum(self.owner, numbers.as_flattened(), bytes);
-        self.file.write(writes % 2 * COPY_BYTES as u64, &[&checksum, numbers.as_flattened(), bytes], 0)?;
+        let start = writes % 2 * COPY_BYTES as u64;
+        let end = if writes <= self.clears_until { start + COPY_BYTES as u64 } else { 0 };
+        self.file.write(start, &[&checksum, numbers.as_flattened(), bytes], end)?;
         // The write is counted only once it has succeeded. Otherwise a retry would overwrite the copy that is still
         // good.
         self.writes = writes;

@@ -53,6 +53,8 @@ pub struct Log {
     /// The store covers every batch up to this position, so the log need not keep them.
     released: Position,
     leases: Vec<Weak<AtomicU64>>,
+    /// No file that has a batch up to this position is written to again, and each is deleted once it is spare.
+    cut: Position,
     /// The bytes that precede `offset` in its block. Writes are of whole blocks, so the next one repeats these.
     block: Vec<u8>,
     unwritten: Vec<u8>,
@@ -90,6 +92,7 @@ impl Log {
             checkpoint,
             released: checkpoint.position,
             leases: Vec::new(),
+            cut: Position(0),
             block: Vec::new(),
             unwritten: Vec::new(),
         })
@@ -133,7 +136,8 @@ impl Log {
     /// Appends a batch in memory. It is not durable until [`Log::write`] and a sync of [`Log::file`].
     pub fn append(&mut self, position: Position, batch: &[u8]) -> io::Result<()> {
         assert_eq!(position, self.last + 1, "positions have no gaps");
-        if self.offset + self.unwritten.len() as u64 >= self.segment_bytes {
+        let is_cut = self.segments[self.segments.len() - 1].first <= self.cut;
+        if is_cut || self.offset + self.unwritten.len() as u64 >= self.segment_bytes {
             self.write()?;
             self.file.sync()?;
             self.roll()?;
@@ -165,13 +169,18 @@ impl Log {
     /// Records that the batches up to `position` are no longer needed.
     pub fn release(&mut self, position: Position) -> io::Result<()> {
         self.released = position;
-        while self.spare() > MAX_SPARE_SEGMENTS {
+        while self.spare() > if self.segments[0].first <= self.cut { 0 } else { MAX_SPARE_SEGMENTS } {
             fs::remove_file(self.segments[0].path(&self.folder))?;
             self.segments.pop_front();
             // A power cut must leave no gap, or the files before it would seem to be of another history.
             sync(&self.folder)?;
         }
         Ok(())
+    }
+
+    /// Makes the batches so far leave the files once a later one is released. A file that is used again would keep some.
+    pub fn cut(&mut self) {
+        self.cut = self.last;
     }
 
     /// Leases every batch that has not been released, and returns all the segments that there are, oldest first.
@@ -192,7 +201,8 @@ impl Log {
 
     fn roll(&mut self) -> io::Result<()> {
         let next = self.segments[self.segments.len() - 1].successor(self.last);
-        let (path, spare) = (next.path(&self.folder), (self.spare() > 0).then(|| self.segments[0].path(&self.folder)));
+        let can_reuse = self.spare() > 0 && self.segments[0].first > self.cut;
+        let (path, spare) = (next.path(&self.folder), can_reuse.then(|| self.segments[0].path(&self.folder)));
         let file = BlockFile::open(spare.as_ref().unwrap_or(&path))?;
         let size = file.size()?;
         if let Some(spare) = spare {

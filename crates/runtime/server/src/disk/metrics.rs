@@ -23,6 +23,9 @@ pub struct Metrics {
     pub leftovers: AtomicU64,
     /// How many images are pinned.
     pub images: AtomicU64,
+    pub purges: AtomicU64,
+    /// 1 while the last purge is so old that erased bytes may outstay their time.
+    pub purge_late: AtomicU64,
 }
 
 impl Metrics {
@@ -36,6 +39,7 @@ impl Metrics {
             ("scrub_passes", &self.scrub_passes),
             ("scrub_errors", &self.scrub_errors),
             ("disk_waits_for_space", &self.waits_for_space),
+            ("disk_purges", &self.purges),
         ];
         let gauges = [
             ("disk_free_bytes", &self.free_bytes),
@@ -43,6 +47,7 @@ impl Metrics {
             ("disk_damaged", &self.damaged),
             ("disk_leftovers", &self.leftovers),
             ("disk_pinned_images", &self.images),
+            ("disk_purge_late", &self.purge_late),
         ];
         status.counters.extend(counters.map(read));
         status.gauges.extend(gauges.map(read));

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, Sender, SyncSender};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
 use becalm_node::{Anchor, Checkpoint, Position};
@@ -12,6 +12,7 @@ use super::chain::{MARK_KEY, Mark};
 use super::format::{FORMAT_KEY, TAG};
 use super::image::{self, Leased, Request};
 use super::log::Log;
+use super::purge::{LOOK_EVERY, Purges, has_room};
 use super::{DiskEvent, DiskState};
 
 /// Writing a checkpoint is spread over a third of the time since the one before it, but over no more than this.
@@ -22,6 +23,8 @@ pub enum LogJob {
     /// A checkpoint passes through the log's thread, which knows the segment that it belongs to.
     Checkpoint(Box<dyn Changes>),
     Release(Position),
+    /// Begins a [purge](super::purge), and tells it the last position before that.
+    Cut(Sender<Position>),
     Image(Request),
 }
 
@@ -61,7 +64,7 @@ impl DiskState {
         jobs: &Receiver<LogJob>,
         store: &Sender<StoreJob>,
     ) -> io::Result<()> {
-        let mut commit = |log: &mut Log, latest: Option<Anchor>| {
+        let commit = |log: &mut Log, anchors: &mut AnchorFile, latest: Option<Anchor>| {
             let Some(anchor) = latest else { return Ok(()) };
             self.retry_while_full(|| anchors.commit(log, anchor))?;
             self.post(DiskEvent::Synced(anchor.position));
@@ -82,14 +85,20 @@ impl DiskState {
                         _ = store.send(StoreJob::Checkpoint(log.mark(changes.position()), changes))
                     }
                     LogJob::Release(position) => self.retry_while_full(|| log.release(position))?,
+                    LogJob::Cut(purge) => {
+                        commit(&mut log, &mut anchors, latest.take())?;
+                        log.cut();
+                        anchors.clear_old_copies();
+                        _ = purge.send(log.last());
+                    }
                     LogJob::Image(request) => {
                         // An image must have no batch that a power cut could take from the node itself.
-                        commit(&mut log, latest.take())?;
+                        commit(&mut log, &mut anchors, latest.take())?;
                         image::lease(request, &mut log, store);
                     }
                 }
             }
-            commit(&mut log, latest)?;
+            commit(&mut log, &mut anchors, latest)?;
         }
         Ok(())
     }
@@ -120,12 +129,25 @@ impl DiskState {
         Ok(())
     }
 
-    /// Compacts the store until nothing is left to do: once at the start, and again after each checkpoint.
+    /// Compacts the store until nothing is left to do: once at the start, and again after each checkpoint. In between, it
+    /// makes the purges.
     pub fn compact(&self, wakeups: &Receiver<()>) -> io::Result<()> {
-        for () in std::iter::once(()).chain(wakeups) {
+        let mut purges = Purges::new(self);
+        let pause = if purges.is_some() { LOOK_EVERY } else { Duration::MAX };
+        loop {
+            if self.options.has_lifetimes && self.tree.has_many_deletions() && has_room(self) {
+                self.retry_while_full(|| self.tree.compact_all())?;
+            }
             while self.retry_while_full(|| self.tree.compact_once())? {}
             self.metrics.compaction_rounds.fetch_add(1, Relaxed);
+            loop {
+                purges.iter_mut().try_for_each(|purges| purges.advance(self))?;
+                match wakeups.recv_timeout(pause) {
+                    Ok(()) => break,
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                }
+            }
         }
-        Ok(())
     }
 }

@@ -80,6 +80,54 @@ fn a_cluster_lets_data_go_while_a_machine_is_away_and_that_machine_revives_nothi
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn tombstones_and_ages_move_with_every_replica_to_new_machines() {
+    /// An agent, which leads a process group that has the nodes which it starts.
+    struct Agent(std::process::Child);
+    impl Drop for Agent {
+        fn drop(&mut self) {
+            _ = Command::new("sh").args(["-c", &format!("kill -KILL -{}", self.0.id())]).status();
+            _ = self.0.wait();
+        }
+    }
+    let fleet = crate::fleet::Fleet::plan_named("short_lived");
+    fleet.launch();
+    let list = String::from_iter((4..=6).map(|machine| format!("{} zone-{}\n", fleet.address(machine), machine - 3)));
+    std::fs::write(fleet.path("machines"), list).unwrap();
+    fleet.ok("certs . --machines machines");
+    let _agents = Vec::from_iter((1..=6).map(|machine| {
+        std::fs::create_dir_all(fleet.path(&format!("m{machine}"))).unwrap();
+        let words = format!("agent . --machine {} --bin bin --dir m{machine}", fleet.address(machine));
+        let mut command = Command::new(env!("CARGO_BIN_EXE_becalm"));
+        std::os::unix::process::CommandExt::process_group(&mut command, 0);
+        Agent(command.args(words.split(' ')).current_dir(&fleet.dir).spawn().unwrap())
+    }));
+    let writes = |age| {
+        [
+            format!("PUT /pads/{age}/a {{}}"),
+            format!("PUT /pads/{age}-filed/a {{}}"),
+            format!("POST /pads/{age}-filed {{}}"),
+        ]
+    };
+    let write = |age| (Instant::now(), writes(age).map(|request| fleet.client(1).ok(&request))).0;
+    let await_expiry = |machine, age, began: Instant| {
+        let mut alive = writes(age).to_vec();
+        while !alive.is_empty() {
+            alive.retain(|request| fleet.client(machine).send(request).0 != 410);
+            assert!(alive.len() == 3 || began.elapsed() >= Duration::from_secs(10), "something went early");
+            assert!(began.elapsed() < Duration::from_secs(300), "{alive:?} never go");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    };
+    await_expiry(1, "old", write("old"));
+    let began = write("young");
+    fleet.ok("scale . --machines machines");
+    (1..=3).for_each(|machine| assert_eq!(fleet.path(&format!("m{machine}/data")).read_dir().unwrap().count(), 0));
+    writes("old").iter().for_each(|request| assert_eq!(fleet.client(4).send(request).0, 410, "{request}"));
+    await_expiry(4, "young", began);
+}
+
+#[test]
 fn a_cluster_with_data_does_not_start_with_a_setting_that_shortens_a_lifetime() {
     let (dir, program) = (tempfile::tempdir().unwrap(), std::path::Path::new(PROGRAM));
     Client(Cluster::up(program, dir.path(), &[]).address).ok("PUT /pads/idle/hello {}");

@@ -134,7 +134,7 @@ impl Fleet {
         self.dir.path().join(name)
     }
 
-    fn address(&self, machine: usize) -> String {
+    pub fn address(&self, machine: usize) -> String {
         format!("{}.{machine}", self.network)
     }
 

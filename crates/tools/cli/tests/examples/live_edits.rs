@@ -67,7 +67,7 @@ const SECOND: &[(&str, &str)] = &[
     ("for cents in line.price_cents])", "for cents in line.price_cents]) / 100"),
 ];
 
-fn edited(text: &str, edits: &[(&str, &str)]) -> String {
+pub fn edited(text: &str, edits: &[(&str, &str)]) -> String {
     edits.iter().fold(text.to_owned(), |text, (old, new)| {
         assert!(text.contains(old), "there is no `{old}`");
         text.replacen(old, new, 1)
@@ -140,7 +140,7 @@ fn shop(fleet: &Fleet, shopper: usize, is_over: &AtomicBool) -> Vec<(String, Val
 }
 
 /// Runs `upgrade` or `rollback`. Each restart runs `first`, and then stops and starts the machine's nodes.
-fn roll(fleet: &Fleet, words: &str, first: &str) -> (bool, String) {
+pub fn roll(fleet: &Fleet, words: &str, first: &str) -> (bool, String) {
     let becalm = env!("CARGO_BIN_EXE_becalm");
     let restart = format!(
         r#"m=m${{BECALM_ADDRESS##*.}}; {first}

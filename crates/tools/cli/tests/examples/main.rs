@@ -11,6 +11,8 @@ mod cut_responses;
 mod draining;
 #[cfg(target_os = "linux")]
 mod edits;
+#[cfg(target_os = "linux")]
+mod erasure;
 mod expiry;
 #[cfg(target_os = "linux")]
 mod exporting;

@@ -21,7 +21,8 @@ const IF_SHORT: &str = "First mount any missing volume, or unmount an old one th
 const IF_WRONG_CLOCK: &str = "Set each clock, and restart that machine's nodes. A shard bears only one wrong clock.";
 
 /// The gauges that show files which a node keeps for the operator, with what to do about each.
-const KEPT_FILES: [(&str, &str); 2] = [
+const KEPT_FILES: [(&str, &str); 3] = [
+    ("disk_purge_late", "Erased data may outstay its `within`; make room for a copy of DATA/store, or allow more time"),
     ("disk_damaged", "Damaged data was set aside; look at the disk, and delete DATA/damaged once `--ready` passes"),
     ("disk_leftovers", "Leftover files were kept; move DATA/leftovers away, or delete it once `--ready` passes"),
 ];

@@ -69,6 +69,23 @@ fn the_power_is_cut_while_checkpoints_race_with_compaction_and_spare_segments_ar
     in_parallel(&run.crash_points, |crash_point| power_cuts(crash_point).take(3).for_each(|cut| cut.check()));
 }
 
+#[test]
+fn the_power_is_cut_at_every_step_of_a_purge() {
+    for mount in [Mount::Buffered, Mount::Direct] {
+        let run = scenario(1, mount).live(&CrashPoint::first(), |node| {
+            node.work(2);
+            node.disk.log.send(super::writers::LogJob::Cut(std::sync::mpsc::channel().0)).unwrap();
+            node.commit(1);
+            node.checkpoint();
+            node.wait(|node| node.world().contract.is_checkpointed());
+            node.disk.shared.tree.compact_all().unwrap();
+            node.commit(1);
+        });
+        assert!(run.has("log", Kind::Delete, "data/log"), "no segment was deleted");
+        in_parallel(&run.crash_points, |crash_point| power_cuts(crash_point).take(4).for_each(|cut| cut.check()));
+    }
+}
+
 /// What a killed process left unsynced is still unsynced when the next one relies on it.
 #[test]
 fn the_process_is_killed_at_every_step_and_the_power_is_cut_in_its_next_run() {

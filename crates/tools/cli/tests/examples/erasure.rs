@@ -1,0 +1,174 @@
+//! A key is erased: no request finds it again, and its bytes leave the files of every machine.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+
+use crate::client::Client;
+use crate::fleet::{Fleet, MACHINES};
+use crate::live_edits::{edited, roll};
+use crate::service::Service;
+
+/// As `FORGET` says.
+const WITHIN: Duration = Duration::from_secs(30);
+const FORGET: &str = r#"
+request forget(pad: Text) = DELETE "/pads/{pad}"
+
+forget
+  |> once pad at Desk[pad] for 5 seconds
+  |> erase Desk[pad] within 30 seconds ordered "a filing that holds the pad ends first"
+  |> reply "erased"
+"#;
+
+/// Its keys expire after this duration.
+fn erasing_program(lifetime: &str) -> String {
+    let ends = ["sealed with Set<Text>", "Ordered<Text> = \"\""];
+    let [notes, title] = ends.map(|end| format!("{end}\n  expires after {lifetime} at Desk ordered \"a race\""));
+    edited(include_str!("kept_notes.calm"), &[(ends[0], &notes), (ends[1], &title)]) + FORGET
+}
+
+/// Every text of the three pads has `word` in it, and so do their names. One is sealed, and one is stored in parts.
+fn requests(word: &str) -> Vec<String> {
+    let mut all = Vec::new();
+    for (pad, notes, repeats) in [("open", 2, 1), ("filed", 2, 1), ("long", 40, 4000)] {
+        let path = format!("/pads/{word}-{pad}");
+        all.extend(
+            (0..notes)
+                .map(|n| format!("POST {path}/notes {}", json!({"note": format!("{n}-{word}-text").repeat(repeats)}))),
+        );
+        let words = format!("{word}-text").repeat(repeats);
+        all.extend(
+            (0..2).map(|n| format!("POST {path}/titles {}", json!({"id": format!("{n}-{word}-text"), "words": words}))),
+        );
+        all.extend((pad == "filed").then(|| format!("POST {path} {{}}")));
+        all.extend([format!("GET {path}"), format!("GET {path}/title")]);
+    }
+    all
+}
+
+fn fill(client: Client) {
+    ["gone", "kept"].into_iter().flat_map(requests).for_each(|request| _ = client.ok(&request));
+}
+
+fn erase(client: Client) {
+    for pad in ["open", "filed", "long", "unused", "unused"] {
+        assert_eq!(client.ok(&format!("DELETE /pads/gone-{pad}")), "erased");
+    }
+}
+
+#[track_caller]
+fn assert_only_the_erased_are_gone(client: Client) {
+    let unused =
+        ["GET /pads/gone-unused", "GET /pads/gone-unused/title", "POST /pads/gone-unused {}"].map(String::from);
+    for request in requests("gone").into_iter().chain(unused) {
+        assert_eq!(client.send(&request).0, 410, "{request:.80}");
+    }
+    requests("kept").iter().for_each(|request| _ = client.ok(request));
+    assert_eq!(client.ok("GET /pads/kept-filed"), json!(["0-kept-text", "1-kept-text"]));
+}
+
+/// A file that is deleted meanwhile counts as empty.
+fn files_with(word: &str, path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().flat_map(|entry| files_with(word, &entry.path())).collect(),
+        Err(_) if path.is_file() && String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).contains(word) => {
+            vec![path.into()]
+        }
+        Err(_) => Vec::new(),
+    }
+}
+
+#[track_caller]
+fn assert_leaves_the_files(fleet: &Fleet, word: &str, machine: usize, deadline: Instant) {
+    loop {
+        let (began, left) = (Instant::now(), files_with(word, &fleet.path(&format!("m{machine}"))));
+        if left.is_empty() {
+            return println!("`{word}` left machine {machine} with {:?} to spare", deadline - Instant::now());
+        }
+        assert!(began < deadline, "`{word}` is still in {left:?}");
+        std::thread::sleep(Duration::from_millis(500));
+    }
+}
+
+#[test]
+fn the_reference_erases_a_key_and_explain_says_what_goes() {
+    let file = tempfile::Builder::new().prefix("notes").suffix(".calm").tempfile().unwrap();
+    fs::write(&file, erasing_program("10 years")).unwrap();
+    let service = Service::run(file.path().to_str().unwrap(), &[]);
+    fill(Client(service.address));
+    erase(Client(service.address));
+    assert_only_the_erased_are_gone(Client(service.address));
+    let becalm = |words: &[&str]| {
+        std::process::Command::new(env!("CARGO_BIN_EXE_becalm")).args(words).arg(file.path()).output().unwrap()
+    };
+    let plan = Vec::from_iter(String::from_utf8(becalm(&["explain"]).stdout).unwrap().split_whitespace()).join(" ");
+    for words in
+        ["an erased key: notes, title, its answers, and nothing else", "files within 30 seconds", "erase Desk[pad]"]
+    {
+        assert!(plan.contains(words), "`{words}` is not in {plan}");
+    }
+    assert!(becalm(&["fmt", "--check"]).status.success());
+}
+
+#[test]
+fn an_edit_adds_erase_and_the_bytes_leave_every_file_even_of_a_machine_that_was_away() {
+    let fleet = &Fleet::plan_named("kept_notes");
+    fleet.launch();
+    fill(fleet.client(1));
+    fs::write(fleet.path("edited"), erasing_program("10 years")).unwrap();
+    let (is_done, said) = roll(fleet, "upgrade . edited --accept-expiry", r#"ln -sfn "$BECALM_BIN" bin"#);
+    assert!(is_done, "{said}");
+    let is_in_a_table =
+        || files_with("gone-text", &fleet.path("m3")).iter().any(|it| it.parent().unwrap().ends_with("tables"));
+    crate::operations::wait_for(|| is_in_a_table().then_some(()));
+    fleet.client(1).ok(&format!("POST /pads/gone-open/notes {}", json!({"note": "gone-text".repeat(6000)})));
+    fleet.stop(3);
+
+    erase(fleet.client(1));
+    let erased = Instant::now();
+    [1, 2].into_iter().for_each(|machine| assert_leaves_the_files(fleet, "gone-text", machine, erased + WITHIN));
+    assert!(fleet.start(3).status.success());
+    let returned = Instant::now();
+    assert_leaves_the_files(fleet, "gone-text", 3, returned + WITHIN);
+    // The names go with the answers of the erasures themselves.
+    MACHINES.into_iter().for_each(|machine| assert_leaves_the_files(fleet, "gone-", machine, returned + 2 * WITHIN));
+
+    MACHINES.into_iter().for_each(|machine| fleet.stop(machine));
+    [2, 3].into_iter().for_each(|machine| assert!(fleet.start(machine).status.success()));
+    assert_only_the_erased_are_gone(fleet.client(3));
+    for folder in ["m2", "m3"].map(|name| fleet.path(name)) {
+        assert_eq!(files_with("gone-", &folder), [""; 0].map(PathBuf::from), "a late request has stored its bytes");
+        assert!(!files_with("kept-text", &folder).is_empty());
+    }
+}
+
+#[test]
+fn an_edit_gives_old_keys_a_lifetime_only_with_its_flag_and_a_rollback_revives_none() {
+    let fleet = &Fleet::plan_named("kept_notes");
+    fleet.launch();
+    let client = fleet.client(1);
+    fill(fleet.client(1));
+    fs::write(fleet.path("edited"), erasing_program("20 seconds")).unwrap();
+    let (is_done, said) = roll(fleet, "upgrade . edited", "");
+    assert!(
+        !is_done && said.contains("this will delete the keys of `notes` that have been idle for 20 seconds"),
+        "{said}"
+    );
+    let (is_done, said) = roll(fleet, "upgrade . edited --accept-expiry", "[ -e began ] || touch began");
+    assert!(is_done, "{said}");
+    let since_the_first_restart = || fs::metadata(fleet.path("began")).unwrap().modified().unwrap().elapsed().unwrap();
+    let all = ["GET /pads/kept-open", "GET /pads/kept-long", "GET /pads/kept-open/title", "GET /pads/kept-long/title"];
+    let mut alive = all.to_vec();
+    while !alive.is_empty() {
+        alive.retain(|request| client.send(request).0 != 410);
+        assert!(alive.len() == all.len() || since_the_first_restart().as_secs() >= 20, "something went early");
+        assert!(since_the_first_restart().as_secs() < 300, "{alive:?} never go");
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    let (is_done, said) = roll(fleet, "rollback .", "");
+    assert!(is_done, "{said}");
+    all.into_iter().for_each(|request| assert_eq!(client.send(request).0, 410, "{request}"));
+    assert_eq!(client.ok("GET /pads/kept-filed"), json!(["0-kept-text", "1-kept-text"]));
+}
