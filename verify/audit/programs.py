@@ -7,6 +7,9 @@ RETRY_FOR = 30  # Seconds, in the copy that is run under wrong clocks.
 MARGIN = 5  # For how much longer the provider then remembers a key.
 
 SHORT_RETRY = {"retry for 23 hours": f"retry for {RETRY_FOR} seconds"}
+IDLE_LIFETIME, ANSWER_LIFETIME, SEALED_LIFETIME = 6, 11, 16  # Seconds, in the copy whose data expires within a run.
+SHORT_LIFETIMES = {"after 30 days": f"after {IDLE_LIFETIME} seconds", "for 90 days": f"for {ANSWER_LIFETIME} seconds",
+                   "for 7 years": f"for {SEALED_LIFETIME} seconds"}
 # Its calls and its rejections say that they are of the second edition. It has the same fingerprint.
 SECOND_EDITION = {
     "confirm: true, description": "confirm: true, edition: 2, description",
