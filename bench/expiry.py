@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from shop import EXAMPLE, MIB, arguments, main, opened, without_timeline
-from soak import Watch, draw, growth, replay, summed
+from soak import ROLES, Watch, draw, growth, replay, summed
 
 
 def with_lifetime(seconds: int, folder: Path) -> Path:
@@ -28,13 +28,15 @@ def with_lifetime(seconds: int, folder: Path) -> Path:
 def measure(args: argparse.Namespace) -> dict[str, Any]:
     with tempfile.TemporaryDirectory() as copy, tempfile.TemporaryDirectory(dir="/dev/shm") as history:
         with opened(args, f"--memory={args.memory}MiB", program=with_lifetime(args.lifetime, Path(copy))) as shop:
-            # A stored cart would expire before its visit, so nearly every visit makes a new one.
+            # A stored cart would expire before its visit, so without `--returning` nearly every visit makes a new one.
             shop.fill(1000, 50_000)
             watch, summary = Watch(shop, args.seconds), Path(shop.folder, "summary")
             options = ["--lifetime", args.lifetime, "--history", history, "--summary", summary]
             options += ["--outside-fault", "one replica of each role is down for a third of the run"]
+            options += ["--returning"] if args.returning else []
             report = shop.run(args.rate, 0, args.seconds, *options, watch=watch)
             time.sleep(2 * args.lifetime + 30)
+            expired = {kind: sum(shop.total(role, f"expired_{kind}") for role in ROLES) for kind in ("keys", "answers")}
             replayed = replay(shop, history, summary)
     half = len(watch.times) // 2
     slope, _ = statistics.linear_regression(watch.times[half:], summed(watch.series, "disk_mib")[half:])
@@ -42,6 +44,7 @@ def measure(args: argparse.Namespace) -> dict[str, Any]:
         "violations": report["violations"] + replayed["differences"] + (not replayed["same_digests"]),
         "disk_bytes_per_request": round(slope * MIB / args.rate, 1),
         "memory_growth_percent": growth(summed(watch.series, "resident_mib")),
+        "expired": expired,
         "replay": replayed,
     }
     print(figures)
@@ -54,5 +57,6 @@ if __name__ == "__main__":
     parser.add_argument("--rate", type=int, default=57_000)
     parser.add_argument("--seconds", type=int, default=2400)
     parser.add_argument("--lifetime", type=int, default=180, metavar="SECONDS", help="of carts and answers (default: 180)")
+    parser.add_argument("--returning", action="store_true", help="two visits in five are to an old cart, as in the standard traffic")
     parser.add_argument("--memory", type=int, default=384, metavar="MIB", help="each node's budget (default: 384)")
     main(parser.parse_args(), measure, draw)

@@ -285,8 +285,9 @@ impl<'a> Run<'a> {
             pin(thread as usize)?;
         }
         let (first_new, hot) = (self.first_cart(Contents::Empty, thread), self.shop.hot_item(self.number));
-        let shoppers = Shoppers::new(self.shop, self.profile, hot, self.stored_carts(thread), first_new)
+        let mut shoppers = Shoppers::new(self.shop, self.profile, hot, self.stored_carts(thread), first_new)
             .keeping_to(self.is_own(thread));
+        shoppers.return_within = self.options.lifetime.filter(|_| self.options.returning).map(|it| it * SECOND / 2);
         let connections =
             self.options.connections.min(allow_many_connections() * 4 / 5).div_ceil(self.threads as usize);
         let (Client { gateways, clock, .. }, first) = (&self.client, self.share.index * self.threads + thread);

@@ -32,6 +32,9 @@ pub struct Options {
     /// 410 is a violation.
     #[arg(long, value_name = "SECONDS")]
     pub lifetime: Option<u64>,
+    /// Once the stored carts have run out, a visit that wants one takes up an open cart that was left within half a lifetime.
+    #[arg(long, requires = "lifetime")]
+    pub returning: bool,
 
     #[arg(long, value_enum, default_value = "standard", help_heading = "Other traffic")]
     pub traffic: Traffic,

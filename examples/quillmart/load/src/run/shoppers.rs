@@ -29,6 +29,9 @@ pub struct Shoppers {
     owed: Vec<Action>,
     pub touched: Vec<Cart>,
     pub carts_lacking: u64,
+    /// For how long a cart that is left open stands in for a stored one; and those carts, each with the end of that time.
+    pub return_within: Option<Micros>,
+    left_open: VecDeque<(Micros, Visit)>,
 }
 
 struct Visit {
@@ -86,6 +89,8 @@ impl Shoppers {
             owed: Vec::new(),
             touched: Vec::new(),
             carts_lacking: 0,
+            return_within: None,
+            left_open: VecDeque::new(),
         }
     }
 
@@ -95,6 +100,7 @@ impl Shoppers {
     }
 
     pub fn arrive(&mut self, time: Micros) -> Wish {
+        while self.left_open.pop_front_if(|it| it.0 < time).is_some() {}
         let due = self.waiting.front().is_some_and(|&(ready, _)| ready <= time);
         let key = due.then(|| self.waiting.pop_front()).flatten().map_or_else(|| self.begin_visit(), |(_, key)| key);
         let action = self.choose_action(!self.visits[key].wanted.is_empty());
@@ -115,7 +121,9 @@ impl Shoppers {
 
         let leave = if visit.checked_out { self.profile.leave_after_checkout } else { self.profile.leave };
         if visit.next_line >= CART_ROOM || self.random.random_bool(leave) {
-            self.visits.remove(key);
+            let left =
+                Some(self.visits.remove(key)).filter(|it| !it.checked_out && (1..CART_ROOM).contains(&it.next_line));
+            self.left_open.extend(self.return_within.map(|within| time + within).zip(left));
         } else if self.random.random_bool(self.profile.burst) {
             self.waiting.push_front((time, key));
         } else {
@@ -136,7 +144,11 @@ impl Shoppers {
 
     fn begin_visit(&mut self) -> usize {
         let wants_stored = self.profile.own_carts.is_some() || self.random.random_bool(self.profile.stored_share);
-        let cart = wants_stored.then(|| self.stored_carts.next()).flatten().unwrap_or_else(|| {
+        let stored = wants_stored.then(|| self.stored_carts.next()).flatten();
+        if let Some((_, visit)) = self.left_open.pop_front_if(|_| wants_stored && stored.is_none()) {
+            return self.visits.insert(Visit { devices: vec![Device::default(); self.profile.devices], ..visit });
+        }
+        let cart = stored.unwrap_or_else(|| {
             self.carts_lacking += u64::from(wants_stored);
             self.new_carts.next().expect("there is no last cart")
         });
@@ -228,6 +240,18 @@ mod tests {
         assert_near(stored.len(), shoppers.touched.len(), 0.4);
         assert_near(stored.iter().map(|&&cart| SHOP.stored_lines(cart).count()).sum(), stored.len(), 3.0);
         assert_eq!(shoppers.carts_lacking, 0);
+    }
+
+    #[test]
+    fn returning_shoppers_take_the_place_of_stored_carts_that_have_run_out() {
+        let carts_made = |return_within| {
+            let first = Cart::first(Contents::Empty, 1, 0, 0);
+            let mut shoppers = Shoppers::new(SHOP, Traffic::Standard.profile(), 0, Box::new(std::iter::empty()), first);
+            shoppers.return_within = return_within;
+            (0..200_000).for_each(|arrival| _ = shoppers.arrive(arrival * 10_000));
+            shoppers.touched.len()
+        };
+        assert_near(carts_made(Some(90_000_000)), carts_made(None), 0.6);
     }
 
     #[test]
