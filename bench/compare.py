@@ -45,6 +45,7 @@ def arguments():
     add("--dir", type=Path, default=Path("/var/tmp"), help="where the data goes: a real disk (default: /var/tmp)")
     add("--name", default=time.strftime("%Y%m%d-%H%M%S"), help="results go to bench/results/NAME-SYSTEM.json")
     add("--checkout", type=Path, default=ROOT, help="run the service of another, which is built, with this generator")
+    add("--program", type=Path, help="for Becalm: an edited copy of Quillmart, such as one with other lifetimes")
     add("--commit", help="what to call the checkout in the results")
     add("run_options", nargs="*", help=argparse.SUPPRESS)
     args = parser.parse_args()

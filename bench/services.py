@@ -49,7 +49,8 @@ class Becalm:
     def __init__(self, folder, provider_url, args):
         self.address, self.cluster = f"127.0.0.1:{free_port()}", folder / "cluster.json"
         becalm = becalm_of(args.checkout)
-        self.command = [becalm, "up", args.checkout / "examples" / "quillmart", "--dir", folder]
+        program = vars(args).get("program") or args.checkout / "examples" / "quillmart"
+        self.command = [becalm, "up", program, "--dir", folder]
         self.command += ["--listen", self.address, f"--set=payments_url={provider_url}"]
         self.command += [*secret_options(becalm, SECRETS), *args.up]
         self.environment = SECRETS

@@ -74,8 +74,16 @@ fn auction() {
     check(programs::auction(), &["list, Diverted at line 43"]);
 }
 
+/// No request takes the main line of `forget`, which is for a key that has outlived its erasure.
+#[test]
+fn an_erasure_waits_for_as_much_as_its_plan_says() {
+    let paths = paths(&programs::erasing(), Builds::Optimised);
+    let erased = paths.iter().find(|path| path.name.starts_with("forget, Expired")).unwrap();
+    assert_eq!(erased.counted, Some(erased.planned));
+}
+
 #[test]
 fn the_other_programs() {
-    let others = programs::ALL.into_iter().filter(|(name, _)| !["quillmart", "auction"].contains(name));
+    let others = programs::ALL.into_iter().filter(|(name, _)| !["quillmart", "auction", "erasing"].contains(name));
     std::thread::scope(|scope| others.for_each(|(_, make)| _ = scope.spawn(move || check(make(), &[]))));
 }
