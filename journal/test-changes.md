@@ -963,6 +963,7 @@ Seed 9177 of Quillmart, unoptimised, broke "no hold is left". A workflow had reo
 The judge first excused a key only while a leader was still deciding. That was too narrow: in seed 12978 the leader is deposed after its fence, and the workflow is over 24 s later.
 It now excuses a key if such a fence went out after the workflow began to seal it.
 An independent reading found that justified, but **wider than it need be**: a failure to reopen that only a race with expiry causes could hide. The judge should compare the fence's token.
+It now does: a replica is excused only while it is frozen under the very token of an expiry's fence. So are the keys that are still frozen at a run's end, all of which short lifetimes used to excuse. Both seeds are pinned in `sim-tests/tests/expiry.rs`.
 
 Bug 92 is not fixed, but its four seeds of `shop` no longer show it. Seed 7199 keeps 65%, and was added to the expected failure.
 
@@ -976,3 +977,10 @@ The view's contents and its deadline are judged as before, and P17 is marked as 
 
 At a load of over 500, two tests of calls got no answer in time, `a_failure_of_any_call_that_pins_…` found that too few of its faults struck, and the crash harness hung after a thread had failed to start in time.
 All four passed at a load of 25 to 60, and none was changed.
+
+## The expiry soak's clients keep trying
+After 16 violations, the generator's clients were made to try 200 times in place of four when it has `--lifetime`. A checker who did not write this read it.
+
+The old test was wrong: it asked for the outcome of an abandoned checkout only when both the answer and the order had expired. The checker of histories is unchanged, and each answer is judged as before.
+But the new test is **less strict in one way**: no client abandons a checkout, so it cannot see one that ends only because it is asked again. Nor does anything prove that those three charges had orders.
+The audit's `short_lifetimes` now covers that. Its shoppers never retry at once, and it judges by the provider's ledger, which does not expire: a charged cart must last a sealed cart's lifetime, and the stock must fall by just what was paid for.

@@ -247,6 +247,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 660 | [A gateway whose agent stopped during a recut refused every request, and passed its health check](660-gateway-without-its-agent.md) | **Partly open** |
 | 661 | [After `becalm scale`, the command that had started the folder was refused](661-up-refuses-its-own-command.md) | Fixed |
 | 662 | [A source that came back blank was never stopped, so its change never ended](662-blank-source-is-never-stopped.md) | Fixed |
+| 790 | [Expired data kept its space](790-expired-data-keeps-its-space.md) | Fixed |
 | 800 | [Calls could not use many real services, and did not say why](800-calls-that-real-services-need.md) | Fixed |
 | 801 | [The servers missed rules of HTTP](801-rules-of-http.md) | Fixed |
 | 802 | [Files as editors save them were refused or misread](802-files-as-editors-save-them.md) | Fixed |
