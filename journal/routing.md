@@ -32,6 +32,8 @@ Two cases needed more.
 
 After a reload, the old process answers each idle connection's next request, up to 30 s later. A small cluster shrank by a whole cell in a few seconds, so that process sends its requests to any gateway, and tries them all.
 
+Of six reloads 10 ms apart, the last was lost, which would leave a stale map until the next change. So a reload within 10 s of another is repeated 10 s later.
+
 HAProxy has no converter for our encoding of an `Int`. Four rules spell it in hexadecimal. Negative numbers would need as many again, and are left to go astray.
 
 **A wrong belief.** The manual said that a partition is the hash modulo 16,384. It is bits 18 to 31. The tests therefore compare HAProxy and the generator with the runtime's own `Layout`.

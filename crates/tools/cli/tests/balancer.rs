@@ -123,6 +123,17 @@ fn a_connection_that_was_idle_through_a_reload_is_still_answered() {
 }
 
 #[test]
+fn a_reload_that_closely_follows_another_is_repeated_in_case_it_was_lost() {
+    let site = Site::new();
+    // The first reload changes the cluster, and the third ends the command.
+    let reload = "sed -i s/16680/16681/ cluster.toml; grep -c :16681 haproxy.cfg >> seen; [ $(wc -l < seen) != 3 ] || kill $PPID";
+    let mut command = Command::new("timeout");
+    command.args(["120", env!("CARGO_BIN_EXE_becalm"), "balancer", ".", "--program", PROGRAM, "--reload", reload]);
+    command.current_dir(&site.dir).status().unwrap();
+    assert_eq!(site.read("seen"), "0\n18\n18\n");
+}
+
+#[test]
 fn the_load_generator_sends_each_write_to_a_machine_that_holds_its_key() {
     let settings = "--set-env admin_token=TOKEN --set-env payments_key=KEY --set-env payments_url=URL";
     let site = Site::of(QUILLMART, ["cart", "checkout", "stock"], settings);

@@ -21,6 +21,9 @@ use crate::terminal::printable;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// HAProxy can lose a signal that comes while it is reloading. So a map that is published within this long of the one
+/// before is published again after as long.
+const LONGEST_RELOAD: Duration = Duration::from_secs(10);
 /// The silence of every node for this long is reported.
 const LONG_SILENCE: Duration = Duration::from_secs(30);
 
@@ -54,12 +57,14 @@ impl<'a> Follower<'a> {
         // A log that cannot be written must not leave the map stale.
         let say = |line: &str| _ = writeln!(std::io::stderr(), "{}", printable(line));
         let (mut published, mut complaint) = (None, None);
+        let (mut published_at, mut may_be_lost) = (None::<Instant>, false);
         loop {
             let outcome = self.look().and_then(|map| {
-                if published.as_ref() != Some(&map) {
+                let is_soon = published_at.is_some_and(|at| at.elapsed() < LONGEST_RELOAD);
+                if published.as_ref() != Some(&map) || may_be_lost && !is_soon {
                     let (gateways, shards) = (map.gateways.len(), map.tiers.iter().flatten().count());
                     say(&format!("{}. Gateways: {gateways}. Shards: {shards}.", publish(&map)?));
-                    published = Some(map);
+                    (published, published_at, may_be_lost) = (Some(map), Some(Instant::now()), is_soon);
                 }
                 Ok(())
             });

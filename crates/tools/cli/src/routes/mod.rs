@@ -35,12 +35,12 @@ pub fn run(args: Args) -> Result<()> {
 pub fn read_own(path: &Path, mark: &str, what: &str) -> Result<Option<String>> {
     let (Ok(found), shown) = (path.symlink_metadata(), path.display()) else { return Ok(None) };
     ensure!(found.is_file(), "{shown} is a folder, a link or a device: name a file with --to");
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {shown}"))?;
+    let text = becalm_cluster::read_text(path).with_context(|| format!("cannot read {shown}"))?;
     if text.trim().is_empty() {
         return Ok(None);
     }
     ensure!(text.contains(mark), "{shown} exists, and is not {what}: move it away, or name another file with --to");
-    Ok(Some(text.trim_start_matches('\u{feff}').into()))
+    Ok(Some(text))
 }
 
 /// Replaces a file all at once, with one that only its owner can read.
