@@ -72,7 +72,11 @@ impl Cluster {
 impl Secrets {
     /// Writes fresh secrets, durably, since data is of no use without its seed. It fails if the file exists.
     pub fn create(path: &Path) -> io::Result<()> {
-        let hash_seed = u64::from_le_bytes(random()) >> 1;
+        Secrets::create_with_seed(path, u64::from_le_bytes(random()) >> 1)
+    }
+
+    /// The same for a restored cluster, which has new keys and its old seed.
+    pub fn create_with_seed(path: &Path, hash_seed: u64) -> io::Result<()> {
         let secrets = Secrets { hash_seed, peer_key: Key(nonce()), admin_key: Key(nonce()) };
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(toml::to_string(&secrets).expect("a table of plain values").as_bytes())?;

@@ -7,6 +7,8 @@ extern crate anstream;
 mod acknowledge_rollback;
 mod agent;
 mod balancer;
+mod backup;
+mod backups;
 mod build;
 mod cancel;
 mod certs;
@@ -26,6 +28,7 @@ mod optimise;
 mod prepare;
 mod reconcile;
 mod resolve;
+mod restore;
 mod resume;
 mod rollback;
 mod rollout;
@@ -101,6 +104,12 @@ enum Command {
     Cancel(cancel::Args),
     /// Say what a stuck call to an external service came to
     Resolve(resolve::Args),
+    /// Copy one consistent cut of a running cluster to a folder or to S3
+    Backup(backup::Args),
+    /// List the backups in a place, verify one, or drop old ones
+    Backups(backups::Args),
+    /// Make a new cluster from a backup
+    Restore(restore::Args),
     /// Write every key of a state, with its value, as JSON lines
     Export(export::Args),
     /// Make a shard go on from one replica, after the others have lost their disks
@@ -144,6 +153,9 @@ fn main() -> ExitCode {
         Command::Workflows(args) => workflows::run(args),
         Command::Cancel(args) => cancel::run(args),
         Command::Resolve(args) => resolve::run(args),
+        Command::Backup(args) => backup::run(args),
+        Command::Backups(args) => backups::run(args),
+        Command::Restore(args) => restore::run(args),
         Command::Export(args) => export::run(args),
         Command::ForceRecover(args) => force_recover::run(args),
         Command::Reconcile(args) => reconcile::run(args),

@@ -17,6 +17,7 @@ mod layout;
 mod machine;
 mod nodes;
 mod past;
+pub mod restored;
 mod sample;
 mod scaled;
 mod settings;

@@ -19,7 +19,7 @@ use crate::nodes::CLUSTER_FILE;
 use crate::settings::{generated_file, secret_file};
 use crate::usable::Values;
 
-const FILE: &str = "up.toml";
+pub const FILE: &str = "up.toml";
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

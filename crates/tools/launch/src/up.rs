@@ -24,7 +24,7 @@ use crate::past::{Backup, Past, Record};
 use crate::settings::{Settings, new_cluster_name, secret_file};
 use crate::stub::Placed;
 use crate::usable::Values;
-use crate::{Cache, files, sample, scaled};
+use crate::{Cache, files, restored, sample, scaled};
 
 const POLL: Duration = Duration::from_millis(50);
 /// The time between asking the processes to stop and killing them.
@@ -35,7 +35,7 @@ const SLOW_START: Duration = Duration::from_secs(10);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Written when the folder's first start is complete. Only until then does `up` prepare, found and seed: afterwards, a
 /// data folder that is missing may be on a volume that is not mounted.
-const SEEDED_FILE: &str = "seeded";
+pub const SEEDED_FILE: &str = "seeded";
 
 /// The text of the program with which the folder's cluster last came up.
 pub const SERVED_FILE: &str = "served";
@@ -62,6 +62,7 @@ pub struct Options {
 pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let (program, dir) = (source.program, &std::path::absolute(&options.dir)?);
     let _lock = claim(dir)?;
+    let said = restored::awaits_recovery(dir)?.then_some(Provenance::Restored).or(options.provenance);
     furnish(dir)?;
     let mut before = dir.join(CLUSTER_FILE).exists().then(|| Cluster::load(&dir.join(CLUSTER_FILE))).transpose()?;
     before.iter_mut().for_each(|cluster| cluster.nodes.retain(|node| !node.is_retired));
@@ -72,9 +73,10 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let mut cluster = without_nodes(source.name, &sizes, before, options)?;
 
     // Whatever can be found wrong is, before the wait for the build.
+    let counted = cluster.restore.iter().fold(cluster.name.clone(), |name, id| format!("{name}.{id}"));
     let (is_new, witness) =
-        (!dir.join(SEEDED_FILE).try_exists()?, Witness::new(dir, Cache::open()?.count_of(&cluster.name)));
-    let provenance = match options.provenance {
+        (!dir.join(SEEDED_FILE).try_exists()?, Witness::new(dir, Cache::open()?.count_of(&counted)));
+    let provenance = match said {
         Some(Provenance::Restored) if is_new => bail!("{} has no cluster to restore", dir.display()),
         None => witness.judge()?,
         said => said,
@@ -287,6 +289,7 @@ impl Running {
             Ok(replicas.all(|(_, answer)| answer.as_ref().is_ok_and(|it| it.ready && it.held.is_some())))
         })?;
         if is_recovered {
+            restored::note_recovery(dir)?;
             eprintln!(
                 "Every shard is held until you run `becalm resume`. Reconcile them by docs/operations/recovery.md, from step 5."
             );

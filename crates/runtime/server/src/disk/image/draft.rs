@@ -10,12 +10,37 @@ use std::path::{Path, PathBuf};
 use becalm_cluster::{LOCK_FILE, Storage};
 
 use super::super::files::{create_folder, make_private, paths_in, sync, sync_parents, unless_missing, write_durably};
-use super::super::identity::Label;
+use super::super::identity::{Found, Label};
 use super::{MANIFEST_FILE, is_in};
 use crate::pairings;
 
-/// What a folder may hold and yet be empty. A volume's own folder has the second.
-const NO_DATA: [&str; 2] = [LOCK_FILE, "lost+found"];
+/// What a folder may hold and yet be empty. A volume's own folder has the second, and `becalm prepare` makes the third.
+const NO_DATA: [&str; 3] = [LOCK_FILE, "lost+found", "prepared"];
+
+/// What a folder holds.
+#[derive(Debug, PartialEq)]
+pub enum Contents {
+    Nothing,
+    Draft,
+    /// Anything else, with the [id of its cluster's restore](becalm_cluster::Cluster::restore) if it is a node's and has one.
+    Data {
+        restore: Option<String>,
+    },
+}
+
+impl Contents {
+    pub fn of(folder: &Path) -> io::Result<Contents> {
+        let is_data = |path: &PathBuf| !NO_DATA.iter().any(|it| path.ends_with(it));
+        Ok(match unless_missing(fs::read(folder.join("identity")))?.map(|bytes| Label::decode(&bytes)) {
+            _ if is_in(folder)? => Contents::Draft,
+            Some(Ok(Found::Label(label))) => {
+                Contents::Data { restore: label.identity().cluster_identity.restore.clone() }
+            }
+            _ if paths_in(folder)?.iter().any(is_data) => Contents::Data { restore: None },
+            _ => Contents::Nothing,
+        })
+    }
+}
 
 pub struct Draft {
     pub folder: PathBuf,
@@ -36,8 +61,7 @@ impl Draft {
     pub fn open(folder: &Path) -> io::Result<Draft> {
         let name = folder.display();
         let check = || {
-            let is_data = |path: &PathBuf| !NO_DATA.iter().any(|it| path.ends_with(it));
-            if !is_in(folder)? && paths_in(folder)?.iter().any(is_data) {
+            if let Contents::Data { .. } = Contents::of(folder)? {
                 let what = format!("{name} is not empty, and holds no image. Nothing was changed");
                 return Err(io::Error::new(ErrorKind::AlreadyExists, what));
             }
@@ -57,6 +81,18 @@ impl Draft {
         open(MANIFEST_FILE)?;
         sync(folder)?;
         Ok(Draft { folder: folder.into(), _lock: Lock(lock) })
+    }
+
+    /// Leaves the folder empty.
+    pub fn discard(self) -> io::Result<()> {
+        for path in paths_in(&self.folder)? {
+            match NO_DATA.iter().chain(&[MANIFEST_FILE]).any(|it| path.ends_with(it)) {
+                true => {}
+                false if path.is_dir() => fs::remove_dir_all(path)?,
+                false => fs::remove_file(path)?,
+            }
+        }
+        sync(&self.folder).and_then(|()| fs::remove_file(self.folder.join(MANIFEST_FILE)))
     }
 
     /// Makes the folder a node's, beside a blank anchor. Its log and its store must be durable.

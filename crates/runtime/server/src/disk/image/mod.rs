@@ -45,6 +45,7 @@ use becalm_node::Position;
 use super::errors::damage;
 use super::files::{read_from_disk, unless_missing};
 use super::format;
+pub use draft::Contents;
 pub use heir::Heir;
 pub use heirs::{HeirFolder, Heirs};
 pub use manifest::{ImageFile, Manifest, Share};

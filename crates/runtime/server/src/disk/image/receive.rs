@@ -120,6 +120,11 @@ impl Receiver {
         sync(anchor)
     }
 
+    /// Deletes all that has been received.
+    pub fn discard(self) -> io::Result<()> {
+        self.draft.discard()
+    }
+
     fn verify(&mut self, file: &ImageFile) -> io::Result<()> {
         if self.verified.get(&file.name) != Some(file) {
             files::verify(file, &self.draft.folder)?;

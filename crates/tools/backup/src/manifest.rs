@@ -1,0 +1,139 @@
+//! A backup's manifest: all that a restore needs, but for the files of the images and the operator's secrets.
+//!
+//! It is one line of JSON, and then a checksum of that line. Every release keeps that much, and `format`. It is stored
+//! data, so a later release may add only fields that have defaults.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use becalm_cluster::{Cluster, Map};
+use becalm_node::{DISK, NodeId, Version};
+use becalm_server::image::Manifest;
+use chrono::{DateTime, NaiveDateTime, TimeDelta, Utc};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::Place;
+
+pub(crate) const BACKUPS: &str = "backups";
+const ID_FORMAT: &str = "%Y-%m-%dT%H-%M-%SZ";
+
+#[derive(Serialize, Deserialize)]
+pub struct Backup {
+    /// The disk format of the release that took it.
+    pub(crate) format: u32,
+    pub id: String,
+    /// It has all that was acknowledged before this time, by the clock of the machine that took it.
+    pub began: String,
+    /// The cluster file, without the values of its secret settings.
+    pub file: Cluster,
+    pub map: Map,
+    pub hash_seed: u64,
+    pub program: Program,
+    /// What the folder remembered, if `becalm up` ran the cluster.
+    pub of_up: Option<String>,
+    /// Those of a majority of each shard, or more.
+    pub(crate) images: BTreeMap<NodeId, Manifest>,
+}
+
+/// What the nodes' build carried.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Program {
+    pub name: String,
+    pub serves: Version,
+    /// Each version with its text, the newest first.
+    pub versions: Vec<(Version, String)>,
+}
+
+/// What every release can read of a manifest.
+#[derive(Deserialize)]
+struct Versioned {
+    format: u32,
+}
+
+impl Backup {
+    /// The ids of a place's backups, oldest first.
+    pub fn ids(place: &Place) -> Result<Vec<String>> {
+        let ids = place.list(BACKUPS)?.into_keys().map(|name| name[BACKUPS.len() + 1..].to_owned());
+        Ok(ids.filter(|id| NaiveDateTime::parse_from_str(id, ID_FORMAT).is_ok()).collect())
+    }
+
+    /// The id of a backup that began at this time. It follows every other, even if a clock has gone back.
+    pub(crate) fn next_id(place: &Place, began: DateTime<Utc>) -> Result<String> {
+        let last = Backup::ids(place)?.pop().and_then(|id| NaiveDateTime::parse_from_str(&id, ID_FORMAT).ok());
+        let time = last.map(|it| it + TimeDelta::seconds(1)).into_iter().fold(began.naive_utc(), Ord::max);
+        Ok(time.format(ID_FORMAT).to_string())
+    }
+
+    /// Reads the one that has this id, or else the latest.
+    pub fn load(place: &Place, id: Option<&str>) -> Result<Backup> {
+        let id = match id {
+            Some(id) => id.to_owned(),
+            None => Backup::ids(place)?.pop().with_context(|| format!("{place} has no finished backup"))?,
+        };
+        let bytes = place.get(&format!("{BACKUPS}/{id}"))?;
+        let bytes = bytes.with_context(|| format!("{place} has no backup `{id}`. `becalm backups` lists them"))?;
+        Backup::decode(&bytes, &id).with_context(|| format!("cannot use the backup `{id}`"))
+    }
+
+    fn decode(bytes: &[u8], id: &str) -> Result<Backup> {
+        let json = bytes.split(|&byte| byte == b'\n').next().unwrap_or_default();
+        ensure!(bytes == with_checksum(json), "its manifest is damaged or cut short");
+        let Versioned { format } = serde_json::from_slice(json)?;
+        ensure!(
+            format <= DISK,
+            "it has disk format {format}, and this release of Becalm has {DISK}. Use the release that took it, or a later one"
+        );
+        let backup: Backup = serde_json::from_slice(json)?;
+        ensure!(backup.id == id, "its manifest is that of `{}`", backup.id);
+        // Names become paths.
+        backup.file.following(backup.map.clone().into())?;
+        let is_named = |(&id, image): (&NodeId, &Manifest)| {
+            backup.map.nodes.get(id as usize).is_some_and(|node| node.name == image.node())
+        };
+        ensure!(backup.images.iter().all(is_named), "it has an image of a node that is not in its map");
+        backup.check_majorities().map(|()| backup)
+    }
+
+    pub(crate) fn save(&self, place: &Place) -> Result<()> {
+        place.put(&format!("{BACKUPS}/{}", self.id), with_checksum(&serde_json::to_vec(self)?))
+    }
+
+    /// Does without the images of these replicas, which then start blank.
+    pub fn without(mut self, nodes: &[String]) -> Result<Backup> {
+        for name in nodes {
+            let id = self.images.iter().find_map(|(&id, image)| (image.node() == name).then_some(id));
+            self.images.remove(&id.with_context(|| format!("the backup has no image of `{name}`"))?);
+        }
+        self.check_majorities().map(|()| self)
+    }
+
+    pub(crate) fn check_majorities(&self) -> Result<()> {
+        let layout = self.map.layout();
+        for replicas in layout.shards().map(|shard| layout.replicas(shard)) {
+            let names = Vec::from_iter(replicas.iter().map(|&id| &*self.map.nodes[id as usize].name)).join(", ");
+            let present = replicas.iter().filter(|id| self.images.contains_key(id)).count();
+            ensure!(2 * present > replicas.len(), "that leaves no majority of the shard of {names}");
+        }
+        Ok(())
+    }
+
+    /// The replicas of which it has no image.
+    pub fn absentees(&self) -> impl Iterator<Item = &str> {
+        let nodes = self.map.nodes.iter().zip(0..);
+        nodes.filter(|(node, id)| node.keeps_data() && !self.images.contains_key(id)).map(|(node, _)| &*node.name)
+    }
+
+    pub fn replicas(&self) -> usize {
+        self.images.len()
+    }
+
+    /// The size of its images, with what they share with other backups.
+    pub fn bytes(&self) -> u64 {
+        self.images.values().flat_map(Manifest::files).map(|file| file.bytes).sum()
+    }
+}
+
+fn with_checksum(json: &[u8]) -> Vec<u8> {
+    [json, format!("\n{:032x}\n", xxh3_128(json)).as_bytes()].concat()
+}

@@ -1,0 +1,93 @@
+//! The cluster file and the map of a restored cluster: the backup's shards and replicas, on whichever machines there are now.
+//!
+//! A replica keeps its name, its id and its index, which its data has. The map says where it is, so nothing else ties it to a machine.
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+
+use anyhow::{Result, ensure};
+use becalm_agent::plan::new_name;
+use becalm_cluster::{Cluster, Fronts, GATEWAY, Generation, HUB, Machine, Map, Node, Tier};
+use becalm_operate::place::{Ports, place};
+
+use crate::Backup;
+
+/// Places the nodes as `becalm cluster` would. `counts` may give the numbers of gateways and hubs. The result has its map.
+pub fn on_machines(
+    backup: &Backup,
+    restore: &str,
+    machines: Vec<Machine>,
+    counts: &[(String, usize)],
+    ports: Ports,
+) -> Result<Cluster> {
+    let is_stateless = |(role, _): &(String, usize)| [GATEWAY, HUB].iter().any(|it| it.eq_ignore_ascii_case(role));
+    ensure!(
+        counts.iter().all(is_stateless),
+        "a restore keeps the backup's shards. `becalm scale` changes them afterwards"
+    );
+    let (mut nodes, layout) = (backup.map.placed(), backup.map.layout());
+    let shards = Vec::from_iter(layout.shards().map(|shard| layout.replicas(shard)));
+    let of_each_tier = layout.tiers.iter().map(|shards| (nodes[shards[0][0] as usize].role.clone(), shards[0].len()));
+    let of_each_tier = Vec::from_iter(of_each_tier);
+    let roles = of_each_tier.iter().flat_map(|(tier, replicas)| tier.split('+').map(|role| (role.trim(), *replicas)));
+    let roles = Vec::from_iter(roles);
+    let tiers = Tier::all(&roles, of_each_tier.iter().map(|(tier, _)| tier.as_str()))?;
+
+    let living = || nodes.iter().filter(|node| !node.is_retired);
+    let size = |tier: &Tier| (tier.name.clone(), living().filter(|node| tier.includes(&node.role)).count());
+    let hosts = BTreeSet::from_iter(living().map(|node| &node.machine)).len();
+    let gateways = (living().filter(|node| node.is_gateway()).count() * machines.len()).div_ceil(hosts);
+    let counts = Vec::from_iter(tiers.iter().map(size).chain([(GATEWAY.into(), gateways)]).chain(counts.to_vec()));
+    let is_front = |tier: &&Tier| living().any(|node| node.is_front() && tier.includes(&node.role));
+    let fronts = Fronts::Of(tiers.iter().filter(is_front).map(|tier| tier.name.clone()).collect());
+
+    let tls = (!backup.file.trust_network).then(|| backup.file.tls.clone().unwrap_or("certificates".into()));
+    let agent_port = backup.file.agent_port.filter(|_| backup.of_up.is_none());
+    let mut fresh = Cluster { machines, nodes: Vec::new(), tls, agent_port, ..backup.file.clone() };
+    place(&mut fresh, &roles, &tiers, &counts, Some(&fronts), ports)?;
+
+    let mut vacant = fresh.layout(&roles)?.tiers.concat();
+    nodes.iter_mut().for_each(|node| (node.machine, node.is_retired) = (fresh.machines[0].name.clone(), true));
+    let take_place =
+        |own: &mut Node, new: &Node| *own = Node { name: own.name.clone(), role: own.role.clone(), ..new.clone() };
+    for replicas in shards {
+        let tier = tiers.iter().find(|tier| tier.includes(&nodes[replicas[0] as usize].role)).expect("it has a tier");
+        let at = vacant.iter().position(|ids| tier.includes(&fresh.nodes[ids[0] as usize].role));
+        for (&id, new) in replicas.iter().zip(vacant.remove(at.expect("as many shards were placed"))) {
+            take_place(&mut nodes[id as usize], &fresh.nodes[new as usize]);
+        }
+    }
+    for new in fresh.nodes.iter().filter(|node| !node.has_disk()) {
+        match nodes.iter_mut().find(|node| node.is_retired && node.has_role(&new.role)) {
+            Some(own) => take_place(own, new),
+            None => nodes.push(Node { name: new_name(nodes.iter(), &new.role), ..new.clone() }),
+        }
+    }
+    with_map(backup, restore, Cluster { nodes, ..fresh }, false)
+}
+
+/// Gives each node a machine of its own on this computer, as `becalm up` does. That chooses their addresses when it starts.
+pub fn on_one_host(backup: &Backup, restore: &str) -> Result<Cluster> {
+    let (mut nodes, mut ports) = (backup.map.placed(), (1..=u16::MAX).cycle());
+    let mut port = || ports.next().expect("a cycle has no end");
+    for node in &mut nodes {
+        (node.machine, node.peer_port, node.admin_port) = (node.name.clone(), port(), port());
+        node.http = node.http.map(|_| (Ipv4Addr::LOCALHOST, port()).into());
+    }
+    let mut machines =
+        becalm_operate::place::parse_machines(&String::from_iter(nodes.iter().map(|it| it.name.clone() + "\n")))?;
+    machines.iter_mut().for_each(|machine| machine.address = Ipv4Addr::LOCALHOST.to_string());
+    let memory = backup.file.memory.filter(|_| backup.of_up.is_some());
+    with_map(backup, restore, Cluster { machines, nodes, memory, tls: None, https: None, ..backup.file.clone() }, true)
+}
+
+fn with_map(backup: &Backup, restore: &str, mut file: Cluster, is_on_one_host: bool) -> Result<Cluster> {
+    let Backup { map, program, .. } = backup;
+    file.nodes.iter_mut().for_each(|node| node.generation = Generation::OF_THE_FILE);
+    let serves_the_newest = program.versions.first().is_some_and(|(newest, _)| *newest == program.serves);
+    file.serve = (!serves_the_newest).then(|| format!("{:016x}", program.serves));
+    (file.restore, file.secrets) = (Some(restore.into()), None);
+    let (version, recuts, replace_after) = (map.version + 1, map.recuts.clone(), map.replace_after);
+    let map = Map { version, recuts, replace_after, is_on_one_host, ..Map::of_the_file(&file, map.first.clone()) };
+    Ok(file.following(map.into())?)
+}

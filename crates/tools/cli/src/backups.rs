@@ -1,0 +1,93 @@
+//! `becalm backups`: lists the backups in a place, verifies one, or drops some.
+
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use becalm_backup::tend::{drop_backups, verify};
+use becalm_backup::{Backup, Place, mebibytes};
+
+use crate::terminal::printable;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "With no option, it lists the backups, oldest first. Backups share their files, so drop them only \
+                        with this command. See docs/operations/backups.md."
+)]
+pub struct Args {
+    /// A folder, or s3://BUCKET/PREFIX
+    place: String,
+    /// Read all of this backup, and compare it with its checksums [default: the latest]
+    #[arg(long, value_name = "ID", conflicts_with_all = ["keep", "drop"])]
+    verify: Option<Option<String>>,
+    /// Drop all but the latest N
+    #[arg(long, value_name = "N", conflicts_with = "drop")]
+    keep: Option<NonZeroUsize>,
+    /// Drop this backup. May be repeated
+    #[arg(long, value_name = "ID")]
+    drop: Vec<String>,
+    /// How long to wait for a backup that is being taken, before any is dropped
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    wait: u32,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let place = Place::open(&args.place)?;
+    if let Some(id) = &args.verify {
+        return check(&place, &Backup::load(&place, id.as_deref())?);
+    } else if args.keep.is_none() && args.drop.is_empty() {
+        return list(&place);
+    }
+    let choose = |ids: &[String]| match (args.keep, args.drop.iter().find(|id| !ids.contains(id))) {
+        (Some(keep), _) => Ok(ids[..ids.len().saturating_sub(keep.get())].to_vec()),
+        (None, Some(id)) => bail!("{place} has no backup `{id}`, so nothing was dropped"),
+        (None, None) => Ok(args.drop.clone()),
+    };
+    let (dropped, freed) = drop_backups(&place, Duration::from_secs(args.wait.into()), choose)?;
+    dropped.iter().for_each(|id| println!("Dropped {id}."));
+    println!("Freed {}.", mebibytes(freed));
+    Ok(())
+}
+
+fn list(place: &Place) -> Result<()> {
+    let (ids, mut out, mut unreadable) = (Backup::ids(place)?, std::io::stdout().lock(), 0);
+    writeln!(out, "id\tbegan\tMiB\treplicas\tprogram\tcluster\trestore")?;
+    for id in ids {
+        match Backup::load(place, Some(&id)) {
+            Ok(backup) => {
+                let (Backup { began, file, program, .. }, held) = (&backup, backup.replicas());
+                let (size, all) = (backup.bytes().div_ceil(1 << 20), held + backup.absentees().count());
+                let (serves, restore) = (program.serves, file.restore.as_deref().unwrap_or("-"));
+                let fields = [
+                    &id,
+                    began,
+                    &format!("{size}"),
+                    &format!("{held}/{all}"),
+                    &format!("{serves:016x}"),
+                    &file.name,
+                    restore,
+                ];
+                writeln!(out, "{}", fields.map(printable).join("\t"))?
+            }
+            Err(error) => {
+                eprintln!("{}", printable(&format!("{error:#}")));
+                unreadable += 1;
+            }
+        }
+    }
+    ensure!(unreadable == 0, "{unreadable} of the backups cannot be used");
+    Ok(())
+}
+
+fn check(place: &Place, backup: &Backup) -> Result<()> {
+    let faults = verify(place, backup)?;
+    faults.iter().for_each(|fault| eprintln!("{}", printable(fault)));
+    ensure!(
+        faults.is_empty(),
+        "the backup `{}` is not sound. Later backups may share its files, so delete any that is damaged, and take a new backup",
+        backup.id
+    );
+    println!("All {} of the backup {} are sound.", mebibytes(backup.bytes()), backup.id);
+    Ok(())
+}

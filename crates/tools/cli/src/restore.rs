@@ -1,0 +1,248 @@
+//! `becalm restore`: makes a new cluster from a backup, on any machines or in a folder for `up`.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use becalm_backup::restore::{backup_of, check_machine, new_id, recover_shards, write_folders};
+use becalm_backup::{Backup, Place, replan};
+use becalm_cluster::{Cluster, MAP_FILE, Secrets, SettingValue, Storage, own_folder};
+use becalm_launch::CLUSTER_FILE;
+use becalm_launch::restored::Restoring;
+use becalm_operate::place::{Ports, parse_machines};
+
+use crate::cluster::Existing;
+use crate::start::Which;
+use crate::terminal::printable;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "On machines, run `plan`, then `data` on each, start the nodes, and run `finish`. The cluster is then \
+                        held until you have reconciled it. Nothing is ever written over. See docs/operations/backups.md."
+)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Restore a whole cluster into a new folder, for `becalm up --dir`
+    Folder(Folder),
+    /// Write the cluster file, the map and the secrets of a restored cluster, and its program
+    Plan(Plan),
+    /// Write one machine's data folders, in place of `becalm prepare`
+    Data(Data),
+    /// Recover the shards once all nodes are started, in place of `becalm init`
+    Finish(Finish),
+}
+
+#[derive(clap::Args)]
+struct Chosen {
+    /// A folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    from: String,
+    /// The backup, as `becalm backups` lists it [default: the latest]
+    #[arg(long, value_name = "ID")]
+    backup: Option<String>,
+}
+
+#[derive(clap::Args)]
+struct Damaged {
+    /// Start this replica blank, since its image is damaged. The rest must be a majority of its shard
+    #[arg(long, value_name = "NODE")]
+    without: Vec<String>,
+}
+
+#[derive(clap::Args)]
+struct Folder {
+    #[command(flatten)]
+    chosen: Chosen,
+    /// The folder that `becalm up` will be given
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    damaged: Damaged,
+}
+
+#[derive(clap::Args)]
+struct Plan {
+    #[command(flatten)]
+    chosen: Chosen,
+    /// A file with a line for each machine, as for `becalm cluster`
+    #[arg(long, value_name = "FILE")]
+    machines: PathBuf,
+    /// The number of nodes of `gateway` or of `hub` [default: as many gateways for each machine as before]
+    #[arg(long, value_name = "ROLE=N", value_parser = crate::up::count)]
+    nodes: Vec<(String, usize)>,
+    /// Each node takes two ports, counting up from this one on each machine
+    #[arg(long, default_value_t = 7000)]
+    first_port: u16,
+    /// Where a machine's first gateway or front serves clients
+    #[arg(long, default_value_t = 8080)]
+    http_port: u16,
+    #[arg(long, value_name = "FILE", default_value = CLUSTER_FILE)]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+#[command(mut_group("Which", |group| group.required(true)))]
+struct Data {
+    #[command(flatten)]
+    cluster: Existing,
+    /// A folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    from: String,
+    #[command(flatten)]
+    which: Which,
+    /// The folder that `start` will be given
+    #[arg(long, required_unless_present = "data")]
+    dir: Option<PathBuf>,
+    /// The data folder of the one `--node`, as that is given it
+    #[arg(long, value_name = "DIR", requires = "anchor", conflicts_with_all = ["dir", "machine"])]
+    data: Option<PathBuf>,
+    /// That node's anchor
+    #[arg(long, value_name = "FILE", requires = "data")]
+    anchor: Option<PathBuf>,
+    #[command(flatten)]
+    damaged: Damaged,
+}
+
+#[derive(clap::Args)]
+struct Finish {
+    #[command(flatten)]
+    cluster: Existing,
+    /// Give up after this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    wait: u32,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    match args.step {
+        Step::Folder(args) => folder(args),
+        Step::Plan(args) => plan(args),
+        Step::Data(args) => data(args),
+        Step::Finish(args) => finish(args),
+    }
+}
+
+fn folder(Folder { chosen, dir, damaged }: Folder) -> Result<()> {
+    let place = Place::open(&chosen.from)?;
+    let backup = Backup::load(&place, chosen.backup.as_deref())?.without(&damaged.without)?;
+    let restoring = Restoring::begin(&dir, new_id(&backup))?;
+    let (begun, shown) = (backup_of(&restoring.id), dir.display());
+    ensure!(begun == backup.id, "{shown} has a part of another backup: give `--backup {begun}`, or use a new folder");
+    let cluster = replan::on_one_host(&backup, &restoring.id)?;
+    let replicas = cluster.nodes.iter().zip(0..).filter(|(node, _)| node.keeps_data());
+    let replicas = replicas.map(|(node, id)| (id, Storage::under(&dir, &node.name)));
+    write_folders(&place, &backup, &restoring.id, replicas.collect())?;
+
+    let (program, versions) = (write_program(&backup, &dir.join("program"), true)?, &backup.program.versions);
+    let served = versions.iter().find(|(version, _)| *version == backup.program.serves).context("it has no program")?;
+    let carried = Vec::from_iter(versions.iter().map(|(_, text)| text.as_str()));
+    restoring.finish(&cluster, backup.hash_seed, backup.of_up.as_deref().unwrap_or_default(), &served.1, &carried)?;
+    announce(&backup, &cluster);
+    println!("Start it with your program's own folder in place of the first path, or else as it is:");
+    println!("  becalm up {program} --dir {shown}");
+    Ok(())
+}
+
+fn plan(args: Plan) -> Result<()> {
+    let (secrets, map, program) =
+        (args.out.with_extension("secrets"), Cluster::map_beside(&args.out), args.out.with_file_name("program"));
+    if let Some(path) = [&args.out, &secrets, &map, &program].into_iter().find(|path| path.symlink_metadata().is_ok()) {
+        anyhow::bail!("{} exists, and a restore writes over nothing: work in a new folder", path.display());
+    }
+    let backup = Backup::load(&Place::open(&args.chosen.from)?, args.chosen.backup.as_deref())?;
+    let list =
+        fs::read_to_string(&args.machines).with_context(|| format!("cannot read {}", args.machines.display()))?;
+    let ports = Ports { first: args.first_port, http: args.http_port };
+    let cluster = replan::on_machines(&backup, &new_id(&backup), parse_machines(&list)?, &args.nodes, ports)?;
+    let cluster = Cluster { secrets: secrets.file_name().map(PathBuf::from), ..cluster };
+
+    Secrets::create_with_seed(&secrets, backup.hash_seed)
+        .with_context(|| format!("cannot write {}", secrets.display()))?;
+    cluster.map.iter().try_for_each(|it| it.save(&map))?;
+    let program = write_program(&backup, &program, false)?;
+    File::create_new(&args.out)?.write_all(cluster.to_toml().as_bytes())?;
+    println!("node\trole\tmachine\thttp");
+    for node in cluster.nodes.iter().filter(|node| !node.is_retired) {
+        let http = node.http.map_or("-".into(), |http| cluster.machine_of(node).endpoint(http.port()));
+        println!("{}\t{}\t{}\t{http}", node.name, printable(&node.role), node.machine);
+    }
+    announce(&backup, &cluster);
+    println!("Unless you have the binaries that it ran, build them:\n  becalm build {program}");
+    Ok(())
+}
+
+fn data(args: Data) -> Result<()> {
+    let cluster = match &args.dir {
+        Some(dir) => {
+            args.cluster.load_for(dir).context("a restore needs a new --dir, and the files that `plan` wrote")?
+        }
+        None => Cluster::load(&args.cluster.file())?,
+    };
+    let (restore, place) = (id_of(&cluster)?, Place::open(&args.from)?);
+    let backup = Backup::load(&place, Some(backup_of(restore)))?.without(&args.damaged.without)?;
+    ensure!(backup.file.name == cluster.name, "{place} has the backups of `{}`", backup.file.name);
+    let named = args.data.zip(args.anchor).map(|(data, anchor)| Storage { data, anchor });
+    let mut replicas = Vec::new();
+    for node in args.which.nodes(&cluster)?.into_iter().filter(|node| node.keeps_data()) {
+        let storage = args.dir.as_ref().map(|dir| Storage::under(dir, &node.name)).or(named.clone());
+        replicas.push((cluster.node_id(&node.name)?, storage.context("give --dir")?));
+    }
+    args.dir.iter().try_for_each(|dir| check_machine(dir, restore).and_then(|()| Ok(own_folder(dir)?)))?;
+    let count = replicas.len();
+    write_folders(&place, &backup, restore, replicas)?;
+    args.dir.iter().zip(&cluster.map).try_for_each(|(dir, map)| map.save(&dir.join(MAP_FILE)))?;
+    println!(
+        "The data of {count} replicas is in place. Start the nodes of every machine, and run `becalm restore finish`."
+    );
+    Ok(())
+}
+
+fn finish(Finish { cluster, wait }: Finish) -> Result<()> {
+    let cluster = cluster.load()?;
+    id_of(&cluster)?;
+    match recover_shards(&cluster, Duration::from_secs(wait.into()))? {
+        true => println!(
+            "Every shard is held until you run `becalm resume`. Reconcile them by docs/operations/recovery.md, from step 5."
+        ),
+        false => println!("The cluster was restored and resumed before. Nothing was changed."),
+    }
+    Ok(())
+}
+
+fn id_of(cluster: &Cluster) -> Result<&str> {
+    let id = cluster.restore.as_deref().context("this is no cluster file that `becalm restore plan` wrote")?;
+    ensure!(cluster.map.is_some(), "the map that `becalm restore plan` wrote must lie beside the cluster file");
+    Ok(id)
+}
+
+/// Writes each version, and gives the arguments that build the newest or the served one, and carry the others.
+fn write_program(Backup { program, .. }: &Backup, folder: &Path, is_of_the_served: bool) -> Result<String> {
+    let name = program.name.replace(|it: char| !it.is_alphanumeric() && it != '-', "_");
+    let main = program.versions.first().filter(|_| !is_of_the_served).map_or(program.serves, |(newest, _)| *newest);
+    let mut arguments = folder.display().to_string();
+    for (version, text) in &program.versions {
+        let path =
+            folder.join(if *version == main { format!("{name}.calm") } else { format!("carried/{version:016x}.calm") });
+        fs::create_dir_all(path.with_file_name("")).and_then(|()| fs::write(&path, text))?;
+        if *version != main {
+            arguments += &format!(" --keep {}", path.display());
+        }
+    }
+    Ok(arguments)
+}
+
+fn announce(backup: &Backup, cluster: &Cluster) {
+    println!("This is the backup {}. It lacks what was acknowledged after {}.", backup.id, printable(&backup.began));
+    let is_elsewhere = |value: &SettingValue| matches!(value, SettingValue::File { .. } | SettingValue::Env { .. });
+    let lacking =
+        Vec::from_iter(cluster.settings.iter().filter(|(_, it)| is_elsewhere(it)).map(|(name, _)| name.as_str()));
+    if !lacking.is_empty() {
+        println!("You must supply these settings, which no backup has: {}.", printable(&lacking.join(", ")));
+    }
+}

@@ -1,0 +1,83 @@
+//! What a backup keeps of a folder of `up`, and how a restore makes a new folder from that.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use becalm_cluster::{Cluster, SECRETS_FILE, Secrets};
+
+use crate::files;
+use crate::nodes::CLUSTER_FILE;
+use crate::past::{self, Record};
+use crate::up::{SEEDED_FILE, SERVED_FILE};
+
+/// Has the id of a restore, from its beginning until `up` has recovered every shard.
+const FILE: &str = "restoring";
+
+/// Gives what the folder remembers, but for its `secrets`, or `None` if it is no folder of `up`. The secrets that `up` would offer
+/// again are taken out of the `cluster` too.
+pub fn memory_of(dir: &Path, secrets: &BTreeSet<String>, cluster: &mut Cluster) -> Result<Option<String>> {
+    let path = dir.join(past::FILE);
+    let Record { stand_ins, mut offered, .. } = match fs::read_to_string(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        text => toml::from_str(&text?).ok().with_context(|| format!("{} is damaged", path.display()))?,
+    };
+    for (name, value) in secrets.iter().filter_map(|name| offered.remove_entry(name)) {
+        if fs::read_to_string(dir.join(crate::settings::secret_file(&name))).is_ok_and(|used| used == value) {
+            cluster.settings.remove(&name);
+        }
+    }
+    Ok(Some(toml::to_string(&Record { stand_ins, offered, ..Record::default() })?))
+}
+
+/// A folder that is being restored.
+pub struct Restoring {
+    /// That of an earlier attempt, if there was one.
+    pub id: String,
+    dir: PathBuf,
+    _lock: File,
+}
+
+impl Restoring {
+    pub fn begin(dir: &Path, id: String) -> Result<Restoring> {
+        let has = |name: &&str| dir.join(name).exists();
+        let names: &[_] = if has(&FILE) { &[CLUSTER_FILE] } else { &[CLUSTER_FILE, SECRETS_FILE, "data", "anchors"] };
+        ensure!(!names.iter().any(has), "{} has a cluster already, and a restore never writes over one", dir.display());
+        let lock = files::open_lock(dir)?;
+        lock.try_lock().with_context(|| format!("{} is in use", dir.display()))?;
+        let id = fs::read_to_string(dir.join(FILE)).unwrap_or(id);
+        files::write_durably(&dir.join(FILE), id.as_bytes(), files::PRIVATE)?;
+        Ok(Restoring { id, dir: dir.into(), _lock: lock })
+    }
+
+    /// Writes all but the data. `served` is the text of the program, and `carried` those of the versions in its build.
+    pub fn finish(self, cluster: &Cluster, seed: u64, memory: &str, served: &str, carried: &[&str]) -> Result<()> {
+        let write =
+            |name: &str, text: &str| files::write_durably(&self.dir.join(name), text.as_bytes(), files::PRIVATE);
+        // An earlier attempt may have left it, or a part of it.
+        _ = fs::remove_file(self.dir.join(SECRETS_FILE));
+        Secrets::create_with_seed(&self.dir.join(SECRETS_FILE), seed)?;
+        cluster.map.iter().try_for_each(|map| map.save(&Cluster::map_beside(&self.dir.join(CLUSTER_FILE))))?;
+        carried.iter().enumerate().try_for_each(|(age, text)| write(&format!("versions/{age}.calm"), text))?;
+        let last = [(past::FILE, memory), (SERVED_FILE, served), (SEEDED_FILE, ""), (CLUSTER_FILE, &cluster.to_toml())];
+        last.into_iter().try_for_each(|(name, text)| write(name, text))
+    }
+}
+
+/// Whether the folder has been restored, and its shards have yet to be recovered.
+pub(crate) fn awaits_recovery(dir: &Path) -> Result<bool> {
+    let is_restored = dir.join(FILE).try_exists()?;
+    let is_whole = !is_restored || dir.join(CLUSTER_FILE).exists();
+    ensure!(is_whole, "a restore into {} was cut short: run `becalm restore` again", dir.display());
+    Ok(is_restored)
+}
+
+pub(crate) fn note_recovery(dir: &Path) -> Result<()> {
+    if dir.join(FILE).exists() {
+        fs::remove_file(dir.join(FILE))?;
+        File::open(dir)?.sync_all()?;
+    }
+    Ok(())
+}
