@@ -188,12 +188,13 @@ fn without_nodes(program: &str, sizes: &Sizes, before: Option<Cluster>, options:
     if let Some(asked) = options.groups.filter(|&asked| asked != cluster.groups()) {
         bail!("this folder has the data of {} groups a shard, and not {asked}: use another --dir", cluster.groups());
     }
-    let Cluster { name, version, groups, memory, https, quiet_seconds, .. } = cluster;
+    let Cluster { name, restore, version, groups, memory, https, quiet_seconds, .. } = cluster;
     // A certificate stays, since forgetting the option must not make a port take clear text from everyone.
     let https = options.https.clone().or(https);
     https.as_ref().map(Https::load).transpose().context("cannot use the `[https]` of this folder's cluster.toml")?;
     let quiet_seconds = options.quiet_seconds.or(quiet_seconds);
-    Ok(Cluster { name, version, groups, https, quiet_seconds, memory: options.memory.or(memory), ..Cluster::default() })
+    let memory = options.memory.or(memory);
+    Ok(Cluster { name, restore, version, groups, https, quiet_seconds, memory, ..Cluster::default() })
 }
 
 struct Running {
