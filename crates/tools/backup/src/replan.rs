@@ -68,7 +68,7 @@ pub fn on_machines(
 
 /// Gives each node a machine of its own on this computer, as `becalm up` does. That chooses their addresses when it starts.
 pub fn on_one_host(backup: &Backup, restore: &str) -> Result<Cluster> {
-    let (mut nodes, mut ports) = (backup.map.placed(), (1..=u16::MAX).cycle());
+    let (mut nodes, mut ports) = (backup.map.placed(), (17_000..=u16::MAX).cycle());
     let mut port = || ports.next().expect("a cycle has no end");
     for node in &mut nodes {
         (node.machine, node.peer_port, node.admin_port) = (node.name.clone(), port(), port());

@@ -207,9 +207,9 @@ fn finish(Finish { cluster, wait }: Finish) -> Result<()> {
     let cluster = cluster.load()?;
     id_of(&cluster)?;
     match recover_shards(&cluster, Duration::from_secs(wait.into()))? {
-        true => println!(
-            "Every shard is held until you run `becalm resume`. Reconcile them by docs/operations/recovery.md, from step 5."
-        ),
+        true => {
+            println!("Every shard is held until you run `becalm resume`. Reconcile them by docs/operations/backups.md.")
+        }
         false => println!("The cluster was restored and resumed before. Nothing was changed."),
     }
     Ok(())

@@ -6,11 +6,12 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use becalm_cluster::{Cluster, SECRETS_FILE, Secrets};
+use becalm_cluster::{Cluster, SECRETS_FILE, Secrets, SettingValue};
 
 use crate::files;
 use crate::nodes::CLUSTER_FILE;
 use crate::past::{self, Record};
+use crate::settings::secret_file;
 use crate::up::{SEEDED_FILE, SERVED_FILE};
 
 /// Has the id of a restore, from its beginning until `up` has recovered every shard.
@@ -25,7 +26,7 @@ pub fn memory_of(dir: &Path, secrets: &BTreeSet<String>, cluster: &mut Cluster) 
         text => toml::from_str(&text?).ok().with_context(|| format!("{} is damaged", path.display()))?,
     };
     for (name, value) in secrets.iter().filter_map(|name| offered.remove_entry(name)) {
-        if fs::read_to_string(dir.join(crate::settings::secret_file(&name))).is_ok_and(|used| used == value) {
+        if fs::read_to_string(dir.join(secret_file(&name))).is_ok_and(|used| used == value) {
             cluster.settings.remove(&name);
         }
     }
@@ -56,6 +57,13 @@ impl Restoring {
     pub fn finish(self, cluster: &Cluster, seed: u64, memory: &str, served: &str, carried: &[&str]) -> Result<()> {
         let write =
             |name: &str, text: &str| files::write_durably(&self.dir.join(name), text.as_bytes(), files::PRIVATE);
+        // A drill must not find the real cluster's secrets, in its files or in the environment.
+        let mut cluster = cluster.clone();
+        for (name, value) in &mut cluster.settings {
+            if matches!(value, SettingValue::File { .. } | SettingValue::Env { .. }) {
+                *value = SettingValue::File { file: secret_file(name) };
+            }
+        }
         // An earlier attempt may have left it, or a part of it.
         _ = fs::remove_file(self.dir.join(SECRETS_FILE));
         Secrets::create_with_seed(&self.dir.join(SECRETS_FILE), seed)?;

@@ -290,10 +290,9 @@ impl Running {
             Ok(replicas.all(|(_, answer)| answer.as_ref().is_ok_and(|it| it.ready && it.held.is_some())))
         })?;
         if is_recovered {
+            let page = if restored::awaits_recovery(dir)? { "backups.md" } else { "recovery.md, from step 5" };
             restored::note_recovery(dir)?;
-            eprintln!(
-                "Every shard is held until you run `becalm resume`. Reconcile them by docs/operations/recovery.md, from step 5."
-            );
+            eprintln!("Every shard is held until you run `becalm resume`. Reconcile them by docs/operations/{page}.");
         }
         Ok(is_recovered)
     }

@@ -8,13 +8,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use serde::{Deserialize, Serialize};
-
 use super::Node;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::stored::record::BackupCut;
-use crate::wire::{Header, Incarnations, Message};
-use crate::{Effect, Layout, MILLISECOND, Micros, NodeId, Position, SECOND, Shard, Time};
+use crate::wire::{ClosedCut, CutPoint, Header, Message};
+use crate::{Effect, Layout, MILLISECOND, Micros, NodeId, SECOND, Shard, Time};
 
 /// A node closes a cut by itself after this long, as it must if the opener has died.
 const OPEN_AT_MOST: Micros = SECOND;
@@ -28,27 +26,6 @@ const ROLL_CALL_LIMIT: Micros = 3 * SECOND;
 const ASK_EVERY: Micros = 25 * MILLISECOND;
 /// A node asks whether a cut is closed after this long, and again each time that its wait has doubled.
 const FIRST_WAIT: Micros = 2 * MILLISECOND;
-
-/// Where a replica that was caught up stood when it heard of a cut.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct CutPoint {
-    pub number: u64,
-    pub position: Position,
-    pub(crate) boot_id: u32,
-    pub(crate) incarnations: Incarnations,
-    /// The nonce of its shard's founding.
-    pub(crate) founding: u64,
-    /// How many recuts its layout had.
-    pub(crate) recuts: usize,
-}
-
-/// A cut that its opener has closed in time.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ClosedCut {
-    pub number: u64,
-    /// The replicas that had heard of it by then, each with its boot id.
-    heard: BTreeMap<NodeId, u32>,
-}
 
 #[derive(Default)]
 pub(super) struct Cuts {

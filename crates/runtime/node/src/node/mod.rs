@@ -1,6 +1,6 @@
 //! The node: hands each input to the part that it is for, and turns what they have to say into effects.
 
-pub mod cuts;
+mod cuts;
 mod export;
 #[cfg(feature = "sim")]
 mod inspect;

@@ -1,6 +1,7 @@
 //! `becalm reconcile`: tells a cluster of what a forced recovery may have forgotten, line by line from a CSV file.
 
 mod corrections;
+mod in_flight;
 mod sheet;
 
 use crate::cluster::Existing;
@@ -26,6 +27,23 @@ pub struct Args {
 enum Command {
     /// Name the held shards' foundings, and what must be finished before counters are recounted
     List(Existing),
+    /// After a restore, print the file for `answers`: the calls that were in flight, once their quiet time is over
+    Calls {
+        #[command(flatten)]
+        cluster: Existing,
+        /// Give up after this long
+        #[arg(long, value_name = "SECONDS", default_value_t = 900)]
+        wait: u32,
+    },
+    /// Resolve stuck calls in bulk
+    Answers {
+        #[command(flatten)]
+        cluster: Existing,
+        /// A CSV file with the columns `idempotency_key`, `status` and `body`. Other columns are ignored
+        file: PathBuf,
+    },
+    /// After a restore, abandon the workflows that had done nothing lasting, and reopen the keys in doubt
+    Abandon(Existing),
     /// Count the units of every forgotten take as sold
     Takes {
         #[command(flatten)]
@@ -75,6 +93,9 @@ struct Bulk {
 pub fn run(args: Args) -> Result<()> {
     match args.command {
         Command::List(cluster) => list(&cluster),
+        Command::Calls { cluster, wait } => in_flight::calls(&cluster, std::time::Duration::from_secs(wait.into())),
+        Command::Answers { cluster, file } => in_flight::answers(&cluster, &file),
+        Command::Abandon(cluster) => in_flight::abandon(&cluster),
         Command::Takes { cluster, program } => takes(&cluster, program),
         Command::Bar(bulk) => correct(&bulk, OpenTakes::default(), corrections::bars),
         Command::Sealed(bulk) => correct(&bulk, OpenTakes::default(), corrections::marks),

@@ -3,6 +3,8 @@
 mod accepted_edits;
 #[cfg(target_os = "linux")]
 mod admin_tls;
+#[cfg(target_os = "linux")]
+mod backups;
 mod chat;
 mod client;
 mod cluster;
@@ -37,6 +39,8 @@ mod operations;
 mod poll;
 mod reach;
 mod real_services;
+#[cfg(target_os = "linux")]
+mod restoring;
 #[cfg(target_os = "linux")]
 mod rotation;
 mod runbook;

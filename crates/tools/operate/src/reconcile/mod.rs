@@ -1,5 +1,6 @@
 //! Reconciles a cluster after a forced recovery, and resumes its held shards.
 
+mod in_flight;
 mod obstacles;
 
 use std::collections::BTreeSet;
@@ -8,8 +9,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
-pub use becalm_node::{Correction, Finding};
+pub use becalm_node::{Correction, Finding, ResolveRefusal};
 use becalm_node::{Corrections, MAX_BODY, NodeId, Version};
+pub use in_flight::Answered;
 pub use obstacles::{Obstacle, Obstacles, Waivers};
 
 use crate::admin::{Admin, Answer};

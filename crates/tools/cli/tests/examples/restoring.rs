@@ -1,0 +1,278 @@
+//! The manual's page on backups, whose commands are run as they are written, on a Quillmart under load.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::client::Client;
+use crate::cluster::signal;
+use crate::fleet::{Fleet, MAIL_KEY, printed};
+use crate::operations::wait_for;
+use crate::runbook::checkout;
+
+const MANUAL: &str = include_str!("../../../../../docs/operations/backups.md");
+const UNITS: usize = 100_000;
+const SHOPPERS: usize = 24;
+const PAID: (u16, &str) = (200, r#"{"id": "pi_1", "status": "succeeded"}"#);
+const DECLINED: (u16, &str) = (402, r#"{"error": {"type": "card_error"}}"#);
+
+/// The `CART,ID` of each call by its idempotency key, and whether it was paid.
+type Ledger = Arc<Mutex<BTreeMap<String, (String, bool)>>>;
+
+/// Serves a slow provider that declines every fourth payment. Returns its address.
+fn provider(ledger: Ledger) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = format!("http://{}", listener.local_addr().unwrap());
+    let serve = move |(stream, ledger): (TcpStream, Ledger)| _ = std::thread::spawn(move || charge(stream, &ledger));
+    std::thread::spawn(move || listener.incoming().flatten().zip(std::iter::repeat(ledger)).for_each(serve));
+    address
+}
+
+fn charge(stream: TcpStream, ledger: &Ledger) -> Option<()> {
+    let mut reader = BufReader::new(&stream);
+    let head = Vec::from_iter(reader.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+    let header = |name: &str| head.iter().find_map(|line| Some(line.to_lowercase().strip_prefix(name)?.to_owned()));
+    let mut body = String::new();
+    reader.take(header("content-length: ")?.parse().ok()?).read_to_string(&mut body).ok()?;
+    let request = body.split('&').find_map(|field| field.strip_prefix("description="))?.replace("%2F", ",");
+    let (status, answer) = {
+        let mut ledger = ledger.lock().unwrap();
+        let pays = !ledger.len().is_multiple_of(4);
+        if ledger.entry(header("idempotency-key: ")?).or_insert((request, pays)).1 { PAID } else { DECLINED }
+    };
+    std::thread::sleep(Duration::from_millis(200));
+    let headers = format!("Idempotent-Replayed: true\r\nConnection: close\r\nContent-Length: {}", answer.len());
+    write!(&stream, "HTTP/1.1 {status} Status\r\n{headers}\r\n\r\n{answer}").ok()
+}
+
+fn payments(ledger: &Ledger) -> Vec<String> {
+    ledger.lock().unwrap().values().filter(|(_, is_paid)| *is_paid).map(|(request, _)| request.clone()).collect()
+}
+
+/// An operator's terminal, in one folder.
+struct Terminal {
+    dir: PathBuf,
+    variables: Vec<(&'static str, String)>,
+}
+
+impl Terminal {
+    fn open(fleet: &Fleet, folder: &str) -> Terminal {
+        let (becalm, shown) = (Path::new(env!("CARGO_BIN_EXE_becalm")), |name| fleet.path(name).display().to_string());
+        let variables = vec![
+            ("PATH", format!("{}:{}", becalm.parent().unwrap().display(), std::env::var("PATH").unwrap())),
+            ("BECALM_CACHE", concat!(env!("CARGO_TARGET_TMPDIR"), "/cache").into()),
+            ("KEY", MAIL_KEY.into()),
+            ("CLUSTER", shown("cluster.toml")),
+            ("PLACE", shown("place")),
+        ];
+        fs::create_dir(fleet.path(folder)).unwrap();
+        Terminal { dir: fleet.path(folder), variables }
+    }
+
+    fn command(&self, script: &str) -> Command {
+        let mut command = Command::new("bash");
+        command.args(["-euc", script]).current_dir(&self.dir).envs(self.variables.clone());
+        command
+    }
+
+    #[track_caller]
+    fn run(&self, script: &str) -> String {
+        let output = self.command(script).output().unwrap();
+        assert!(output.status.success(), "{script}: {}", printed(&output));
+        printed(&output)
+    }
+}
+
+impl Drop for Terminal {
+    fn drop(&mut self) {
+        _ = self.command("for dir in machine-*; do becalm stop --kill --dir $dir || true; done").output();
+    }
+}
+
+/// The blocks of commands under a heading of the manual.
+fn blocks<const COUNT: usize>(heading: &str) -> [&'static str; COUNT] {
+    let section = MANUAL.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
+    Vec::from_iter(section.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap().trim()))
+        .try_into()
+        .unwrap()
+}
+
+fn keys(export: &str) -> BTreeSet<String> {
+    let lines = export.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    lines.filter(|it| it["value"]["lines"][0].is_object()).map(|it| it["key"].as_str().unwrap().into()).collect()
+}
+
+/// Runs `operate` while each shopper fills and checks out the carts `SHOPPER-0`, `SHOPPER-1`, ... through the first two machines
+/// in turn. It can ask for the carts that have been filled, once there are so many more.
+fn while_shopping<T: Send>(fleet: &Fleet, operate: impl FnOnce(&dyn Fn(usize) -> Vec<String>) -> T + Send) -> T {
+    let (filled, is_over) = (Mutex::new(Vec::new()), AtomicBool::new(false));
+    fleet.client(1).ok(r#"PUT /items/vase {"price_cents": 100, "version": 1}"#);
+    fleet.client(1).ok(&format!(r#"POST /items/vase/restocks {{"id": "first", "qty": {UNITS}}}"#));
+    let shop = |shopper: usize| {
+        for (cart, client) in (0..).map(|n| (format!("{shopper}-{n}"), fleet.client(1 + n % 2))) {
+            let add = format!(r#"POST /carts/{cart}/lines {{"id": "a", "sku": "vase", "qty": 1}}"#);
+            if !wait_for(|| {
+                if is_over.load(Relaxed) { Some(false) } else { (client.attempt(&add).0 == 200).then_some(true) }
+            }) {
+                return;
+            }
+            filled.lock().unwrap().push(cart.clone());
+            // The first two only add, as fast as they can.
+            if shopper >= 2 {
+                client.attempt(&checkout(&cart, "first"));
+            }
+        }
+    };
+    let after = |more: usize| {
+        let wanted = filled.lock().unwrap().iter().filter(|cart| is_bought(cart)).count() + more;
+        wait_for(|| {
+            Some(filled.lock().unwrap().clone()).filter(|it| it.iter().filter(|it| is_bought(it)).count() >= wanted)
+        })
+    };
+    std::thread::scope(|scope| {
+        (0..SHOPPERS).for_each(|shopper| _ = scope.spawn(move || shop(shopper)));
+        let outcome = scope.spawn(|| operate(&after)).join();
+        is_over.store(true, Relaxed);
+        outcome.unwrap()
+    })
+}
+
+fn is_bought(cart: &impl AsRef<str>) -> bool {
+    !cart.as_ref().starts_with("0-") && !cart.as_ref().starts_with("1-")
+}
+
+#[test]
+fn the_manuals_drill_shows_every_acknowledged_add_and_leaves_the_running_cluster_alone() {
+    let ledger = Ledger::default();
+    let fleet = Fleet::plan_quillmart_with(&provider(ledger.clone()), "--nodes gateway=3 --combine");
+    fleet.launch();
+    let (terminal, [back_up]) = (Terminal::open(&fleet, "desk"), blocks("Taking backups"));
+    let acknowledged = while_shopping(&fleet, |after| (after(100), terminal.run(back_up)).0);
+    wait_for(|| (fleet.status()["totals"]["gauges"]["workflows_in_flight"] == 0).then_some(()));
+    ledger.lock().unwrap().clear();
+
+    let [restore, start, end_workflows, export, delete] = blocks("A drill");
+    assert!(terminal.run(restore).contains("which no backup has: admin_token, payments_key."));
+    let mut up = terminal.command(&format!("exec env {start}")).stdout(Stdio::piped()).spawn().unwrap();
+    let is_up = BufReader::new(up.stdout.as_mut().unwrap()).lines().any(|line| line.unwrap().starts_with("Ctrl-C"));
+    let exported = terminal.command(&format!("{end_workflows}\n{export}")).output().unwrap();
+    assert!(signal("INT", up.id()) && up.wait().unwrap().success() && is_up);
+    assert!(exported.status.success(), "{}", printed(&exported));
+    let restored = keys(&fs::read_to_string(terminal.dir.join("drill/carts.jsonl")).unwrap());
+    assert!(acknowledged.iter().all(|cart| restored.contains(cart)));
+    terminal.run(delete);
+    assert!(ledger.lock().unwrap().is_empty(), "the copy has called the provider");
+    fleet.await_health();
+}
+
+#[test]
+fn a_restore_onto_more_machines_by_the_manual_charges_no_cart_twice_and_oversells_nothing() {
+    follow_the_manual("--nodes gateway=3 --nodes cart=6", None, 5);
+}
+
+#[test]
+fn a_backup_that_was_taken_with_a_machine_down_is_restored_by_the_same_steps() {
+    follow_the_manual("--nodes gateway=3 --combine --nodes cart+checkout+stock=6", Some(3), 3);
+}
+
+fn follow_the_manual(options: &str, down: Option<usize>, machines: usize) {
+    let ledger = Ledger::default();
+    let fleet = Fleet::plan_quillmart_with(&provider(ledger.clone()), options);
+    fleet.launch();
+    let (terminal, [back_up]) = (Terminal::open(&fleet, "new"), blocks("Taking backups"));
+    let (acknowledged, all) = while_shopping(&fleet, |after| {
+        after(50);
+        down.into_iter().for_each(|machine| fleet.stop(machine));
+        let (acknowledged, said) = (after(100), terminal.run(back_up));
+        assert!(down.is_none() || said.contains("warning: it has no image of"), "{said}");
+        after(150);
+        [1, 2, 3].into_iter().for_each(|machine| fleet.stop(machine));
+        (acknowledged, after(0))
+    });
+    let calls = ledger.lock().unwrap().len();
+
+    let network = fleet.client(1).0.ip().to_string();
+    let addresses = Vec::from_iter((0..machines).map(|n| format!("{network}{n}")));
+    let write = |name: &str, text: String| fs::write(terminal.dir.join(name), text).unwrap();
+    write("machines", addresses.join("\n"));
+    let [plan, on_each_machine, finish] = blocks("Restoring on machines");
+    terminal.run(plan);
+    terminal.run("cp ../token . && ln -s ../bin bin");
+    keeps_the_old_cluster_out(&terminal, &addresses[0]);
+    for address in &addresses {
+        terminal.run(&format!("ADDRESS={address} DIR=machine-{address}\n{on_each_machine}"));
+    }
+    assert!(terminal.run(finish).contains("Every shard is held"));
+
+    let shop = Client(format!("{}:8080", addresses[0]).parse().unwrap());
+    assert_eq!(shop.attempt(&checkout(&acknowledged[0], "early")).0, 503);
+
+    let [list_calls, answer, abandon, bar, list, count, lower] = blocks("Reconciling");
+    terminal.run(list_calls);
+    let (paid, listed) = (payments(&ledger), fs::read_to_string(terminal.dir.join("calls.csv")).unwrap());
+    assert!(listed.lines().count() > 1, "no call was in flight");
+    let fill_in = |line: &str| {
+        let is_paid = paid.iter().any(|it| line.contains(&format!("description={}&", it.replace(',', "%2F"))));
+        let (status, body) = if is_paid { PAID } else { DECLINED };
+        line.strip_suffix(',').map_or(line.into(), |line| format!("{line}{status},\"{}\"", body.replace('"', "\"\"")))
+            + "\r\n"
+    };
+    write("calls.csv", listed.lines().map(fill_in).collect());
+    assert_eq!(terminal.run(answer).matches("\tresolved\t").count(), listed.lines().count() - 1);
+    assert!(!terminal.run(answer).contains("\tresolved\t"));
+    println!("{} calls. {}", listed.lines().count() - 1, terminal.run(abandon));
+    let restored = keys(&terminal.run("becalm export cluster.toml contents --program program"));
+    assert!(acknowledged.iter().all(|cart| restored.contains(cart)) && restored.len() < all.len());
+    for (shopper, n) in restored.iter().filter_map(|cart| cart.split_once('-')).filter(|(_, n)| *n != "0") {
+        let earlier = format!("{shopper}-{}", n.parse::<usize>().unwrap() - 1);
+        assert!(
+            restored.contains(&earlier),
+            "the backup lacks {earlier}, and has the add that was sent after its answer"
+        );
+    }
+    write("payments.csv", format!("cart,id\n{}", paid.join("\n")));
+    assert!(terminal.run(bar).contains("\tbarred\t"));
+    let resume = terminal.run(list).split_once("run: ").unwrap().1.to_owned();
+    write("items.csv", "sku\nvase\n".into());
+    terminal.run(count);
+    let counts = fs::read_to_string(terminal.dir.join("counts.csv")).unwrap();
+    write("counts.csv", format!("{}{}\n", counts.trim_end(), UNITS - paid.len()));
+    assert!(terminal.run(lower).contains("\tlowered\t"));
+    assert_eq!(ledger.lock().unwrap().len(), calls, "a held cluster has called the provider");
+    terminal.run(&resume);
+    terminal.run("becalm status cluster.toml --wait 60");
+
+    // Every shopper tries again, under the same id and under another.
+    let try_again = |cart: &String| {
+        shop.send(&format!(r#"POST /carts/{cart}/lines {{"id": "a", "sku": "vase", "qty": 1}}"#));
+        ["first", "second"].into_iter().for_each(|id| _ = shop.send(&checkout(cart, id)));
+    };
+    let bought = Vec::from_iter(all.into_iter().filter(is_bought));
+    std::thread::scope(|scope| bought.chunks(10).for_each(|some| _ = scope.spawn(|| some.iter().for_each(try_again))));
+    let now_paid = payments(&ledger);
+    let carts = BTreeSet::from_iter(now_paid.iter().map(|it| it.split(',').next()));
+    assert!(now_paid.len() > paid.len() && carts.len() == now_paid.len(), "a cart is charged twice: {now_paid:?}");
+    wait_for(|| (shop.ok("GET /items/vase")["available"] == UNITS - now_paid.len()).then_some(()));
+    terminal.run(&format!("CLUSTER=cluster.toml\n{back_up}"));
+    assert!(terminal.run(finish).contains("Nothing was changed"));
+}
+
+/// The old cluster's first machine is stopped, and has its data in `../m1`.
+fn keeps_the_old_cluster_out(terminal: &Terminal, address: &str) {
+    let fails = |script: &str| terminal.run(&format!("! {script}"));
+    let over_it = format!("becalm restore data cluster.toml --from $PLACE --machine {address} --dir ../m1");
+    assert!(fails(&over_it).contains("has other data"));
+    let on_it = "../bin/$(ls ../m1/data | grep -q ^cart-1 && echo cart || echo all-roles) --cluster cluster.toml \
+                 --name ${NODE:=$(ls ../m1/data | head -1)} --data ../m1/data/$NODE --anchor ../m1/anchors/$NODE";
+    let refusal = fails(on_it);
+    assert!(refusal.contains("belongs to the original cluster, not to the restore"), "{refusal}");
+    assert!(fails("becalm restore plan --from $PLACE --machines machines").contains("writes over nothing"));
+}
