@@ -6,9 +6,9 @@ extern crate anstream;
 
 mod acknowledge_rollback;
 mod agent;
-mod balancer;
 mod backup;
 mod backups;
+mod balancer;
 mod build;
 mod cancel;
 mod certs;

@@ -156,8 +156,8 @@ fn plan(args: Plan) -> Result<()> {
         anyhow::bail!("{} exists, and a restore writes over nothing: work in a new folder", path.display());
     }
     let backup = Backup::load(&Place::open(&args.chosen.from)?, args.chosen.backup.as_deref())?;
-    let list =
-        fs::read_to_string(&args.machines).with_context(|| format!("cannot read {}", args.machines.display()))?;
+    let list = becalm_cluster::read_text(&args.machines)
+        .with_context(|| format!("cannot read {}", args.machines.display()))?;
     let ports = Ports { first: args.first_port, http: args.http_port };
     let cluster = replan::on_machines(&backup, &new_id(&backup), parse_machines(&list)?, &args.nodes, ports)?;
     let cluster = Cluster { secrets: secrets.file_name().map(PathBuf::from), ..cluster };

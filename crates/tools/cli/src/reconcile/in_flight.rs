@@ -32,7 +32,7 @@ pub fn calls(existing: &Existing, patience: Duration) -> Result<()> {
 }
 
 pub fn answers(existing: &Existing, file: &Path) -> Result<()> {
-    if std::fs::read_to_string(file).is_ok_and(|text| text.contains(KEY) && !text.trim().contains(['\r', '\n'])) {
+    if becalm_cluster::read_text(file).is_ok_and(|text| text.contains(KEY) && !text.trim().contains(['\r', '\n'])) {
         println!("The file lists no call.");
         return Ok(());
     }

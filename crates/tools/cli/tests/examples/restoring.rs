@@ -132,10 +132,8 @@ fn while_shopping<T: Send>(fleet: &Fleet, operate: impl FnOnce(&dyn Fn(usize) ->
         }
     };
     let after = |more: usize| {
-        let wanted = filled.lock().unwrap().iter().filter(|cart| is_bought(cart)).count() + more;
-        wait_for(|| {
-            Some(filled.lock().unwrap().clone()).filter(|it| it.iter().filter(|it| is_bought(it)).count() >= wanted)
-        })
+        let wanted = filled.lock().unwrap().iter().filter(is_bought).count() + more;
+        wait_for(|| Some(filled.lock().unwrap().clone()).filter(|it| it.iter().filter(is_bought).count() >= wanted))
     };
     std::thread::scope(|scope| {
         (0..SHOPPERS).for_each(|shopper| _ = scope.spawn(move || shop(shopper)));
