@@ -132,3 +132,16 @@ fn run_refuses_an_empty_secret() {
     let refusal = becalm(home.path(), &args).unwrap_err();
     assert!(refusal.contains("token"), "{refusal}");
 }
+
+#[test]
+fn a_call_with_get_is_warned_of_only_if_it_has_a_body() {
+    let home = tempfile::tempdir().unwrap();
+    let is_warned_of = |body: &str| {
+        let service = format!("service ask() = GET \"http://a/\" {{ {body} retry for 1 day answer 200 ok: {{}} }}");
+        fs::write(home.path().join("a.calm"), service).unwrap();
+        let output = Command::new(env!("CARGO_BIN_EXE_becalm")).arg("check").arg(home.path()).output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains("sends a body with GET")
+    };
+    assert_eq!(["", "form { a: 1 }"].map(is_warned_of), [false, true]);
+}

@@ -22,7 +22,7 @@ fn options(fleet: &Fleet, certificate: &str, key: &str) -> [String; 2] {
 }
 
 fn health_over_tls(fleet: &Fleet, cluster: &Cluster) -> String {
-    ask_over_tls(fleet, SITE, cluster.address, "GET /healthz HTTP/1.1")
+    ask_over_tls(fleet, SITE, cluster.address, "GET /healthz HTTP/1.1\r\nHost: gateway-1")
 }
 
 /// Sends a request that has only this `head` to a port that has the certificate of `node`, and gives the whole response.
