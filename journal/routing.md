@@ -4,7 +4,7 @@
 When every gateway talks to every shard, packets empty as the cluster grows: [600 machines](real-machines.md) did what one large one does. A request should arrive where its key is.
 Three things must agree for that: which key a route has, which gateways are beside it, and whoever chooses the gateway.
 
-Every figure here is from a virtual machine of 32 cores with a load average of 100 or more from other work. CPU times are therefore high, and no latency or passing rate was measured.
+Every figure here is from a virtual machine of 32 cores with a load average of 80 or more from other work. CPU times are therefore high, and no passing rate of the service was measured.
 
 ## A route's key
 A gateway runs a flow up to its `once`, so only those steps count. The key with the most of them on the main line wins, then that with the most in arms, and then the first.
@@ -39,7 +39,7 @@ HAProxy has no converter for our encoding of an `Int`. Four rules spell it in he
 **A wrong belief.** The manual said that a partition is the hash modulo 16,384. It is bits 18 to 31. The tests therefore compare HAProxy and the generator with the runtime's own `Layout`.
 
 **What is left.** Under `becalm up --fronts` at 500 requests a second, 350 attempts got 503 in a split and 55 in a merge, because the heirs listen elsewhere and HAProxy learns of them only after the commit.
-With gateways, none failed in a run in which three machines grew to six and shrank to the three new ones.
+With gateways, three machines twice grew to six and shrank to the three new ones. No attempt through HAProxy failed. One of the routing generator's was lost, probably because the old machines lost power while they drained.
 
 ### What HAProxy costs
 HAProxy 2.6 had one thread, and spoke HTTP/1.1 on both sides, in front of six gateways in two cells. The standard traffic ran at 15,000 requests a second for 8 s, alternately with and without the routing rules.
@@ -68,6 +68,16 @@ So each thread takes only the carts in one run of hashes, as a balancer of a sec
 We had guessed that dropping `h2` would leave a third. What is left is flat. The new client, like HAProxy, does not use Huffman's code, which also spares the gateway some work,
 so results over HTTP/2 compare only if one generator gave them. Its tests run against the server of `h2`.
 A link counts as no busier until it has been written to, so the requests of one turn leave in one packet. `--write-every` lengthens that turn. It gained no CPU on loopback, and its effect on packets was not measured.
+
+No cluster on that machine could take the generator's full rate, so it ran against a throwaway server that kept carts in memory and rejected every checkout. It had six threads, 36 connections and 2 million carts.
+
+| | First run | Second run |
+| --- | --- | --- |
+| `fill`, in writes a second | 1,370,000 | 1,490,000 |
+| Answered, of 400,000 a second for 20 s | 399,887 | 399,889 |
+| Its own lag, at p99 | 322 ms; the load average passed 400 during the run | 5 ms |
+| CPU for each request, with the check of 12 million attempts | 6.0 µs | 5.9 µs |
+| The most memory | 1.8 GB | 1.9 GB |
 
 The provider cost 32 µs a call before, and 33 after its ledger went from 256 tables to 16,384, under `wrk` with 8,000 connections. Half is the kernel's. So 60,000 calls a second need two cores.
 The tables were split so that none grows by tens of thousands of entries while a call waits. Those stalls were reasoned, and not measured.
