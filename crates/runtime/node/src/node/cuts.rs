@@ -123,6 +123,12 @@ impl Node {
         self.cuts.outcome.as_ref()
     }
 
+    /// The number of the latest cut that this node has heard of, and whether that is open.
+    #[cfg(feature = "sim")]
+    pub fn latest_cut(&self) -> (u64, bool) {
+        (self.cuts.latest.number, self.cuts.latest.is_open)
+    }
+
     /// This replica's point of a cut, once. The host must ask after each flush's effects, and pin an image up to there at once.
     pub fn take_cut_point(&mut self) -> Option<CutPoint> {
         self.cuts.point.take()

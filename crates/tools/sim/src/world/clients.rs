@@ -114,7 +114,8 @@ impl<'s> World<'s> {
         self.remark(format!("attempt {attempt} hangs up"));
         self.counts.add("world: clients that hung up", 1);
         self.handle(gateway, Input::HungUp { id: attempt });
-        if self.clients.open.contains_key(&attempt) {
+        // The reply waits, like any other, while a backup's cut is open.
+        if self.clients.open.contains_key(&attempt) && !self.cut_at(gateway).1 {
             self.violation = Some(Violation::new("a hang-up ends its request", format!("attempt {attempt} goes on")));
         }
     }

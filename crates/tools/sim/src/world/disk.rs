@@ -100,6 +100,12 @@ impl Disk {
         Backup { store: self.store.borrow().clone(), checkpoint: self.checkpoint, log: self.log.clone() }
     }
 
+    /// What would be found after a crash, if exactly the batches up to this one were synced.
+    pub fn image(&self, position: Position) -> Backup {
+        let batches = self.log.iter().chain(self.unsynced.iter().map(|(_, batch)| batch));
+        Backup { log: batches.take((position.0 - self.checkpoint.0) as usize).cloned().collect(), ..self.backup() }
+    }
+
     pub fn restore(&mut self, backup: Backup) {
         (self.store, self.checkpoint, self.log) = (Rc::new(backup.store.into()), backup.checkpoint, backup.log);
     }

@@ -334,7 +334,8 @@ impl World<'_> {
     }
 
     fn isolate_one_per_shard(&mut self, random: &mut Random) {
-        if !self.isolated.is_empty() {
+        // After a restore, keys are in doubt, and those are reopened only when every replica is there.
+        if !self.isolated.is_empty() || self.cuts.restored_at.is_some() {
             return;
         }
         let victim = |shard: Shard| match self.recovery.get(&shard) {

@@ -345,6 +345,7 @@ impl World<'_> {
 
     fn perform_effects(&mut self, id: NodeId) {
         let random = &mut self.random(Purpose::Effects, id.into());
+        self.watch_cut(id);
         while let Some(mut effect) = self.machines[id as usize].node.as_mut().and_then(Node::poll_effect) {
             if self.reuses_ids {
                 self.machines[id as usize].request_ids.translate_effect(&mut effect);
@@ -352,11 +353,15 @@ impl World<'_> {
             if self.machines[id as usize].forgotten.rename(&mut effect) {
                 self.counts.add("world: a resumed leader used a number again", 1);
             }
+            if matches!(effect, Effect::Trace(_)) && self.is_after_cut(id) {
+                continue;
+            }
             match &mut self.machines[id as usize].cpu {
                 Some(cpu) if !matches!(effect, Effect::Trace(_)) => cpu.effects.push(effect),
                 _ => self.perform(random, id, effect),
             }
         }
+        self.pin_for_cut(id);
         self.look_for_doubt(id);
         self.begin_sync(random, id);
     }

@@ -5,6 +5,7 @@ mod clients;
 mod clock;
 mod cpu;
 mod crowd;
+mod cuts;
 mod disk;
 mod doubts;
 mod expiry;
@@ -67,6 +68,7 @@ pub struct World<'s> {
     /// The latest layout. A machine may have an earlier one.
     layout: std::sync::Arc<becalm_node::Layout>,
     recuts: recuts::Recuts,
+    cuts: cuts::Cuts,
     machines: Vec<Machine>,
     clients: Clients<'s>,
     crowd: Crowd<'s>,
@@ -104,6 +106,10 @@ pub struct World<'s> {
     pub spends_numbers: bool,
     /// Whether shards are split and merged. See `recuts`.
     pub has_recuts: bool,
+    /// Whether backups are taken and restored. See `cuts`.
+    pub has_backups: bool,
+    /// The times of the cuts that are known to fail, and so are not to be restored.
+    pub failed_cuts: Vec<Micros>,
     pub history: History<'s>,
     pub counts: Counts,
     pub traffic: Traffic,
@@ -134,6 +140,7 @@ enum Event {
     Attempt(usize),
     Crowd(Move),
     Recut,
+    Cut,
     Call(Box<Delivery>),
 }
 
@@ -154,6 +161,9 @@ impl<'s> World<'s> {
             layout: scenario.layout.clone(),
             recuts: Default::default(),
             has_recuts: false,
+            cuts: Default::default(),
+            has_backups: false,
+            failed_cuts: Vec::new(),
             clients: Clients::default(),
             crowd: Crowd::default(),
             flows: Flows::default(),
@@ -206,8 +216,9 @@ impl<'s> World<'s> {
     }
 
     fn handle_event(&mut self, event: Event) {
-        if let Event::Packet { from, to, .. } = event
-            && (self.machines[to as usize].deaf_until > self.now
+        if let Event::Packet { from, to, sent, .. } = event
+            && (Some(sent.0) <= self.cuts.restored_at
+                || self.machines[to as usize].deaf_until > self.now
                 || self.unaware.as_ref().is_some_and(|it| it.misses(self.now, from, to)))
         {
             return;
@@ -239,6 +250,7 @@ impl<'s> World<'s> {
             Event::StopIfDrained(process, until) => self.stop_if_drained(process, until),
             Event::Attempt(client) => self.attempt(client),
             Event::Recut => self.step_recuts(),
+            Event::Cut => self.open_cut(),
             Event::Crowd(action) => self.handle_move(action),
             Event::Call(delivery) => self.deliver(*delivery),
         }
@@ -274,4 +286,5 @@ enum Purpose {
     RequestId,
     Numbers,
     Recut,
+    Cut,
 }

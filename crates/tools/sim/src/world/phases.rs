@@ -36,7 +36,9 @@ impl World<'_> {
             (self.clients.attempts, (self.traffic.packets - packets, self.now - began));
         if self.isolated.is_empty() {
             self.converge("replicas converge")?;
-            if let Some((node, backup, anchor)) = copy.filter(|it| self.machines[it.0 as usize].exists) {
+            if let Some((node, backup, anchor)) =
+                copy.filter(|it| self.machines[it.0 as usize].exists && self.cuts.restored_at.is_none())
+            {
                 self.rewind(node, backup, anchor)?;
                 self.converge("replicas converge")?;
             }
@@ -128,6 +130,7 @@ impl World<'_> {
         self.schedule_requests(&self.fault_phase.requests);
         self.schedule_faults();
         self.begin_recuts();
+        self.schedule_cuts();
         while self.now < self.fault_phase_ends {
             self.poll_after(POLL_INTERVAL.min(self.fault_phase_ends - self.now))?;
             self.watch_replacement()?;
