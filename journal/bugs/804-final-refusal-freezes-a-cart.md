@@ -10,5 +10,4 @@ Quillmart takes that 402, and a payment that is `canceled`, as not charged. In d
 `quillmart_takes_every_final_refusal_for_one`.
 
 ## Cost
-Answers are in the fingerprint. So today's Quillmart no longer opens data of formats 18 and 19 by itself: it follows the version that wrote them, given to `--keep`, as any edit does.
-The test that compared the two fingerprints now checks that the edit is accepted.
+The first fix widened two answers, which changed the fingerprint: see [830](830-wider-answers-strand-data.md).

@@ -107,7 +107,7 @@ impl<'a> Emitter<'a> {
         let spelt = names.iter().map(|name| Literal::byte_string(name.as_bytes()));
         let shapes =
             Vec::from_iter(variants.iter().map(|(it, _)| self.types.shape(&self.program.variables[it.body].ty)));
-        let newer = self.newer_answers(service);
+        let (newer, later) = (self.newer_answers(service), self.later_answers(service));
         let bodies = variants.iter().map(|(answer, _)| self.types.rust(&self.program.variables[answer.body].ty));
         let variants = Vec::from_iter(variants.iter().map(|(_, variant)| variant));
         quote! {
@@ -128,6 +128,7 @@ impl<'a> Emitter<'a> {
                     match name { #(#spelt => becalm_data::parse_json(&const { #shapes }, body).map(Self::#variants),)* _ => None }
                 }
                 #newer
+                #later
                 #exclusions
                 #evidence
             }
@@ -144,6 +145,12 @@ impl<'a> Emitter<'a> {
             const NEWER: Option<&'static becalm_data::NewerAnswers> =
                 Some(&becalm_data::NewerAnswers::of::<crate::#answers>(&[#(#headers),*]));
         })
+    }
+
+    fn later_answers(&mut self, service: ServiceId) -> Option<TokenStream> {
+        let tests = self.provisos(service, |answer| answer.is_later, |_, Answer { is_later, .. }| quote!(#is_later))?;
+        let gap = self.printer.gap();
+        Some(quote!(#gap fn is_later(response: (u16, &[u8])) -> bool { #tests false }))
     }
 
     /// The part of a service's `impl Answer` that comes from `unless`, if it has any.

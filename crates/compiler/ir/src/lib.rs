@@ -221,8 +221,8 @@ impl Service {
     pub fn is_decided_by(&self, status: u16, program: &Program) -> bool {
         let mut answers = self.answers.iter().filter(|answer| answer.status == status);
         let has_no_fields = |answer: &Answer| program.variables[answer.body].ty == Type::Record(Vec::new());
-        answers.next().is_some_and(|answer| has_no_fields(answer) && answer.unless.is_none())
-            && answers.next().is_none()
+        let Some(first) = answers.next() else { return false };
+        has_no_fields(first) && first.unless.is_none() && answers.all(|other| other.is_later != first.is_later)
     }
 }
 
@@ -243,6 +243,9 @@ pub enum Encoding {
 /// they are tested once, when the response arrives, and a logged response means the same with or without them.
 #[derive(Clone, Debug)]
 pub struct Answer {
+    /// It is a further way to an outcome that an answer before it has, and only such answers follow it. A response that fits it
+    /// is logged as that outcome, so it is no part of a workflow's version.
+    pub is_later: bool,
     pub status: u16,
     pub name: String,
     pub body: VarId,

@@ -296,17 +296,28 @@ impl Resolver {
                 let title = format!("the answer `{}` has two different types", answer.name);
                 return self.fail(Diagnostic::new(title, answer.span, "this one").also(first.span, "and this one"));
             }
+            if first.is_later {
+                let error = Diagnostic::new("a `later` answer cannot have a new name", first.span, "");
+                return self
+                    .fail(error.hint("give it the name of an answer that is not `later`, or take `later` away"));
+            }
+        }
+        if let Some(pair) = answers.windows(2).find(|pair| pair[0].is_later && !pair[1].is_later) {
+            let error = Diagnostic::new("`later` answers must come last", pair[0].span, "move this");
+            return self.fail(error.also(pair[1].span, "after this"));
         }
         Ok(answers)
     }
 
     fn answer(&mut self, item: &ast::Answer) -> Resolved<Answer> {
-        let ast::Answer { status, body: ast::Typed { name, ty, .. }, condition, unless, in_doubt, span } = item;
+        let ast::Answer { is_later, status, body: ast::Typed { name, ty, .. }, condition, unless, in_doubt, span } =
+            item;
         let status = self.status(*status, 200..=599, "an answer");
         let BodyTest { body, condition } = self.body_test(name.span, ty, condition.as_ref())?;
         let unless = unless.as_ref().map(|it| self.body_test(it.ty.span, &it.ty, it.condition.as_ref())).transpose()?;
         let in_doubt = in_doubt.as_ref().map(|evidence| self.evidence(evidence)).transpose()?;
-        Ok(Answer { status: status?, name: name.text.clone(), body, condition, unless, in_doubt, span: *span })
+        let (is_later, name) = (*is_later, name.text.clone());
+        Ok(Answer { is_later, status: status?, name, body, condition, unless, in_doubt, span: *span })
     }
 
     fn body_test(&mut self, span: Span, ty: &ast::Type, condition: Option<&ast::Expr>) -> Resolved<BodyTest> {

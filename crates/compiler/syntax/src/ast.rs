@@ -191,6 +191,7 @@ pub struct Service {
 
 #[derive(Clone, Debug)]
 pub struct Answer {
+    pub is_later: bool,
     pub status: Number,
     pub body: Typed,
     pub condition: Option<Expr>,

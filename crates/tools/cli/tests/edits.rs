@@ -180,11 +180,26 @@ fn the_words_for_edits_are_formatted_and_their_misuse_is_rejected() {
         ("role R by k: Int, replicas 3 state s at R: Min<{ a: Int, b?: Int }>", "cannot have a `?` field"),
         ("role R by k: Int, replicas 3 state s at R: Flag retired state s", "has been used for another state"),
         ("enum E { a, later b } fn f() -> E = b", "cannot be made yet"),
+        (r#"service s() = GET "http://a" { retry for 1 hour later answer 200 a: {} }"#, "cannot have a new name"),
+        (
+            r#"service s() = GET "http://a" { retry for 1 hour answer 200 a: {} later answer 201 a: {} answer 202 a: {} }"#,
+            "must come last",
+        ),
         ("request r(a?: Int) = POST \"/\"", "only a field of a record"),
     ] {
         let errors = becalm_resolve::resolve(text).unwrap_err();
         assert!(errors[0].title.contains(said), "{text}: {errors:?}");
     }
+}
+
+#[test]
+fn a_later_answer_leaves_its_workflow_the_same_version_and_a_plain_one_does_not() {
+    let version = |answers: &str| {
+        let program = becalm_resolve::resolve(&edited(PROGRAM, ("paid: {}", answers))).unwrap();
+        becalm_emit::workflow_versions(&program)[0].1
+    };
+    assert_eq!(version("paid: {}"), version(r#"paid: {} later answer 201 paid: {} when in doubt needs "A: b""#));
+    assert_ne!(version("paid: {}"), version("paid: {} answer 201 paid: {}"));
 }
 
 #[test]

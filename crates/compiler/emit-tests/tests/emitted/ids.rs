@@ -28,8 +28,9 @@ fn a_new_state_and_request_change_no_stored_key_and_no_idempotency_key() {
 }
 
 #[test]
-fn todays_quillmart_is_another_version_than_that_of_the_first_release() {
+fn todays_quillmart_can_take_over_the_data_of_the_first_release() {
     use becalm_emit_tests::{frozen_quillmart, quillmart};
     let [first, today] = [frozen_quillmart::GATEWAY, quillmart::GATEWAY].map(|program| program.schema);
+    assert_eq!(first.fingerprint, today.fingerprint);
     assert_ne!(first.version, today.version, "calls in flight must keep their bodies");
 }

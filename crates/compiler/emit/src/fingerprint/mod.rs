@@ -1,4 +1,4 @@
-//! Digests of a checked program: its *fingerprint*, which all nodes and their data must agree on, and the *version* of
+//! Digests of a checked program: its *fingerprint*, by which data of formats 18 and 19 knows it, and the *version* of
 //! each workflow, which a gateway names and a leader must have exactly.
 //!
 //! The fingerprint covers everything except these edits, which the simulator rolls out in any order and back again:
@@ -13,6 +13,7 @@
 //! 5. The default or the range of a setting that no rule reads.
 //! 6. The `unless` and the `when in doubt` of a service's answer, on which the meaning of no logged response depends.
 //! 7. What expires and when, and the `expired` arms, which only settle holds and answer. Only those arms are in a version.
+//! 8. A `later` answer, which is in no version either: what fits it is logged as the outcome that it leads to.
 //!
 //! Every struct here is taken apart without `..`, and every enum is matched without `_`. So nothing can be added to
 //! `becalm_ir` until someone has decided here whether it may be edited.
@@ -177,10 +178,11 @@ impl<'a> Digester<'a> {
             span: _,
         } = service;
         self.binding = (0, 0);
-        let fits =
-            list(answers.iter().map(|Answer { status, name, body, condition, unless: _, in_doubt: _, span: _ }| {
-                node(name, [u64::from(*status), self.bind(*body), self.optional(condition.as_ref())])
-            }));
+        let answers = &answers[..answers.partition_point(|answer| !answer.is_later)];
+        let fits = list(answers.iter().map(|answer| {
+            let Answer { is_later: _, status, name, body, condition, unless: _, in_doubt: _, span: _ } = answer;
+            node(name, [u64::from(*status), self.bind(*body), self.optional(condition.as_ref())])
+        }));
         let sent = self.editable(|this| {
             let sent = [this.bind_all(params), this.expr(url), this.expr(body)];
             // Headers and provisos add nothing where there are none, since versions are stored.

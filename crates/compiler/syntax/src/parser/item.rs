@@ -152,7 +152,7 @@ impl Parser<'_> {
                     self.layout.blocks.insert(keyword.span.start, self.end);
                     false
                 }
-                () if self.eat("answer") => {
+                () if ["answer", "later"].contains(&keyword.text) => {
                     self.room_for_another(answers.len())?;
                     answers.push(self.answer(keyword.span.start)?);
                     false
@@ -185,13 +185,15 @@ impl Parser<'_> {
     }
 
     fn answer(&mut self, start: usize) -> Parsed<Answer> {
+        let is_later = self.eat("later");
+        self.expect("answer")?;
         let (status, body) = (self.number("a status, such as 200")?, self.param()?);
         let (condition, unless) = (self.after("if", Self::expr)?, self.after("unless", Self::body_test)?);
         let evidence_start = self.start();
         let in_doubt = self.after("when", Self::evidence)?;
         self.layout.blocks.insert(start, self.end);
         self.layout.blocks.extend(in_doubt.is_some().then_some((evidence_start, self.end)));
-        Ok(Answer { status, body, condition, unless, in_doubt, span: self.since(start) })
+        Ok(Answer { is_later, status, body, condition, unless, in_doubt, span: self.since(start) })
     }
 
     fn evidence(&mut self) -> Parsed<Evidence> {

@@ -5,6 +5,14 @@ use super::require;
 use crate::Violation;
 use crate::history::{Entry, History};
 
+pub fn responses(history: &History) -> Vec<(u16, Vec<u8>)> {
+    let response = |(_, entry): &(_, Entry)| match entry {
+        Entry::Served { status, body, .. } => Some((*status, body.clone())),
+        _ => None,
+    };
+    history.iter().filter_map(response).collect()
+}
+
 /// Pairs each call that a workflow made with one idempotency key that the service acted on.
 pub fn check(ledger: &Ledger, history: &History) -> Result<(), Violation> {
     let mut unclaimed: Vec<_> = ledger.calls.iter().collect();
@@ -13,7 +21,9 @@ pub fn check(ledger: &Ledger, history: &History) -> Result<(), Violation> {
     for (moment, (_, entry)) in history.iter().enumerate() {
         let Entry::Served { key, call, status, body } = entry else { continue };
         let owner = unclaimed.iter().position(|(span, made, got_status, got_body)| {
-            (span.began..span.ended).contains(&moment) && (made, got_status, &got_body.0) == (call, status, body)
+            let originals = span.run.and_then(|run| ledger.originals.get(&(run, got_body.clone())));
+            let is_same_body = originals.map_or(got_body.0 == *body, |originals| originals.contains(body));
+            (span.began..span.ended).contains(&moment) && (made, got_status) == (call, status) && is_same_body
         });
         let Some(owner) = owner else {
             let detail = format!("@{moment} the service acted on {call:?} under {key}, and no workflow knows");

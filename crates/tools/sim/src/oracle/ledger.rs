@@ -37,6 +37,8 @@ pub struct Ledger<'p> {
     pub contended: Vec<(Span, Vec<(StateKey, u64)>)>,
     /// Each call with the status and body that settled it.
     pub calls: Vec<(Span, Call, u16, Bytes)>,
+    /// For each run and translated response, the service's own responses that mean the same.
+    pub originals: BTreeMap<(Run, Bytes), Vec<Vec<u8>>>,
     /// Operations that found one of their keys gone. Which key is not said.
     pub expired: Vec<(Span, Vec<StateKey>)>,
     /// The steps that have erased each key.

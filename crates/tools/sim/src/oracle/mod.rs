@@ -58,6 +58,8 @@ struct Judge<'s> {
     wire: Wire<'s>,
     layout: Arc<Layout>,
     timeline: expiry::Timeline,
+    /// The status and the body of each response that a service has saved.
+    responses: Vec<(u16, Vec<u8>)>,
 }
 
 /// A history whose code has been found right, and whose last state is still to be read.
@@ -85,6 +87,7 @@ impl<'s> Case<'s> {
             wire: Wire(context.program),
             layout,
             timeline: expiry::Timeline::of(history),
+            responses: calls::responses(history),
         };
         let mut replayed = replay::replay(&judge, &runs::Runs::of(history, &scenario.fenced_at_once())?, counts)?;
         calls::check(&replayed.ledger, history)?;

@@ -10,7 +10,7 @@ use becalm_node::{Bytes, Op, Outcome, Reply, RequestId, Run, StepId, Verdict};
 use super::ledger::{Access, AccessKind, Ending, Ledger, NEVER, Span, StateKey};
 use super::runs::{Admission, Attempt, Performed, Runs, Workflow};
 use super::tally::Tally;
-use super::translate::is_same_answer;
+use super::translate::{is_same_answer, translation};
 use super::{Judge, require};
 use crate::history::{Moment, is_definite, is_refusal};
 use crate::release::Release;
@@ -337,6 +337,13 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         {
             let (expected, after) = (event.folded(before), self.judge.ordered(*state, Some(after)));
             require!(expected.clone().ok() == after, "the same update as the reference", "{after:?}, not {expected:?}");
+        }
+        if let (Action::Call(call), Outcome::Response { body, .. }) = (action, outcome)
+            && translation(body).is_some()
+        {
+            let alike =
+                self.judge.responses.iter().filter(|it| call.outcome(self.judge.context, it.0, &it.1) == translated);
+            self.replayed.ledger.originals.insert((run, body.clone()), alike.map(|it| it.1.clone()).collect());
         }
         let label = match &translated {
             Some(reference::Outcome::Answered { name, .. }) => name.clone(),

@@ -147,7 +147,15 @@ impl Judge<'_> {
             (Action::Fold { state, .. }, Outcome::Folded { before, .. }) => {
                 reference::Outcome::Value(self.ordered(*state, before.as_ref())?)
             }
-            (Action::Call(call), Outcome::Response { status, body }) => call.outcome(self.context, *status, body)?,
+            (Action::Call(call), Outcome::Response { status, body }) => match translation(body) {
+                Some((name, json)) => {
+                    let answer = wire.0.services[call.service].answers.iter().find(|it| it.name == name)?;
+                    let ty = &wire.0.variables[answer.body].ty;
+                    let body = Value::from_json(reference::JsonText::parse(json).ok()?, ty, wire.0).ok()?;
+                    reference::Outcome::Answered { name: name.into(), body }
+                }
+                None => call.outcome(self.context, *status, body)?,
+            },
             (Action::Once { .. }, Outcome::Answer(reply)) => {
                 let body = serde_json::from_slice(&reply.body).ok()?;
                 reference::Outcome::Repeat(Answer {
@@ -165,6 +173,12 @@ impl Judge<'_> {
         let StateKind::Ordered { ty, .. } = &self.wire.0.states[state].kind else { return None };
         stored.map_or_else(|| Some(self.initial(state)), |bytes| self.wire.decode(bytes, ty))
     }
+}
+
+/// The answer's name and its JSON, if a response was logged as those, as it is when it fits a `later` answer.
+pub fn translation(body: &[u8]) -> Option<(&str, &[u8])> {
+    let mut parts = body.strip_prefix(&[0xFE])?.splitn(2, |&byte| byte == 0xFE);
+    Some((str::from_utf8(parts.next()?).ok()?, parts.next()?))
 }
 
 fn is_same_call(expected: &ExternalCall, call: &Call) -> bool {

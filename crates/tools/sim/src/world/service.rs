@@ -124,11 +124,12 @@ impl World<'_> {
             return Err(Violation::new("every call is a workflow's", format!("no workflow began {call:?}")));
         };
         let ir::Service { answers, name, .. } = &self.scenario.variant.program.services[service];
+        let answers = Vec::from_iter(kinds_of(answers));
         let random = &mut self.random(Purpose::Service, self.service.served.len() as u64);
-        let mut answer = &answers[0];
+        let mut answer = answers[0];
         for tries in 0..10_000 {
             if tries % 100 == 0 {
-                answer = &answers[if random.chance(0.4) { 0 } else { random.below(answers.len()) }];
+                answer = answers[if random.chance(0.4) { 0 } else { random.below(answers.len()) }];
             }
             let response =
                 (answer.status, self.draw(random, service, answer.body, tries % 100 < 50).to_string().into());
@@ -143,7 +144,7 @@ impl World<'_> {
     /// a key that has been served, since a service that gave it to a first attempt would be believed.
     fn early_refusal(&mut self, id: CallId, key: &str, call: &Call) -> Option<Response> {
         let service = self.service_of(call)?;
-        let answers = self.scenario.variant.program.services[service].answers.iter();
+        let answers = kinds_of(&self.scenario.variant.program.services[service].answers);
         let marked = Vec::from_iter(answers.filter(|answer| answer.unless.is_some() || answer.in_doubt.is_some()));
         let random = &mut self.random(Purpose::Service, id ^ self.now);
         if marked.is_empty() || random.chance(0.3) {
@@ -190,6 +191,14 @@ fn add_fields(to: &mut Json, from: Json) {
             add_fields(to.entry(name).or_insert_with(|| value.clone()), value);
         }
     }
+}
+
+/// The answers for which responses are drawn. A `later` one is met among the responses for another with its status and name.
+fn kinds_of(answers: &[ir::Answer]) -> impl Iterator<Item = &ir::Answer> {
+    let widens = |later: &ir::Answer| {
+        answers.iter().any(|it| !it.is_later && (it.status, &it.name) == (later.status, &later.name))
+    };
+    answers.iter().filter(move |it| !(it.is_later && widens(it)))
 }
 
 impl Leaves for Literals {

@@ -39,7 +39,7 @@ impl Workflow {
         };
         if calling.key != *key {
             None
-        } else if !(calling.resolves)(*status, body) {
+        } else if self.as_logged(*status, body).is_none() {
             Some(ResolveRefusal::FitsNoAnswer)
         } else {
             let is_open = calling.may_be_in_flight(cx.env, self.id) || cx.run_queue.has_response_for(self.id);
@@ -47,10 +47,17 @@ impl Workflow {
         }
     }
 
+    /// What to log of an operator's response to the pending call, if it resolves that: the body, or its translation.
+    fn as_logged(&self, status: u16, body: &[u8]) -> Option<Vec<u8>> {
+        let State::Calling(_, calling) = &self.state else { return None };
+        if (calling.resolves)(status, body) { Some(body.to_vec()) } else { self.body.abridger()?(status, body) }
+    }
+
     /// Carries out a decision, unless the service's own response or an earlier decision has come first. Returns whether it did.
     pub fn carry_out(&mut self, cx: &mut Context, shared: &mut SchedulerState, decision: Decision) -> bool {
         match (self.allows(shared, &decision), decision, &self.state) {
             (true, Decision::Resolve { status, body, .. }, &State::Calling(step, _)) => {
+                let body = self.as_logged(status, &body).expect("the decision is allowed");
                 // This bypasses the run queue, so that the response is in the entry whose commit the command waits for.
                 self.called(cx, shared, step, None);
                 self.finish(cx, shared, step, Outcome::Response { status, body: body.into() })
@@ -71,7 +78,7 @@ impl Workflow {
     fn allows(&self, shared: &SchedulerState, decision: &Decision) -> bool {
         match (decision, &self.state) {
             (Decision::Resolve { key, status, body }, State::Calling(_, calling)) => {
-                calling.key == *key && (calling.resolves)(*status, body)
+                calling.key == *key && self.as_logged(*status, body).is_some()
             }
             (Decision::Resolve { .. }, _) => false,
             (Decision::Cancel, _) if planted(Bug::CancelIgnoresChanges) && self.obligations.calls.is_empty() => {
