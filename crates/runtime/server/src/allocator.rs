@@ -8,6 +8,7 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::{self, null_mut};
 
+use becalm_node::prefetch_bytes;
 use mimalloc::MiMalloc;
 
 /// Sizes up to [`LARGEST`] are rounded up to a multiple of this, which is also the alignment of their blocks.
@@ -18,16 +19,16 @@ const STACK_BYTES: usize = 64 << 10;
 
 pub struct Allocator;
 
-/// A linked list of free blocks of one size. Each begins with the address of the next.
+/// The addresses of free blocks of one size. They are not linked through the blocks, since one that has left the CPU's
+/// cache would then have to be waited for.
 struct Stack {
-    top: Cell<*mut u8>,
-    /// How many more bytes it may take.
-    room: Cell<usize>,
+    blocks: Cell<&'static [Cell<*mut u8>]>,
+    len: Cell<usize>,
 }
 
 thread_local! {
     static STACKS: [Stack; LARGEST / STEP] =
-        const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; LARGEST / STEP] };
+        const { [const { Stack { blocks: Cell::new(&[]), len: Cell::new(0) } }; LARGEST / STEP] };
 }
 
 #[cfg(test)]
@@ -46,7 +47,11 @@ pub fn weigh<T>(value: T) -> usize {
 /// Makes the calling thread keep the blocks that it frees. It never gives them back, so it should last as long as the
 /// process does.
 pub fn reuse_freed_blocks() {
-    STACKS.with(|stacks| stacks.iter().for_each(|stack| stack.room.set(STACK_BYTES)));
+    STACKS.with(|stacks| {
+        for (stack, size) in stacks.iter().zip((STEP..).step_by(STEP)).filter(|(it, _)| it.blocks.get().is_empty()) {
+            stack.blocks.set(vec![Cell::new(null_mut()); STACK_BYTES / size].leak());
+        }
+    });
 }
 
 /// The layout of the block that holds `layout`. Every thread rounds alike, since one may free what another allocated.
@@ -63,16 +68,16 @@ fn with_stack<T>(block: Layout, act: impl FnOnce(&Stack) -> Option<T>) -> Option
 }
 
 // SAFETY: every block comes from mimalloc with the layout that `block_for` gives. A stack holds only blocks of its own
-// size that their owners have freed, which are large and aligned enough for an address, and it yields each once.
+// size that their owners have freed, and it yields each once.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let block = block_for(layout);
         let reused = with_stack(block, |stack| {
-            let top = Some(stack.top.get()).filter(|top| !top.is_null())?;
-            stack.top.set(unsafe { top.cast::<*mut u8>().read() });
-            stack.room.set(stack.room.get() + block.size());
-            Some(top)
+            let (blocks, len) = (stack.blocks.get(), stack.len.get().checked_sub(1)?);
+            stack.len.set(len);
+            blocks.get(len.wrapping_sub(1)).into_iter().for_each(|next| prefetch_bytes(next.get(), 1));
+            blocks.get(len).map(Cell::get)
         });
         reused.unwrap_or_else(|| unsafe { MiMalloc.alloc(block) })
     }
@@ -83,8 +88,8 @@ unsafe impl GlobalAlloc for Allocator {
         #[cfg(test)]
         FREED.set(FREED.get() + block.size());
         let kept = with_stack(block, |stack| {
-            stack.room.set(stack.room.get().checked_sub(block.size())?);
-            unsafe { address.cast::<*mut u8>().write(stack.top.replace(address)) };
+            stack.blocks.get().get(stack.len.get())?.set(address);
+            stack.len.set(stack.len.get() + 1);
             Some(())
         });
         kept.unwrap_or_else(|| unsafe { MiMalloc.dealloc(address, block) })

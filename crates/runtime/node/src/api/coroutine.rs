@@ -177,6 +177,15 @@ impl Coroutine {
         &self.last_read
     }
 
+    /// Fetches into the CPU's cache what [`Coroutine::resume`] needs.
+    pub(crate) fn prefetch(&self) {
+        // The counts of references lie just before the mailbox.
+        crate::prefetch_bytes(Rc::as_ptr(&self.cx.0).cast::<usize>().wrapping_sub(2).cast(), 1);
+        crate::prefetch(&*self.cx.0);
+        crate::prefetch(&*self.flow);
+        crate::prefetch(&self.last_read.seen[..]);
+    }
+
     /// Runs to the next operation or the end. There is no outcome the first time.
     pub fn resume(&mut self, outcome: Option<Outcome>) -> Next {
         let decoded = DECODED * outcome.as_ref().map_or(0, Outcome::bytes_read);

@@ -219,6 +219,15 @@ impl Quorum {
         self.facts.view().bytes().len()
     }
 
+    /// Prefetches what one more reply may need. Returns whether that reply may end the exchange.
+    pub fn prefetch(&self) -> bool {
+        if self.votes == 0 && self.coordinator.is_none() {
+            return false;
+        }
+        [&self.key[..], self.facts.view().bytes()].into_iter().for_each(crate::prefetch);
+        !self.is_checking()
+    }
+
     pub fn begin(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId) {
         self.first_incarnations = match self.stage {
             Stage::Fence { .. } => peers.witnessed(env, self.shard),

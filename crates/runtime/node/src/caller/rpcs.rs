@@ -10,6 +10,7 @@ use super::{Rpc, RpcId};
 use crate::Time;
 use crate::env::Env;
 use crate::flow_control::Holder;
+use crate::prefetch::prefetch;
 use crate::wire::CorrelationId;
 
 /// An RPC's id is a serial number, followed by this many low bits for its index in the table.
@@ -62,6 +63,16 @@ impl Rpcs {
 
     pub fn get(&mut self, id: RpcId) -> Option<&mut Rpc> {
         self.index(id).and_then(|index| self.entries[index].as_mut())
+    }
+
+    pub fn peek(&self, id: RpcId) -> Option<&Rpc> {
+        self.index(id).and_then(|index| self.entries[index].as_ref())
+    }
+
+    pub fn prefetch(&self, id: RpcId) {
+        let index = (id % (1 << INDEX_BITS)) as usize;
+        self.ids.get(index).into_iter().for_each(prefetch);
+        self.entries.get(index).into_iter().for_each(prefetch);
     }
 
     pub fn sub_request(&mut self, id: CorrelationId) -> Option<&mut SubRequest> {

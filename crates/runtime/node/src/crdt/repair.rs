@@ -90,6 +90,10 @@ impl Repair {
         repair
     }
 
+    pub(super) fn prefetch(&self, bucket: u32) {
+        self.peers.iter().flatten().filter_map(|it| it.queued.0.get(bucket as usize / 64)).for_each(crate::prefetch);
+    }
+
     pub(super) fn changed(&mut self, bucket: u32) {
         self.peers.iter_mut().flatten().for_each(|backlog| backlog.changed(bucket));
     }

@@ -17,6 +17,7 @@ use crate::api::CLIENT_LEFT;
 use crate::caller::{Account, Caller, Owner, Reachability, RpcId, Work};
 use crate::env::{Env, HashMap};
 use crate::flow_control::{Holder, LONGEST_WAIT};
+use crate::prefetch::{Group, prefetch};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{
     Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Program, Reply, Request, RequestId, RouteFn, Run,
@@ -184,6 +185,12 @@ impl Gateway {
     pub fn abandon(&mut self, env: &mut Env) {
         self.tasks.drain().for_each(|(id, _)| respond(env, id, Reply::unknown()));
         env.memory.set(Holder::Requests, 0);
+    }
+
+    pub fn prefetch_tasks(&self, ids: impl Iterator<Item = RequestId>) {
+        let tasks = ids.filter_map(|id| self.tasks.get(&id)).map(|(_, task)| &**task);
+        let tasks: Group<_> = tasks.inspect(|task| prefetch(*task)).collect();
+        tasks.iter().for_each(|task| task.flow.prefetch());
     }
 
     /// Gives an RPC's outcome to the task that began it, and to no other that has had its id.

@@ -7,6 +7,7 @@ mod inspect;
 mod layouts;
 mod operator;
 mod packets;
+mod prefetching;
 mod reconcile;
 
 use std::cell::Cell;

@@ -1,10 +1,9 @@
 //! Packets: which of those that arrive are believed and where their messages go, and how the node's own leave.
 
-use smallvec::SmallVec;
-
 use super::Node;
 use crate::bytes::encode;
 use crate::caller::{Answer, Responder};
+use crate::prefetch::{GROUP, Group};
 use crate::sim_hooks::covered;
 use crate::wire::{
     Decider, Forwarded, FromReplica, Header, Message, PeerMessage, Piece, ToReplica, close_packet, open_packet,
@@ -53,13 +52,13 @@ impl Node {
             self.caller.peers.lagged(&self.env, node);
         }
         self.caller.handle_header(&mut self.env, node, &header);
-        let mut some = SmallVec::<[Message; 32]>::new();
+        let mut some = Group::new();
         loop {
-            some.extend(messages.by_ref().take(32));
+            some.extend(messages.by_ref().take(GROUP));
             if some.is_empty() {
                 return;
             }
-            self.storage_node.iter().for_each(|storage_node| storage_node.expect(&some));
+            self.prefetch_for(&some);
             for message in some.drain(..) {
                 match &self.storage_node {
                     Some(storage_node) if may_fetch && let Some(keys) = storage_node.slow_keys(&message) => {

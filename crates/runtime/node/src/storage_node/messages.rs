@@ -52,12 +52,18 @@ impl StorageNode {
         !self.disk.has_input_backpressure()
     }
 
-    /// Readies the cache for messages that are about to be handled.
-    pub fn expect(&self, messages: &[Message]) {
-        self.disk.cache.warm(messages.iter().filter_map(|message| match message {
-            Message::ToReplica(_, key, _) => Some(self.disk.keys.hash(key.key)),
-            _ => None,
-        }));
+    /// Fetches into the CPU's cache what messages that are about to be handled will need.
+    pub fn prefetch_for(&self, messages: &[Message]) {
+        let mut hashes = crate::prefetch::Group::new();
+        for message in messages {
+            let Message::ToReplica(_, key, request) = message else { continue };
+            let hash = self.disk.keys.hash(key.key);
+            if !matches!(request, ToReplica::Read | ToReplica::Check { .. }) {
+                self.replica.prefetch_bucket(self.disk.keys.bucket_of_hash(hash));
+            }
+            hashes.push(hash);
+        }
+        self.disk.prefetch(&hashes);
     }
 
     /// The keys that this message would have to wait for the disk to read, if any.

@@ -116,11 +116,11 @@ impl CalendarState {
 
 impl Resident {
     /// Applies a Raft entry. `write` is given the stored keys that it changes, and their values.
-    pub fn apply(&mut self, keys: Keys, mut write: impl FnMut(&[u8], &[u8]), entry: &[u8]) {
+    pub fn apply<'a>(&mut self, keys: Keys, mut write: impl FnMut(&'a [u8], &'a [u8]), entry: &'a [u8]) {
         decode_all(entry).for_each(|change| self.apply_change(keys, &mut write, change));
     }
 
-    fn apply_change(&mut self, keys: Keys, write: &mut impl FnMut(&[u8], &[u8]), change: Change) {
+    fn apply_change<'a>(&mut self, keys: Keys, write: &mut impl FnMut(&'a [u8], &'a [u8]), change: Change<'a>) {
         match change {
             Change::Put(key, value) => write(key, value),
             Change::Journal(workflow, entries) => self.journals.append(workflow, entries),

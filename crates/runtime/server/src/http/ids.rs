@@ -44,6 +44,10 @@ impl Requests {
         self.unanswered.insert(id, origin);
     }
 
+    pub fn origin(&self, id: RequestId) -> Option<&Origin> {
+        self.unanswered.get(&id)
+    }
+
     pub fn take_origin(&mut self, id: RequestId) -> Option<Origin> {
         self.unanswered.remove(&id)
     }
