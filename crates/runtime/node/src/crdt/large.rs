@@ -7,12 +7,17 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use super::StoredValue;
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::Cache;
 use crate::storage::key::Keys;
-use crate::{Fact, Facts, FactsRef};
+use crate::{Fact, Facts, FactsRef, prefetch};
+
+/// Into how many runs one round of a search divides the facts that are left.
+const PIVOTS: usize = 12;
 
 /// The large stored values that have been merged into since the last checkpoint, and so are in the cache.
 #[cfg_attr(test, derive(Default))]
@@ -142,6 +147,7 @@ impl LargeValue {
     }
 
     pub fn change(&self, stored: &[u8], incoming: FactsRef) -> Change {
+        prefetch(self.buffered.view().bytes());
         let (mut buffered, mut at) = (self.buffered.iter().peekable(), 0);
         let (mut new, mut replaced) = (Facts::default(), Facts::default());
         for (path, value) in incoming.iter() {
@@ -222,16 +228,29 @@ impl Index {
         self.0.len() - 1
     }
 
-    /// The first fact, from `from` on, whose path is not before. This is an exponential search, so that looking for
-    /// many paths in their order costs no more than one pass over the value.
+    /// The first fact, from `from` on, whose path is not before. A search that goes on from an earlier one is exponential,
+    /// so that looking for many paths in their order costs no more than one pass over the value.
     fn search(&self, stored: &[u8], from: usize, is_before: impl Fn(&[u8]) -> bool) -> usize {
         let fact_at = |start: u32| FactsRef::trusted(&stored[start as usize..]).iter().next();
         let is_before = |&start: &u32| fact_at(start).is_some_and(|fact| is_before(fact.0));
-        let (rest, mut end) = (&self.0[from..], 1);
-        while end < rest.len() && is_before(&rest[end]) {
-            end *= 2;
+        let (mut first, mut end) = (from, self.0.len());
+        if from > 0 {
+            let mut step = 1;
+            while from + step < end && is_before(&self.0[from + step]) {
+                step *= 2;
+            }
+            (first, end) = (from + step / 2, end.min(from + step));
         }
-        from + end / 2 + rest[end / 2..end.min(rest.len())].partition_point(is_before)
+        // A binary search would wait for memory at each step. This fetches the facts of several steps at once.
+        while first < end {
+            let step = (end - first).div_ceil(PIVOTS);
+            let pivots: SmallVec<[u32; PIVOTS]> = self.0[first..end].iter().copied().step_by(step).collect();
+            pivots.iter().filter_map(|&start| stored.get(start as usize)).for_each(prefetch);
+            let Some(last_before) = pivots.partition_point(is_before).checked_sub(1) else { break };
+            let at = first + last_before * step;
+            (first, end) = (at + 1, end.min(at + step));
+        }
+        first
     }
 
     fn under<'a>(&self, stored: &'a [u8], prefix: &[u8]) -> FactsRef<'a> {
