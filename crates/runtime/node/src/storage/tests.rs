@@ -177,3 +177,18 @@ fn a_slot_finds_its_key_whatever_has_been_done_since_it_was_last_used() {
         }
     }
 }
+
+#[test]
+fn a_checkpoint_has_its_keys_in_order_even_if_some_are_not_the_shards() {
+    let layout = Layout::new(3, 0, vec![vec![vec![0], vec![1], vec![2]]], 3, |_| 1);
+    let keys = Keys::of(&layout, layout.shard_and_index(1).unwrap().0, 4);
+    let mut cache = Cache::new(keys, Box::new(Shared::default()), PART_BYTES);
+    let spaces = [Space::Lattice, Space::Group, Space::Frozen, Space::Undo];
+    let key = |n: u16| super::key::in_space(spaces[usize::from(n % 4)], &keys.lattice(n % 3, &(n / 12).to_be_bytes()));
+    let mut expected = Vec::from_iter((0..2400).map(|n| key(n).to_vec()));
+    expected.iter().for_each(|key| cache.put(key, b"x"));
+    assert!(expected.iter().any(|key| keys.owns(key)) && !expected.iter().all(|key| keys.owns(key)));
+    expected.sort();
+    let checkpoint = cache.checkpoint(Position(1), Vec::new());
+    assert!(checkpoint.entries().map(|(key, _)| key).eq(&expected));
+}
