@@ -13,7 +13,12 @@ use crate::os;
 
 /// The lowest rate that writes are held to, in bytes a second.
 const SLOWEST: u64 = 32 << 20;
+/// Time that is lost within a step is made up, and then what it has written is sent to the disk.
 const STEP_BYTES: u64 = 1 << 20;
+/// The thread rests after this many bytes, which take about 0.2 ms. A low priority is not enough: once it has a core, the
+/// system may leave it there for several milliseconds, and the requests that pile up meanwhile take many times as long to
+/// work off. See `journal/cache-misses.md`.
+const BURST_BYTES: u64 = 32 << 10;
 /// The library does not say which tables it is writing, but they are among the newest.
 const NEWEST_TABLES: usize = 6;
 
@@ -33,12 +38,15 @@ impl Throttle {
     }
 
     pub fn spend(&mut self, bytes: usize) {
+        let bursts = self.bytes / BURST_BYTES;
         self.bytes += bytes as u64;
-        if self.bytes >= STEP_BYTES {
-            self.start_writeback();
+        if self.bytes / BURST_BYTES > bursts {
             let allowed = Duration::from_micros(self.bytes * 1_000_000 / self.rate.load(Relaxed).max(SLOWEST));
             std::thread::sleep(allowed.saturating_sub(self.step_began.elapsed()));
+        }
+        if self.bytes >= STEP_BYTES {
             (self.step_began, self.bytes) = (Instant::now(), 0);
+            self.start_writeback();
         }
     }
 
@@ -54,6 +62,14 @@ impl Throttle {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn writing_rests_long_before_a_step_is_over() {
+        let began = Instant::now();
+        let mut throttle = Throttle::new(Path::new("nowhere"), Arc::new(SLOWEST.into()));
+        (0..512).for_each(|_| throttle.spend(1 << 10));
+        assert!(began.elapsed() >= Duration::from_millis(15));
+    }
 
     /// A busy machine can only make it slower. The numbers are so large that a pause which is far too long never ends.
     #[test]
