@@ -151,7 +151,8 @@ impl NodeSetup {
         let shrink = |size: usize| scale(size).min(size);
         let tuning = Tuning {
             cache_bytes: scale(default.cache_bytes),
-            log_bytes: shrink(default.log_bytes),
+            // A longer log means fewer checkpoints, each of which rewrites every key in use. But a restart must replay it.
+            log_bytes: scale(default.log_bytes).min(2 * default.log_bytes),
             retained_bytes: shrink(default.retained_bytes),
             max_calls: max_calls(shrink(default.max_calls), self.for_clients(sockets)),
             // Requests and workflows each have this much, and a front runs both.
