@@ -40,7 +40,7 @@ class Visitors:
     async def visit(self, cart: str) -> None:
         sent: list[Request] = [("view", cart, {})]
         for n in range(8):
-            method = self.rng.choice(["pm_good", "pm_declined"])
+            method = self.rng.choice(["pm_good", "pm_good", "pm_declined", "pm_authenticate"])
             new: list[Request] = [("add", cart, {"id": f"a{n}", "sku": SKU, "qty": 1})]
             new += [("checkout", cart, {"id": f"k{n}", "payment_method": method})] if n else []
             sent.append(self.rng.choice(new if n < 2 else new + sent))
@@ -60,8 +60,11 @@ class Lifetimes(Recuts):
             fault()
             self.heal(8)
         for shards in 2, 1:
+            with c.change("shards are being recut", only_a_delay=True, is_recutting=True):
+                pass
             Scaler(c, self.rng).scale(shards)
-            time.sleep(SEALED_LIFETIME)
+            with c.change("recut", SEALED_LIFETIME, only_a_delay=True):
+                pass
 
     async def shop_through_faults(self, visitors: Visitors) -> None:
         await visitors.insist(("price", SKU, {"price_cents": PRICE, "version": 0}), 200)
@@ -79,6 +82,7 @@ class Lifetimes(Recuts):
 
     def short_lifetimes(self) -> None:
         c, record = self.cluster, self.cluster.folder.with_name(f"{APART}.jsonl")
+        c.wanted.clear()  # That is asked of the usual shoppers' records, and this run has none.
         with open(record, "w") as out:
             client = Client({name: c.nodes[name].door.netloc for name in c.gateways}, out)
             asyncio.run(self.shop_through_faults(Visitors(client, random.Random(self.rng.random()))))

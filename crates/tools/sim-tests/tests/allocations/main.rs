@@ -1,5 +1,6 @@
 //! Pins how often each of Quillmart's requests allocates, summed over all nodes. The count does not depend on the machine.
 
+mod expiry;
 mod shop;
 
 use std::alloc::{GlobalAlloc, Layout, System};

@@ -104,6 +104,16 @@ impl Shop {
         }
     }
 
+    /// Lets time pass with no request, in turns of 5 ms.
+    pub fn idle(&mut self, seconds: u64) {
+        (0..200 * seconds).for_each(|_| self.turn(5 * MILLISECOND));
+    }
+
+    pub fn total(&self, counter: &str) -> u64 {
+        let counters = self.nodes.iter().flat_map(|node| node.status(self.now).counters);
+        counters.filter(|(name, _)| name == counter).map(|(_, count)| count).sum()
+    }
+
     /// Delivers what the last turn sent, and lets each node act on it.
     fn turn(&mut self, lasts: Micros) {
         self.now += lasts;

@@ -177,6 +177,7 @@ impl Limits {
         match self.doing.get(&run) {
             Some((_, Op::Merge { table, writes })) => writes.iter().map(|(key, _)| (*table, key.clone())).collect(),
             Some((_, Op::Read { table, keys, .. })) => keys.iter().map(|key| (*table, key.clone())).collect(),
+            Some((_, Op::Erase { key, tables, .. })) => tables.iter().map(|table| (*table, key.clone())).collect(),
             _ => Vec::new(),
         }
     }
