@@ -99,9 +99,47 @@ With `--lifetime`, clients now go on until they have an answer. The checker is u
 A second run with those clients had no violation, 0.8% less memory at its end, and no difference in a replay of 227,249 writes. Its disks grew by 17.2 bytes a request.
 So runs this short put the growth between 8 and 18 bytes, and do not show that it is under the target of 9.
 
+## The soak at its full length
+Two runs of 40 minutes went side by side, with lifetimes of 3 minutes, one replica of each role away for 13, 128 MiB for each node, and data in `/dev/shm`. Other work kept the machine's load between 60 and 380 on 32 cores, so neither kept the latency limits.
+Stored carts would expire before their visits, so the soak makes a new cart for every visit, where the standard traffic does for three in five. `--returning` restores that share. We added it after counting had shown that the first could not meet the target.
+
+| | Every cart new, 10,000/s | `--returning`, 20,000/s |
+| --- | --- | --- |
+| Attempts checked; violations | 28.2 million; 0 | 75.8 million; 0 |
+| Writes of the first 10 s replayed; differences | 112,626; 0 | 470,035; 0 |
+| Disk growth in the second half, in bytes a request (target 9) | **29.3** | 8.6 |
+| The same for tombstones and markers alone, from their counts | **10.3** | 7.6 |
+| Memory growth in the second half | **11%** | **13%** |
+| Views' p99 | 1.9 s | No answer: it was overloaded, and so confirmed a fifth fewer checkouts |
+
+So the target is missed on the first traffic. The second's pass is no better than the fit's noise, since the sum of the disks swings by 200 MiB with compaction. The stock nodes, where nothing expires, gave 4.3 of the 29.3.
+We do not know why memory grew. Each role's nodes averaged under 100 MiB.
+
+Apart from what their last checkpoints had yet to delete, the stores of carts and answers then had only three things. A cart leaves 22.3 bytes on each replica, and an answer and a seal 24.3 each.
+No deduplication record was left. About 30 markers of condemned keys were, probably from leaders that were lost just after telling the replicas.
+
+| Way to make those smaller | Verdict |
+| --- | --- |
+| LZ4 for the store's blocks | Measured on such stores: 19.2 and 20.7 bytes, so about 8.9 a request. Every read of the store would pay for it, and years of data would compress worse. |
+| No sequence number for a tombstone | About 0.6 bytes a request, but a recut finds what has changed by those numbers. |
+| One marker for a seal and its answer | About 1.6, for a second way to find an answer. |
+| Dropping a seal's marker when its key goes | About 2, but a forced recovery could then let a cart be paid for twice. |
+| Many tombstones in one entry | Half, but each new key would read the disk, since no filter would know them. |
+
+None is built. Looking did find that [deletions could wait for ever](bugs/790-expired-data-keeps-its-space.md) to free their space.
+
+## What expiry costs
+`sim-tests/tests/allocations/expiry.rs` counts what lifetimes add to Quillmart on ten nodes. It leaves out HTTP, and the store with its sweeps and compaction.
+
+| Added, in percent | Messages | Bytes sent | Bytes logged | Allocations |
+| --- | --- | --- | --- | --- |
+| Nothing is due | 0.0 | -0.2 | -0.6 | 0.0 |
+| Every key goes, with the standard traffic's 17 requests for each new cart | 5.1 | 6.7 | 7.3 | 5.5 |
+| Every key goes, and every visit makes one | 11.4 | 14.3 | 14.2 | 10.4 |
+
+We also ran the three programs side by side on real processes. All were starved of CPU, so those figures say nothing.
+
 ## What is left
-1. `erase`, and a bound on how long deleted bytes stay in the store's tables and in the log.
-2. The outcomes that are kept for a suspended workflow's folds outlive their ordered value. So do the names in an operator's bars.
-3. A smaller stored answer.
-4. The soak at its full length, the passing rates with and without expiry, and expiry across a move and a restore on real processes.
-5. Tombstones stay for good. Keys with a date of birth could free them.
+1. The passing rates with and without expiry, for which `bench/compare.py` has `--program`; and the soak on a quiet machine with real disks.
+2. The names in an operator's bars outlive their answers, unless their key is [erased](erasure.md).
+3. Tombstones stay for good. Keys with a date of birth could free them.
