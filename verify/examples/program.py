@@ -2,6 +2,7 @@
 
 import time
 from pathlib import Path
+from typing import Any
 
 EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
 
@@ -38,6 +39,9 @@ class Program:
     def releases(self, record):
         """Requests that let those which are waiting go on."""
         return []
+
+    def inspect(self, cluster: Any, record: Any) -> None:
+        """Runs after the rest. What is wrong with the nodes' files joins `cluster.troubles`."""
 
     def last_requests(self, record):
         """Those that show the state at the end."""
