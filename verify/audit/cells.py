@@ -48,6 +48,9 @@ class Cells(Lifetimes):
         def leaders() -> set[str]:
             return {name for shard in c.status()["shards"] for name in shard["leaders"] if name}
 
+        def waited(name: str) -> float:
+            return c.nodes[name].metric("becalm_core_wait_percent ")
+
         starved = set(self.nodes_at(c.nodes[self.rng.choice(sorted(leaders()))].address)) & set(c.of(*ROLES))
         threads, core = [min(threads_of(c.nodes[name])) for name in starved], self.rng.choice(sorted(cores))
         spin = ["taskset", "--cpu-list", str(core), "timeout", "90", "sh", "-c", "while :; do :; done"]
@@ -56,7 +59,7 @@ class Cells(Lifetimes):
             with c.change("a machine starved of CPU", only_a_delay=True):
                 for thread in threads:
                     os.sched_setaffinity(thread, {core})
-            self.soon(lambda: set(self.raised("becalm_cpu_starved", starved)) == starved, "starved replicas say so")
+            self.soon(lambda: min(map(waited, starved)) >= 45, "starved replicas say so")
             self.soon(lambda: (now := leaders()) and not now & starved, "leaders leave a starved machine", 30)
             time.sleep(3)
         finally:
