@@ -33,6 +33,7 @@ const BY_HAND: &[(&str, &[&str])] = &[
     ("node/src/stored/group.rs", &["encode"]),
     ("node/src/stored/operation.rs", &["from"]),
     ("node/src/stored/suspended.rs", &["try_decode", "FoldCounts", "FOLD_BLOCK"]),
+    ("node/src/stored/packed.rs", &["unpack", "take_token", "write_string"]),
     ("node/src/stored/parts.rs", &["MARK", "encode", "range_of", "key_of_part"]),
     ("node/src/facts.rs", &["put_fact"]),
     ("node/src/wire/raft.rs", &["KINDS"]),

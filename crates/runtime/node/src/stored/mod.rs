@@ -6,6 +6,7 @@
 //!
 //! Messages may carry these types, but nothing here may depend on a message, so an edit to `wire` never changes a disk.
 
+mod answer;
 mod checkpoint;
 mod dedup;
 mod expiry;
@@ -17,6 +18,7 @@ pub mod key;
 mod names;
 pub mod op;
 mod operation;
+mod packed;
 pub mod parts;
 mod phase;
 pub mod raft;
@@ -26,11 +28,12 @@ mod replica;
 pub mod suspended;
 mod value;
 
+pub use answer::Answer;
 pub use checkpoint::{DIGEST_PARTS, Entries, Meta, SavedSweep};
 pub use dedup::DedupTable;
 pub use expiry::{GONE, Marker, OrderedValue, Stamp};
 pub use group::{CalendarState, Change, Recoveries, Resident, ResidentHead};
-pub use names::{Answer, Counter, DedupRecord, Findings, Name, Pairing, TakeRecords};
+pub use names::{Counter, DedupRecord, Findings, Name, Pairing, TakeRecords};
 pub use operation::{OperationId, Sender, Senders, Watermark};
 pub use phase::{Phase, SealPayload};
 pub use replica::{ClockReadings, ClockState, Founding, Incarnations, LastSeen, MAX_REPLICAS, PerGroup, Reading};

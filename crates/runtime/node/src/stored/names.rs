@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::OperationId;
 use super::frozen::RequestName;
 use super::journal::SecretDigest;
 use super::key::{Key, Keys, Space, split};
-use super::{OperationId, Stamp};
 use crate::bytes::{decode, decode_all, encode, put};
 use crate::{
-    Bytes, Fence, FencingToken, GroupId, HeldUnits, Increment, Outcome, Partition, Reply, StepId, TableId, TierId,
-    WorkflowNumber,
+    Bytes, FencingToken, GroupId, HeldUnits, Increment, Outcome, Partition, StepId, TableId, TierId, WorkflowNumber,
 };
 
 /// The group's stored keys. Each is in the partition of the program's key that it belongs to. A variant that does not
@@ -102,36 +101,6 @@ pub struct Findings {
     pub keys_in_doubt: Vec<(FencingToken, TableId, Bytes)>,
     /// The groups whose audits for forgotten takes have not ended.
     pub audited: Vec<GroupId>,
-}
-
-/// What is stored under [`Name::Answer`].
-#[derive(Serialize, Deserialize)]
-pub enum Answer {
-    /// The answer, and the fences of the seals that gave up on the way to it.
-    Given(Reply, Vec<Fence>),
-    Suspended(WorkflowNumber),
-    /// The answer was stored with a decision, and its workflow was suspended before it could tell it.
-    Withheld(WorkflowNumber, Reply),
-    /// Like `Given`, for an answer that expires.
-    Stamped(Stamp, Reply, Vec<Fence>),
-}
-
-impl Answer {
-    /// The stamp of an encoded answer that has been given, if it has one. This does not decode its body.
-    pub fn stamp_if_given(encoded: &[u8]) -> Option<Option<Stamp>> {
-        #[derive(Deserialize)]
-        enum Beginning {
-            Given,
-            Suspended,
-            Withheld,
-            Stamped(Stamp),
-        }
-        match postcard::take_from_bytes(encoded).ok()?.0 {
-            Beginning::Given => Some(None),
-            Beginning::Stamped(stamp) => Some(Some(stamp)),
-            Beginning::Suspended | Beginning::Withheld => None,
-        }
-    }
 }
 
 impl Name<'_> {

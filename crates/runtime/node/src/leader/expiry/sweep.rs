@@ -119,6 +119,6 @@ fn restamp(cx: &mut Context, key: Key, value: &[u8], stamp: Stamp) {
     if kind_of(&key) == Some(Name::VALUE) {
         cx.proposer.put_encoded(key, OrderedValue { stamp: Some(stamp), ..OrderedValue::decode(value) }.encode());
     } else if let Answer::Given(reply, fences) | Answer::Stamped(_, reply, fences) = decode(value) {
-        cx.proposer.put(key, &Answer::Stamped(stamp, reply, fences));
+        cx.proposer.put_encoded(key, Answer::encode_given(Some(stamp), &reply, &fences));
     }
 }

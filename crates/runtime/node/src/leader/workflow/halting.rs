@@ -98,7 +98,7 @@ impl Workflow {
         (self.has_forced_intent, self.has_lost_a_hold) = (false, false);
         // An answer may have been stored with a decision that has been withdrawn.
         if let (true, Body::Ending(reply)) = (self.is_answer_stored, &self.body) {
-            self.store_answer(cx, reply.clone());
+            self.store_answer(cx, &reply.clone());
         }
         let mut next = self.body.resume(&self.obligations, None);
         if let Some(Next::Perform(_, Op::Settle { holds })) = &mut next {

@@ -207,7 +207,7 @@ impl Workflow {
             covered("workflow unsuspended");
             shared.suspended.take(cx, self.id, self.obligations.claims(cx.env));
             if let Some(reply) = self.untold_answer() {
-                self.store_answer(cx, reply);
+                self.store_answer(cx, &reply);
             }
         }
     }
