@@ -19,7 +19,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use becalm_node::{Call, CallId, Time};
+use becalm_node::{Call, CallId, NoResponse, Time};
 use mio::{Poll, Token, Waker};
 
 use crate::mailbox::{Mailbox, Report};
@@ -98,7 +98,9 @@ impl Calls {
     /// Ends a call at once, as if it had reached its time limit.
     pub fn abandon(&self, id: CallId) {
         if self.inbox.as_ref().is_some_and(|inbox| inbox.abandon(id)) {
-            self.settings.mailbox.post(Report::Called(id, Err(ABANDONED.into())));
+            self.settings
+                .mailbox
+                .post(Report::Called(id, Err(NoResponse { cause: ABANDONED.into(), is_unsent: true })));
         }
     }
 }
@@ -362,13 +364,13 @@ mod tests {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
         calls.start(1, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap())), &[]).unwrap();
         listener.accept().unwrap().0.read_exact(&mut [0; 4]).unwrap();
-        assert!(matches!(reports.recv(), Ok(Report::Called(1, Err(_)))));
+        assert!(matches!(reports.recv(), Ok(Report::Called(1, Err(NoResponse { is_unsent: false, .. })))));
         // This port is bound, so that nobody else takes it, but nothing listens at it.
         let closed = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
         closed.bind(&std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
         let address = closed.local_addr().unwrap().as_socket().unwrap();
         calls.start(2, "key".into(), call_to(format!("http://{address}/")), &[]).unwrap();
-        assert!(matches!(reports.recv(), Ok(Report::Called(2, Err(_)))));
+        assert!(matches!(reports.recv(), Ok(Report::Called(2, Err(NoResponse { is_unsent: true, .. })))));
     }
 
     #[test]

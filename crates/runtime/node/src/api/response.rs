@@ -15,6 +15,20 @@ pub struct CallResponse {
     pub retry_after: u32,
 }
 
+/// Why an attempt has ended with no response.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct NoResponse {
+    pub cause: String,
+    /// Whether it is certain that no byte of the request left this node.
+    pub is_unsent: bool,
+}
+
+impl From<&str> for NoResponse {
+    fn from(cause: &str) -> NoResponse {
+        NoResponse { cause: cause.into(), is_unsent: false }
+    }
+}
+
 impl CallResponse {
     pub fn without_headers(status: u16, body: impl Into<Vec<u8>>) -> CallResponse {
         CallResponse { status, headers: Vec::new(), body: body.into(), retry_after: 0 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_node::{MILLISECOND, SECOND};
+use becalm_node::{Input, MILLISECOND, NoResponse, SECOND};
 
 use crate::cluster::{Cluster, FLOWS, SETS};
 use crate::edits::run;
@@ -109,4 +109,24 @@ fn a_call_that_has_failed_is_retried_while_first_attempts_keep_the_service_busy(
     }
     let attempts = |key| cluster.calls.iter().filter(|it| *it == key).count();
     assert_eq!(Vec::from_iter(failed.iter().map(attempts)), [2; 4], "{}", cluster.calls.len());
+}
+
+/// Ends the attempts in flight with no response, and counts those that are made in the next second.
+fn attempts_after_failure(cluster: &mut Cluster, is_unsent: bool) -> usize {
+    let before = cluster.calls.len();
+    for (node, id) in std::mem::take(&mut cluster.hanging) {
+        cluster.input(node, Input::Called { id, response: Err(NoResponse { is_unsent, ..NoResponse::default() }) });
+    }
+    cluster.wait(SECOND);
+    cluster.calls.len() - before
+}
+
+#[test]
+fn a_call_that_has_never_been_sent_does_not_queue_as_a_retry_until_it_has_failed_four_times() {
+    for (failures, expected) in [([true; 4], [30, 30, 30, 16]), ([false, true, true, true], [16; 4])] {
+        let mut cluster = with_few_places(30);
+        (0..30).for_each(|n| _ = cluster.send(&format!("buy k{n} 1")));
+        cluster.wait(100 * MILLISECOND);
+        assert_eq!(failures.map(|is_unsent| attempts_after_failure(&mut cluster, is_unsent)), expected);
+    }
 }

@@ -549,7 +549,8 @@ impl Cluster {
                     self.last_call = self.now;
                     let answered = self.stuck.is_none_or(|stuck| !call.body.starts_with(stuck.as_bytes()));
                     if answered || !self.hangs {
-                        let response = answered.then(|| CallResponse::without_headers(200, [])).ok_or(String::new());
+                        let response =
+                            answered.then(|| CallResponse::without_headers(200, [])).ok_or(Default::default());
                         self.input(node, Input::Called { id, response });
                     } else {
                         self.hanging.insert((node, id));

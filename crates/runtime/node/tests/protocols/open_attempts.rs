@@ -76,7 +76,7 @@ fn the_quiet_time_must_pass_however_the_last_attempt_has_ended() {
             leader,
             Input::Called {
                 id,
-                response: status.map(|it| CallResponse::without_headers(it, [])).ok_or_else(String::new),
+                response: status.map(|it| CallResponse::without_headers(it, [])).ok_or_else(Default::default),
             },
         );
         assert_quiet_time_runs(&mut cluster, &call, SECOND);

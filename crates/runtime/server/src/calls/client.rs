@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use becalm_node::{CallId, CallResponse};
+use becalm_node::{CallId, CallResponse, NoResponse};
 use http::Uri;
 use mio::{Events, Poll};
 use rustls::ClientConfig;
@@ -161,7 +161,7 @@ impl Client {
                 assert!(self.attempts.insert(id, attempt).is_none(), "two calls have one id");
                 self.find_connection(id).unwrap_or_else(|failure| self.fail(id, failure));
             }
-            Err(failure) => self.report(id, Err(failure)),
+            Err(failure) => self.report(id, Err(failure), true),
         }
         true
     }
@@ -240,12 +240,13 @@ impl Client {
         if is_long {
             self.inbox.spend(response.as_ref().map_or(received, |it| it.body.len()));
         }
-        self.report(id, response);
+        self.report(id, response, false);
     }
 
     fn fail(&mut self, id: CallId, failure: Failure) {
-        if self.remove(id).is_some() {
-            self.report(id, Err(failure));
+        if let Some(is_unsent) = self.attempts.get(&id).map(|attempt| attempt.unsent.is_some()) {
+            self.remove(id);
+            self.report(id, Err(failure), is_unsent);
         }
     }
 
@@ -279,7 +280,8 @@ impl Client {
     }
 
     /// Operators are shown the failure. None has the URL, which may hold a secret.
-    fn report(&self, id: CallId, response: Result<CallResponse, Failure>) {
-        self.settings.mailbox.post(Report::Called(id, response.map_err(|failure| failure.to_string())));
+    fn report(&self, id: CallId, response: Result<CallResponse, Failure>, is_unsent: bool) {
+        let response = response.map_err(|failure| NoResponse { cause: failure.to_string(), is_unsent });
+        self.settings.mailbox.post(Report::Called(id, response));
     }
 }

@@ -338,7 +338,7 @@ impl World<'_> {
             Local::Disconnected(peer) => self.handle(id, Input::Disconnected { peer }),
             Local::DiskFailed => self.handle(id, Input::DiskFailed),
             Local::Called(call, response) => {
-                self.handle(id, Input::Called { id: call, response: response.ok_or_else(String::new) })
+                self.handle(id, Input::Called { id: call, response: response.ok_or_else(Default::default) })
             }
         }
     }

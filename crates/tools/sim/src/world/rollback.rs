@@ -200,7 +200,7 @@ impl Step {
             Step::DiskFailed => node.handle(now, Input::DiskFailed),
             Step::Found(after_term, is_new) => node.handle(now, Input::Found { after_term, is_new }),
             Step::Called(id, response) => {
-                node.handle(now, Input::Called { id, response: response.ok_or_else(String::new) })
+                node.handle(now, Input::Called { id, response: response.ok_or_else(Default::default) })
             }
             Step::Resolve(workflow, idempotency_key, status, body) => {
                 node.handle_in(now, partition, Input::Resolve { workflow, idempotency_key, status, body })

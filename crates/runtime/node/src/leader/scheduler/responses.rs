@@ -10,7 +10,9 @@ use crate::calls::services::{BYTES_PER_PLACE, Ticket};
 use crate::env::Env;
 use crate::leader::Context;
 use crate::sim_hooks::covered;
-use crate::{CallResponse, Effect, FailedAttempt, Micros, SECOND, StepId, Time, WorkflowId, WorkflowNumber, metered};
+use crate::{
+    CallResponse, Effect, FailedAttempt, Micros, NoResponse, SECOND, StepId, Time, WorkflowId, WorkflowNumber, metered,
+};
 
 /// One is delivered this often in any case, since memory may be full of workflows that cannot be suspended.
 const AT_LEAST_EVERY: Micros = SECOND;
@@ -42,9 +44,9 @@ pub fn is_long(body: &[u8]) -> bool {
 }
 
 /// What is to be kept of the response to an attempt, if that resolves its call. Otherwise notes why it does not.
-pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, String>) -> Option<(u16, Vec<u8>)> {
+pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, NoResponse>) -> Option<(u16, Vec<u8>)> {
     let failure = match response {
-        Err(cause) => FailedAttempt::without_response(&cause),
+        Err(NoResponse { cause, .. }) => FailedAttempt::without_response(&cause),
         Ok(mut response) => {
             let (accepted, work) = metered(|| ticket.accept(&mut response));
             cx.run_queue.charge(cx.env, work);

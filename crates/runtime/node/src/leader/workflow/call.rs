@@ -31,6 +31,8 @@ use crate::{
 const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
 /// After this long, what the clocks said in a ReadIndex round is out of date.
 const ROUND_LIMIT: Micros = SECOND;
+/// A call goes ahead of retries for this many attempts, if none of them is sent. After that its service is taken to be down.
+const MOST_FIRST_ATTEMPTS: u8 = 4;
 const STUCK_AFTER: Micros = 60 * SECOND;
 const MOST_BODY_LISTED: usize = 2000;
 
@@ -55,6 +57,8 @@ pub struct Calling {
     pub attempt: Attempt,
     /// Whether no leader has sent any attempt yet.
     is_unsent: bool,
+    /// How many more times the call may be found to be unsent after all. It is 0 once an attempt has been a retry.
+    first_attempts_left: u8,
     /// Whether an attempt may have been sent, if only in what a forced recovery forgot.
     is_in_doubt: bool,
 }
@@ -125,6 +129,7 @@ impl Workflow {
             is_halted: self.obligations.is_halted,
             attempt,
             is_unsent,
+            first_attempts_left: if is_unsent { MOST_FIRST_ATTEMPTS } else { 0 },
             is_in_doubt: (!is_unsent || may_have_run_before) && !planted(Bug::InheritedCallIsNotInDoubt),
         })
     }
@@ -271,6 +276,16 @@ impl Workflow {
         false
     }
 
+    /// Notes that the attempt which is ending never left this node, as when it got no connection. If it was the first, so is
+    /// the next: as a retry it could keep its holds for long, in the queue of a service that has not heard of it.
+    pub fn note_unsent_attempt(&mut self, step: StepId) {
+        if let State::Calling(at, calling) = &mut self.state
+            && (*at, calling.attempt) == (step, Attempt::Sent)
+        {
+            calling.is_unsent = calling.first_attempts_left > 0;
+        }
+    }
+
     /// Handles the end of an attempt, with its response if that resolves the call.
     pub fn called(
         &mut self,
@@ -337,6 +352,7 @@ impl Calling {
 
     fn send(&mut self, env: &mut Env, id: CallId) {
         let idempotency_key = if planted(Bug::NewKeyOnRetry) { env.random().to_string() } else { self.key.clone() };
+        self.first_attempts_left = if self.is_unsent { self.first_attempts_left - 1 } else { 0 };
         (self.attempt, self.is_unsent) = (Attempt::Sent, false);
         let headers = env.services.mark_sent(env.now, id, std::mem::replace(&mut self.is_in_doubt, true));
         env.counts.calls += 1;
