@@ -1,17 +1,20 @@
 //! What a group has done for other workflows' operation ids, kept until their senders say that they have ended.
 
+mod records;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use records::Records;
+
 use super::{Change, OperationId, Sender, Senders, Watermark};
+use crate::OperationNumber;
 use crate::bytes::put;
-use crate::{Bytes, OperationNumber};
 
 #[derive(Clone, Default)]
 pub struct DedupTable {
     /// Each operation's [`DedupRecord`](super::DedupRecord)s, one after another. No two of them name the same key.
-    /// They are listed by [packed](OperationId::packed) id.
-    records: BTreeMap<u128, Bytes>,
+    records: Records,
     /// Each watermark is that of the senders from its own up to the next. No two neighbours are equal, and a run that no
     /// other follows is ended by one that has passed nothing.
     watermarks: BTreeMap<Sender, Watermark>,
@@ -22,19 +25,18 @@ const NOTHING_PASSED: &Watermark = &Watermark { below: OperationNumber(0), live:
 impl DedupTable {
     /// The operation's encoded records, which are no bytes if it has none.
     pub fn get(&self, operation_id: OperationId) -> &[u8] {
-        self.records.get(&operation_id.packed()).map_or(&[], |records| records)
+        self.records.get(operation_id.packed()).unwrap_or_default()
     }
 
     pub fn set(&mut self, operation_id: OperationId, records: &[u8]) {
-        self.records.insert(operation_id.packed(), records.into());
+        self.records.set(operation_id.packed(), records);
     }
 
     /// Changes each operation's records, and forgets those that are left with none.
     pub fn edit(&mut self, edit: impl Fn(&[u8]) -> Vec<u8>) {
-        self.records.retain(|_, records| {
-            *records = Bytes(edit(records));
-            !records.is_empty()
-        });
+        let before = std::mem::take(&mut self.records);
+        let edited = before.within(0..u128::MAX).map(|(id, records)| (id, edit(records)));
+        edited.filter(|it| !it.1.is_empty()).for_each(|(id, records)| self.records.set(id, &records));
     }
 
     /// The encoded changes that would make this table of an empty one.
@@ -45,8 +47,8 @@ impl DedupTable {
                 put(&mut changes, &Change::Watermark(start..end, watermark.clone()));
             }
         }
-        for (&id, records) in &self.records {
-            put(&mut changes, &Change::Dedup(OperationId::unpacked(id), records));
+        for (id, records) in sorted(self.records.within(0..u128::MAX)) {
+            put(&mut changes, &Change::Dedup(id, records));
         }
         changes
     }
@@ -75,8 +77,7 @@ impl DedupTable {
             if watermark.below >= known.below {
                 let live = watermark.live.iter().copied().filter(|&number| !known.has_passed(number)).collect();
                 *known = Watermark { below: watermark.below, live, keeps_folds: false };
-                let is_passed = |id| known.has_passed(OperationId::unpacked(id).number);
-                self.records.extract_if(ids_of(&run), |&id, _| is_passed(id)).for_each(drop);
+                self.records.remove_within(ids_of(&run), |id| known.has_passed(OperationId::unpacked(id).number));
             }
         }
         for start in starts {
@@ -89,23 +90,31 @@ impl DedupTable {
 
     /// The first sender, from this one on, that has records here.
     pub fn next_sender(&self, sender: Sender) -> Option<Sender> {
-        self.records.range(first_id_of(sender)..).next().map(|(&id, _)| OperationId::unpacked(id).sender)
+        self.records.first_from(first_id_of(sender)).map(|id| OperationId::unpacked(id).sender)
     }
 
-    /// The records that raising the watermark of these senders to this would drop.
+    /// The records that raising the watermark of these senders to this would drop, in no particular order.
     pub fn behind(&self, senders: &Senders, watermark: &Watermark) -> impl Iterator<Item = (OperationId, &[u8])> {
-        self.of(senders)
+        self.records
+            .within(ids_of(senders))
+            .map(|(id, records)| (OperationId::unpacked(id), records))
             .filter(|(id, _)| watermark.has_passed(id.number) && watermark.below >= self.watermark(id.sender).below)
     }
 
     pub fn of(&self, senders: &Senders) -> impl Iterator<Item = (OperationId, &[u8])> {
-        self.records.range(ids_of(senders)).map(|(&id, records)| (OperationId::unpacked(id), &records[..]))
+        sorted(self.records.within(ids_of(senders)))
     }
 
     /// The number of operations that have records.
     pub fn count(&self) -> usize {
         self.records.len()
     }
+}
+
+fn sorted<'a>(records: impl Iterator<Item = (u128, &'a [u8])>) -> impl Iterator<Item = (OperationId, &'a [u8])> {
+    let mut all = Vec::from_iter(records);
+    all.sort_unstable_by_key(|it| it.0);
+    all.into_iter().map(|(id, records)| (OperationId::unpacked(id), records))
 }
 
 fn ids_of(senders: &Senders) -> Range<u128> {

@@ -5,7 +5,7 @@ use crate::bytes::{decode_all, encode};
 use crate::stored::journal::{Admission, JournalEntry};
 use crate::stored::key::Keys;
 use crate::stored::{CalendarState, Resident};
-use crate::{GroupId, Partition, Shard, Term, WorkflowId, WorkflowNumber};
+use crate::{Bytes, GroupId, Partition, Shard, Term, WorkflowId, WorkflowNumber};
 
 const GROUP: GroupId = GroupId { shard: Shard { tier: 1, index: 300 }, index: 2 };
 
@@ -70,13 +70,13 @@ fn runs_of_senders_behave_as_if_each_sender_were_apart() {
             };
             let dropped = Vec::from_iter(records.extract_if(.., |&it, _| is_spent(it)).map(|it| it.0));
             let (senders, watermark) = (Sender::partitions(1, &run), watermark(below, &live));
-            assert_eq!(Vec::from_iter(table.behind(&senders, &watermark).map(|it| it.0)), dropped);
+            assert_eq!(Vec::from_iter(BTreeMap::from_iter(table.behind(&senders, &watermark)).into_keys()), dropped);
             table.raise(&senders, &watermark);
 
             let encoded = Resident { dedup_records: table.clone(), ..Resident::default() }.encode();
             let copy = Resident::decode(Keys::of_one_shard(), &encoded).dedup_records;
             assert!(copy.watermarks == table.watermarks && copy.records == table.records);
-            assert!(table.records.keys().map(|&id| OperationId::unpacked(id)).eq(records.keys().copied()));
+            assert!(sorted(table.records.within(0..u128::MAX)).map(|it| it.0).eq(records.keys().copied()));
             assert!((0..8 * 16).map(|at| id(at / 16, u64::from(at % 16))).all(|it| table.is_spent(it) == is_spent(it)));
         }
     }
