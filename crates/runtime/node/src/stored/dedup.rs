@@ -28,6 +28,10 @@ impl DedupTable {
         self.records.get(operation_id.packed()).unwrap_or_default()
     }
 
+    pub fn prefetch(&self, operation_id: OperationId) {
+        self.records.prefetch(operation_id.packed());
+    }
+
     pub fn set(&mut self, operation_id: OperationId, records: &[u8]) {
         self.records.set(operation_id.packed(), records);
     }

@@ -13,6 +13,7 @@ use super::journals::Journals;
 use super::key::Keys;
 use super::{DedupTable, OperationId, Sender, Senders, Watermark};
 use crate::bytes::{decode_all, encode, put, undecodable};
+use crate::prefetch::GROUP;
 use crate::{Bytes, GroupId, OperationNumber, Partition, Term, WorkflowId, WorkflowNumber};
 
 /// The variants whose names begin with `Old` are those of formats 18 and 19, which named no partition. Logs may still have
@@ -117,7 +118,23 @@ impl CalendarState {
 impl Resident {
     /// Applies a Raft entry. `write` is given the stored keys that it changes, and their values.
     pub fn apply<'a>(&mut self, keys: Keys, mut write: impl FnMut(&'a [u8], &'a [u8]), entry: &'a [u8]) {
-        decode_all(entry).for_each(|change| self.apply_change(keys, &mut write, change));
+        let (mut changes, mut group) = (decode_all(entry), Vec::with_capacity(GROUP));
+        loop {
+            group.extend(changes.by_ref().take(GROUP));
+            if group.is_empty() {
+                return;
+            }
+            group.iter().for_each(|change| self.prefetch_for(change));
+            group.drain(..).for_each(|change| self.apply_change(keys, &mut write, change));
+        }
+    }
+
+    fn prefetch_for(&self, change: &Change) {
+        match change {
+            Change::Journal(workflow, entries) => self.journals.prefetch_end(workflow, entries.len()),
+            Change::Dedup(operation_id, _) => self.dedup_records.prefetch(*operation_id),
+            _ => {}
+        }
     }
 
     fn apply_change<'a>(&mut self, keys: Keys, write: &mut impl FnMut(&'a [u8], &'a [u8]), change: Change<'a>) {

@@ -23,6 +23,11 @@ impl Journals {
         place.or_insert_with(empty).into_mut().1.extend_from_slice(entries);
     }
 
+    /// Fetches into the CPU's cache the memory in which so many more bytes of a journal would go.
+    pub fn prefetch_end(&self, id: &WorkflowId, more: usize) {
+        self.get(id).into_iter().for_each(|journal| crate::prefetch_bytes(journal.as_ptr_range().end, more));
+    }
+
     pub fn remove(&mut self, id: &WorkflowId) {
         if let Ok(found) = self.0.find_entry(hash(id.number), |it| it.0 == *id) {
             found.remove();

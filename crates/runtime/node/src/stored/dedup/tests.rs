@@ -75,7 +75,10 @@ fn runs_of_senders_behave_as_if_each_sender_were_apart() {
 
             let encoded = Resident { dedup_records: table.clone(), ..Resident::default() }.encode();
             let copy = Resident::decode(Keys::of_one_shard(), &encoded).dedup_records;
-            assert!(copy.watermarks == table.watermarks && copy.records == table.records);
+            assert!(
+                copy.watermarks == table.watermarks
+                    && sorted(copy.records.within(0..u128::MAX)).eq(sorted(table.records.within(0..u128::MAX)))
+            );
             assert!(sorted(table.records.within(0..u128::MAX)).map(|it| it.0).eq(records.keys().copied()));
             assert!((0..8 * 16).map(|at| id(at / 16, u64::from(at % 16))).all(|it| table.is_spent(it) == is_spent(it)));
         }
