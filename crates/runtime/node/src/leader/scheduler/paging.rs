@@ -351,6 +351,7 @@ impl Scheduler {
     pub(super) fn page_out(&mut self, cx: &mut Context, id: WorkflowId, journal: Option<&[u8]>) {
         let workflow = self.running.remove(&id).expect("it is in memory");
         self.by_name.remove(&workflow.name);
+        self.timers.remove(&(workflow.wake_at(), id));
         self.looks.forget(id);
         workflow.watched().into_iter().for_each(|read| self.watches.add(cx, &mut self.shared.numbers, id, read));
         self.thaws.awaiting_operator.retain(|it| !matches!(it.1, Owner::Settlement { workflow, .. } if workflow == id));
