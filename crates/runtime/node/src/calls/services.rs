@@ -234,6 +234,10 @@ impl Services {
         if is_in_doubt { place.ticket.provisos.headers } else { &[] }
     }
 
+    pub fn workflow_of(&self, id: CallId) -> Option<WorkflowId> {
+        self.attempts.get(&id).inspect(|place| crate::prefetch(*place)).map(|place| place.ticket.workflow)
+    }
+
     pub fn is_in_flight(&self, id: CallId) -> bool {
         self.attempts.get(&id).is_some_and(|place| place.sent_at.is_some())
     }

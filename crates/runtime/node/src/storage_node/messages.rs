@@ -56,6 +56,12 @@ impl StorageNode {
     pub fn prefetch_for(&self, messages: &[Message]) {
         let mut hashes = crate::prefetch::Group::new();
         for message in messages {
+            if let Message::ToLeader(_, ToLeader { group, request }) = message
+                && let Some(leader) = self.members.get(usize::from(*group)).and_then(|it| it.leader.as_ref())
+                && let Ok(request) = postcard::from_bytes(request)
+            {
+                leader.prefetch_for(&self.disk, &request, &mut hashes);
+            }
             let Message::ToReplica(_, key, request) = message else { continue };
             let hash = self.disk.keys.hash(key.key);
             if !matches!(request, ToReplica::Read | ToReplica::Check { .. }) {
@@ -64,6 +70,10 @@ impl StorageNode {
             hashes.push(hash);
         }
         self.disk.prefetch(&hashes);
+    }
+
+    pub fn prefetch_workflows(&self, ids: impl Iterator<Item = crate::WorkflowId> + Clone) {
+        self.members.iter().flat_map(|it| &it.leader).for_each(|leader| leader.prefetch_workflows(ids.clone()));
     }
 
     /// The keys that this message would have to wait for the disk to read, if any.
