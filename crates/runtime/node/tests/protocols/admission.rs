@@ -130,3 +130,15 @@ fn a_call_that_has_never_been_sent_does_not_queue_as_a_retry_until_it_has_failed
         assert_eq!(failures.map(|is_unsent| attempts_after_failure(&mut cluster, is_unsent)), expected);
     }
 }
+
+#[test]
+fn only_the_first_lost_response_is_followed_by_a_quick_retry() {
+    let mut cluster = with_few_places(1);
+    cluster.send("buy k 1");
+    cluster.wait(100 * MILLISECOND);
+    for attempts in [2, 2] {
+        cluster.time_out_calls();
+        cluster.wait(20 * MILLISECOND);
+        assert_eq!(cluster.calls.len(), attempts);
+    }
+}

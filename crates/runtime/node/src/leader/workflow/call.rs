@@ -25,10 +25,13 @@ use crate::leader::proposer::Then;
 use crate::sim_hooks::{Bug, covered, planted};
 pub use crate::stored::frozen::{hex, idempotency_key};
 use crate::{
-    Call, CallId, Effect, LackedKey, MILLISECOND, Micros, Op, Outcome, SECOND, StepId, StuckCall, Time, WorkflowId,
+    Call, CallId, Effect, LackedKey, MILLISECOND, Micros, Op, Outcome, SECOND, StepId, StuckCall, Time, Unresolved,
+    WorkflowId,
 };
 
 const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
+/// The first pause is cut to this if no response came. One broken connection says nothing of a service's load, and a client waits.
+const BACKOFF_AFTER_ONE_LOSS: Micros = 5 * MILLISECOND;
 /// After this long, what the clocks said in a ReadIndex round is out of date.
 const ROUND_LIMIT: Micros = SECOND;
 /// A call goes ahead of retries for this many attempts, if none of them is sent. After that its service is taken to be down.
@@ -323,7 +326,12 @@ impl Workflow {
         let State::Calling(step, calling) = &mut self.state else { return };
         env.services.give_back(shared.call_id(self.id, *step));
         let longest = (env.clocks.latest(env.now).agreed_age(&calling.since) / 30).clamp(2 * SECOND, 60 * SECOND);
-        calling.attempt = Attempt::BackingOff { until: env.now + self.wait.next_pause(FIRST_BACKOFF, longest) };
+        let was_lost = || env.services.failures.last(calling.id).is_some_and(|it| it.reason == Unresolved::NoResponse);
+        let pause = match self.wait.next_pause(FIRST_BACKOFF, longest) {
+            FIRST_BACKOFF if was_lost() => BACKOFF_AFTER_ONE_LOSS,
+            pause => pause,
+        };
+        calling.attempt = Attempt::BackingOff { until: env.now + pause };
     }
 }
 
