@@ -199,13 +199,22 @@ impl Resident {
             forced_from_old_data_in,
             ..empty
         });
-        self.journals.sorted().into_iter().for_each(|(id, entries)| put(&mut out, &Change::Journal(id, entries)));
+        // A node does nothing else meanwhile, and there may be tens of megabytes.
+        let (journals, dedup_changes) = (self.journals.sorted(), self.dedup_records.as_changes());
+        out.reserve(
+            journals.iter().map(|(_, entries)| entries.len() + size_of::<WorkflowId>()).sum::<usize>()
+                + dedup_changes.len(),
+        );
+        for group in journals.chunks(GROUP) {
+            group.iter().for_each(|(_, entries)| crate::prefetch(&entries[..]));
+            group.iter().for_each(|(id, entries)| put(&mut out, &Change::Journal(*id, entries)));
+        }
         self.forced_journals.iter().for_each(|&workflow| put(&mut out, &Change::ForcedJournal(workflow)));
         self.forced_runs.iter().for_each(|(&first, &run)| put(&mut out, &Change::ForcedRun(first, run)));
         if self.elapsed > 0 {
             put(&mut out, &Change::Elapsed(self.elapsed));
         }
-        out.extend(self.dedup_records.as_changes());
+        out.extend(dedup_changes);
         out
     }
 
