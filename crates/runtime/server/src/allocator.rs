@@ -4,12 +4,15 @@
 //! allocations, which therefore wander over megabytes, and most begin with a cache miss. The block that was freed last
 //! is still in the CPU's cache, so it is the one to use next.
 
+mod heap;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
-use std::ptr::{self, null_mut};
+use std::ptr::null_mut;
 
 use becalm_node::prefetch_bytes;
-use mimalloc::MiMalloc;
+pub use heap::save_memory;
+use heap::{Heap, move_block};
 
 /// Sizes up to [`LARGEST`] are rounded up to a multiple of this, which is also the alignment of their blocks.
 const STEP: usize = 16;
@@ -67,7 +70,7 @@ fn with_stack<T>(block: Layout, act: impl FnOnce(&Stack) -> Option<T>) -> Option
     STACKS.with(|stacks| act(stacks.get(block.size().wrapping_sub(1) / STEP).filter(|_| block.align() == STEP)?))
 }
 
-// SAFETY: every block comes from mimalloc with the layout that `block_for` gives. A stack holds only blocks of its own
+// SAFETY: every block comes from the heap with the layout that `block_for` gives. A stack holds only blocks of its own
 // size that their owners have freed, and it yields each once.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
@@ -79,7 +82,7 @@ unsafe impl GlobalAlloc for Allocator {
             blocks.get(len.wrapping_sub(1)).into_iter().for_each(|next| prefetch_bytes(next.get(), 1));
             blocks.get(len).map(Cell::get)
         });
-        reused.unwrap_or_else(|| unsafe { MiMalloc.alloc(block) })
+        reused.unwrap_or_else(|| unsafe { Heap.alloc(block) })
     }
 
     #[inline]
@@ -92,11 +95,11 @@ unsafe impl GlobalAlloc for Allocator {
             stack.len.set(stack.len.get() + 1);
             Some(())
         });
-        kept.unwrap_or_else(|| unsafe { MiMalloc.dealloc(address, block) })
+        kept.unwrap_or_else(|| unsafe { Heap.dealloc(address, block) })
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { MiMalloc.alloc_zeroed(block_for(layout)) }
+        unsafe { Heap.alloc_zeroed(block_for(layout)) }
     }
 
     unsafe fn realloc(&self, address: *mut u8, layout: Layout, size: usize) -> *mut u8 {
@@ -104,16 +107,9 @@ unsafe impl GlobalAlloc for Allocator {
         if block_for(wanted) == block_for(layout) {
             return address;
         } else if layout.size().min(size) > LARGEST {
-            return unsafe { MiMalloc.realloc(address, layout, size) };
+            return unsafe { Heap.realloc(address, layout, size) };
         }
-        let moved = unsafe { self.alloc(wanted) };
-        if !moved.is_null() {
-            unsafe {
-                ptr::copy_nonoverlapping(address, moved, layout.size().min(size));
-                self.dealloc(address, layout);
-            }
-        }
-        moved
+        unsafe { move_block(self, address, layout, size) }
     }
 }
 
