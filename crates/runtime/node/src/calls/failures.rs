@@ -10,6 +10,8 @@ use crate::{CallId, FailedAttempt, Micros, SECOND, Time, Unresolved};
 const MOST_CALLS: usize = 1 << 14;
 /// The log is told of each service's failures at most this often.
 const TELL_EVERY: Micros = 5 * SECOND;
+/// A call goes ahead of retries for this many attempts, if none of them is sent. After that its service is taken to be down.
+const MOST_FIRST_ATTEMPTS: u8 = 4;
 const LONGEST_CAUSE: usize = 300;
 const LONGEST_PAUSE: Micros = 3600 * SECOND;
 
@@ -36,13 +38,22 @@ impl FailedAttempt {
 
 #[derive(Default)]
 pub struct Failures {
-    last: BTreeMap<CallId, (Time, FailedAttempt)>,
+    /// Each has the number of its call's attempts, if none of them has been sent, and otherwise 0.
+    last: BTreeMap<CallId, (Time, FailedAttempt, u8)>,
     told_at: BTreeMap<(&'static str, bool), Time>,
 }
 
 impl Failures {
     /// Returns a line for the log, if one is due. Attempts with no response cannot crowd out those that had one.
-    pub fn note(&mut self, now: Time, id: CallId, service: &'static str, failure: FailedAttempt) -> Option<String> {
+    /// The call `is_unsent` if neither this attempt nor any earlier one has left a node.
+    pub fn note(
+        &mut self,
+        now: Time,
+        id: CallId,
+        service: &'static str,
+        failure: FailedAttempt,
+        is_unsent: bool,
+    ) -> Option<String> {
         if self.last.len() == MOST_CALLS && !self.last.contains_key(&id) {
             self.last.pop_first();
         }
@@ -51,8 +62,13 @@ impl Failures {
             self.told_at.insert(topic, now);
             format!("has not resolved a call to `{service}`, which got {failure}")
         });
-        self.last.insert(id, (now, failure));
+        let unsent_attempts = if is_unsent { self.last.get(&id).map_or(0, |it| it.2) + 1 } else { 0 };
+        self.last.insert(id, (now, failure, unsent_attempts));
         line
+    }
+
+    pub fn is_unsent(&self, id: CallId) -> bool {
+        self.last.get(&id).is_some_and(|it| (1..MOST_FIRST_ATTEMPTS).contains(&it.2))
     }
 
     pub fn forget(&mut self, id: CallId) {
@@ -60,12 +76,12 @@ impl Failures {
     }
 
     pub fn last(&self, id: CallId) -> Option<FailedAttempt> {
-        self.last.get(&id).map(|(_, failure)| failure.clone())
+        self.last.get(&id).map(|(_, failure, _)| failure.clone())
     }
 
     /// When the pause ends that the service has asked of this call, if it has not yet. `left` is of its time for retries.
     pub fn paused_until(&self, now: Time, id: CallId, left: impl FnOnce() -> Micros) -> Option<Time> {
-        let (at, failure) = self.last.get(&id).filter(|(_, failure)| failure.retry_after > 0)?;
+        let (at, failure, _) = self.last.get(&id).filter(|(_, failure, _)| failure.retry_after > 0)?;
         Some(*at + pause_asked_for(failure.retry_after, left() + now.since(*at))).filter(|&until| until > now)
     }
 }

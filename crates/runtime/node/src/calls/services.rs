@@ -238,6 +238,11 @@ impl Services {
         self.attempts.get(&id).inspect(|place| crate::prefetch(*place)).map(|place| place.ticket.workflow)
     }
 
+    /// Whether a call has had a few attempts, and none has left this node, as when they got no connection.
+    pub fn has_never_sent(&self, id: CallId) -> bool {
+        self.failures.is_unsent(id) && !self.is_in_flight(id)
+    }
+
     pub fn is_in_flight(&self, id: CallId) -> bool {
         self.attempts.get(&id).is_some_and(|place| place.sent_at.is_some())
     }

@@ -45,6 +45,7 @@ pub fn is_long(body: &[u8]) -> bool {
 
 /// What is to be kept of the response to an attempt, if that resolves its call. Otherwise notes why it does not.
 pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, NoResponse>) -> Option<(u16, Vec<u8>)> {
+    let is_unsent = ticket.is_holding_up && response.as_ref().is_err_and(|it| it.is_unsent);
     let failure = match response {
         Err(NoResponse { cause, .. }) => FailedAttempt::without_response(&cause),
         Ok(mut response) => {
@@ -58,7 +59,7 @@ pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, N
             FailedAttempt { reason, detail, retry_after: response.retry_after }
         }
     };
-    let line = cx.env.services.failures.note(cx.env.now, ticket.id, ticket.service, failure);
+    let line = cx.env.services.failures.note(cx.env.now, ticket.id, ticket.service, failure, is_unsent);
     cx.env.effects.extend(line.map(Effect::Notice));
     None
 }

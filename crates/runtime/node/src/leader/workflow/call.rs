@@ -34,8 +34,6 @@ const FIRST_BACKOFF: Micros = 50 * MILLISECOND;
 const BACKOFF_AFTER_ONE_LOSS: Micros = 5 * MILLISECOND;
 /// After this long, what the clocks said in a ReadIndex round is out of date.
 const ROUND_LIMIT: Micros = SECOND;
-/// A call goes ahead of retries for this many attempts, if none of them is sent. After that its service is taken to be down.
-const MOST_FIRST_ATTEMPTS: u8 = 4;
 const STUCK_AFTER: Micros = 60 * SECOND;
 const MOST_BODY_LISTED: usize = 2000;
 
@@ -60,8 +58,6 @@ pub struct Calling {
     pub attempt: Attempt,
     /// Whether no leader has sent any attempt yet.
     is_unsent: bool,
-    /// How many more times the call may be found to be unsent after all. It is 0 once an attempt has been a retry.
-    first_attempts_left: u8,
     /// Whether an attempt may have been sent, if only in what a forced recovery forgot.
     is_in_doubt: bool,
 }
@@ -132,7 +128,6 @@ impl Workflow {
             is_halted: self.obligations.is_halted,
             attempt,
             is_unsent,
-            first_attempts_left: if is_unsent { MOST_FIRST_ATTEMPTS } else { 0 },
             is_in_doubt: (!is_unsent || may_have_run_before) && !planted(Bug::InheritedCallIsNotInDoubt),
         })
     }
@@ -170,6 +165,13 @@ impl Workflow {
 
     /// Begins an attempt at a call that is in the committed journal. An expired or withheld call only backs off.
     pub(super) fn attempt_call(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+        // As a retry it could keep its holds for long, in the queue of a service that has not heard of it.
+        if let State::Calling(_, calling) = &mut self.state
+            && cx.env.services.has_never_sent(calling.id)
+        {
+            covered("unsent attempt made again as the first");
+            calling.is_unsent = true;
+        }
         let must_probe_before_call = self.must_probe_before_call(shared);
         let State::Calling(step, calling) = &mut self.state else { return };
         let (env, id) = (&mut *cx.env, shared.call_id(self.id, *step));
@@ -220,6 +222,10 @@ impl Workflow {
             self.probe_before_call(cx, shared);
         } else if !env.services.request(env.now, ticket) {
             calling.attempt = Attempt::Queued;
+            // A look would end before its turn came.
+            if is_holding_up {
+                self.unsuspend(cx, shared);
+            }
         } else if needs_no_round {
             calling.send(env, id);
         } else {
@@ -277,16 +283,6 @@ impl Workflow {
             calling.send(cx.env, shared.call_id(self.id, *step));
         }
         false
-    }
-
-    /// Notes that the attempt which is ending never left this node, as when it got no connection. If it was the first, so is
-    /// the next: as a retry it could keep its holds for long, in the queue of a service that has not heard of it.
-    pub fn note_unsent_attempt(&mut self, step: StepId) {
-        if let State::Calling(at, calling) = &mut self.state
-            && (*at, calling.attempt) == (step, Attempt::Sent)
-        {
-            calling.is_unsent = calling.first_attempts_left > 0;
-        }
     }
 
     /// Handles the end of an attempt, with its response if that resolves the call.
@@ -360,7 +356,6 @@ impl Calling {
 
     fn send(&mut self, env: &mut Env, id: CallId) {
         let idempotency_key = if planted(Bug::NewKeyOnRetry) { env.random().to_string() } else { self.key.clone() };
-        self.first_attempts_left = if self.is_unsent { self.first_attempts_left - 1 } else { 0 };
         (self.attempt, self.is_unsent) = (Attempt::Sent, false);
         let headers = env.services.mark_sent(env.now, id, std::mem::replace(&mut self.is_in_doubt, true));
         env.counts.calls += 1;
