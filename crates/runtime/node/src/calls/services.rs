@@ -44,7 +44,8 @@ pub enum Urgency {
     First,
     /// A retry that a client waits for. All retries together may have half of a window.
     Awaited,
-    /// Any other retry. These may have an eighth of a window, so a service that is down is not flooded.
+    /// Any other retry. These may have an eighth of a window, so a service that is down is not flooded. While retries
+    /// resolve their calls they may have three eighths, since each may be keeping holds.
     Background,
 }
 
@@ -116,6 +117,8 @@ struct Window {
     abandoned: usize,
     /// A moving average of the time that the service takes to answer.
     usual: Micros,
+    /// Whether the last retry to end has resolved its call.
+    resolves_retries: bool,
     queue: Queue<Ticket>,
     congestion: Congestion,
 }
@@ -287,6 +290,12 @@ impl Services {
         Some(ticket)
     }
 
+    pub fn note_outcome(&mut self, ticket: Ticket, is_resolved: bool) {
+        if ticket.urgency != Urgency::First {
+            self.windows.entry(ticket.service).or_default().resolves_retries = is_resolved;
+        }
+    }
+
     pub fn in_flight(&self) -> usize {
         self.attempts.len()
     }
@@ -297,7 +306,7 @@ impl Services {
 }
 
 impl Window {
-    /// Takes the next queued attempt, if there is a place for it. Retries go first while they have under an eighth of the
+    /// Takes the next queued attempt, if there is a place for it. Retries go first while they have under their share of the
     /// window, or a steady flow of first attempts would keep them, and their holds, waiting for as long as it lasted.
     fn pop(&mut self, now: Time, free: usize) -> Option<Ticket> {
         if self.owes_retries(free)
@@ -314,7 +323,12 @@ impl Window {
 
     fn owes_retries(&self, free: usize) -> bool {
         let [_, awaited, background] = self.taken;
-        8 * (awaited + background) < self.size(free) && self.admits(Urgency::Background as usize, free)
+        8 * (awaited + background) < self.eighths_for_retries() * self.size(free)
+            && self.admits(Urgency::Background as usize, free)
+    }
+
+    fn eighths_for_retries(&self) -> usize {
+        if self.resolves_retries { 3 } else { 1 }
     }
 
     /// The size that the window would have if it were full.
@@ -340,7 +354,7 @@ impl Window {
         let [first, awaited, background] = self.taken;
         let all = first + awaited + background;
         let size = self.size(free);
-        let fits = [true, 2 * (awaited + background) < size, 8 * background < size];
+        let fits = [true, 2 * (awaited + background) < size, 8 * background < self.eighths_for_retries() * size];
         all < 4 * free && fits[..=class].iter().all(|&fits| fits)
     }
 }

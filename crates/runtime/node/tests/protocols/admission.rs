@@ -142,3 +142,22 @@ fn only_the_first_lost_response_is_followed_by_a_quick_retry() {
         assert_eq!(cluster.calls.len(), attempts);
     }
 }
+
+#[test]
+fn retries_have_more_of_a_busy_window_while_they_resolve_their_calls() {
+    let mut cluster = with_few_places(400);
+    (0..30).for_each(|n| _ = cluster.send(&format!("buy ka{n} 1")));
+    cluster.wait(100 * MILLISECOND);
+    let failed = cluster.calls.clone();
+    (0..200).for_each(|n| _ = cluster.send(&format!("buy kb{n} 1")));
+    cluster.wait(100 * MILLISECOND);
+    cluster.time_out_calls();
+    cluster.wait(100 * MILLISECOND);
+    let retries = [(); 2].map(|()| {
+        let before = cluster.calls.len();
+        cluster.answer_calls();
+        cluster.wait(100 * MILLISECOND);
+        cluster.calls[before..].iter().filter(|key| failed.contains(key)).count()
+    });
+    assert_eq!(retries, [4, 12]);
+}

@@ -53,12 +53,14 @@ pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, N
             cx.run_queue.charge(cx.env, work);
             let Err(reason) = accepted else {
                 cx.env.services.failures.forget(ticket.id);
+                cx.env.services.note_outcome(ticket, true);
                 return accepted.ok();
             };
             let detail = (ticket.provisos.gist)(&response.body, &cx.env.credentials.keys_of(ticket.service));
             FailedAttempt { reason, detail, retry_after: response.retry_after }
         }
     };
+    cx.env.services.note_outcome(ticket, false);
     let line = cx.env.services.failures.note(cx.env.now, ticket.id, ticket.service, failure, is_unsent);
     cx.env.effects.extend(line.map(Effect::Notice));
     None
