@@ -1,4 +1,4 @@
-//! The global allocator: mimalloc, behind a small stack of freed blocks for each size and thread.
+//! The global allocator: the [heap], behind a small stack of freed blocks for each size and thread.
 //!
 //! mimalloc hands out all of a page's free blocks before any that was freed meanwhile. A node makes many short-lived
 //! allocations, which therefore wander over megabytes, and most begin with a cache miss. The block that was freed last

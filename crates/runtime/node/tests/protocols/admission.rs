@@ -148,9 +148,9 @@ fn retries_have_more_of_a_busy_window_while_they_resolve_their_calls() {
     let mut cluster = with_few_places(400);
     (0..30).for_each(|n| _ = cluster.send(&format!("buy ka{n} 1")));
     cluster.wait(100 * MILLISECOND);
-    let failed = cluster.calls.clone();
     (0..200).for_each(|n| _ = cluster.send(&format!("buy kb{n} 1")));
     cluster.wait(100 * MILLISECOND);
+    let failed = cluster.calls.clone();
     cluster.time_out_calls();
     cluster.wait(100 * MILLISECOND);
     let retries = [(); 2].map(|()| {

@@ -1,3 +1,5 @@
+//! Whatever is packed comes back byte for byte.
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 
