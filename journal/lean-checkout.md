@@ -2,7 +2,7 @@
 
 ## The problem
 A checkout costs 300 to 430 µs of CPU, where a prototype needs 60. The aim was four times the checkouts a second.
-**These changes take 8% of its instructions away, which is far short of that.** No rate was measured.
+**These changes take 8% of its instructions away, which is far short of that.** [A second round](#the-second-round) measured rates, and went on.
 
 ## The method
 The cluster of `sim-tests/tests/allocations` was built for release with mimalloc, and run under `valgrind --tool=callgrind`. It has ten nodes in one thread,
@@ -32,6 +32,7 @@ It could not simply answer with its phase. That means that it lacks the fence, a
 
 The digest is the 128 bits, under the layout's secret seed, that expiry uses. It saves 6 to 11% of the bytes sent, and no instructions, since hashing costs what copying did.
 A replica that differs takes a round trip more. If a majority has answered by then, anti-entropy seals it.
+A review found that every key which expired took that round trip, since its seal has no facts. Such a seal is sent by value.
 
 ## Where the rest goes
 These are thousands of instructions, with what each calls.
@@ -57,3 +58,49 @@ A factor of four needs fewer steps to be replicated. A checkout still has ten en
   The rest needs one exchange for all the keys, which must split again for a key that is frozen, cold, large or in need of repair, and at a recut. For large carts it is the best next step.
 - **Takes and settlements in batches.** Each is one message for a group already, and those of a turn share a packet and an entry.
 - **Not checking entries at followers.** A malformed entry would then stop a node at every start.
+
+## The second round
+### What sets the rate
+These are single runs of 6 or 7 s on 8 cores of an AMD EPYC, with 20,000 items, `--traffic checkouts`, and a provider that takes 50 ms. No history broke a promise.
+
+| | Rate | Median, p99, ms | CPU µs | Storage threads | Logs | Calls | Checkpoints | Gateways |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `6791b508` | 8,000 | 29, 39 | 458 | 237 | 85 | 50 | 0 | 78 |
+| | 12,000 | 52, 116 | 332 | 171 | 45 | 48 | 0 | 66 |
+| `9ce1afad`, with the changes above and a provider of 500 ms | 12,000 | 49, 79 | 388 | 211 | 38 | 34 | 15 | 89 |
+| `9ce1afad` | 16,000 | 121, 1,036 | 310 | 171 | 23 | 27 | 13 | 75 |
+| The same on six storage nodes and two gateways | 32,000 | 244, 3,146 | 237 | 152 | 15 | 26 | 12 | 31 |
+| With the changes below | 18,000 | 68, 109 | 272 | 147 | 25 | 25 | 9 | 65 |
+
+**The three storage threads are the limit.** At 16,000/s they were 91% busy while three cores were idle. A checkout is 24 hops and syncs in sequence, each of which waits for an iteration,
+so its p99 passes 100 ms as those threads pass about 88%. No window, credit or limit on calls bound first, and reads of the store hardly showed.
+
+The same cluster in one thread, with three groups, 20,000 items, 60,000 checkouts and a provider of 200 ms, takes 100 µs for 400,000 instructions. So most of the gap between
+instructions and real processes needs no process: it is waiting for memory. A workflow, its journal and its records have left the CPU's cache between any two steps.
+Even a write that misses is waited for, when a value is next moved by loads that are wider than its stores.
+
+### What each change gained
+This is CPU µs for a checkout in that cluster of one thread, in three runs, on a quiet machine. Each row has those above it too.
+
+| | Runs | Median |
+| --- | --- | --- |
+| With [prefetching](cache-misses.md) for lattices and RPCs | 95, 101, 110 | 101 |
+| [Packed answers](packed-answers.md) | 92, 101, 101 | 101 |
+| Deduplication records inline in hash tables | 88, 95, 102 | 95 |
+| An entry's journals and records are prefetched | 86, 91, 100 | 91 |
+| A step's timer is removed when it ends | 93, 94, 95 | 94 |
+| Workflows and counters are prefetched | 77, 87, 91 | 87 |
+| Entries and counters are encoded with no allocation | 85, 86, 90 | 86 |
+
+Together they gain 14%. No single step is larger than the noise. In `perf`, the tree of records had 9% of the samples and the tables 6%, and the heap of stale timers had 1%.
+
+### A slow provider
+`slow-provider` loses 5% of replies, and the first retry waited 50 ms. So checkouts' p99 was 94 ms when their median was 32, and that pause set the passing rate. It is now 5 ms.
+
+### Memory
+With a budget of 64 MiB, in an overload of checkouts, a replica had 64 to 77 MiB allocated and up to 135 MiB resident. 15 MiB of that is there at the start, mostly the program itself. The rest was mimalloc's.
+A node with less than 512 MiB now takes blocks of over 4 KiB from the system's allocator. Three replicas then peaked at 286 MiB together, where they had at 348, in one run each. **That is still 1.5 times the budget.**
+
+### What did not help
+- **Six entries in flight, and not two.** At 18,000/s the median was 77 ms, against 68.
+- **Sending what a sync releases before reading any packet.** The host disturbed both runs, so nothing was learnt. It was not kept.
