@@ -84,7 +84,7 @@ This is CPU µs for a checkout in that cluster of one thread, in three runs, on 
 
 | | Runs | Median |
 | --- | --- | --- |
-| With [prefetching](cache-misses.md) for lattices and RPCs | 95, 101, 110 | 101 |
+| With prefetching for lattices and RPCs | 95, 101, 110 | 101 |
 | [Packed answers](packed-answers.md) | 92, 101, 101 | 101 |
 | Deduplication records inline in hash tables | 88, 95, 102 | 95 |
 | An entry's journals and records are prefetched | 86, 91, 100 | 91 |

@@ -139,7 +139,7 @@ pub fn unpack(mut packed: &[u8]) -> Option<Vec<u8>> {
         let start = text.len();
         match token {
             Token::Fixed(token) => text.extend_from_slice(token),
-            Token::Number(sign, number) => text.extend(sign.bytes().chain(number.to_string().bytes())),
+            Token::Integer(sign, number) => text.extend(sign.bytes().chain(number.to_string().bytes())),
             Token::Name(at) => text.extend_from_within(std::ops::Range::clone(names.get(at)?)),
             Token::String(tag, bytes) => write_string(&mut text, tag, bytes),
         }
@@ -166,7 +166,7 @@ pub fn is_packed(mut packed: &[u8]) -> bool {
 
 enum Token<'a> {
     Fixed(&'a [u8]),
-    Number(&'a str, u64),
+    Integer(&'a str, u64),
     Name(usize),
     /// The tag, and the bytes that spell the string.
     String(u8, &'a [u8]),
@@ -178,12 +178,12 @@ fn take_token<'a>(packed: &mut &'a [u8]) -> Option<(Token<'a>, bool)> {
     let is_new_name = packed.first() == Some(&NEW_NAME);
     let tag = *packed.split_off(..=usize::from(is_new_name))?.last()?;
     let token = match tag {
-        SMALL.. => Token::Number("", (tag - SMALL).into()),
+        SMALL.. => Token::Integer("", (tag - SMALL).into()),
         NAME.. => Token::Name((tag - NAME).into()),
         WORD.. => Token::String(tag, packed.split_off(..(6 * usize::from(tag - WORD)).div_ceil(8))?),
         UUID => Token::String(tag, packed.split_off(..UUID_PAIRS.len())?),
-        NATURAL => Token::Number("", take_varint(packed)?),
-        NEGATIVE => Token::Number("-", take_varint(packed)?),
+        NATURAL => Token::Integer("", take_varint(packed)?),
+        NEGATIVE => Token::Integer("-", take_varint(packed)?),
         STRING => {
             let length = usize::try_from(take_varint(packed)?).ok()?;
             Token::String(tag, packed.split_off(..length)?)
