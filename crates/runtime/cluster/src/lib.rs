@@ -95,10 +95,11 @@ pub use folder::own_folder;
 pub use https::Https;
 pub use hubs::suggested_hubs;
 pub use map::{
-    Duty, Generation, Goal, MAP_FILE, Map, Member, Move, OpenRecut, Target, Verdict, name_restore, replace_durably,
+    Duty, Generation, Goal, MAP_FILE, Map, MapStage, Member, Move, OpenRecut, Target, Verdict, name_restore,
+    replace_durably,
 };
 pub use metrics::metric_help;
-pub use orders::{Handover, MapPiece, Order, Standing};
+pub use orders::{Handover, Order, Standing};
 pub use secrets::{AdminAnswer, AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
 pub use setting::SettingValue;
 pub use shape::{DEFAULT_FRONTS, Fronts, Placement, default_groups};

@@ -54,6 +54,9 @@ pub struct Map {
     pub goal: Option<Goal>,
     /// For how many seconds a machine must be dead before a spare takes its place.
     pub replace_after: u64,
+    /// The bytes a second to which each machine holds its copying.
+    #[serde(default = "usual_copy_rate")]
+    pub copy_rate: u64,
     /// Whether all of the machines are one computer with one agent, as under `becalm up`.
     pub is_on_one_host: bool,
 }
@@ -114,17 +117,31 @@ pub struct Goal {
     /// The shards of each tier, in the order of their partitions.
     pub tiers: Vec<Vec<Target>>,
     pub gateways: usize,
+    /// `None` keeps their number.
+    #[serde(default)]
+    pub hubs: Option<usize>,
 }
 
 /// A shard of a [`Goal`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Target {
     pub first: Partition,
-    /// The machine of each replica.
+    /// The machines of its replicas, in any order.
     pub machines: Vec<String>,
 }
 
+/// How far a copy of the map has got: its version, and how many of its moves have a verdict.
+pub type MapStage = (u64, usize);
+
+/// This is half of what a cloud's least volume writes.
+fn usual_copy_rate() -> u64 {
+    64 << 20
+}
+
 impl Map {
+    /// The file, in a replica's data folder, with the last map that it took from a peer.
+    pub const REPLICAS_COPY: &str = "map";
+
     /// The map that says what the cluster file does. Its first change founds it.
     pub fn of_the_file(cluster: &Cluster, layout: Layout) -> Map {
         let member = |machine: &Machine| Member { machine: machine.clone(), duty: Duty::Serving, ledger: None };
@@ -141,6 +158,7 @@ impl Map {
             recut: None,
             goal: None,
             replace_after: 300,
+            copy_rate: usual_copy_rate(),
             is_on_one_host: false,
         }
     }
@@ -184,6 +202,10 @@ impl Map {
         self.moves.iter().find(|it| it.to.generation == generation)
     }
 
+    pub fn stage(&self) -> MapStage {
+        (self.version, self.moves.iter().filter(|it| it.verdict.is_some()).count())
+    }
+
     pub fn is_changing(&self) -> bool {
         self.goal.is_some() || self.recut.is_some() || !self.moves.is_empty()
     }
@@ -211,6 +233,20 @@ impl Cluster {
         let machines = map.members.iter().map(|member| member.machine.clone()).collect();
         let cluster = Cluster { machines, nodes: map.placed(), map: Some(map), ..self.clone() };
         cluster.validate().map(|()| cluster)
+    }
+
+    /// The cluster as a replica must start with it, whose `data` folder may have a later map than its machine has.
+    pub fn with_copy_in(self, data: Option<&Path>) -> Result<Cluster, Error> {
+        // Whoever opens the folder reports that it is damaged, or another cluster's.
+        let copy = data.and_then(|data| Map::load(&data.join(Map::REPLICAS_COPY)).ok()?);
+        let Some(copy) = copy.filter(|copy| copy.cluster == self.name) else { return Ok(self) };
+        self.following(self.map.as_ref().map_or_else(|| copy.clone(), |own| own.joined(&copy)).into())
+    }
+
+    /// The nodes that no replica asks what they remember of it.
+    pub fn non_witnesses(&self) -> Vec<NodeId> {
+        let is_excused = |node: &Node| node.is_hub() || node.is_retired && node.is_gateway();
+        self.nodes.iter().zip(0..).filter(|(node, _)| is_excused(node)).map(|(_, id)| id).collect()
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::sim_hooks::{Bug, planted};
-use crate::stored::Incarnations;
+use crate::stored::{ClockReadings, Incarnations, Reading};
 use crate::{Incarnation, Layout, NodeId, Partition, Recut, Shard, TERM_SHIFT, Term, Vote, WorkflowId};
 
 pub fn overlap(first: &Range<Partition>, second: &Range<Partition>) -> bool {
@@ -30,7 +30,30 @@ pub fn first_term(recut: &Recut) -> Term {
 /// Each replica of an heir begins in the latest of its sources' incarnations. So a clock's reading from before a split is
 /// still that clock's. One from another source of a merge is compared by what the host said, as after a lost disk.
 pub fn first_incarnations(layout: &Layout, heir: Shard) -> Incarnations {
-    std::array::from_fn(|index| votes_for(layout, heir).map(|vote| vote.incarnations[index]).max().unwrap_or_default())
+    std::array::from_fn(|index| {
+        let of_sources = votes_for(layout, heir).map(|vote| vote.incarnations[index_at(layout, heir, vote, index)]);
+        of_sources.map(|incarnation| with_index(incarnation, index)).max().unwrap_or_default()
+    })
+}
+
+/// The index of the replica that cast this vote beside the heir's replica with this `index`.
+fn index_at(layout: &Layout, heir: Shard, vote: &Vote, index: usize) -> usize {
+    layout.recut_that_made(heir).map_or(index, |recut| recut.index_in(vote.shard, index))
+}
+
+fn with_index(incarnation: Incarnation, index: usize) -> Incarnation {
+    match incarnation {
+        Incarnation::NONE => incarnation,
+        _ => Incarnation(incarnation.0 - incarnation.replica_index() as u64 + index as u64),
+    }
+}
+
+/// A source's readings, each at the index that its clock's machine has in the heirs. A clock is compared only with itself.
+pub fn readings_for_heirs(recut: &Recut, source: Shard, readings: ClockReadings) -> ClockReadings {
+    ClockReadings(std::array::from_fn(|index| {
+        let reading = readings.0[recut.index_in(source, index)]?;
+        Some(Reading { incarnation: with_index(reading.incarnation, index), ..reading })
+    }))
 }
 
 /// The nonces under which an heir's keys have their reservations, each after the partition from which it holds.
@@ -63,8 +86,10 @@ pub fn first_founding(layout: &Layout, heir: Shard) -> Option<u64> {
 pub fn extend_baseline(layout: &Layout, baseline: &mut BTreeMap<NodeId, Incarnation>) {
     for heir in layout.all_shards().filter(|&shard| layout.recut_that_made(shard).is_some()) {
         for (index, &node) in layout.replicas(heir).iter().enumerate() {
-            let is_known =
-                |vote: &Vote| baseline.get(&layout.replicas(vote.shard)[index]) == Some(&vote.incarnations[index]);
+            let is_known = |vote: &Vote| {
+                let index = index_at(layout, heir, vote, index);
+                baseline.get(&layout.replicas(vote.shard)[index]) == Some(&vote.incarnations[index])
+            };
             if !baseline.contains_key(&node) && votes_for(layout, heir).all(is_known) {
                 baseline.insert(node, first_incarnations(layout, heir)[index]);
             }

@@ -36,10 +36,10 @@ pub fn run(setup: &NodeSetup) -> Result<Infallible> {
         peers.receive(began, poll.registry(), &mut |_, _| {});
         peers.flush(began, poll.registry());
         admin.serve(began, poll.registry(), None, &peers, 0, None);
+        admin.orders.follow_peers(&mut peers, None);
         for order in std::mem::take(&mut admin.orders.queue) {
             match order {
                 Order::Follow(path) => _ = admin.orders.follow(&path, &mut peers),
-                Order::Take(piece) => _ = admin.orders.take(piece, &mut peers),
                 Order::Stop => os::exit(),
                 _ => {}
             }

@@ -69,7 +69,7 @@ impl NodeSetup {
     pub fn find(program: &'static Program, args: &Args) -> Result<NodeSetup> {
         let schema = program.schema;
         let map = args.map.clone().unwrap_or(Cluster::map_beside(&args.cluster));
-        let cluster = Cluster::load_with_map(&args.cluster, &map)?;
+        let cluster = Cluster::load_with_map(&args.cluster, &map)?.with_copy_in(args.data.as_deref())?;
         let id = cluster.node_id(&args.name)?;
         let node = &cluster.nodes[id as usize];
         let role = match program.part {
@@ -168,14 +168,7 @@ impl NodeSetup {
             node: self.id,
             layout: self.layout.clone(),
             near: self.cluster.near(self.id),
-            non_witnesses: self
-                .cluster
-                .nodes
-                .iter()
-                .zip(0..)
-                .filter(|(node, _)| node.is_hub() || node.is_retired && node.is_gateway())
-                .map(|(_, id)| id)
-                .collect(),
+            non_witnesses: self.cluster.non_witnesses(),
             cluster: self.cluster.name.clone(),
             settings: self.settings.clone(),
             bare_addresses: data.map(|data| self.bare_addresses(data)).unwrap_or_default(),

@@ -28,11 +28,17 @@ const MOST_AT_ONCE: usize = 256;
 pub struct Agents {
     dialer: Dialer,
     pub(crate) port: u16,
+    timeout: Duration,
 }
 
 impl Agents {
     pub fn new(cluster: &Cluster) -> Result<Agents> {
-        Ok(Agents { dialer: Dialer::new(cluster)?, port: cluster.agent_port.unwrap_or(DEFAULT_PORT) })
+        Ok(Agents { dialer: Dialer::new(cluster)?, port: cluster.agent_port.unwrap_or(DEFAULT_PORT), timeout: TIMEOUT })
+    }
+
+    /// The same, but giving up sooner on an agent that is silent.
+    pub(crate) fn within(&self, timeout: Duration) -> Agents {
+        Agents { timeout, ..self.clone() }
     }
 
     /// The latest map that `cluster` or any agent which it leads to has, if there is one.
@@ -116,7 +122,8 @@ impl Agents {
     fn exchange<T: DeserializeOwned>(&self, machine: &Machine, request: &Request) -> Result<(T, Channel)> {
         let is_slow = matches!(request, Request::Image { .. } | Request::LastImage { .. } | Request::File { .. });
         let exchange = || {
-            let mut channel = self.dialer.dial(machine, self.port, if is_slow { SOURCE_TIMEOUT } else { TIMEOUT })?;
+            let mut channel =
+                self.dialer.dial(machine, self.port, if is_slow { SOURCE_TIMEOUT } else { self.timeout })?;
             channel.send(&serde_json::to_vec(request)?)?;
             let answer: Result<T, String> = serde_json::from_slice(&channel.receive()?)?;
             anyhow::Ok((answer.map_err(|refusal| anyhow!(refusal))?, channel))

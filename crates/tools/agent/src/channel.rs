@@ -67,7 +67,7 @@ impl Dialer {
 
     pub fn dial(&self, machine: &Machine, port: u16, timeout: Duration) -> Result<Channel> {
         let address = machine.endpoint(port).to_socket_addrs()?.next().context("its name has no address")?;
-        let socket = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)?;
+        let socket = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT.min(timeout))?;
         limit(&socket, timeout)?;
         let mut stream: Box<dyn Stream> = match &self.tls {
             Some(tls) => {

@@ -4,9 +4,16 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use becalm_cluster::{Generation, LOCK_FILE, Node, Storage};
+use becalm_cluster::{Generation, LOCK_FILE, Node, Storage, nonce};
+
+/// No node's name has a dot.
+const CONDEMNED: &str = "deleted.";
+const FREED_AT_ONCE: u64 = 8 << 20;
+const BETWEEN_FREEINGS: Duration = Duration::from_millis(20);
 
 pub fn staged(dir: &Path, node: &Node) -> Storage {
     Storage::under(dir, &format!("{}.staged-{}", node.name, node.generation.0))
@@ -23,16 +30,21 @@ pub fn all_staged(dir: &Path) -> Vec<(String, Generation)> {
     entries.filter_map(parse).collect()
 }
 
-/// Gives staged data its node's own name. The anchor goes last, and after a crash this may be done again.
-pub fn promote(dir: &Path, node: &Node) -> io::Result<()> {
-    let (from, to) = (staged(dir, node), Storage::under(dir, &node.name));
-    if from.data.try_exists()? {
-        delete(&to)?;
-        fs::rename(&from.data, &to.data)?;
+/// Gives staged data its nodes' own names. The anchors go last, and after a crash this may be done again.
+pub fn promote(dir: &Path, nodes: &[&Node]) -> io::Result<()> {
+    let all = Vec::from_iter(nodes.iter().map(|node| (staged(dir, node), Storage::under(dir, &node.name))));
+    let Some((_, any)) = all.first() else { return Ok(()) };
+    for (from, to) in &all {
+        if from.data.try_exists()? {
+            if to.data.try_exists()? || to.anchor.try_exists()? {
+                delete(to)?;
+            }
+            fs::rename(&from.data, &to.data)?;
+        }
     }
-    sync_parent(&to.data)?;
-    fs::rename(&from.anchor, &to.anchor)?;
-    sync_parent(&to.anchor)
+    sync_parent(&any.data)?;
+    all.iter().try_for_each(|(from, to)| fs::rename(&from.anchor, &to.anchor))?;
+    sync_parent(&any.anchor)
 }
 
 /// Makes whichever of the data folder and the anchor is missing, blank and durably.
@@ -51,6 +63,40 @@ pub fn remove_anchor(storage: &Storage) -> io::Result<()> {
 pub fn delete(storage: &Storage) -> io::Result<()> {
     remove_anchor(storage)?;
     unless_missing(fs::remove_dir_all(&storage.data))
+}
+
+/// Renames a data folder for [`delete_gently`], so that it is not in the way if its replica comes back meanwhile.
+pub fn condemn(storage: &Storage) -> io::Result<()> {
+    fs::rename(&storage.data, storage.data.with_file_name(format!("{CONDEMNED}{}", nonce())))
+}
+
+pub fn condemned(dir: &Path) -> Option<PathBuf> {
+    let mut entries = dir.join("data").read_dir().ok()?.flatten();
+    entries.find(|entry| entry.file_name().to_string_lossy().starts_with(CONDEMNED)).map(|entry| entry.path())
+}
+
+/// Frees a folder's space a little at a time. A file system that tells its device about many freed blocks at once makes
+/// the logs' syncs wait.
+pub fn delete_gently(folder: &Path) -> io::Result<()> {
+    unless_missing(shorten_all(folder).and_then(|()| fs::remove_dir_all(folder)))
+}
+
+fn shorten_all(folder: &Path) -> io::Result<()> {
+    for entry in folder.read_dir()? {
+        let (path, metadata) = entry.and_then(|entry| Ok((entry.path(), entry.metadata()?)))?;
+        if metadata.is_dir() {
+            shorten_all(&path)?;
+        } else if metadata.is_file() && metadata.len() > FREED_AT_ONCE {
+            let file = File::options().write(true).open(&path)?;
+            fs::remove_file(&path)?;
+            // A file that has another name is still somebody's.
+            for steps in (0..metadata.len() / FREED_AT_ONCE).rev().filter(|_| metadata.nlink() == 1) {
+                file.set_len(steps * FREED_AT_ONCE)?;
+                std::thread::sleep(BETWEEN_FREEINGS);
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Takes the lock that a node holds while it runs, if none does.

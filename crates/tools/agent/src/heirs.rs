@@ -9,17 +9,15 @@ use anyhow::{Context, Result, anyhow, ensure};
 use becalm_cluster::{Cluster, Generation, Map, Node, Order, Standing, nonce};
 use becalm_node::{Layout, NodeId, Position, Recut, RecutState, Shard};
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_server::image::{HeirFolder, Heirs, Image};
+use becalm_server::image::{HeirFolder, Heirs, Image, Pace};
 
 use crate::messages::Job;
 use crate::{Agent, folders, with_each};
 
-/// What the sources have checkpointed since the last round began is copied while requests wait. This long is short enough.
-const FRESH_FOR: Duration = Duration::from_secs(1);
 /// How long a node may take over a checkpoint or an image.
 const NODE_PATIENCE: Duration = Duration::from_secs(50);
 
-/// The nodes of a recut that have one replica index, and so one machine.
+/// The nodes of a recut that are on one machine.
 #[derive(Clone, PartialEq)]
 pub struct Estate {
     pub sources: Vec<NodeId>,
@@ -34,7 +32,7 @@ impl Estate {
             map.first.tiers[usize::from(tier)].iter().chain(heirs).nth(index.into()).expect("the map has the source")
         };
         let estate = |index: usize| Estate {
-            sources: recut.sources.iter().map(|shard| replicas(shard)[index]).collect(),
+            sources: recut.sources.iter().map(|shard| replicas(shard)[recut.index_in(*shard, index)]).collect(),
             heirs: recut.heirs.iter().map(|heir| heir.replicas[index]).collect(),
         };
         (0..recut.heirs[0].replicas.len()).map(estate).collect()
@@ -121,6 +119,8 @@ impl<'a> Writer<'a> {
             return Ok(());
         }
         let (mut draft, mut seen, mut copied_at, mut began) = (None, 0, 0, Instant::now());
+        // How many milliseconds each round has taken.
+        let mut rounds = Vec::new();
         loop {
             // The tending closes the sources only while this says that they are copied, so no long round delays a switch.
             let mut state = self.agent.state();
@@ -128,14 +128,15 @@ impl<'a> Writer<'a> {
             let stage = self.stage(&map);
             let must_copy = draft.is_none() || matches!(stage, Stage::Copying) && copied_at < map.version;
             let progress = state.jobs.entry(self.estate.job()).or_default();
-            (progress.copied_at, progress.is_fresh) = ((!must_copy).then_some(copied_at), began.elapsed() < FRESH_FOR);
+            (progress.copied_at, progress.began) = ((!must_copy).then_some(copied_at), Some(began));
             drop(state);
             match stage {
                 Stage::Dropped => return Ok(()),
-                Stage::Committed(layout) => return self.finish(&layout, draft),
+                Stage::Committed(layout) => return self.finish(&layout, draft, &rounds),
                 _ if must_copy => {
                     (copied_at, began) = (map.version, Instant::now());
-                    draft = Some(self.copy(&map, draft)?);
+                    draft = Some(self.copy(&map, draft, rounds.len())?);
+                    rounds.push(began.elapsed().as_millis());
                 }
                 _ => self.agent.await_change(&mut seen, Duration::from_millis(100)),
             }
@@ -158,16 +159,19 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn copy(&self, map: &Map, draft: Option<(Heirs, Vec<Image>)>) -> Result<(Heirs, Vec<Image>)> {
-        let images = self.with_sources(|node| self.pin_a_new_checkpoint(node))?;
+    fn copy(&self, map: &Map, draft: Option<(Heirs, Vec<Image>)>, round: usize) -> Result<(Heirs, Vec<Image>)> {
+        let images = self.with_sources(|node| pin_a_new_checkpoint(&self.admin, node))?;
+        // Only the first two rounds are long, and only they are held back. So the heirs catch up even on a machine that is full.
+        let throttle = self.agent.throttle.clone();
+        let pace = (round < 2).then(|| Arc::new(move |bytes| throttle.spend(bytes)) as Pace);
         let heirs = match draft {
-            Some((heirs, _)) => heirs.advance(&Vec::from_iter(&images))?,
-            None => self.begin(&self.layout_of(map).after(self.recut).map_err(|why| anyhow!(why))?, &images)?,
+            Some((heirs, _)) => heirs.advance(&Vec::from_iter(&images), pace)?,
+            None => self.begin(&self.layout_of(map).after(self.recut).map_err(|why| anyhow!(why))?, &images, pace)?,
         };
         Ok((heirs, images))
     }
 
-    fn begin(&self, layout: &Layout, images: &[Image]) -> Result<Heirs> {
+    fn begin(&self, layout: &Layout, images: &[Image], pace: Option<Pace>) -> Result<Heirs> {
         let mut folders = Vec::new();
         for (node, &id) in self.nodes.iter().zip(&self.estate.heirs) {
             let storage = folders::staged(&self.agent.setup.dir, node);
@@ -175,12 +179,14 @@ impl<'a> Writer<'a> {
             folders.push(HeirFolder { storage, identity: images[0].manifest().identity_of_heir(&node.name, id) });
         }
         let memory = self.cluster.memory.map_or(1 << 30, |size| size.0 as usize);
-        Ok(Heirs::begin(layout, folders, memory, &Vec::from_iter(images))?)
+        Ok(Heirs::begin(layout, folders, memory, &Vec::from_iter(images), pace)?)
     }
 
-    fn finish(&self, layout: &Layout, draft: Option<(Heirs, Vec<Image>)>) -> Result<()> {
+    fn finish(&self, layout: &Layout, draft: Option<(Heirs, Vec<Image>)>, rounds: &[u128]) -> Result<()> {
         let (began, (heirs, bases)) = (Instant::now(), draft.unzip());
         let images = self.with_sources(|node| {
+            // The tending would do this too, but may be busy, and requests are waiting.
+            self.admin.order(node, &Order::Follow(self.agent.setup.map_file.clone()))?;
             let end = await_standing(&self.admin, node, |standing| match standing.recut {
                 RecutState::Retired { checkpoint, position } => Some(Some((checkpoint, position))),
                 RecutState::Unfit => Some(None),
@@ -201,23 +207,28 @@ impl<'a> Writer<'a> {
             return Ok(folders::remove_anchor(&self.agent.storage(source))?);
         };
         let retired_in = began.elapsed().as_millis();
-        heirs.map_or_else(|| self.begin(layout, &images), Ok)?.finish(layout, &Vec::from_iter(&images))?;
+        heirs.map_or_else(|| self.begin(layout, &images, None), Ok)?.finish(layout, &Vec::from_iter(&images))?;
         let finished = self.estate.heirs.iter().map(|&id| (id, Generation::OF_AN_HEIR));
         self.agent.state().ledger.record(|entries| entries.furnished.extend(finished))?;
+        let cluster = self.agent.cluster();
+        // The tending does this again, and reports any failure.
+        _ = self.agent.furnish(&cluster, cluster.map.as_deref().expect("a recut is in a map"));
         let took = began.elapsed().as_millis();
-        self.agent.log(format_args!("finished {names} in {took} ms, of which their sources took {retired_in}"));
+        self.agent.log(format_args!(
+            "finished {names} in {took} ms, of which their sources took {retired_in}, after copies of {rounds:?} ms"
+        ));
         Ok(())
-    }
-
-    fn pin_a_new_checkpoint(&self, node: &Node) -> Result<Image> {
-        self.admin.order(node, &Order::Checkpoint)?;
-        await_standing(&self.admin, node, |standing| (!standing.is_checkpointing).then_some(()))?;
-        pin(&self.admin, node, false, None)
     }
 
     fn with_sources<T: Send>(&self, work: impl Fn(&Node) -> Result<T> + Sync) -> Result<Vec<T>> {
         with_each(&self.estate.sources, |id| work(&self.cluster.nodes[id as usize])).into_iter().collect()
     }
+}
+
+pub fn pin_a_new_checkpoint(admin: &Admin, node: &Node) -> Result<Image> {
+    admin.order(node, &Order::Checkpoint)?;
+    await_standing(admin, node, |standing| (!standing.is_checkpointing).then_some(()))?;
+    pin(admin, node, false, None)
 }
 
 /// Has a node of this machine pin an image.

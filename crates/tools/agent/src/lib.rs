@@ -18,10 +18,10 @@ mod messages;
 mod moves;
 pub mod plan;
 mod planner;
-mod relaying;
 pub mod scale;
 mod serving;
 mod tending;
+mod throttle;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -41,6 +41,7 @@ pub use ledger::LOCK_FILE;
 use ledger::Ledger;
 use messages::{Job, Progress};
 use moves::Departure;
+use throttle::Throttle;
 
 /// How long an agent waits for an answer from a node of its machine.
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -62,6 +63,7 @@ pub struct Setup {
 pub struct Agent {
     setup: Setup,
     agents: Agents,
+    throttle: Arc<Throttle>,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -86,9 +88,11 @@ impl Agent {
         let endpoint = setup.machine.endpoint(agents.port);
         let listener = TcpListener::bind(&endpoint).with_context(|| format!("cannot listen on {endpoint}"))?;
         let door = channel::Door::new(&setup.cluster, &setup.machine.name)?;
+        let throttle = Arc::new(Throttle::new());
+        cluster.map.iter().for_each(|map| throttle.set_rate(map.copy_rate));
         let state =
             State { cluster: cluster.into(), ledger, jobs: BTreeMap::new(), departures: BTreeMap::new(), changes: 0 };
-        let agent = Arc::new(Agent { setup, agents, state: Mutex::new(state), changed: Condvar::new() });
+        let agent = Arc::new(Agent { setup, agents, throttle, state: Mutex::new(state), changed: Condvar::new() });
         agent.spawn("agent-port", move |agent| agent.listen(&listener, &Arc::new(door)));
         // The map may have changed while this machine was down, and its nodes be elsewhere.
         if let Some(latest) = (!agent.setup.hosts_all).then(|| agent.agents.latest(&agent.cluster())).flatten() {
@@ -96,7 +100,6 @@ impl Agent {
         }
         agent.spawn("agent-tending", |agent| agent.tend_for_ever());
         agent.spawn("agent-planner", |agent| agent.plan_for_ever());
-        agent.spawn("agent-relay", |agent| agent.relay_for_ever());
         Ok(agent)
     }
 
@@ -152,6 +155,7 @@ impl Agent {
             state.ledger.record(|entries| _ = entries.first_seen.get_or_insert(joined.generation))?;
             joined.save(&self.setup.map_file).context("cannot save the map")?;
             state.cluster = cluster.into();
+            self.throttle.set_rate(joined.copy_rate);
             self.announce(state);
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! What agents ask of each other, and what `becalm scale` asks of them.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use becalm_cluster::{Generation, Map, Standing, Verdict};
 use becalm_node::{Incarnation, NodeId, Position};
@@ -82,14 +83,18 @@ pub enum Job {
     Heirs(NodeId),
     /// Receiving the replica of this move.
     Arrival(Generation),
+    /// Freeing the space of data that is no longer needed.
+    Deletion,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
     /// The version of the map at which the heirs last began to catch up with their sources, unless they are still at it.
     pub copied_at: Option<u64>,
-    /// Whether they began so lately that little has come since.
-    pub is_fresh: bool,
+    /// How long ago they began, as of the report.
+    pub age: Duration,
+    #[serde(skip)]
+    pub began: Option<Instant>,
     pub error: Option<String>,
 }
 

@@ -16,6 +16,7 @@ use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_server::image::{Image, ImageFile, Manifest, Receiver};
 
 use crate::messages::{Job, Offer, Request};
+use crate::throttle::Throttled;
 use crate::{Agent, State, folders, heirs, plan};
 
 /// The destination fetches tails until one takes no longer than this, or it has fetched this many.
@@ -80,7 +81,7 @@ impl Agent {
                 ensure!(manifest.node() == to.name, "the source sent an image of `{}`", manifest.node());
                 receiver.receive(&manifest, |&file| {
                     let fetched = self.agents.fetch(source, &Request::File { of, file }, file.bytes);
-                    fetched.map_err(|error| io::Error::other(format!("{error:#}")))
+                    Ok(self.throttled(&file, fetched.map_err(|error| io::Error::other(format!("{error:#}")))?))
                 })?;
                 Ok((manifest.position, offer.incarnation))
             };
@@ -100,6 +101,11 @@ impl Agent {
         self.learn(&mut self.state(), &map)
     }
 
+    /// Only tables are held back. The log must be fetched faster than it grows, and its end while the replica is stopped.
+    pub(crate) fn throttled<R>(&self, file: &ImageFile, reader: R) -> Throttled<'_, R> {
+        Throttled { reader, throttle: file.is_table().then_some(&*self.throttle) }
+    }
+
     /// The replica of a move that is still to leave this machine, and has not been told to stop.
     fn leaver(&self, state: &State, of: Generation) -> Result<(Arc<Cluster>, NodeId)> {
         let open = state.cluster.map.as_ref().and_then(|map| map.move_to(of));
@@ -112,7 +118,12 @@ impl Agent {
 
     pub(crate) fn offer_image(&self, of: Generation, extends_the_last: bool) -> Result<Offer> {
         let (cluster, node) = self.leaver(&self.state(), of)?;
-        let image = heirs::pin(&Admin::new(&cluster, TIMEOUT)?, &cluster.nodes[node as usize], extends_the_last, None)?;
+        let (admin, replica) = (Admin::new(&cluster, TIMEOUT)?, &cluster.nodes[node as usize]);
+        // The destination replays all of the log since the checkpoint before it serves.
+        let image = match extends_the_last {
+            true => heirs::pin(&admin, replica, true, None)?,
+            false => heirs::pin_a_new_checkpoint(&admin, replica)?,
+        };
         let (manifest, mut state) = (String::from_utf8(image.manifest().encode())?, self.state());
         self.leaver(&state, of)?;
         state.departures.insert(of, Departure { node, image, deadline: None, lock: None });

@@ -23,9 +23,11 @@ const IDLE_PAUSE: Duration = Duration::from_secs(1);
 const VOTING_LIMIT: Duration = Duration::from_millis(1200);
 /// The least time between two attempts, in which the groups work off what has waited.
 const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(3);
-
-/// Heirs that cannot get close behind their sources in this many rounds will get no closer.
-const MOST_ROUNDS: usize = 5;
+/// What the sources have written since the last round began is copied while requests wait. So they vote only if that was
+/// no more than this long ago. Each round that misses allows half as much again, so a slow disk puts the vote off but not for ever.
+const FRESH_FOR: Duration = Duration::from_millis(150);
+/// While votes are awaited, a planner that is silent for this long is passed over.
+const HASTY_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 struct Timers {
@@ -69,9 +71,10 @@ impl Agent {
         let Some(mut map) = self.map().map(Arc::unwrap_or_clone) else {
             return Ok(IDLE_PAUSE);
         };
+        let is_closing = map.recut.as_ref().is_some_and(|open| open.is_closing);
+        let agents = if is_closing { self.agents.within(HASTY_TIMEOUT) } else { self.agents.clone() };
         for voter in plan::voters(&map).iter().take_while(|voter| voter.name != self.setup.machine.name) {
-            if let Ok((stamp, later)) =
-                self.agents.ask::<(Stamp, Option<Map>)>(voter, &Request::Map(Stamp::of(Some(&map))))
+            if let Ok((stamp, later)) = agents.ask::<(Stamp, Option<Map>)>(voter, &Request::Map(Stamp::of(Some(&map))))
             {
                 timers.silent_since.clear();
                 later.iter().try_for_each(|later| self.learn(&mut self.state(), later))?;
@@ -138,7 +141,7 @@ impl Agent {
             estates.iter().map(|it| plan::host_of(&map, &map.nodes[it.sources[0] as usize].machine).clone()),
         );
         hosts.dedup();
-        let survey = Survey::take(&self.agents, &mut map.clone(), hosts);
+        let survey = Survey::take(&self.agents.within(VOTING_LIMIT), &mut map.clone(), hosts);
         let state = |node: NodeId| survey.standing(&map, node).map(|standing| standing.recut.clone());
         let vote = |node| if let RecutState::Prepared(vote) = state(node)? { Some(vote) } else { None };
         let refusal = estates.iter().flat_map(|estate| &estate.sources).find_map(|&node| match state(node) {
@@ -178,7 +181,8 @@ fn pace_recut(map: &Map, open: &mut OpenRecut, survey: &Survey, timers: &Timers)
     if !has_rested || survey.obstacle_at(map, &sources).is_some() {
         open.rounds = 0;
     } else if jobs.clone().all(|job| job.is_some_and(|job| job.copied_at == Some(map.version))) {
-        match open.rounds >= MOST_ROUNDS || jobs.all(|job| job.is_some_and(|job| job.is_fresh)) {
+        let fresh_for = FRESH_FOR.mul_f64(1.5f64.powi(open.rounds.min(30) as i32));
+        match jobs.all(|job| job.is_some_and(|job| job.age <= fresh_for)) {
             true => (open.is_closing, open.recut.attempt) = (true, map.version + 1),
             false => open.rounds += 1,
         }

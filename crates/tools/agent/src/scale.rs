@@ -114,7 +114,22 @@ impl Scaler {
         if shown > 0 {
             bail!("the change was cancelled");
         }
+        self.await_the_last_step();
         Ok(())
+    }
+
+    /// A step that was decided before a change was cancelled is in the map at once, but its machines have yet to finish it.
+    fn await_the_last_step(&self) {
+        let mut shown_at = Instant::now();
+        loop {
+            let survey = Survey::take(&self.agents, &mut self.map.clone(), plan::hosts(&self.map));
+            let Some(why) = survey.unfinished_step(&self.map) else { return };
+            if shown_at.elapsed() >= EXPLAIN_AFTER {
+                println!("Waiting: {why}.");
+                shown_at = Instant::now();
+            }
+            std::thread::sleep(LOOK_EVERY);
+        }
     }
 
     /// Prints the cluster's shape, and where it serves clients.

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use crate::agreement::{Motion, Vote};
 use crate::channel::{Channel, Door};
-use crate::messages::{Report, Request, Space, Stamp};
+use crate::messages::{Progress, Report, Request, Space, Stamp};
 use crate::{Agent, NODE_TIMEOUT, folders, with_each};
 
 /// Each caller that has yet to prove who it is has a thread. The oldest makes way for one more than this.
@@ -58,7 +58,8 @@ impl Agent {
             Request::LastImage { of } => reply(channel, self.offer_last_image(of)),
             Request::Verdict { of, ready } => reply(channel, self.give_verdict(of, ready)),
             Request::File { of, file } => match self.open_file(of, &file) {
-                Ok(file) => {
+                Ok(reader) => {
+                    let file = self.throttled(&file, reader);
                     reply(channel, Ok(()))?;
                     std::io::copy(&mut BufReader::with_capacity(256 << 10, file), &mut channel.stream)?;
                     Ok(channel.stream.flush()?)
@@ -91,9 +92,11 @@ impl Agent {
         let cluster = self.cluster();
         let (admin, ids) = (Admin::new(&cluster, NODE_TIMEOUT)?, self.living_here(&cluster));
         let standings = with_each(&ids, |id| Some((id, admin.standing(&cluster.nodes[id as usize]).ok()?)));
-        let (map, is_tidy) = (self.map_beyond(known), self.leftovers(&cluster).is_empty());
+        let is_tidy = self.leftovers(&cluster).is_empty() && folders::condemned(&self.setup.dir).is_none();
+        let map = self.map_beyond(known);
         let (state, stamp) = (self.state(), Stamp::of(cluster.map.as_deref()));
         let acceptor = &state.ledger.acceptor;
+        let with_age = |it: &Progress| Progress { age: it.began.map_or(it.age, |at| at.elapsed()), ..it.clone() };
         Ok(Report {
             is_in_doubt: acceptor.accepted.is_some() && acceptor.version > stamp.version,
             stamp,
@@ -102,7 +105,7 @@ impl Agent {
             hosts_all: self.setup.hosts_all,
             is_tidy,
             nodes: standings.into_iter().flatten().collect(),
-            jobs: state.jobs.clone().into_iter().collect(),
+            jobs: state.jobs.iter().map(|(&job, progress)| (job, with_age(progress))).collect(),
         })
     }
 

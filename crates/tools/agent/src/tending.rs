@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use becalm_cluster::{Cluster, Generation, Map, Node, Order, Standing, Storage};
 use becalm_node::{NodeId, RecutState};
 use becalm_operate::admin::Admin;
@@ -52,7 +52,8 @@ impl Agent {
             let node = &cluster.nodes[*id as usize];
             node.is_retired && !standings.contains_key(id) && !self.storage(node).data.exists()
         }));
-        if standings.values().any(|standing| standing.has_seen_a_later_map && standing.map.0 == map.version) {
+        let version = self.map().map_or(map.version, |latest| latest.version);
+        if standings.values().any(|standing| standing.map.0 + u64::from(standing.has_seen_a_later_map) > version) {
             self.agents.latest(cluster).iter().try_for_each(|map| self.learn(&mut self.state(), map))?;
         }
         furnished.and(self.tidy(cluster, map, &standings))
@@ -91,7 +92,7 @@ impl Agent {
     }
 
     /// Gives each replica that the map has placed here its data, and takes the anchor from each that must not run again.
-    fn furnish(&self, cluster: &Cluster, map: &Map) -> Result<()> {
+    pub(crate) fn furnish(&self, cluster: &Cluster, map: &Map) -> Result<()> {
         let (dir, mut state) = (&self.setup.dir, self.state());
         if state.cluster.map.as_deref() != Some(map) {
             return Ok(());
@@ -117,7 +118,7 @@ impl Agent {
                     continue;
                 }
                 Some(_) => folders::delete(&folders::staged(dir, node(id)))?,
-                None if folders::staged(dir, node(id)).anchor.exists() => folders::promote(dir, node(id))?,
+                None if folders::staged(dir, node(id)).anchor.exists() => folders::promote(dir, &[node(id)])?,
                 None if state.ledger.has_seen_placed(node(id)) => folders::prepare(&self.storage(node(id)))?,
                 None if self.storage(node(id)).check().is_err() => {
                     missing = self.storage(node(id)).check();
@@ -135,13 +136,11 @@ impl Agent {
                 has_changed = true;
             }
         }
-        for id in replicas {
-            if state.ledger.has_furnished(id, node(id)) && folders::staged(dir, node(id)).anchor.exists() {
-                folders::promote(dir, node(id))?;
-                has_changed = true;
-            }
-        }
-        if has_changed {
+        let is_staged =
+            |&id: &NodeId| state.ledger.has_furnished(id, node(id)) && folders::staged(dir, node(id)).anchor.exists();
+        let staged = Vec::from_iter(replicas.into_iter().filter(is_staged).map(node));
+        folders::promote(dir, &staged)?;
+        if has_changed || !staged.is_empty() {
             self.announce(&mut state);
         }
         Ok(missing?)
@@ -150,7 +149,9 @@ impl Agent {
     /// Gives a node whichever orders follow from the map. Returns how it stood before them.
     fn instruct(&self, admin: &Admin, map: &Map, id: NodeId, node: &Node) -> Result<Standing> {
         let standing = admin.standing(node)?;
-        if standing.map < (map.version, map.moves.iter().filter(|it| it.verdict.is_some()).count()) {
+        // The writer of heirs tells their sources, and of two orders at once, one must be repeated.
+        let is_told = node.is_retired && self.state().jobs.keys().any(|job| matches!(job, Job::Heirs(_)));
+        if standing.map < map.stage() && !is_told {
             admin.order(node, &Order::Follow(self.setup.map_file.clone()))?;
         }
         if node.is_retired {
@@ -189,7 +190,7 @@ impl Agent {
     }
 
     /// Deletes the data of each leftover once what has taken its place is ready, and what was staged in vain.
-    fn tidy(&self, cluster: &Cluster, map: &Map, standings: &BTreeMap<NodeId, Standing>) -> Result<()> {
+    fn tidy(self: &Arc<Self>, cluster: &Cluster, map: &Map, standings: &BTreeMap<NodeId, Standing>) -> Result<()> {
         let is_ready = |id: NodeId| match &cluster.nodes[id as usize] {
             node if node.is_retired => true,
             node if self.hosts(node) => standings.get(&id).is_some_and(|it| it.is_ready),
@@ -207,9 +208,14 @@ impl Agent {
                 && let Some(_lock) = folders::lock(&storage)
                 && successors.all(is_ready)
             {
-                folders::delete(&storage)?;
+                folders::condemn(&storage)?;
                 self.log(format_args!("deleted the data that `{}` left here", node.name));
             }
+        }
+        if let Some(folder) = folders::condemned(&self.setup.dir) {
+            self.begin(Job::Deletion, move |_| {
+                folders::delete_gently(&folder).with_context(|| format!("cannot delete {}", folder.display()))
+            });
         }
         // Only this thread begins jobs.
         let is_writing = |generation| {

@@ -19,6 +19,8 @@ use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver
 use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 use ureq::{Agent, Body};
 
+const IDLE_CONNECTIONS: usize = 16;
+
 pub struct AdminPorts<'a> {
     cluster: &'a Cluster,
     agent: Agent,
@@ -30,7 +32,9 @@ struct Endpoints(HashMap<String, Machine>);
 
 impl<'a> AdminPorts<'a> {
     pub fn new(cluster: &'a Cluster, timeout: Duration) -> Result<AdminPorts<'a>> {
-        let config = Agent::config_builder().proxy(None).http_status_as_error(false).max_idle_connections(0);
+        let config = Agent::config_builder().proxy(None).http_status_as_error(false);
+        // A request follows its challenge at once, and an agent's requests follow each other while clients wait.
+        let config = config.max_idle_connections(IDLE_CONNECTIONS).max_idle_age(Duration::from_secs(1));
         let mut config = config.max_redirects(0).timeout_global(Some(timeout));
         if let Some(folder) = &cluster.tls {
             config = config.tls_config(trusting(&folder.join("ca.pem"))?);

@@ -1,6 +1,6 @@
 //! Recuts, as a host sees them: some adjacent shards, the *sources*, are retired, and their *heirs* take over the partitions.
 //!
-//! Replica *i* of each heir is built from replica *i* of its sources.
+//! Each replica of an heir is built from one replica of each source: those that are on its machine.
 
 use std::collections::BTreeSet;
 
@@ -19,6 +19,22 @@ impl Recut {
         self.votes = self.sources.iter().map(unanimous).collect::<Option<_>>().unwrap_or_default();
         !self.votes.is_empty()
     }
+
+    /// The replica index that a source or an heir has on the machine of the heirs' replicas with this `index`.
+    pub fn index_in(&self, shard: Shard, index: usize) -> usize {
+        self.order_of(shard).map_or(index, |order| order.get(index).copied().unwrap_or(index))
+    }
+
+    /// A source's entry in `orders`, unless its replicas are in the heirs' order.
+    pub(crate) fn order_of(&self, source: Shard) -> Option<&[usize]> {
+        let order = self.sources.iter().zip(&self.orders).find(|(it, _)| **it == source)?.1;
+        (!order.is_sorted()).then_some(order)
+    }
+
+    /// The nodes from which the heirs' replicas with this `index` are built.
+    pub fn sources_at(&self, layout: &Layout, index: usize) -> Vec<NodeId> {
+        self.sources.iter().map(|&shard| layout.replicas(shard)[self.index_in(shard, index)]).collect()
+    }
 }
 
 impl Layout {
@@ -31,7 +47,7 @@ impl Layout {
             replicas: (0..replicas).map(|replica| (self.nodes + index * replicas + replica) as NodeId).collect(),
         };
         let heirs = divide(first, end, heirs)?[..heirs].iter().enumerate().map(heir).collect();
-        let recut = Recut { attempt, sources: sources.into(), heirs, groups, votes: Vec::new() };
+        let recut = Recut { attempt, sources: sources.into(), heirs, groups, votes: Vec::new(), orders: Vec::new() };
         self.after(&recut).map(|_| recut)
     }
 
@@ -43,6 +59,10 @@ impl Layout {
             return Err(format!("the first heir must begin at partition {first}"));
         } else if !(1..=MAX_GROUPS).contains(&recut.groups) {
             return Err(format!("a shard has 1 to {MAX_GROUPS} groups, and not {}", recut.groups));
+        }
+        let is_whole = |order: &Vec<usize>| order.len() == replicas && (0..replicas).all(|it| order.contains(&it));
+        if ![0, recut.sources.len()].contains(&recut.orders.len()) || !recut.orders.iter().all(is_whole) {
+            return Err("each replica of each source must go into one replica of an heir".into());
         }
         let (mut next, at) = (self.clone(), usize::from(tier));
         let mut used = BTreeSet::from_iter(self.tiers.iter().flatten().flatten().copied());
@@ -70,6 +90,11 @@ impl Layout {
     /// The recut that made a shard, unless the first layout had it.
     pub fn recut_that_made(&self, heir: Shard) -> Option<&Recut> {
         self.cut(heir)?.made_by.map(|index| &self.recuts[index])
+    }
+
+    /// Whether any recut has given a source's replica an heir with another replica index.
+    pub(crate) fn has_reordered(&self) -> bool {
+        self.recuts.iter().any(|recut| !recut.orders.is_empty())
     }
 
     /// Where the partitions of these shards begin and end, if they can be the sources of one recut.
@@ -133,6 +158,7 @@ mod tests {
             assert!(layout.plan_recut(1, &[shard(1)], heirs, groups).is_err(), "{heirs} of {groups}");
         }
         let mut plan = layout.plan_recut(1, &[shard(1)], 1, 1).unwrap();
+        assert!(layout.after(&Recut { orders: vec![vec![0, 1, 1]], ..plan.clone() }).is_err());
         plan.heirs[0].replicas[0] = 0;
         assert!(layout.after(&plan).is_err());
     }

@@ -78,6 +78,9 @@ impl SubRequest {
         let mut further = Vec::new();
         match &mut self.exchange {
             Exchange::Quorum(quorum) => {
+                if env.config.layout.has_reordered() {
+                    quorum.forget_who_was_asked();
+                }
                 quorum.turn_to_heir(env, sending.sent_at.map(|_| id));
                 self.target.0 = quorum.shard();
             }

@@ -7,7 +7,7 @@
 //! A frozen key takes no new fact, so what it holds is what its fence was told, and the replica can go on acknowledging
 //! that. The exceptions are catching up, a peer's handing, and a fence's write-back. A replica that may have taken a fact
 //! in one of those ways is *mute* for the key until that is open or sealed. After a restart it cannot tell, and so
-//! is mute.
+//! is mute. An heir is told by its sources, for as long as it has not served.
 //!
 //! Any number of keys may stay frozen while a service is down. So only the latest are listed in memory, and the others
 //! are *spilled* to a list in the store. That needs no record in the log: a checkpoint has both lists, and a replay
@@ -16,8 +16,9 @@
 use crate::bytes::encode;
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::storage::key::{Key, Space, in_space, split};
+use crate::storage::key::{Key, Space, hash_of, in_space, split};
 use crate::storage::{Disk, Meta};
+use crate::stored::recut::Unmuted;
 use crate::wire::{KeyRef, Message, Phase};
 use crate::{Bytes, MILLISECOND, Micros, Time};
 
@@ -37,6 +38,8 @@ pub struct FrozenKeys {
     /// The entry of a spilled key that is not mute: this process's seed, and how often it has muted every key. Any other
     /// entry is from before such a time.
     epoch: (u64, u64),
+    /// The like entries of this replica's sources. See [`Unmuted::entries`].
+    inherited: Vec<(u64, u64, Bytes)>,
     /// The hash from which the next sweep looks for spilled keys.
     next_hash: u64,
     sweep_at: Time,
@@ -54,7 +57,24 @@ impl FrozenKeys {
         let mut keys = env.new_map();
         keys.extend(saved.iter().map(|key| (Key::from_slice(key), Frozen { sweeps: 0, is_mute: true })));
         let next_hash = disk.keys.hashes().start;
-        FrozenKeys { keys, spilled, epoch: (env.config.seed, 0), next_hash, sweep_at: env.now }
+        FrozenKeys { keys, spilled, epoch: (env.config.seed, 0), inherited: Vec::new(), next_hash, sweep_at: env.now }
+    }
+
+    /// Ends the muteness that the sources did not have. The replica must be an heir that has never served.
+    pub fn inherit(&mut self, disk: &Disk) {
+        let Unmuted { listed, entries } = disk.meta(Meta::Unmuted).unwrap_or_default();
+        for key in listed {
+            self.keys.get_mut(&key[..]).into_iter().for_each(|frozen| frozen.is_mute = false);
+        }
+        self.inherited = entries;
+    }
+
+    /// What a replica that retires leaves for [`FrozenKeys::inherit`].
+    pub fn bequeath(&self, disk: &Disk) -> (Bytes, Bytes) {
+        let listed = self.keys.iter().filter(|(_, frozen)| !frozen.is_mute).map(|(key, _)| key[..].into()).collect();
+        let own = (disk.keys.hashes().start, disk.keys.hashes().end, encode(&self.epoch).into());
+        let entries = self.inherited.iter().cloned().chain([own]).filter(|_| self.spilled > 0).collect();
+        Meta::Unmuted.entry(&Unmuted { listed, entries })
     }
 
     pub fn checkpoint(&self) -> (Bytes, Bytes) {
@@ -93,6 +113,7 @@ impl FrozenKeys {
     pub fn mute_all(&mut self) {
         self.keys.values_mut().for_each(|frozen| frozen.is_mute = true);
         self.epoch.1 += 1;
+        self.inherited.clear();
     }
 
     /// Whether a key, which is in this phase, is frozen and mute.
@@ -109,7 +130,10 @@ impl FrozenKeys {
     }
 
     fn is_spilled_as_mute(&self, disk: &Disk, key: &[u8]) -> bool {
-        *disk.cache.get_uncached(&spilled_key(key)) != encode(&self.epoch)
+        let (entry, hash) = (disk.cache.get_uncached(&spilled_key(key)), u64::from(hash_of(key)));
+        let is_inherited =
+            |(start, end, of_source): &(_, _, Bytes)| (*start..*end).contains(&hash) && of_source[..] == *entry;
+        *entry != encode(&self.epoch) && !self.inherited.iter().any(is_inherited)
     }
 
     pub fn fire_timers(&mut self, env: &mut Env, disk: &mut Disk) {

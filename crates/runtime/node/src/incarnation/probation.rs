@@ -92,6 +92,7 @@ impl Lifecycle {
 
     /// Follows a new layout. A probation begins again, since heirs remember what their sources did.
     pub fn renew_witnesses(&mut self, env: &Env) {
+        self.witnesses.silent.retain(|(node, _)| !env.config.non_witnesses.contains(node));
         match self.is_on_probation() {
             true => self.witnesses = Witnesses::new(env, self.witnesses.nonce.wrapping_add(1)),
             false if self.silent_witnesses().any(|node| env.is_retired(node)) => {

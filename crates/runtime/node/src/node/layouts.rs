@@ -16,6 +16,11 @@ impl Node {
         self.env.newer_layout.map(|(_, node)| node)
     }
 
+    /// Replaces [`Config::non_witnesses`](crate::Config::non_witnesses). The next layout puts it into effect.
+    pub fn set_non_witnesses(&mut self, nodes: Vec<NodeId>) {
+        self.env.config.non_witnesses = nodes;
+    }
+
     pub fn recut_state(&self) -> RecutState {
         self.storage_node.as_ref().map(|storage_node| storage_node.recut_state(&self.env)).unwrap_or_default()
     }

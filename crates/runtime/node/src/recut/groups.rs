@@ -9,12 +9,13 @@ use super::stores::{Source, Writer};
 use crate::bytes::{decode, decode_all, encode, put};
 use crate::lineage;
 use crate::sim_hooks::{Bug, covered, planted};
+use crate::stored::journal::{Intent, JournalEntry};
 use crate::stored::raft::SnapshotMeta;
 use crate::stored::record::{GroupRecord, UndoState};
 use crate::stored::{
     CalendarState, Change, DedupRecord, DedupTable, Entries, Meta, Name, OperationId, Recoveries, Resident, TakeRecords,
 };
-use crate::{Bytes, Partition, Term};
+use crate::{Bytes, Partition, Recut, Shard, Term};
 
 /// One group of a source, as it stood at the vote.
 pub struct SourceGroup<'a> {
@@ -22,6 +23,24 @@ pub struct SourceGroup<'a> {
     pub partitions: Range<Partition>,
     resident: Resident,
     undo: UndoState,
+    /// The recut and the group's shard, if the heirs have their replicas in another order.
+    pub reordering: Option<(&'a Recut, Shard)>,
+}
+
+impl SourceGroup<'_> {
+    /// One of the group's journals, with its readings of clocks in the heirs' order.
+    pub fn for_heirs(&self, journal: &[u8]) -> Bytes {
+        let Some((recut, shard)) = self.reordering else { return journal.into() };
+        let mut bytes = Vec::new();
+        for mut entry in decode_all(journal) {
+            if let JournalEntry::Began(_, Intent::Call { since }) | JournalEntry::TimerRestarted(since) = &mut entry {
+                covered("a call's start reordered by a merge");
+                *since = lineage::readings_for_heirs(recut, shard, *since);
+            }
+            put(&mut bytes, &entry);
+        }
+        bytes.into()
+    }
 }
 
 /// Puts each group's first partition right, and returns each group's [`Meta::Group`].
@@ -52,8 +71,9 @@ fn source_groups<'a>(estate: &Estate<'a>) -> Vec<SourceGroup<'a>> {
     for &(shard, source) in &estate.sources {
         for (id, partitions) in estate.layout.groups(shard) {
             let Some(records) = source.meta::<Vec<Bytes>>(Meta::Group(id.index)) else { continue };
-            let mut group =
-                SourceGroup { source, partitions, resident: Resident::default(), undo: UndoState::default() };
+            let reordering = estate.recut.order_of(shard).map(|_| (estate.recut, shard));
+            let (resident, undo) = Default::default();
+            let mut group = SourceGroup { source, partitions, resident, undo, reordering };
             for record in &records {
                 match decode(record) {
                     GroupRecord::SnapshotMeta(snapshot) => {
@@ -92,7 +112,7 @@ fn resident(home: &mut Home, sources: &[&SourceGroup]) -> Resident {
             elapsed: _,
         } = &source.resident;
         let journals = journals.sorted().into_iter().filter(|(id, _)| home.partitions.contains(&id.partition));
-        journals.for_each(|(id, journal)| heir.journals.append(id, journal));
+        journals.for_each(|(id, journal)| heir.journals.append(id, &source.for_heirs(journal)));
         heir.forced_journals.extend(forced_journals.iter().filter(|id| home.partitions.contains(&id.partition)));
         heir.forced_in = heir.forced_in.max(*forced_in);
         heir.forced_from_old_data_in = heir.forced_from_old_data_in.max(*forced_from_old_data_in);

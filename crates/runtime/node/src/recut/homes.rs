@@ -135,7 +135,7 @@ impl<'a, 'store> Home<'a, 'store> {
         scan(source, |_, name, value| match fate_of(name) {
             Fate::FollowsItsPartition | Fate::Dropped | Fate::FoldCounts => {}
             Fate::Directory => {
-                decode_all(value).for_each(|entry| self.list_workflow(decode(&name[1..]), entry, &folds))
+                decode_all(value).for_each(|entry| self.list_workflow(source, decode(&name[1..]), entry, &folds))
             }
             Fate::StoredHold => self.list_hold(decode(&name[1..]), decode(value)),
             Fate::Findings => self.add_findings(decode(value)),
@@ -148,7 +148,13 @@ impl<'a, 'store> Home<'a, 'store> {
     }
 
     /// `folds` says where any of the source's suspended workflows awaited a fold.
-    fn list_workflow(&mut self, number: WorkflowNumber, entry: DirectoryEntry, folds: &BTreeSet<(Partition, TierId)>) {
+    fn list_workflow(
+        &mut self,
+        source: &SourceGroup,
+        number: WorkflowNumber,
+        entry: DirectoryEntry,
+        folds: &BTreeSet<(Partition, TierId)>,
+    ) {
         if !self.partitions.contains(&entry.partition) {
             return;
         }
@@ -156,6 +162,11 @@ impl<'a, 'store> Home<'a, 'store> {
         let key = Name::Suspended(self.partitions.start, number).key(self, 0);
         self.writer.put(&key, [self.writer.get(&key), encode(&entry)].concat());
         (self.suspended, self.suspended_weight) = (self.suspended + 1, self.suspended_weight + weight_of(entry.work));
+        if source.reordering.is_some()
+            && let Some(journal) = self.get::<Bytes>(&Name::Journal(entry.partition, number))
+        {
+            self.put(Name::Journal(entry.partition, number), 0, &source.for_heirs(&journal));
+        }
         let journal = Some(Name::Journal(entry.partition, number)).filter(|_| !folds.is_empty());
         let Some(key) = journal.and_then(|name| awaited_fold(&self.get::<Bytes>(&name)?)) else { return };
         // Only the program knows the tier of a state. To count a fold in a second tier only keeps more outcomes there.

@@ -8,6 +8,7 @@ use crate::lineage;
 use crate::sim_hooks::{Bug, planted};
 use crate::stored::key::Space;
 use crate::stored::record::{BackupCut, Identity, Rollback, Stage};
+use crate::stored::recut::Unmuted;
 use crate::stored::{ClockReadings, ClockState, DIGEST_PARTS, Entries, Founding, LastSeen, Meta, SavedSweep};
 use crate::{Bytes, Incarnation, NodeId, Position};
 
@@ -52,7 +53,10 @@ pub fn build(estate: &Estate, replica_index: usize, digests: &[u64], writer: &mu
             Meta::SureTime => {
                 (vec![meta.entry(&estate.all::<u64>(meta).min().unwrap_or(0))], Some(Meta::HasTombstones))
             }
-            Meta::HasTombstones => (Vec::from_iter(estate.all::<bool>(meta).next().map(|it| meta.entry(&it))), None),
+            Meta::HasTombstones => {
+                (Vec::from_iter(estate.all::<bool>(meta).next().map(|it| meta.entry(&it))), Some(Meta::Unmuted))
+            }
+            Meta::Unmuted => (vec![meta.entry(&estate.unmuted())], None),
         };
         entries.into_iter().for_each(|(key, value)| writer.put(&key, value.0));
     }
@@ -75,7 +79,9 @@ impl Estate<'_> {
         let sources = Vec::<Identity>::from_iter(self.all(Meta::Identity));
         let incarnations = lineage::first_incarnations(self.layout, self.heir);
         let latest_reading = |index: usize| {
-            let readings = sources.iter().filter_map(|it| it.peer_clocks.0[index]);
+            let readings = sources.iter().zip(&self.sources).filter_map(|(identity, &(shard, _))| {
+                lineage::readings_for_heirs(self.recut, shard, identity.peer_clocks).0[index]
+            });
             readings.max_by_key(|reading| (reading.incarnation, reading.time))
         };
         Identity {
@@ -110,6 +116,17 @@ impl Estate<'_> {
     fn frozen_keys(&self, writer: &Writer) -> (Vec<Bytes>, usize) {
         let listed = self.all(Meta::FrozenKeys).flat_map(|(listed, _): (Vec<Bytes>, usize)| listed);
         (listed.filter(|key| self.keys.owns(key)).collect(), writer.count(Space::Frozen))
+    }
+
+    fn unmuted(&self) -> Unmuted {
+        let (own, mut all) = (self.keys.hashes(), Unmuted::default());
+        for Unmuted { listed, entries } in self.all(Meta::Unmuted) {
+            all.listed.extend(listed.into_iter().filter(|key| self.keys.owns(key)));
+            let entries =
+                entries.into_iter().map(|(start, end, entry)| (start.max(own.start), end.min(own.end), entry));
+            all.entries.extend(entries.filter(|(start, end, _)| start < end));
+        }
+        all
     }
 
     /// A sweep that was under way begins again. The baseline keeps only what every source had.

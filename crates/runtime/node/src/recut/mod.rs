@@ -7,7 +7,7 @@
 //! 4. **Switch.** Given the new layout, a source stops serving for good, and logs its [`Tail`]. A [`HeirBuilder`] finishes each
 //!    heir from that. The host erases the sources' anchors, and only then starts the heirs.
 //!
-//! Replica *i* of an heir has all that replica *i* of its sources ever acknowledged, so old and new majorities intersect.
+//! Each replica of an heir has all that the sources on its machine ever acknowledged, so old and new majorities intersect.
 //! `storage_node/recut.rs` has a source's part, and `journal/recuts.md` the reasons.
 
 mod groups;
@@ -24,7 +24,7 @@ use crate::stored::key::{Keys, Space, bound};
 use crate::stored::parts::Head;
 use crate::stored::recut::RecutRecord;
 use crate::stored::{Entries, Meta, Stamp};
-use crate::{Incarnation, Layout, NodeId, Shard, Store, Tuning, lineage};
+use crate::{Incarnation, Layout, NodeId, Recut, Shard, Store, Tuning, lineage};
 use stores::Writer;
 
 /// Builds one replica of an heir. It is a pure function of its sources' data, and needs no program.
@@ -41,6 +41,7 @@ pub struct HeirBuilder {
 /// What an heir is made from.
 struct Estate<'a> {
     layout: &'a Layout,
+    recut: &'a Recut,
     heir: Shard,
     keys: Keys,
     /// The sources that had any of the heir's partitions.
@@ -74,6 +75,19 @@ impl HeirBuilder {
         if key[0] == Space::Lattice as u8 && !stored.is_empty() {
             self.add(key, self.digest(store, key, stored));
         }
+    }
+
+    /// Does what [`HeirBuilder::count`] does while the copy is still under way, unless the value has parts. Returns whether it did.
+    pub fn count_if_whole(&mut self, key: &[u8], stored: &[u8]) -> bool {
+        if key[0] != Space::Lattice as u8 || stored.is_empty() {
+            return true;
+        }
+        let (_, stored) = Stamp::split(key, stored);
+        let is_whole = Head::decode(key, stored).is_none();
+        if is_whole {
+            self.add(key, digest_of_value(self.keys, key, stored, self.large_bytes));
+        }
+        is_whole
     }
 
     fn add(&mut self, key: &[u8], digest: u64) {
@@ -110,7 +124,7 @@ impl HeirBuilder {
         }
         let mut sources = Vec::from_iter(recut.sources.iter().copied().zip(sources.iter().copied()));
         sources.retain(|&(shard, _)| lineage::overlap(&layout.span(shard), &layout.span(heir)));
-        let estate = Estate { layout, heir, keys: self.keys, sources };
+        let estate = Estate { layout, recut, heir, keys: self.keys, sources };
         self.apply_tails(&estate, store);
         let mut writer = Writer::new(store);
         let incarnation = meta::build(&estate, replica_index, &self.digests, &mut writer);
@@ -153,7 +167,7 @@ spaces! {
     Lattice => true,
     // Those in each group's first partition are then put right, by `homes.rs`.
     Group => true,
-    // Its entries are of another process, so these keys are mute, as after a restart.
+    // `Meta::Unmuted` says which of its entries still count.
     Frozen => true,
     RuleBacklog => true,
     RulesOwed => true,

@@ -55,10 +55,11 @@ impl Recutting {
         self.is_superseded || self.record.is_retired
     }
 
-    /// The entry is deleted once there is no vote.
-    pub fn checkpoint(&self) -> (Bytes, Bytes) {
+    /// Deletes the record once there is no vote, and what an heir needed only at its first start.
+    pub fn checkpoint(&self) -> [(Bytes, Bytes); 2] {
         let (key, value) = Meta::Recut.entry(&self.record);
-        (key, if self.record.vote.is_some() { value } else { Bytes::default() })
+        let record = (key, if self.record.vote.is_some() { value } else { Bytes::default() });
+        [record, (Meta::Unmuted.key()[..].into(), Bytes::default())]
     }
 
     pub fn next_timer(&self) -> Time {
@@ -270,7 +271,9 @@ impl StorageNode {
         let Some(recut) = env.config.layout.recut_that_made(self.lifecycle.shard) else { return false };
         let (lifecycle, mut is_any_new) = (&self.lifecycle, false);
         for member in self.members.iter_mut().filter(|member| member.is_running(lifecycle)) {
-            let is_preferred = lifecycle.rank(member.group.id.index, lifecycle.replica_index) == 0;
+            // Heirs that have one group each would otherwise all be led from one machine.
+            let turn = if env.groups == 1 { lifecycle.shard.index as u8 } else { member.group.id.index };
+            let is_preferred = lifecycle.rank(turn, lifecycle.replica_index) == 0;
             is_any_new |= is_preferred && member.group.stand_if_in(lineage::first_term(recut));
         }
         is_any_new
@@ -295,7 +298,8 @@ impl StorageNode {
         self.save_recut();
         let mut meta = self.meta_entries(env, observed);
         // Heirs have other buckets.
-        meta.retain(|(key, _)| key[..] < Meta::Digests(0).key()[..]);
+        meta.retain(|(key, _)| key[..] < Meta::Digests(0).key()[..] && key[..] != Meta::Unmuted.key());
+        meta.push(self.replica.frozen.bequeath(&self.disk));
         let (checkpoint, changes) =
             (self.disk.last_checkpoint(), self.disk.cache.checkpoint(self.disk.position(), meta));
         let (mut all, mut is_first) = (changes.entries().peekable(), true);

@@ -41,6 +41,8 @@ pub enum Meta {
     HasTombstones,
     /// A digest of the rules that the backlog is for. Data that has never had any rules lacks this.
     Rules,
+    /// An [`Unmuted`](super::recut::Unmuted). Only a source's tail has it, and an heir until its first checkpoint.
+    Unmuted,
 }
 
 impl Meta {
@@ -60,6 +62,7 @@ impl Meta {
             Meta::HasTombstones => 74,
             Meta::Rules => 80,
             Meta::BackupCut => 90,
+            Meta::Unmuted => 91,
             Meta::Digests(part) => 128 + part,
         };
         [Space::Meta as u8, tag]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::raft::LogEnd;
 use super::{Entries, Incarnations};
-use crate::{NodeId, Partition, Position, Shard};
+use crate::{Bytes, NodeId, Partition, Position, Shard};
 
 /// One change of a [`Layout`](crate::Layout), as its host stores it. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,10 @@ pub struct Recut {
     pub groups: usize,
     /// The vote of each source, once the recut is decided.
     pub votes: Vec<Vote>,
+    /// For each source, the replica index there from which each replica of an heir is built. It is empty if those are the
+    /// heir's own indexes, as they are unless the sources have their machines in different orders.
+    #[serde(default)]
+    pub orders: Vec<Vec<usize>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,4 +61,12 @@ pub struct TailChunk {
     pub is_first: bool,
     pub is_last: bool,
     pub entries: Entries,
+}
+
+/// The frozen keys for which a retired replica was not mute, and so its heirs need not be.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Unmuted {
+    pub listed: Vec<Bytes>,
+    /// The entries that such keys have in the store's list, each with the start and the end of the hashes that it is good for.
+    pub entries: Vec<(u64, u64, Bytes)>,
 }

@@ -257,3 +257,32 @@ fn an_operator_lists_every_workflow_that_a_merge_gave_an_equal_number_and_ends_o
     let keys = |listed: &[WorkflowSummary]| Vec::from_iter(listed.iter().map(|it| it.key.clone()));
     assert_eq!(keys(&cluster.workflows(leader)), [keys(&listed[..1]), keys(&listed[2..])].concat());
 }
+
+/// One machine's clock is hours behind, and the third machine dies. A start that was compared with another machine's clock
+/// would make its call look hours old, or new for ever.
+#[test]
+fn a_merge_of_shards_with_their_machines_in_other_orders_retries_each_call_for_as_long_as_the_program_says() {
+    // The workflow is in memory after the first of these waits, and suspended after the second.
+    for (waited, dead) in [SECOND / 10, 40 * SECOND].into_iter().flat_map(|waited| [(waited, 1), (waited, 2)]) {
+        let mut cluster = stocked(1);
+        cluster.recut_into(1, 2, 1);
+        let orders = vec![vec![1, 2, 0], vec![2, 0, 1]];
+        let plan = Recut { orders, ..cluster.layout().plan_recut(1, &cluster.shards_of(1), 1, 1).unwrap() };
+        for machine in [1, 2] {
+            let nodes =
+                plan.sources_at(&cluster.layout(), machine).into_iter().chain([plan.heirs[0].replicas[machine]]);
+            cluster.fast.extend(nodes.map(|node| (node, 5 * 3600 * SECOND)));
+        }
+        cluster.wait(3 * SECOND);
+        cluster.stuck = Some("k");
+        let began = cluster.now;
+        cluster.send("buy k 1");
+        cluster.wait(waited);
+        let recut = Recut { orders: plan.orders, ..cluster.prepare(1, 1, 1) };
+        cluster.commit(&recut);
+        (0..3).filter(|&machine| machine != dead).for_each(|machine| cluster.switch(&recut, machine));
+        cluster.wait(200 * SECOND);
+        let retried = cluster.last_call - began;
+        assert!((90 * SECOND..102 * SECOND).contains(&retried), "retried for {retried} µs");
+    }
+}

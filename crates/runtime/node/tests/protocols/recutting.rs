@@ -39,8 +39,13 @@ impl Cluster {
     /// Replaces all of a tier's shards with so many heirs.
     pub fn recut_into(&mut self, tier: TierId, heirs: usize, groups: usize) {
         let recut = self.prepare(tier, heirs, groups);
-        self.commit(&recut);
-        (0..3).for_each(|machine| self.switch(&recut, machine));
+        self.carry_out(&recut);
+    }
+
+    pub fn carry_out(&mut self, recut: &Recut) {
+        let tier = recut.sources[0].tier;
+        self.commit(recut);
+        (0..3).for_each(|machine| self.switch(recut, machine));
         self.run_until(|cluster| cluster.nodes_of(tier).into_iter().all(|node| cluster.status(node).ready));
     }
 
@@ -80,7 +85,7 @@ impl Cluster {
 
     /// Builds the heirs that have this replica index, erases their sources, and starts them.
     pub fn switch(&mut self, recut: &Recut, machine: usize) {
-        let sources = Vec::from_iter(recut.sources.iter().map(|&shard| self.layout().replicas(shard)[machine]));
+        let sources = recut.sources_at(&self.layout(), machine);
         self.run_until(|cluster| sources.iter().all(|&node| cluster.status(node).recut != RecutState::Retiring));
         let is_fit = sources.iter().all(|&node| self.status(node).recut != RecutState::Unfit);
         let data = Vec::from_iter(sources.iter().map(|&node| self.data(node)));

@@ -79,3 +79,25 @@ fn spilled_orphans_are_thawed_though_nobody_touches_them() {
     cluster.wait(9 * SECOND);
     assert_eq!(frozen_keys(&cluster), [0; 3]);
 }
+
+#[test]
+fn frozen_keys_can_be_read_after_a_split_and_a_merge_but_not_once_the_heirs_have_restarted() {
+    let mut cluster = during_an_outage();
+    for heirs in [3, 2] {
+        cluster.recut_into(0, heirs, 1);
+        assert_eq!(all_answers(&mut cluster, "read", ""), ["open a"]);
+    }
+    cluster.nodes_of(0).into_iter().for_each(|node| cluster.start(node));
+    assert_eq!(all_answers(&mut cluster, "read", ""), ["503"]);
+}
+
+#[test]
+fn frozen_keys_that_are_mute_at_one_source_of_a_merge_stay_so() {
+    let mut cluster = during_an_outage();
+    cluster.recut_into(0, 2, 1);
+    cluster.nodes_of(0)[..3].iter().for_each(|&node| cluster.start(node));
+    let answers = all_answers(&mut cluster, "read", "");
+    assert!(answers.contains(&"503".into()) && answers.contains(&"open a".into()));
+    cluster.recut_into(0, 1, 1);
+    assert_eq!(all_answers(&mut cluster, "read", ""), answers);
+}

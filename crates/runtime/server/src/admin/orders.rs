@@ -2,8 +2,9 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread::JoinHandle;
 
-use becalm_cluster::{Cluster, Error, Map, MapPiece, Order, Standing};
+use becalm_cluster::{Cluster, Map, Order, Standing};
 use becalm_node::{Layout, Node, NodeId, Request, Time};
 
 use crate::http::Response;
@@ -21,15 +22,15 @@ pub struct Orders {
     cluster: Cluster,
     layout: Arc<Layout>,
     id: NodeId,
-    /// The start of a map that another machine's agent is sending.
-    gathered: Option<MapPiece>,
+    /// A peer's map, on its way to the disk.
+    saving: Option<JoinHandle<std::io::Result<Arc<Map>>>>,
 }
 
 impl Orders {
     pub fn new(setup: &NodeSetup) -> Orders {
         let (cluster, layout) = (setup.cluster.clone(), setup.layout.clone());
         let addresses = digest_of_addresses(&cluster);
-        Orders { queue: Vec::new(), image: None, addresses, cluster, layout, id: setup.id, gathered: None }
+        Orders { queue: Vec::new(), image: None, addresses, cluster, layout, id: setup.id, saving: None }
     }
 
     /// Answers a signed request, if it is one of an agent's.
@@ -50,8 +51,7 @@ impl Orders {
     }
 
     fn standing(&self, now: Time, node: Option<&Node>) -> Standing {
-        let verdicts = self.cluster.map.iter().flat_map(|map| &map.moves).filter(|it| it.verdict.is_some()).count();
-        let map = (self.layout.version, verdicts);
+        let map = self.cluster.map.as_ref().map_or((self.layout.version, 0), |map| map.stage());
         let Some(node) = node else { return Standing { map, is_ready: true, ..Standing::default() } };
         let status = node.status(now);
         Standing {
@@ -67,34 +67,44 @@ impl Orders {
         }
     }
 
-    /// Takes the map in a file, and returns the layout that the node is to have. The process ends if the map has placed it
-    /// anew, since its agent then starts it at the right address, or another machine's does.
+    /// Takes the map in a file, and returns the layout that the node is to have.
     pub fn follow(&mut self, path: &Path, peers: &mut Peers) -> Arc<Layout> {
-        self.adopt(Map::load(path), peers)
+        let read = Map::load(path).inspect_err(|error| tracing::error!(%error, "cannot take the new map"));
+        read.iter().flatten().for_each(|map| self.adopt(map, peers));
+        self.layout.clone()
     }
 
-    /// The same for a map that comes in pieces.
-    pub fn take(&mut self, piece: MapPiece, peers: &mut Peers) -> Arc<Layout> {
-        let map = piece.gather(&mut self.gathered).filter(|_| !self.cluster.nodes[self.id as usize].has_disk());
-        self.adopt(Ok(map), peers)
-    }
-
-    /// How far the other nodes are, by the latest map.
-    pub fn near(&self) -> becalm_node::Near {
-        self.cluster.near(self.id)
-    }
-
-    fn adopt(&mut self, read: Result<Option<Map>, Error>, peers: &mut Peers) -> Arc<Layout> {
-        let joined = |read: Map| self.cluster.map.as_ref().map_or(read.clone(), |own| own.joined(&read));
-        let read = read.and_then(|map| map.map(|map| self.cluster.following(joined(map).into())).transpose());
-        let cluster = match read {
-            Ok(Some(cluster)) => cluster,
-            Ok(None) => return self.layout.clone(),
-            Err(error) => {
-                tracing::error!(%error, "cannot take the new map");
-                return self.layout.clone();
+    /// Takes any map that a peer has handed over. A replica first saves that in its `data` folder, on another thread, since it
+    /// must never start on an older map than it has acted on.
+    pub fn follow_peers(&mut self, peers: &mut Peers, data: Option<&Path>) -> Option<Arc<Layout>> {
+        let map = match (&self.saving, data) {
+            (Some(_), _) => {
+                let saved = self.saving.take_if(|it| it.is_finished())?.join().expect("saving does not panic");
+                saved.inspect_err(|error| tracing::error!(%error, "cannot save a peer's map")).ok()?
             }
+            (None, Some(data)) => {
+                let (map, path) = (self.after(&*peers.take_map()?)?.map?, data.join(Map::REPLICAS_COPY));
+                self.saving = Some(std::thread::spawn(move || map.save(&path).map(|()| map)));
+                return None;
+            }
+            (None, None) => peers.take_map()?.into(),
         };
+        self.adopt(&map, peers);
+        Some(self.layout.clone())
+    }
+
+    /// The cluster with this map, if that has any news. The process ends if the map has placed it anew, since its agent
+    /// then starts it at the right address, or another machine's does.
+    fn after(&self, map: &Map) -> Option<Cluster> {
+        let joined = self.cluster.map.as_ref().map_or_else(|| map.clone(), |own| own.joined(map));
+        if self.cluster.map.as_deref() == Some(&joined) {
+            return None;
+        } else if !joined.recuts.starts_with(&self.layout.recuts) {
+            tracing::error!(version = joined.version, "cannot take a map that lacks a recut which this node has");
+            return None;
+        }
+        let cluster = self.cluster.following(joined.into());
+        let cluster = cluster.inspect_err(|error| tracing::error!(%error, "cannot take the new map")).ok()?;
         let place = |cluster: &Cluster| {
             let node = cluster.nodes.get(self.id as usize)?;
             Some((node.name.clone(), node.generation, cluster.machine_of(node).endpoint(node.peer_port)))
@@ -103,12 +113,22 @@ impl Orders {
             tracing::warn!("stops, because the map has placed this node elsewhere");
             os::exit();
         }
+        Some(cluster)
+    }
+
+    fn adopt(&mut self, map: &Map, peers: &mut Peers) {
+        let Some(cluster) = self.after(map) else { return };
         let layout = Layout { seed: self.layout.seed, ..cluster.map.as_ref().expect("it follows one").layout() };
         if layout.recuts.len() > self.layout.recuts.len() || cluster.nodes != self.cluster.nodes {
             tracing::info!(version = layout.version, "took a new map");
         }
         peers.follow(&cluster, &layout);
         (self.addresses, self.cluster, self.layout) = (digest_of_addresses(&cluster), cluster, Arc::new(layout));
-        self.layout.clone()
+    }
+
+    /// Tells the node what the latest map says of the others, beside its layout.
+    pub fn describe_peers(&self, node: &mut Node) {
+        node.set_near(self.cluster.near(self.id));
+        node.set_non_witnesses(self.cluster.non_witnesses());
     }
 }

@@ -27,6 +27,12 @@ impl Driver {
         if let Some((peer, version)) = self.peers.later_map.take() {
             self.node.note_layout_of(peer, version);
         }
+        let data = self.disk.as_ref().map(|disk| disk.data_folder());
+        if let Some(layout) = self.admin.orders.follow_peers(&mut self.peers, data) {
+            self.take_layout(now, layout);
+            self.node.flush(now);
+            self.perform_effects(now)?;
+        }
         if let Some((id, pending)) = &self.images.pending
             && let Some(pinned) = pending.poll()
         {
@@ -47,10 +53,6 @@ impl Driver {
         match order {
             Order::Follow(path) => {
                 let layout = self.admin.orders.follow(&path, &mut self.peers);
-                self.take_layout(now, layout)
-            }
-            Order::Take(piece) => {
-                let layout = self.admin.orders.take(piece, &mut self.peers);
                 self.take_layout(now, layout)
             }
             Order::Stop => signal_hook::low_level::raise(SIGTERM)?,
@@ -75,7 +77,7 @@ impl Driver {
     }
 
     fn take_layout(&mut self, now: Time, layout: std::sync::Arc<becalm_node::Layout>) {
-        self.node.set_near(self.admin.orders.near());
+        self.admin.orders.describe_peers(&mut self.node);
         self.node.handle(now, Input::Layout(layout));
     }
 

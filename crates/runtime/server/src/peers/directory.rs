@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, mpsc};
 
-use becalm_cluster::{Cluster, Generation, Key};
+use becalm_cluster::{Cluster, Generation, Key, Map, MapStage};
 use becalm_node::{Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,7 @@ pub struct PeerDirectory {
     pub(super) activation: Activation,
     pub(super) address: SocketAddr,
     pub(super) members: Vec<Arc<Member>>,
+    pub(super) map: Option<Arc<Map>>,
     pub(super) key: Key,
     pub(super) tls: Option<Tls>,
     /// Looks up host names, which can block. `None` until there is one to look up.
@@ -55,9 +56,18 @@ pub(super) struct Hello {
     /// The version of the sender's map.
     #[serde(default)]
     pub map: u64,
+    /// How many of its moves have a verdict.
+    #[serde(default)]
+    pub verdicts: usize,
     /// The generations that this map has for the sender and for the other replicas of its shard.
     #[serde(default)]
     pub generations: Vec<(NodeId, Generation)>,
+}
+
+impl Hello {
+    pub fn map_stage(&self) -> MapStage {
+        (self.map, self.verdicts)
+    }
 }
 
 impl PeerDirectory {
@@ -89,7 +99,8 @@ impl PeerDirectory {
         let own = [self.hello.id];
         let shard = layout.shard_and_index(self.hello.id).map_or(&own[..], |(shard, _)| layout.replicas(shard));
         self.hello.generations = shard.iter().map(|&id| (id, self.members[id as usize].generation)).collect();
-        self.hello.map = layout.version;
+        (self.hello.map, self.hello.verdicts) = cluster.map.as_ref().map_or((layout.version, 0), |map| map.stage());
+        self.map = cluster.map.clone();
         placed_anew
     }
 
@@ -121,9 +132,10 @@ impl PeerDirectory {
             process: os::random(),
             nonce: String::new(),
             map: 0,
+            verdicts: 0,
             generations: Vec::new(),
         };
-        PeerDirectory { hello, activation, address, members, key, tls, resolver: None }
+        PeerDirectory { hello, activation, address, members, map: None, key, tls, resolver: None }
     }
 
     /// Where a node was last known to be. A host name is looked up again for next time, as its machine may have moved.
@@ -144,14 +156,24 @@ impl PeerDirectory {
     /// Reads the other side's hello, and refuses it unless it is a peer: the one that we `dialed`, if we did.
     pub(super) fn admit(&self, frame: &[u8], dialed: Option<NodeId>) -> io::Result<Hello> {
         let hello: Hello = serde_json::from_slice(frame).map_err(|_| refusal(self.why_illegible(frame)))?;
+        self.check(&hello, dialed).map(|()| hello)
+    }
+
+    /// Whether a hello is from a node that a later map has added, or placed anew.
+    pub(super) fn lacks(&self, hello: &Hello) -> bool {
+        hello.map_stage() > self.hello.map_stage()
+            && (hello.id as usize >= self.members.len() || self.compare_generations(hello, hello.id).is_gt())
+    }
+
+    pub(super) fn check(&self, hello: &Hello, dialed: Option<NodeId>) -> io::Result<()> {
         let listed = self.members.get(hello.id as usize).is_some_and(|member| member.name == hello.name);
         let objection = if let Some(objection) = self.hello.cluster_identity.objection_to(&hello.cluster_identity) {
             objection
         } else if dialed.is_some_and(|id| id != hello.id && self.members[id as usize].is_retired) {
             return Err(io::ErrorKind::NotFound.into());
-        } else if !listed && hello.map > self.hello.map {
-            // It is new, and our next map will have it.
-            return Err(io::ErrorKind::NotFound.into());
+        } else if self.lacks(hello) {
+            // It is checked again once we have its map.
+            return Ok(());
         } else if !listed {
             "is not in this node's cluster file, or not at the same place in it".into()
         } else if hello.id == self.hello.id {
@@ -159,7 +181,7 @@ impl PeerDirectory {
         } else if dialed.is_some_and(|id| id != hello.id) {
             "answered at another node's address".into()
         } else {
-            return Ok(hello);
+            return Ok(());
         };
         Err(refusal(format!("calls itself `{}`, and {}", hello.name.escape_debug(), objection.escape_debug())))
     }

@@ -12,6 +12,7 @@ use socket2::{Domain, SockRef, Type};
 use super::directory::{Hello, PeerDirectory};
 use super::frame::{self, MAX_PACKET};
 use super::handshake::{Handshake, Step};
+use super::maps::{ABOUT_THE_MAP, Said};
 use super::tls::Session;
 use super::{envelope, refusal};
 use crate::net::Socket;
@@ -48,6 +49,9 @@ pub struct Link {
     session: Option<Session>,
     /// While the stage is `Greeting`.
     handshake: Option<Box<Handshake>>,
+    /// The hello of a peer that has proved who it is, for as long as only its own, later map has it.
+    pub parked: Option<Box<Hello>>,
+    pub maps: Said,
     /// The start of a frame.
     input: Vec<u8>,
 }
@@ -85,6 +89,8 @@ impl Link {
             began: now,
             session: None,
             handshake: None,
+            parked: None,
+            maps: Said::default(),
             input: Vec::new(),
         })
     }
@@ -105,7 +111,7 @@ impl Link {
         (self.stage, self.deadline) = (Stage::Greeting, now + STAGE_LIMIT + 4 * round_trip);
         let handshake = Handshake::new(directory, self.dialed, self.socket.stream.local_addr()?, self.remote);
         self.write_frame(handshake.hello())?;
-        self.handshake = Some(Box::new(handshake));
+        (self.handshake, self.maps.ours) = (Some(Box::new(handshake)), directory.hello.map_stage());
         Ok(())
     }
 
@@ -116,7 +122,7 @@ impl Link {
         ))
     }
 
-    fn write_frame(&mut self, contents: &[u8]) -> io::Result<()> {
+    pub fn write_frame(&mut self, contents: &[u8]) -> io::Result<()> {
         let mut bytes = Vec::new();
         frame::put(&mut bytes, contents);
         self.write(&bytes)
@@ -149,23 +155,29 @@ impl Link {
         }
         let mut rest = if kept.is_empty() { fresh } else { &kept };
 
-        let mut hello = None;
         while let Some(handshake) = &mut self.handshake
             && let Some(frame) = frame::take(&mut rest, MAX_HELLO)?
         {
             match handshake.receive(frame, directory)? {
                 Step::Send(proof) => self.write_frame(&proof)?,
-                Step::Open(theirs) => hello = Some(self.open(now, *theirs, directory)?),
+                Step::Open(hello) => {
+                    (self.handshake, self.maps.theirs, self.parked) = (None, hello.map_stage(), Some(hello))
+                }
             }
         }
-        if let Stage::Open(from) = self.stage {
+        let hello = self.parked.take_if(|hello| !directory.lacks(hello));
+        let hello = hello.map(|hello| self.open(now, *hello, directory)).transpose()?;
+        if matches!(self.stage, Stage::Open(_)) || self.parked.is_some() {
             while let Some(frame) = frame::take(&mut rest, MAX_PACKET + envelope::OVERHEAD)? {
-                match frame {
-                    [ANNOUNCEMENT, accepted @ ..] => {
+                match (frame, self.stage) {
+                    ([ABOUT_THE_MAP, word @ ..], _) => self.handle_word(word, directory)?,
+                    ([ANNOUNCEMENT, accepted @ ..], Stage::Open(from)) => {
                         let accepted = Vec::from_iter(accepted.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it)));
                         directory.agree_on_program(&directory.members[from as usize].name, &accepted)?;
                     }
-                    _ => deliver(from, frame)?,
+                    ([ANNOUNCEMENT, ..], _) => return Err(io::Error::other("the peer's hello is out of date")),
+                    (_, Stage::Open(from)) => deliver(from, frame)?,
+                    _ => {}
                 }
             }
         }
@@ -176,11 +188,11 @@ impl Link {
 
     /// The link stays shut to a process of another generation than our map has.
     fn open(&mut self, now: Time, hello: Hello, directory: &PeerDirectory) -> io::Result<Hello> {
+        directory.check(&hello, self.dialed)?;
         let certificate = &directory.members[hello.id as usize].certificate;
         if self.session.as_ref().is_some_and(|session| !session.is_with(certificate)) {
             return Err(refusal(format!("calls itself `{}`, but has another node's certificate", hello.name)));
         }
-        self.handshake = None;
         if directory.compare_generations(&hello, hello.id).is_ne() {
             return Ok(hello);
         }

@@ -13,6 +13,7 @@ mod handshake;
 #[cfg(test)]
 mod hub_tests;
 mod link;
+mod maps;
 mod queue;
 mod redial;
 mod router;
@@ -69,6 +70,7 @@ pub struct Peers {
     router: Router,
     directory: PeerDirectory,
     listener: TcpListener,
+    fetching: maps::Fetching,
     may_accept: bool,
     /// The most connections that have been accepted, and have yet to prove that they come from a node.
     most_strangers: usize,
@@ -125,6 +127,7 @@ impl Peers {
         Ok(Peers {
             disconnected: BTreeSet::new(),
             listener: net::listen(directory.address, registry, Source::Peers)?,
+            fetching: maps::Fetching::default(),
             may_accept: false,
             most_strangers: Peers::most_strangers(nodes, os::raise_file_limit()),
             peers: (0..nodes as NodeId).map(|id| Peer::new(&router, id, hub_batch)).collect(),
@@ -156,6 +159,7 @@ impl Peers {
             self.peers[id as usize].links.into_iter().flatten().for_each(|link_id| self.close(link_id));
             self.peers[id as usize].redial = Redial::default();
         }
+        self.read_every_link();
     }
 
     pub fn counts(&self) -> &Counts {
@@ -183,7 +187,8 @@ impl Peers {
 
     /// When there is work even if no socket stirs.
     pub fn next_iteration(&self) -> Time {
-        if self.ready.is_empty() { self.next_attempt.min(self.next_sweep) } else { Time::MIN }
+        let next_question = self.fetching.ask_at.unwrap_or(Time::MAX);
+        if self.ready.is_empty() { self.next_attempt.min(self.next_sweep).min(next_question) } else { Time::MIN }
     }
 
     pub fn receive(&mut self, now: Time, registry: &Registry, deliver: &mut Deliver) {
@@ -206,6 +211,7 @@ impl Peers {
     pub fn flush(&mut self, now: Time, registry: &Registry) {
         self.next_attempt = Time::MAX;
         self.announce_activation(now);
+        self.ask_for_the_map(now);
         let (mut waiting, mut unreached) = (std::mem::take(&mut self.router.waiting), 0);
         waiting.retain(|&to| {
             self.router.counts.packets_dropped += self.router.contacts[to as usize].queue.expire(now);
@@ -371,7 +377,8 @@ impl Peers {
             link.listed = true;
             self.ready.push(link_id);
         }
-        hello.map_or(Ok(()), |hello| self.finish_handshake(now, link_id, &hello))
+        hello.map_or(Ok(()), |hello| self.finish_handshake(now, link_id, &hello))?;
+        self.compare_maps(now, link_id)
     }
 
     /// Acts on the hello of a peer that has proved who it is.

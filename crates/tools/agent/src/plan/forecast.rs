@@ -10,9 +10,8 @@ use becalm_node::{Layout, NodeId};
 use super::{Step, commit_recut, host_of, next_steps, record_verdicts};
 use crate::messages::Space;
 
-/// A first estimate assumes that a machine copies this many bytes a second, and that each round of steps takes this long besides.
-const ASSUMED_RATE: f64 = 50e6;
-const ASSUMED_OVERHEAD: f64 = 1.5;
+/// A first estimate assumes that each round of steps takes this many seconds besides its copying.
+const ASSUMED_OVERHEAD: f64 = 3.0;
 /// A plan must leave this part of each disk free, or else this many bytes.
 const RESERVE_DIVISOR: u64 = 10;
 const AMPLE_RESERVE: u64 = 4 << 30;
@@ -80,7 +79,8 @@ impl Forecast {
         let seconds = self.rounds.iter().map(|round| {
             let sent_by =
                 |host: &String| round.iter().filter(|it| it.from == *host).map(|it| it.bytes(densities)).sum::<u64>();
-            ASSUMED_OVERHEAD + round.iter().map(|copy| sent_by(&copy.from)).max().unwrap_or(0) as f64 / ASSUMED_RATE
+            ASSUMED_OVERHEAD
+                + round.iter().map(|copy| sent_by(&copy.from)).max().unwrap_or(0) as f64 / self.end.copy_rate as f64
         });
         Duration::from_secs_f64(seconds.fold(0.0, |sum, round| sum + round))
     }

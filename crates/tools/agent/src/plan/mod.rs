@@ -9,12 +9,13 @@ mod nodes;
 pub(crate) mod replacement;
 mod steps;
 mod survey;
+mod targets;
 #[cfg(test)]
 pub(crate) mod tests;
 
 use std::collections::BTreeSet;
 
-use becalm_cluster::{Duty, Machine, Map};
+use becalm_cluster::{Duty, Machine, Map, Sizing};
 
 pub use forecast::Forecast;
 pub use goal::{Wish, cancel, parse_list};
@@ -45,6 +46,12 @@ fn may_put(map: &Map, machines: &[String], index: usize, to: &str) -> bool {
         || machines.iter().enumerate().filter(|&(other, _)| other != index).map(|(_, machine)| machine.as_str());
     let zones = BTreeSet::from_iter(others().chain([to]).map(zone)).len();
     others().all(|machine| machine != to) && zones >= BTreeSet::from_iter(machines.iter().map(|it| zone(it))).len()
+}
+
+/// A machine's share of the gateways and the replicas.
+fn size_of_machine(map: &Map, machine: &str) -> usize {
+    let machine = &map.member(machine).expect("the map has the machine").machine;
+    Sizing::of(&[1], std::slice::from_ref(machine)).map_or(1, |sizing| sizing.gateways)
 }
 
 fn machines_of(map: &Map, replicas: &[becalm_node::NodeId]) -> Vec<String> {

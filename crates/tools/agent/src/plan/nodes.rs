@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result};
 use becalm_cluster::{Generation, Map, Node, node_stem};
+use becalm_node::NodeId;
 
 use crate::heirs::Estate;
 
@@ -19,6 +20,11 @@ pub fn new_name<'a>(nodes: impl Iterator<Item = &'a Node>, role: &str) -> String
 pub fn all(map: &Map) -> impl Iterator<Item = &Node> {
     let planned = map.moves.iter().map(|it| &it.to).chain(map.recut.iter().flat_map(|open| &open.nodes));
     map.nodes.iter().chain(planned)
+}
+
+/// The nodes of a role that are not retired, with their ids.
+pub fn living<'a>(map: &'a Map, role: &'a str) -> impl Iterator<Item = (&'a Node, NodeId)> {
+    map.nodes.iter().zip(0..).filter(move |(node, _)| !node.is_retired && node.has_role(role))
 }
 
 /// How many nodes a machine has, or is about to have.

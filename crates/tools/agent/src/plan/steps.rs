@@ -1,10 +1,13 @@
 //! The steps towards a map's goal, and how each changes the map.
 
+use std::collections::BTreeSet;
+use std::iter::repeat;
+
 use anyhow::{Result, anyhow, bail};
-use becalm_cluster::{Duty, Generation, Goal, Map, Move, Node, OpenRecut, Target};
+use becalm_cluster::{Duty, GATEWAY, Generation, Goal, HUB, Map, Move, Node, OpenRecut, Target};
 use becalm_node::{Heir, Layout, NodeId, PARTITIONS, Partition, Recut, Shard};
 
-use super::{host_of, machines_of, may_put, nodes};
+use super::{host_of, machines_of, may_put, nodes, size_of_machine};
 use crate::heirs::Estate;
 
 /// A machine sends or receives at most this many replicas at once.
@@ -12,7 +15,9 @@ const MOVES_PER_MACHINE: usize = 2;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
-    AddGateway {
+    /// Adds a gateway or a hub. Those have no data, and so are never moved.
+    Start {
+        role: &'static str,
         machine: String,
     },
     /// `firsts` has the first partition of each heir.
@@ -20,83 +25,102 @@ pub enum Step {
         sources: Vec<Shard>,
         firsts: Vec<Partition>,
     },
-    /// A replica is copied there. A gateway or a hub is only started there.
     Move {
         node: NodeId,
         to: String,
     },
-    RemoveGateway(NodeId),
+    Stop(NodeId),
     Finish,
 }
 
 /// The steps that can be taken next, side by side. It fails if the goal cannot be reached safely.
+///
+/// Merges come before moves, and a machine splits no shard while it has one to give away. So it never runs many more
+/// replicas than it did, or will.
 pub fn next_steps(map: &Map) -> Result<Vec<Step>> {
     let (goal, layout) = (map.goal.as_ref().expect("there is a goal"), map.layout());
-    let gateways = || map.nodes.iter().filter(|node| node.is_gateway() && !node.is_retired);
-    let emptiest = |role: &str| {
-        let alike =
-            |machine| map.nodes.iter().filter(|it| !it.is_retired && it.role == role && it.machine == machine).count();
-        let machine = goal.machines.iter().min_by_key(|machine| (alike(machine.as_str()), nodes::load(map, machine)));
-        machine.expect("a goal has machines").clone()
-    };
-    if let Some(gateway) = gateways().next().filter(|_| gateways().count() < goal.gateways) {
-        return Ok(vec![Step::AddGateway { machine: emptiest(&gateway.role) }]);
-    }
-    if let Some(recut) = goal.tiers.iter().zip(0..).find_map(|(targets, tier)| next_recut(map, &layout, tier, targets))
-    {
-        return Ok(vec![recut]);
+    let hubs = goal.hubs.unwrap_or(nodes::living(map, HUB).count());
+    // `becalm up` chooses its gateways and hubs when it starts.
+    let dealt = |(role, wanted)| if map.is_on_one_host { (None, None) } else { deal(map, goal, role, wanted) };
+    let [hubs, gateways] = [(HUB, hubs), (GATEWAY, goal.gateways)].map(dealt);
+    if let Some(start) = hubs.0.or(gateways.0) {
+        return Ok(vec![start]);
     }
     let moves = layout.shards().filter_map(|shard| next_move(map, &layout, goal, shard).transpose());
     let moves = moves.collect::<Result<Vec<_>>>()?;
-    if !moves.is_empty() || !map.moves.is_empty() {
-        return Ok(moves);
+    let leavers = moves.iter().map(|(node, _)| node).chain(map.moves.iter().map(|open| &open.node));
+    let giving = machines_of(map, &Vec::from_iter(leavers.copied()));
+    let recuts = goal.tiers.iter().zip(0..).flat_map(|(targets, tier)| possible_recuts(map, &layout, tier, targets));
+    let is_due = |(sources, _): &(Vec<Shard>, _)| {
+        sources.len() > 1 || machines_of(map, layout.replicas(sources[0])).iter().all(|it| !giving.contains(it))
+    };
+    let heirs_that_stay = |(sources, firsts): &(Vec<Shard>, Vec<Partition>)| {
+        let (now, targets) = (machines_of(map, layout.replicas(sources[0])), &goal.tiers[usize::from(sources[0].tier)]);
+        targets.iter().filter(|it| firsts.contains(&it.first) && it.machines.iter().any(|it| now.contains(it))).count()
+    };
+    if let Some((sources, firsts)) = recuts.filter(is_due).min_by_key(|it| (it.0.len() == 1, heirs_that_stay(it))) {
+        return Ok(vec![Step::Recut { sources, firsts }]);
+    } else if !giving.is_empty() {
+        return Ok(moves.into_iter().map(|(node, to)| Step::Move { node, to }).collect());
     }
-    let straggler =
-        map.nodes.iter().zip(0..).find(|(node, _)| !node.is_retired && !goal.machines.contains(&node.machine));
-    Ok(vec![match straggler {
-        Some((node, id)) if node.is_gateway() && gateways().count() > goal.gateways => Step::RemoveGateway(id),
-        Some((node, id)) => Step::Move { node: id, to: emptiest(&node.role) },
-        None if gateways().count() > goal.gateways => Step::RemoveGateway(
-            map.nodes.iter().rposition(|it| it.is_gateway() && !it.is_retired).expect("there is one") as NodeId,
-        ),
-        None => Step::Finish,
-    }])
+    Ok(vec![gateways.1.or(hubs.1).unwrap_or(Step::Finish)])
 }
 
-fn next_recut(map: &Map, layout: &Layout, tier: u16, targets: &[Target]) -> Option<Step> {
+/// Deals so many gateways or hubs out to the machines that stay, by their sizes. Gives the step that starts the next one
+/// which is lacking, and the step that stops the next one which is too many.
+fn deal(map: &Map, goal: &Goal, role: &'static str, wanted: usize) -> (Option<Step>, Option<Step>) {
+    let size = |machine: &String| if role == HUB { 1 } else { size_of_machine(map, machine) };
+    let (whole, mut places) = (goal.machines.iter().map(size).sum::<usize>(), Vec::new());
+    for machine in &goal.machines {
+        let mut present = nodes::living(map, role).filter(|(node, _)| node.machine == *machine).map(|(_, id)| id);
+        let (size, load) = (size(machine), nodes::load(map, machine));
+        for nth in 1..=(wanted * size).div_ceil(whole) {
+            let node = present.next();
+            places.push(((((2 * nth - 1) << 16) / size, node.is_none(), load), machine, node));
+        }
+    }
+    places.sort_by_key(|&(rank, ..)| rank);
+    places.truncate(wanted);
+    let (empty, kept) =
+        (places.iter().find(|it| it.2.is_none()), BTreeSet::from_iter(places.iter().flat_map(|it| it.2)));
+    let surplus = nodes::living(map, role).find(|(_, id)| !kept.contains(id));
+    (empty.map(|place| Step::Start { role, machine: place.1.clone() }), surplus.map(|(_, id)| Step::Stop(id)))
+}
+
+/// The sources and the heirs' first partitions of each recut that the goal needs, and whose sources are together.
+fn possible_recuts(map: &Map, layout: &Layout, tier: u16, targets: &[Target]) -> Vec<(Vec<Shard>, Vec<Partition>)> {
     let shards = Vec::from_iter(layout.shards().filter(|shard| shard.tier == tier));
     let hosts =
-        |shard| Vec::from_iter(machines_of(map, layout.replicas(shard)).iter().map(|it| &host_of(map, it).name));
+        |shard| BTreeSet::from_iter(machines_of(map, layout.replicas(shard)).iter().map(|it| &host_of(map, it).name));
     let recut = |sources: &[Shard]| {
         let (start, end) = (layout.span(sources[0]).start, layout.span(sources[sources.len() - 1]).end);
         let inner = targets.iter().map(|target| target.first).filter(|first| (start + 1..end).contains(first));
         let firsts = Vec::from_iter([start].into_iter().chain(inner));
-        (sources.len() > 1 || firsts.len() > 1).then(|| Step::Recut { sources: sources.into(), firsts })
+        (sources.len() > 1 || firsts.len() > 1).then(|| (sources.into(), firsts))
     };
     // Each run of shards begins and ends at a boundary of the goal.
-    let mut runs = shards.chunk_by(|_, &next| targets.iter().all(|target| target.first != layout.span(next).start));
-    runs.find_map(|run| match run.iter().all(|&shard| hosts(shard) == hosts(run[0])) {
-        true => recut(run),
-        false => run.chunks(1).find_map(recut),
-    })
+    let runs = shards.chunk_by(|_, &next| targets.iter().all(|target| target.first != layout.span(next).start));
+    let is_together = |run: &[Shard]| run.iter().all(|&shard| hosts(shard) == hosts(run[0]));
+    runs.flat_map(|run| run.chunks(if is_together(run) { run.len() } else { 1 })).filter_map(recut).collect()
 }
 
-/// The shard lies within one of the goal's.
-fn next_move(map: &Map, layout: &Layout, goal: &Goal, shard: Shard) -> Result<Option<Step>> {
-    let (replicas, targets) = (layout.replicas(shard), &goal.tiers[usize::from(shard.tier)]);
-    let target =
-        targets.iter().rfind(|target| target.first <= layout.span(shard).start).expect("the first begins at 0");
-    let (now, wanted) = (machines_of(map, replicas), &target.machines);
-    let misplaced =
-        Vec::from_iter((0..now.len()).filter(|&index| host_of(map, &now[index]) != host_of(map, &wanted[index])));
-    if misplaced.is_empty() || map.moves.iter().any(|open| replicas.contains(&open.node)) {
+/// The replica that a shard moves next, and where to. Only a shard that lies within one of the goal's moves.
+fn next_move(map: &Map, layout: &Layout, goal: &Goal, shard: Shard) -> Result<Option<(NodeId, String)>> {
+    let (replicas, span) = (layout.replicas(shard), layout.span(shard));
+    let target = goal.tiers[usize::from(shard.tier)].iter().rfind(|target| target.first < span.end);
+    let (now, Target { first, machines: wanted }) =
+        (machines_of(map, replicas), target.expect("the first begins at 0"));
+    let is_moving = map.moves.iter().any(|open| replicas.contains(&open.node));
+    if map.is_on_one_host || *first > span.start || is_moving || now.iter().all(|it| wanted.contains(it)) {
         return Ok(None);
     }
-    match misplaced.into_iter().find(|&index| may_put(map, &now, index, &wanted[index])) {
-        Some(index) => Ok(Some(Step::Move { node: replicas[index], to: wanted[index].clone() })),
+    // Shards begin with different replicas, so that all of their machines are sending.
+    let indexes = (0..now.len()).map(|turn| (turn + usize::from(shard.index)) % now.len());
+    let mut pairs = indexes.filter(|&index| !wanted.contains(&now[index])).flat_map(|at| repeat(at).zip(wanted));
+    match pairs.find(|&(index, to)| may_put(map, &now, index, to)) {
+        Some((index, to)) => Ok(Some((replicas[index], to.clone()))),
         None => bail!(
-            "the shard of `{}` is on {}, and must be on {}, in that order, to be merged. On the way, two of its replicas \
-             would share a machine or a zone. Keep its role's present number of shards",
+            "the shard of `{}` is on {}, and on {} its keys would be in fewer zones",
             map.nodes[replicas[0] as usize].name,
             now.join(", "),
             wanted.join(", ")
@@ -121,7 +145,7 @@ impl Step {
             Step::Recut { sources, .. } => sources.clone(),
             Step::Move { node, .. } => Vec::from_iter(layout.shard_and_index(*node).map(|(shard, _)| shard)),
             Step::Finish => layout.shards().collect(),
-            Step::AddGateway { .. } | Step::RemoveGateway(_) => Vec::new(),
+            Step::Start { .. } | Step::Stop(_) => Vec::new(),
         };
         shards.into_iter().flat_map(|shard| layout.replicas(shard)).copied().collect()
     }
@@ -129,19 +153,23 @@ impl Step {
     pub fn begin(&self, map: &mut Map) -> Result<()> {
         assert!(map.recut.is_none(), "an open recut has the next node ids");
         match self {
-            Step::AddGateway { machine } => {
-                let like =
-                    map.nodes.iter().find(|node| node.is_gateway() && !node.is_retired).expect("there is one").clone();
-                let name = nodes::new_name(map.nodes.iter(), &like.role);
-                let gateway = nodes::place_anew(map, &Node { name, ..like }, machine)?;
-                map.nodes.push(gateway);
+            Step::Start { role, machine } => {
+                let hubs = nodes::living(map, HUB).count();
+                map.goal.iter_mut().for_each(|goal| _ = goal.hubs.get_or_insert(hubs));
+                // One that replaces another is like it.
+                let stays = |node: &Node| map.goal.as_ref().is_some_and(|goal| goal.machines.contains(&node.machine));
+                let like = nodes::living(map, role).map(|(node, _)| node).min_by_key(|node| stays(node)).cloned();
+                let like = like.unwrap_or(Node { role: role.to_string(), ..Node::default() });
+                let node =
+                    nodes::place_anew(map, &Node { name: nodes::new_name(map.nodes.iter(), role), ..like }, machine)?;
+                map.nodes.push(node);
             }
             Step::Recut { sources, firsts } => open_recut(map, sources, firsts)?,
-            Step::Move { node, to } => match nodes::place_anew(map, &map.nodes[*node as usize].clone(), to)? {
-                to if to.has_disk() => map.moves.push(Move { node: *node, to, is_unwanted: false, verdict: None }),
-                to => map.nodes[*node as usize] = to,
-            },
-            Step::RemoveGateway(node) => map.nodes[*node as usize].is_retired = true,
+            Step::Move { node, to } => {
+                let to = nodes::place_anew(map, &map.nodes[*node as usize].clone(), to)?;
+                map.moves.push(Move { node: *node, to, is_unwanted: false, verdict: None });
+            }
+            Step::Stop(node) => map.nodes[*node as usize].is_retired = true,
             Step::Finish => {
                 let Goal { machines, .. } = map.goal.take().expect("there is a goal");
                 let serving = map.members.iter_mut().filter(|member| member.duty == Duty::Serving);
@@ -155,7 +183,7 @@ impl Step {
 
     pub fn describe(&self, map: &Map) -> String {
         match self {
-            Step::AddGateway { machine } => format!("start a gateway on {machine}"),
+            Step::Start { role, machine } => format!("start a {role} on {machine}"),
             Step::Recut { sources, firsts } => {
                 let role = map.nodes[map.first.tiers[usize::from(sources[0].tier)][0][0] as usize].role.to_lowercase();
                 match (sources.len(), firsts.len()) {
@@ -168,7 +196,7 @@ impl Step {
                 let Node { name, machine, .. } = &map.nodes[*node as usize];
                 format!("move {name} from {machine} to {to}")
             }
-            Step::RemoveGateway(node) => {
+            Step::Stop(node) => {
                 let Node { name, machine, .. } = &map.nodes[*node as usize];
                 format!("stop {name} on {machine}")
             }
@@ -189,11 +217,12 @@ fn open_recut(map: &mut Map, sources: &[Shard], firsts: &[Partition]) -> Result<
         firsts.iter().zip(firsts[1..].iter().chain([&end])).map(|(first, end)| usize::from(end - first)).min();
     let groups = map.first.groups(Shard { index: 0, ..sources[0] }).count().min(shortest.unwrap_or(PARTITIONS));
     let (since, heirs) = (map.version + 1, firsts.iter().enumerate().map(heir).collect());
-    let recut = Recut { attempt: since, sources: sources.into(), heirs, groups, votes: Vec::new() };
+    let orders = orders_of(map, &layout, sources);
+    let recut = Recut { attempt: since, sources: sources.into(), heirs, groups, votes: Vec::new(), orders };
     layout.after(&recut).map_err(|why| anyhow!(why))?;
-    map.recut = Some(OpenRecut { since, recut, nodes: Vec::new(), rounds: 0, is_closing: false });
+    map.recut = Some(OpenRecut { since, recut: recut.clone(), nodes: Vec::new(), rounds: 0, is_closing: false });
     for (heir, index) in (0..firsts.len()).flat_map(|heir| (0..replicas).map(move |index| (heir, index))) {
-        let replica = |shard: &Shard| &map.nodes[layout.replicas(*shard)[index] as usize];
+        let replica = |shard: &Shard| &map.nodes[layout.replicas(*shard)[recut.index_in(*shard, index)] as usize];
         let source = replica(&sources[0]);
         let node = nodes::with_free_ports(map, source, &source.machine)?;
         // Clients that know a front's port go on using it.
@@ -203,6 +232,16 @@ fn open_recut(map: &mut Map, sources: &[Shard], firsts: &[Partition]) -> Result<
         map.recut.as_mut().expect("it was just opened").nodes.push(node);
     }
     Ok(())
+}
+
+/// See [`Recut::orders`]. The heirs have their machines in the order of the first source.
+fn orders_of(map: &Map, layout: &Layout, sources: &[Shard]) -> Vec<Vec<usize>> {
+    let machines = Vec::from_iter(sources.iter().map(|&shard| machines_of(map, layout.replicas(shard))));
+    if map.is_on_one_host || machines.iter().all(|it| *it == machines[0]) {
+        return Vec::new();
+    }
+    let index_of = |own: &[String], machine| own.iter().position(|it| it == machine).expect("the sources are together");
+    machines.iter().map(|own| machines[0].iter().map(|machine| index_of(own, machine)).collect()).collect()
 }
 
 /// Commits the open recut, which is `decided` with its votes.

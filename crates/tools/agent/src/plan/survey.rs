@@ -59,23 +59,27 @@ impl Survey {
 
     pub fn obstacle_to(&self, map: &Map, step: &Step) -> Option<String> {
         let mut nodes = step.replicas(&map.layout());
-        let stops_a_gateway = matches!(step, Step::Move { .. } | Step::RemoveGateway(_)) && nodes.is_empty();
-        if stops_a_gateway || *step == Step::Finish {
+        if matches!(step, Step::Stop(_) | Step::Finish) {
             // Clients always have the gateways that are to stay.
             let stays = |machine| map.goal.as_ref().is_some_and(|goal| goal.machines.contains(machine));
             let others =
                 map.nodes.iter().zip(0..).filter(|(it, _)| !it.has_disk() && !it.is_retired && stays(&it.machine));
             nodes.extend(others.map(|(_, id)| id));
         }
-        let is_untidy = |(_, report): &(&String, &Result<Report>)| report.as_ref().is_ok_and(|it| !it.is_tidy);
         let other = match step {
-            Step::Move { to: machine, .. } | Step::AddGateway { machine } => self.silence_of(machine),
-            Step::Recut { .. } | Step::Finish => {
-                self.0.iter().find(is_untidy).map(|(host, _)| format!("{host} still has data of an earlier step"))
-            }
-            Step::RemoveGateway(_) => None,
+            Step::Move { to: machine, .. } | Step::Start { machine, .. } => self.silence_of(machine),
+            Step::Recut { .. } | Step::Finish => self.unfinished_step(map),
+            Step::Stop(_) => None,
         };
         self.obstacle_at(map, &nodes).or(other)
+    }
+
+    /// A machine keeps its old data until what has taken the place of that is ready.
+    pub fn unfinished_step(&self, map: &Map) -> Option<String> {
+        let is_behind = |report: &Report| map.version > map.first.version && report.stamp.version < map.version;
+        let (host, _) =
+            self.0.iter().find(|(_, report)| report.as_ref().is_ok_and(|it| !it.is_tidy || is_behind(it)))?;
+        Some(format!("{host} has yet to finish an earlier step"))
     }
 
     /// Says why not, unless all of these nodes are healthy, and every node has an agent to tell it of the next map.

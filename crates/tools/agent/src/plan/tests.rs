@@ -17,18 +17,24 @@ fn list(machines: impl IntoIterator<Item = usize>, zones: usize) -> String {
 }
 
 fn cluster(machines: usize, zones: usize, shards: usize) -> Cluster {
-    let machines = parse_list(&list(0..machines, zones)).unwrap().into_iter().map(|it| it.0).collect();
+    let counts = ROLES.map(|(role, replicas)| (role.to_owned(), replicas * shards));
+    cluster_on(&list(0..machines, zones), &Tier::all(&ROLES, []).unwrap(), &counts)
+}
+
+fn cluster_on(list: &str, tiers: &[Tier], counts: &[(String, usize)]) -> Cluster {
+    let machines = parse_list(list).unwrap().into_iter().map(|it| it.0).collect();
     let mut cluster =
         Cluster { name: "test".into(), machines, groups: Some(3), trust_network: true, ..Cluster::default() };
-    let counts = ROLES.map(|(role, replicas)| (role.to_owned(), replicas * shards));
-    place(&mut cluster, &ROLES, &Tier::all(&ROLES, []).unwrap(), &counts, None, Ports { first: 7000, http: 8080 })
-        .unwrap();
+    place(&mut cluster, &ROLES, tiers, counts, None, Ports { first: 7000, http: 8080 }).unwrap();
     cluster
 }
 
 pub fn founded(machines: usize, zones: usize, shards: usize) -> Map {
-    let cluster = cluster(machines, zones, shards);
-    let mut map = Map::of_the_file(&cluster, cluster.layout(&ROLES).unwrap());
+    map_of(&cluster(machines, zones, shards))
+}
+
+fn map_of(cluster: &Cluster) -> Map {
+    let mut map = Map::of_the_file(cluster, cluster.layout(&ROLES).unwrap());
     map.members.iter_mut().for_each(|member| member.ledger = Some(member.machine.name.clone()));
     Map { version: map.version + 1, ..map }
 }
@@ -81,6 +87,63 @@ fn any_list_of_machines_in_three_zones_can_be_reached_from_any_other() {
         let map = carry_out(wish(&list(1..=to, zones)).apply(&founded(from, zones, shards)).unwrap());
         assert!(map.nodes.iter().all(|node| node.is_retired || node.machine != "m0"));
         assert_eq!(replicas_by_machine(&carry_out(wish(&list(0..3, zones)).apply(&map).unwrap())).len(), 3);
+    }
+}
+
+/// Machines in three zones, of which each three have so many cores.
+fn with_cores(cells: &[usize]) -> String {
+    (0..3 * cells.len())
+        .map(|number| format!("m{number}.example z{} cores={}\n", number % 3, cells[number / 3]))
+        .collect()
+}
+
+fn founded_on(list: &str) -> Map {
+    map_of(&cluster_on(list, &Tier::all(&ROLES, ["store+ledger"]).unwrap(), &[]))
+}
+
+/// The machine and the role of each node, in order.
+fn shape(map: &Map) -> Vec<[&String; 2]> {
+    let mut nodes = Vec::from_iter(map.nodes.iter().filter(|it| !it.is_retired).map(|it| [&it.machine, &it.role]));
+    nodes.sort();
+    nodes
+}
+
+/// How many different sets of machines have a shard.
+fn cells(map: &Map) -> usize {
+    let layout = map.layout();
+    BTreeSet::from_iter(layout.shards().map(|it| BTreeSet::from_iter(machines_of(map, layout.replicas(it))))).len()
+}
+
+#[test]
+fn a_scaled_cluster_has_the_shape_of_one_that_was_founded_on_its_machines() {
+    let lists = [&[8][..], &[8; 4], &[8; 3], &[16], &[16, 8], &[4; 5]].map(with_cores);
+    for (from, to) in lists.iter().flat_map(|from| lists.iter().map(move |to| (from, to))) {
+        let scaled = carry_out(wish(to).apply(&founded_on(from)).unwrap());
+        assert_eq!(shape(&scaled), shape(&founded_on(to)), "from\n{from}to\n{to}");
+        assert!(cells(&scaled) <= cells(&founded_on(to)).max(cells(&founded_on(from))), "from\n{from}to\n{to}");
+        assert_eq!(wish(to).apply(&scaled).unwrap(), scaled);
+    }
+}
+
+#[test]
+fn a_machine_that_gives_away_most_of_its_data_splits_one_shard_at_a_time() {
+    let steps = Forecast::of(&wish(&with_cores(&[8; 4])).apply(&founded_on(&with_cores(&[8]))).unwrap()).unwrap().steps;
+    let (mut shards, mut most) = (3, 0);
+    for step in &steps {
+        shards += 3 * usize::from(step.ends_with("into 4"));
+        shards -= usize::from(step.contains("from m0 "));
+        most = most.max(shards);
+    }
+    assert!(shards == 3 && most <= 6, "{steps:#?}");
+}
+
+#[test]
+fn shards_that_were_founded_on_the_same_machines_in_other_orders_are_merged_where_they_are() {
+    let map = Wish { shards: vec![(None, 1)], ..Wish::default() }.apply(&founded(3, 3, 3)).unwrap();
+    assert_eq!(Forecast::of(&map).unwrap().steps, ["merge 3 shards of store", "merge 3 shards of ledger"]);
+    let map = carry_out(map);
+    for estate in map.recuts.iter().flat_map(|recut| crate::heirs::Estate::all(&map, recut)) {
+        assert_eq!(BTreeSet::from_iter(machines_of(&map, &[estate.sources, estate.heirs].concat())).len(), 1);
     }
 }
 

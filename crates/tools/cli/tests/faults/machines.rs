@@ -141,24 +141,68 @@ fn a_gateway_finds_the_heirs_although_its_machines_agent_is_paused() {
         fleet.start(4, "");
         fleet.succeeds("scale . --machines machines --shards 1 --gateways 4");
         assert!(!fleet.dir.path().join("m4/data").exists());
-        let agent = fleet.agents.lock().unwrap()[&4].id().to_string();
-        let (_command, map) = (spawn(fleet.dir.path(), "scale . --shards 2"), fleet.dir.path().join("m1/machine.map"));
-        let is_voting = |map: &Map| map.recut.as_ref().is_some_and(|open| open.is_closing);
-        // An attempt may be aborted, and the next waits for every agent.
-        while Map::load(&map).unwrap().unwrap().recuts.is_empty() {
-            signal("CONT", &agent);
-            await_map(&map, |map| is_voting(map) || !map.recuts.is_empty());
-            signal("STOP", &agent);
-            await_map(&map, |map| !is_voting(map));
-        }
-        await_that(|| fleet.log(1).contains("deleted the data"));
-        await_that(|| {
-            let mut gateway = TcpStream::connect((fleet.address(4), 16680)).unwrap();
-            gateway.write_all(b"GET /carts/any HTTP/1.1\r\nHost: shop\r\n\r\n").unwrap();
-            BufReader::new(gateway).lines().next().unwrap().unwrap().contains("200")
-        });
-        signal("CONT", &agent);
+        fleet.split_while_paused(4, "2");
+        fleet.await_answer(4, "/carts/any", "200");
+        signal("CONT", &fleet.agent(4));
         fleet.succeeds("scale .");
+    });
+}
+
+#[test]
+fn a_front_finds_the_heirs_although_its_machines_agent_is_paused_and_keeps_their_map_through_a_restart() {
+    // The second machine has a front of the carts. The recut is of the stock, on other machines.
+    with_fleet_of(
+        &[1, 2, 3, 4, 5, 6],
+        "--nodes cart+checkout=3 --fronts=cart --nodes gateway=0",
+        str::to_owned,
+        |fleet| {
+            fleet.split_while_paused(2, "stock=2");
+            fleet.await_answer(2, "/items/any", "404");
+            fleet.succeeds("stop --kill --dir m2");
+            fleet.succeeds("start . --node cart-checkout-2 --bin bin --dir m2");
+            fleet.await_answer(2, "/items/any", "404");
+            let copy = Map::load(&fleet.dir.path().join("m2/data/cart-checkout-2").join(Map::REPLICAS_COPY));
+            assert_eq!(copy.unwrap().unwrap().recuts.len(), 1);
+            fleet.succeeds("stop --kill --dir m2");
+            signal("CONT", &fleet.agent(2));
+            fleet.succeeds("scale .");
+        },
+    );
+}
+
+#[test]
+fn machines_with_cores_and_hubs_grow_and_then_merge_the_shards_that_they_were_founded_with() {
+    with_fleet("--nodes cart=6 --combine --nodes hub=3", |fleet| {
+        let list_with_cores = |machines: &[usize], cores: usize| {
+            fleet.list(machines, &[]);
+            let path = fleet.dir.path().join("machines");
+            fs::write(&path, fs::read_to_string(&path).unwrap().replace('\n', &format!("cores={cores}\r\n"))).unwrap();
+        };
+        list_with_cores(&[1, 2, 3, 4, 5, 6], 4);
+        (4..=6).for_each(|machine| fleet.start(machine, ""));
+        assert!(fleet.succeeds("scale . --machines machines").contains("Shards: 4 of"));
+        assert!(fleet.succeeds("status . --ready --wait 60").contains("30 of 30 nodes"));
+        list_with_cores(&[1, 2, 6], 4);
+        assert!(fleet.succeeds("scale . --machines machines --shards 1").contains("Shards: 1 of"));
+        let map = Map::load(&fleet.dir.path().join("cluster.map")).unwrap().unwrap();
+        assert!(!map.recuts.last().unwrap().orders.is_empty());
+        (3..=5).for_each(|machine| fleet.cut_power(machine));
+        assert!(fleet.succeeds("status . --ready --wait 60").contains("12 of 12 nodes"));
+        fleet.cut_power(6);
+    });
+}
+
+#[test]
+fn shards_of_five_replicas_are_split_moved_and_merged() {
+    let with_five = |source: &str| source.replacen("replicas 3", "replicas 5", 2);
+    with_fleet_of(&[1, 2, 3, 4, 5], "--separate --nodes gateway=5", with_five, |fleet| {
+        fleet.list(&[1, 2, 3, 4], &[]);
+        assert!(fleet.fails("scale . --machines machines").contains("keeps 5 replicas"));
+        fleet.list(&[1, 2, 4, 5, 6], &[]);
+        fleet.start(6, "");
+        assert!(fleet.succeeds("scale . --machines machines --shards cart=2").contains("2 of cart"));
+        assert!(fleet.succeeds("scale . --shards 1").contains("1 of cart"));
+        [3, 5].into_iter().for_each(|machine| fleet.cut_power(machine));
     });
 }
 
@@ -178,8 +222,12 @@ fn a_machine_changes_its_address_and_no_other_restarts() {
 
 /// Starts three machines, and makes the change under load.
 fn with_fleet(placement: &str, change: impl FnOnce(&Fleet) + Send) {
+    with_fleet_of(&[1, 2, 3], &format!("--nodes gateway=3 {placement}"), str::to_owned, change);
+}
+
+fn with_fleet_of(machines: &[usize], placement: &str, edit: fn(&str) -> String, change: impl FnOnce(&Fleet) + Send) {
     let (_share, provider) = (MACHINE.read().unwrap_or_else(PoisonError::into_inner), provider());
-    let fleet = Fleet::launch(&provider.url(), placement);
+    let fleet = Fleet::of(&provider.url(), machines, placement, edit);
     let urls = [1, 2].map(|machine| format!("http://{}:16680", fleet.address(machine))).join(",");
     let target = format!("--admin-token token --threads 2 --url {urls}");
     fill::fill(&parse(&format!("--carts 50000 --window 128 {target}"), [])).unwrap();
@@ -204,27 +252,35 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn launch(provider: &str, placement: &str) -> Fleet {
+        Fleet::of(provider, &[1, 2, 3], &format!("--nodes gateway=3 {placement}"), str::to_owned)
+    }
+
+    fn of(provider: &str, machines: &[usize], placement: &str, edit: fn(&str) -> String) -> Fleet {
         let claim = |network: String| Some((TcpListener::bind(format!("{network}.254:16500")).ok()?, network));
         let networks = (0..=255).map(|third| format!("127.{}.{third}", 1 + std::process::id() % 250));
         let (_claim, network) = networks.filter_map(claim).next().expect("a free loopback network");
         let dir = TempDir::with_prefix_in("machines-", env!("CARGO_TARGET_TMPDIR")).unwrap();
         let fleet = Fleet { dir, network, _claim, agents: Mutex::default() };
         std::os::unix::fs::symlink("built/bin", fleet.dir.path().join("bin")).unwrap();
-        std::os::unix::fs::symlink(PROGRAM, fleet.dir.path().join("program")).unwrap();
+        let source = fs::read_to_string(format!("{PROGRAM}/quillmart.calm")).unwrap();
+        // Programs of one name share their build.
+        let name = if edit(&source) == source { "quillmart" } else { "edited_shop" };
+        fs::create_dir(fleet.dir.path().join("program")).unwrap();
+        fs::write(fleet.dir.path().join(format!("program/{name}.calm")), edit(&source)).unwrap();
         assert!(becalm(fleet.dir.path(), "build program --dir built").status().unwrap().success());
-        fleet.write_list(&[1, 2, 3], &[]);
+        fleet.write_list(machines, &[]);
         fleet.succeeds(&format!(
-            "cluster program --machines machines --nodes gateway=3 {placement} --memory 128MiB --first-port 16600 --http-port \
+            "cluster program --machines machines {placement} --memory 128MiB --first-port 16600 --http-port \
              16680 --set payments_url={} --set-env admin_token=TOKEN --set-env payments_key=KEY",
             provider
         ));
         fleet.succeeds("certs .");
-        for machine in 1..=3 {
+        for &machine in machines {
             fleet.succeeds(&format!("prepare . --machine {} --dir m{machine}", fleet.address(machine)));
         }
         // An agent also takes over nodes that are running already.
         fleet.succeeds(&format!("start . --machine {} --bin bin --dir m2", fleet.address(2)));
-        (1..=3).for_each(|machine| fleet.start(machine, ""));
+        machines.iter().for_each(|&machine| fleet.start(machine, ""));
         fleet.succeeds("init .");
         fleet.succeeds("status . --wait 60");
         fleet
@@ -254,6 +310,34 @@ impl Fleet {
         let mut agent = becalm(dir, &format!("agent . --machine {address} --bin bin --dir m{machine} {options}"));
         self.agents.lock().unwrap().insert(machine, agent.stderr(log).process_group(0).spawn().unwrap());
         await_that(|| self.log(machine).matches("has started").count() > starts);
+    }
+
+    /// The id of a machine's agent.
+    fn agent(&self, machine: usize) -> String {
+        self.agents.lock().unwrap()[&machine].id().to_string()
+    }
+
+    /// Pauses an agent whose machine has none of the sources during their vote, and returns once the heirs serve.
+    fn split_while_paused(&self, machine: usize, shards: &str) {
+        let (agent, map) = (self.agent(machine), self.dir.path().join("m1/machine.map"));
+        let _command = spawn(self.dir.path(), &format!("scale . --shards {shards}"));
+        let is_voting = |map: &Map| map.recut.as_ref().is_some_and(|open| open.is_closing);
+        // An attempt may be aborted, and the next waits for every agent.
+        while Map::load(&map).unwrap().is_none_or(|map| map.recuts.is_empty()) {
+            signal("CONT", &agent);
+            await_map(&map, |map| is_voting(map) || !map.recuts.is_empty());
+            signal("STOP", &agent);
+            await_map(&map, |map| !is_voting(map));
+        }
+        await_that(|| (1..=6).any(|machine| self.log(machine).contains("deleted the data")));
+    }
+
+    fn await_answer(&self, machine: usize, path: &str, status: &str) {
+        await_that(|| {
+            let mut gateway = TcpStream::connect((self.address(machine), 16680)).unwrap();
+            write!(gateway, "GET {path} HTTP/1.1\r\nHost: shop\r\n\r\n").unwrap();
+            BufReader::new(gateway).lines().next().unwrap().unwrap().contains(status)
+        });
     }
 
     pub fn cut_power(&self, machine: usize) {

@@ -121,6 +121,17 @@ fn a_change_that_waits_for_a_paused_replica_says_so_refuses_another_and_can_be_c
 }
 
 #[test]
+fn a_change_that_is_cancelled_after_a_commit_shows_the_new_shape_only_once_the_heirs_serve() {
+    let provider = provider();
+    let shop = Shop::placed(&provider.url(), &["--combine"]);
+    let (dir, _command) = (shop.folder.path(), spawn(shop.folder.path(), "scale . --shards 4"));
+    await_map(&dir.join("cluster.map"), |map| !map.recuts.is_empty());
+    assert!(succeeds(dir, "scale . --cancel").contains("4 of cart"));
+    assert_eq!((listing(dir).len(), dir.join("data").read_dir().unwrap().count()), (12 + 2, 12));
+    succeeds(dir, "status . --ready");
+}
+
+#[test]
 fn a_split_ends_although_a_source_loses_its_disk_after_the_vote_and_is_started_blank() {
     let provider = provider();
     let shop = Shop::placed(&provider.url(), &["--combine"]);

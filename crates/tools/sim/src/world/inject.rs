@@ -264,9 +264,10 @@ impl World<'_> {
     }
 
     fn damage(&mut self, index: usize, node: NodeId, damage: Damage, restored: bool) -> &'static str {
-        let Some((shard, replica_index)) = self.layout.shard_and_index(node) else { return "fault: crash" };
+        let Some((shard, _)) = self.layout.shard_and_index(node) else { return "fault: crash" };
         let (layout, family) = (self.layout.clone(), self.family_of(shard).unwrap_or(vec![shard]));
-        let bad = |shard: Shard| layout.replicas(shard)[replica_index];
+        let kin = std::collections::BTreeMap::from_iter(family.iter().map(|&shard| (shard, self.kin_of(node, shard))));
+        let bad = |shard: Shard| kin[&shard];
         let another_is_bad = |&shard: &Shard| {
             self.recovery.get(&shard).is_some_and(|recovery| *recovery != Recovery::BadDisk(bad(shard)))
                 || layout.replicas(shard).iter().any(|peer| *peer != bad(shard) && self.isolated.contains(peer))
@@ -344,14 +345,16 @@ impl World<'_> {
             None => Some(random.pick(self.layout.replicas(shard))),
         };
         let victims = Vec::from_iter(self.layout.shards().filter_map(victim));
-        for (shard, index) in victims.into_iter().filter_map(|node| self.layout.shard_and_index(node)) {
+        for victim in victims {
+            let Some((shard, _)) = self.layout.shard_and_index(victim) else { continue };
             let family = self.family_of(shard).unwrap_or(vec![shard]);
             if !self.layout.replicas(shard).iter().any(|node| self.isolated.contains(node)) {
                 let bad = family.iter().find_map(|shard| match self.recovery.get(shard)? {
-                    Recovery::BadDisk(node) => Some(self.layout.shard_and_index(*node)?.1),
+                    Recovery::BadDisk(node) => Some(*node),
                     _ => None,
                 });
-                self.isolated.extend(family.iter().map(|&shard| self.layout.replicas(shard)[bad.unwrap_or(index)]));
+                let kin = Vec::from_iter(family.iter().map(|&shard| self.kin_of(bad.unwrap_or(victim), shard)));
+                self.isolated.extend(kin);
             }
         }
         self.remark(format!("nodes {:?} are isolated", self.isolated));

@@ -89,7 +89,15 @@ impl World<'_> {
                 || !matches!(self.recut_state(node), Some(RecutState::Open | RecutState::Refused { .. })))
     }
 
-    /// The shards whose replicas of equal index stand or fall together, because a recut's votes have joined them.
+    /// The replica of a shard in this node's family that shares its machine.
+    pub(super) fn kin_of(&self, node: NodeId, shard: Shard) -> NodeId {
+        let (own, index) = self.layout.shard_and_index(node).expect("it is a replica");
+        let Some(UnderWay { recut, .. }) = self.recuts.under_way.as_ref().filter(|_| shard != own) else { return node };
+        let machine = (0..).find(|&machine| recut.index_in(own, machine) == index).expect("every replica has an heir");
+        self.layout.replicas(shard)[recut.index_in(shard, machine)]
+    }
+
+    /// The shards whose replicas on one machine stand or fall together, because a recut's votes have joined them.
     pub(super) fn family_of(&self, shard: Shard) -> Option<Vec<Shard>> {
         let UnderWay { recut, stage, .. } = self.recuts.under_way.as_ref()?;
         let family = Vec::from_iter(recut.sources.iter().copied().chain(self.heirs_of(recut)));
@@ -134,7 +142,12 @@ impl World<'_> {
         let heirs = heirs.min((MOST_SHARDS + sources.len()).saturating_sub(shards.len()).max(1));
         self.recuts.attempts += 1;
         let recut = self.layout.plan_recut(self.recuts.attempts, sources, heirs, random.pick(&[1, 1, 2, 3]));
-        let recut = recut.expect("the sources are adjacent, and have partitions enough");
+        let mut recut = recut.expect("the sources are adjacent, and have partitions enough");
+        let (ordering, replicas) = (&mut self.random(Purpose::Recut, 1), recut.heirs[0].replicas.len());
+        if sources.len() > 1 && ordering.chance(0.3) {
+            let rotated = |by: usize| Vec::from_iter((0..replicas).map(|index| (index + by) % replicas));
+            recut.orders = sources.iter().map(|_| rotated(ordering.below(replicas))).collect();
+        }
         self.remark(format!("RECUT begins: {recut:?}"));
         let copies =
             self.replicas_of_all(sources).into_iter().map(|node| (node, self.machines[node as usize].disk.backup()));
@@ -204,7 +217,7 @@ impl World<'_> {
         self.machines.extend((self.machines.len()..layout.nodes).map(|node| Machine::absent(node as NodeId, &layout)));
         for heir in Vec::from_iter(self.heirs_of(&recut)) {
             for (index, &node) in layout.replicas(heir).iter().enumerate() {
-                let sources = Vec::from_iter(recut.sources.iter().map(|&shard| layout.replicas(shard)[index]));
+                let sources = recut.sources_at(&layout, index);
                 let is_with_sources =
                     |nodes: &std::collections::BTreeSet<NodeId>| sources.iter().any(|it| nodes.contains(it));
                 let sides = self.barriers.iter_mut().flat_map(|barrier| [&mut barrier.from, &mut barrier.to]);
@@ -226,7 +239,7 @@ impl World<'_> {
     fn switch_machines(&mut self, random: &mut Random) {
         let (recut, layout, mut is_over) = (self.recut(), self.layout.clone(), true);
         for index in 0..recut.heirs[0].replicas.len() {
-            let sources = Vec::from_iter(recut.sources.iter().map(|&shard| layout.replicas(shard)[index]));
+            let sources = recut.sources_at(&layout, index);
             if !self.machines[sources[0] as usize].exists {
                 continue;
             }

@@ -86,6 +86,12 @@ impl Quorum {
         matches!(stage, Stage::Reserve { .. }).then(|| (self.key.clone(), Reserved::Deferred { asked }))
     }
 
+    /// Takes every replica for one that has been asked, if any has, since their indexes may have changed.
+    pub fn forget_who_was_asked(&mut self) {
+        let masks = [&mut self.asked].into_iter().chain(self.interrupted.as_mut().map(|it| &mut it.asked));
+        masks.filter(|asked| **asked != 0).for_each(|asked| *asked = u8::MAX);
+    }
+
     pub(super) fn must_reread(&self) -> bool {
         self.facts.len() > 1 && !self.has_reread
     }

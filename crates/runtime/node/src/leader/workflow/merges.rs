@@ -66,7 +66,8 @@ impl Workflow {
         let Some(reserved) = &self.obligations.reserved else {
             return Work::reserve(env, merger, table, writes, has_one_key);
         };
-        let asked = |key: &Bytes| self.deferred.get(key).copied().filter(|_| !is_inherited).unwrap_or(u8::MAX);
+        let knows_whom = !is_inherited && !env.config.layout.has_reordered();
+        let asked = |key: &Bytes| self.deferred.get(key).copied().filter(|_| knows_whom).unwrap_or(u8::MAX);
         let place = |key: &Bytes| match reserved.get(key) {
             Some(&founding) => Reserved::Granted { founding },
             None => Reserved::Deferred { asked: asked(key) },

@@ -278,3 +278,19 @@ pub fn restore(image: &Image) -> Started {
     receiver.install(&options.storage.anchor).unwrap();
     start(&options).unwrap()
 }
+
+impl super::heir::Heir {
+    pub fn begin(
+        folder: &Path,
+        identity: &Identity,
+        share: Share,
+        memory: usize,
+        sources: &[&super::Image],
+    ) -> std::io::Result<Self> {
+        Self::open(folder, identity, share, memory, sources)?.advance(sources)
+    }
+
+    pub fn advance(self, sources: &[&super::Image]) -> std::io::Result<Self> {
+        self.copy(sources, &mut |_, _, _| Ok(()))
+    }
+}

@@ -44,10 +44,13 @@ pub struct Heir {
     draft: Draft,
 }
 
+/// Is shown each entry that is being copied, as it is stored, and the heir's store as it was before the copy.
+pub(super) type Visit<'a> = dyn FnMut(&Tree, &[u8], &[u8]) -> io::Result<()> + 'a;
+
 impl Heir {
-    /// Begins in a folder that is missing or empty, or that holds an unfinished heir, and copies the checkpoints of
-    /// `sources`. Those must be in the order of their partitions, and cover the heir's. `memory` is its node's budget.
-    pub fn begin(
+    /// Begins in a folder that is missing or empty, or that holds an unfinished heir. The `sources` must be in the order
+    /// of their partitions, and cover the heir's. They are to be copied next. `memory` is its node's budget.
+    pub(super) fn open(
         folder: &Path,
         identity: &Identity,
         share: Share,
@@ -62,26 +65,22 @@ impl Heir {
         }
         ["store", LOG].iter().try_for_each(|part| unless_missing(fs::remove_dir_all(folder.join(part))).map(drop))?;
         let tree = Tree::open_within(&folder.join("store"), memory, OPEN_TABLES)?;
-        Heir { tree, label: identity.first_label(), share, sources: Vec::new(), position: Position(0), draft }
-            .copy(sources)
+        let label = identity.first_label();
+        Ok(Heir { tree, label, share, sources: Vec::new(), position: Position(0), draft })
     }
 
-    /// Applies the checkpoints of later images, one of each source. The images that were given last must still be there.
+    /// Applies the checkpoints of images, one of each source. Any images that were given last must still be there.
     /// This reads only the tables that have changed, and so none for an image that merely extends the last.
-    pub fn advance(self, sources: &[&Image]) -> io::Result<Heir> {
+    pub(super) fn copy(mut self, sources: &[&Image], visit: &mut Visit) -> io::Result<Heir> {
         let follows = |(earlier, later): (&Image, &&Image)| {
             let (earlier, later) = (&earlier.manifest, &later.manifest);
             earlier.run == later.run && earlier.checkpoint <= later.checkpoint && earlier.position <= later.position
         };
-        if sources.len() != self.sources.len() || !self.sources.iter().zip(sources).all(follows) {
+        if ![0, sources.len()].contains(&self.sources.len()) || !self.sources.iter().zip(sources).all(follows) {
             return Err(invalid(
                 "each image must be a later one of the same source, which must not have restarted".into(),
             ));
         }
-        self.copy(sources)
-    }
-
-    fn copy(mut self, sources: &[&Image]) -> io::Result<Heir> {
         let difference = |(index, later): (usize, &&Image)| Difference::between(self.sources.get(index), later);
         let differences = sources.iter().enumerate().map(difference).collect::<io::Result<Vec<_>>>()?;
         let partitions = |source: &Image| {
@@ -92,6 +91,8 @@ impl Heir {
             let of_source = sources.iter().zip(&differences);
             of_source.flat_map(move |(source, difference)| difference.within(&keys_of(space, partitions(source))))
         });
+        let entries =
+            entries.map(|entry| entry.and_then(|(key, value)| visit(&self.tree, &key, &value).map(|()| (key, value))));
         self.tree.put_stored(self.position + 1, entries, u64::MAX)?;
         while self.tree.compact_once()? {}
         (self.sources, self.position) = (sources.iter().map(|&it| it.clone()).collect(), self.position + 1);
@@ -135,14 +136,12 @@ fn check_sources(identity: &Identity, share: &Share, sources: &[&Image]) -> Resu
     let (cluster, Range { start, end }) = (&identity.cluster_identity, share.partitions.clone());
     let mut next = start;
     for (index, source) in sources.iter().enumerate() {
-        let (theirs, Share { partitions, replica_index }) = (source.manifest.label.identity(), &source.manifest.share);
+        let (theirs, Share { partitions, .. }) = (source.manifest.label.identity(), &source.manifest.share);
         let (name, of) = (&theirs.node, &theirs.cluster_identity);
         if (&of.cluster, &of.seed, of.fingerprint) != (&cluster.cluster, &cluster.seed, cluster.fingerprint) {
             return Err(format!("`{name}` is of another cluster or program"));
         } else if theirs.id == identity.id {
             return Err(format!("an heir needs a node id of its own, and `{name}` has {}", identity.id));
-        } else if *replica_index != share.replica_index {
-            return Err(format!("`{name}` has replica index {replica_index}, and the heir {}", share.replica_index));
         } else if next >= end || !partitions.contains(&next) || index > 0 && partitions.start != next {
             return Err(format!(
                 "`{name}` has partitions {partitions:?}, and the heir lacks only {:?}",

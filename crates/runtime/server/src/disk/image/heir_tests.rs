@@ -126,7 +126,6 @@ fn sources_that_are_not_the_heirs_are_refused_before_anything_is_written() {
         (refusal(identity(HEIR), share(0..100), &[a, b]), "lacks only 100..100"),
         (refusal(identity(1), share(0..100), &[a]), "needs a node id of its own"),
         (refusal(foreign, share(0..100), &[a]), "another cluster"),
-        (refusal(identity(HEIR), Share { replica_index: 1, ..share(0..100) }, &[a]), "has replica index 0"),
     ] {
         assert!(refusal.contains(expected), "{refusal}");
     }

@@ -9,6 +9,7 @@
 use std::cell::Cell;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use becalm_cluster::{Secrets, Storage};
 use becalm_node::{Bytes, HeirBuilder, HeirSource, HeirStore, Layout, Partition, Store, Tail, Tuning};
@@ -16,14 +17,20 @@ use lsm_tree::Slice;
 
 use super::super::identity::Identity;
 use super::super::long_keys;
+use super::super::store::Tree;
 use super::entries::Difference;
-use super::heir::{Heir, invalid, keys_of};
+use super::files::STEP_BYTES;
+use super::heir::{Heir, invalid};
 use super::{Image, Share};
+use crate::os;
 
 pub struct HeirFolder {
     pub storage: Storage,
     pub identity: Identity,
 }
+
+/// Is told of the bytes that have been copied, and sleeps for as long as the copy must wait.
+pub type Pace = Arc<dyn Fn(usize) + Send + Sync>;
 
 pub struct Heirs(Vec<Unfinished>);
 
@@ -35,24 +42,33 @@ struct Unfinished {
 
 impl Heirs {
     /// Copies the sources' checkpoints. `layout` is the one after the recut, and `images` are always in the order of its
-    /// sources. `memory` is each heir's budget.
-    pub fn begin(layout: &Layout, folders: Vec<HeirFolder>, memory: usize, images: &[&Image]) -> io::Result<Heirs> {
+    /// sources. `memory` is each heir's budget. A copy that has a `pace` also gives way to the nodes for its CPU time.
+    pub fn begin(
+        layout: &Layout,
+        folders: Vec<HeirFolder>,
+        memory: usize,
+        images: &[&Image],
+        pace: Option<Pace>,
+    ) -> io::Result<Heirs> {
         check_seed(layout, images)?;
         let begin = |HeirFolder { storage, identity }| {
-            let mut builder = HeirBuilder::new(layout, identity.id, &Tuning::default()).map_err(invalid)?;
+            let builder = HeirBuilder::new(layout, identity.id, &Tuning::default()).map_err(invalid)?;
             let (shard, replica_index) = layout.shard_and_index(identity.id).expect("it is an heir");
+            let sources = layout.recut_that_made(shard).expect("it is an heir").sources_at(layout, replica_index);
+            if !images.iter().map(|image| image.manifest.label.identity().id).eq(sources) {
+                return Err(invalid(format!("they are not of the replicas that `{}` inherits from", identity.node)));
+            }
             let share = Share { partitions: layout.span(shard), replica_index };
-            let images = overlapping(images, &share.partitions);
-            let heir = Heir::begin(&storage.data, &identity, share, memory, &images)?;
-            let heir = Checked::run(heir, |store| builder.count_all(store))?.0;
-            Ok(Unfinished { heir, builder, storage })
+            let sources = overlapping(images, &share.partitions);
+            let heir = Heir::open(&storage.data, &identity, share, memory, &sources)?;
+            Unfinished { heir, builder, storage }.advance(images, &pace)
         };
         side_by_side(folders, begin).map(Heirs)
     }
 
     /// Applies the checkpoints of later images. The images that were given last must still be there.
-    pub fn advance(self, images: &[&Image]) -> io::Result<Heirs> {
-        side_by_side(self.0, |heir| heir.advance(images)).map(Heirs)
+    pub fn advance(self, images: &[&Image], pace: Option<Pace>) -> io::Result<Heirs> {
+        side_by_side(self.0, |heir| heir.advance(images, &pace)).map(Heirs)
     }
 
     /// Makes each folder a node's, with an anchor. The images must have the tails of the retired sources, and `layout` the
@@ -61,7 +77,7 @@ impl Heirs {
         check_seed(layout, images)?;
         let tails = side_by_side(images.to_vec(), tail_of)?;
         let finish = |unfinished: Unfinished| {
-            let Unfinished { heir, builder, storage } = unfinished.advance(images)?;
+            let Unfinished { heir, builder, storage } = unfinished.advance(images, &None)?;
             let open =
                 |image: &&Image| Ok(Checked { inner: Difference::between(None, image)?, error: Cell::new(None) });
             let stores = images.iter().map(open).collect::<io::Result<Vec<_>>>()?;
@@ -76,10 +92,12 @@ impl Heirs {
 }
 
 impl Unfinished {
-    fn advance(self, images: &[&Image]) -> io::Result<Unfinished> {
+    fn advance(self, images: &[&Image], pace: &Option<Pace>) -> io::Result<Unfinished> {
         let Unfinished { heir, mut builder, storage } = self;
-        let (images, lattices) =
-            (overlapping(images, &heir.share.partitions), keys_of(1, heir.share.partitions.clone()));
+        let images = overlapping(images, &heir.share.partitions);
+        if pace.is_some() {
+            os::schedule(os::Urgency::Background);
+        }
         // Compaction may have replaced many tables, although no key has changed.
         let is_same = |(old, new): (&Image, &&Image)| {
             (old.manifest.run, old.manifest.checkpoint) == (new.manifest.run, new.manifest.checkpoint)
@@ -87,22 +105,24 @@ impl Unfinished {
         if heir.sources.len() == images.len() && heir.sources.iter().zip(&images).all(is_same) {
             return Ok(Unfinished { heir, builder, storage });
         }
-        let differences = heir.sources.iter().zip(&images).map(|(old, new)| Difference::between(Some(old), new));
-        let differences = differences.collect::<io::Result<Vec<_>>>()?;
-        let each_change = |visit: &mut dyn FnMut(&[u8], &[u8])| {
-            let mut changes = differences.iter().flat_map(|difference| difference.within(&lattices));
-            changes.try_for_each(|change| {
-                change.map(|(key, value)| {
-                    let (key, value) = long_keys::unfold(&key, &value);
-                    visit(key, value)
-                })
-            })
-        };
-        let (heir, read) =
-            Checked::run(heir, |store| each_change(&mut |key, _| builder.uncount(store, &store.whole(key))))?;
-        let heir = read.and_then(|()| heir.advance(&images))?;
-        let (heir, read) = Checked::run(heir, |store| each_change(&mut |key, value| builder.count(store, key, value)))?;
-        read.map(|()| Unfinished { heir, builder, storage })
+        // A compaction makes the difference as long to read as the tables that it rewrote, so that is read only once.
+        let (is_first, mut heads, mut unpaced) = (heir.sources.is_empty(), Vec::new(), 0);
+        let heir = heir.copy(&images, &mut |tree, key, value| {
+            unpaced += key.len() + value.len();
+            if let Some(pace) = pace.as_ref().filter(|_| unpaced >= STEP_BYTES) {
+                pace(std::mem::take(&mut unpaced));
+            }
+            let (key, value) = long_keys::unfold(key, value);
+            if !is_first {
+                Checked::run(tree, |store| builder.uncount(store, &store.whole(key)))?;
+            }
+            if !builder.count_if_whole(key, value) {
+                heads.push((key.to_vec(), value.to_vec()));
+            }
+            Ok(())
+        })?;
+        Checked::run(&heir.tree, |store| heads.iter().for_each(|(key, value)| builder.count(store, key, value)))?;
+        Ok(Unfinished { heir, builder, storage })
     }
 }
 
@@ -164,7 +184,7 @@ impl<T> Checked<T> {
     }
 }
 
-impl Checked<Heir> {
+impl Checked<&Tree> {
     /// The node's key, given that or the form in which it is stored. The tombstone of a long key has only the second.
     fn whole(&self, key: &[u8]) -> Vec<u8> {
         let mut whole = key.to_vec();
@@ -178,13 +198,25 @@ impl Checked<Heir> {
     }
 }
 
-impl Store for Checked<Heir> {
+impl AsRef<Tree> for Heir {
+    fn as_ref(&self) -> &Tree {
+        &self.tree
+    }
+}
+
+impl AsRef<Tree> for Tree {
+    fn as_ref(&self) -> &Tree {
+        self
+    }
+}
+
+impl<T: AsRef<Tree>> Store for Checked<T> {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.check(self.inner.tree.get(key))
+        self.check(self.inner.as_ref().get(key))
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.check(self.inner.tree.scan(from, to, visit))
+        self.check(self.inner.as_ref().scan(from, to, visit))
     }
 }
 

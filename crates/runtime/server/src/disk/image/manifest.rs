@@ -118,6 +118,10 @@ impl Manifest {
 }
 
 impl ImageFile {
+    pub fn is_table(&self) -> bool {
+        self.name.table().is_some()
+    }
+
     pub fn path(&self, image: &Path) -> PathBuf {
         self.name.path(image)
     }

@@ -47,7 +47,7 @@ use super::files::{read_from_disk, unless_missing};
 use super::format;
 pub use draft::Contents;
 pub use heir::Heir;
-pub use heirs::{HeirFolder, Heirs};
+pub use heirs::{HeirFolder, Heirs, Pace};
 pub use manifest::{ImageFile, Manifest, Share};
 pub(super) use pin::{Job, Leased, Request, delete_all, lease, take_tables};
 pub use pin::{Pending, Pinned};

@@ -181,7 +181,7 @@ impl Cluster {
             HeirFolder { storage: options.storage, identity: options.identity }
         };
         let folders = recut.heirs.iter().map(folder).collect();
-        Heirs::begin(&self.layout.after(recut).unwrap(), folders, 1 << 20, &images(pinned)).unwrap()
+        Heirs::begin(&self.layout.after(recut).unwrap(), folders, 1 << 20, &images(pinned), None).unwrap()
     }
 
     fn decide(&mut self, recut: &mut Recut) {
@@ -201,7 +201,7 @@ impl Cluster {
         let first = self.pin(&recut);
         self.add_to_each();
         let second = self.pin(&recut);
-        let heirs = [0, 1, 2].map(|at| self.begin(&recut, at, &first[at]).advance(&images(&second[at])).unwrap());
+        let heirs = [0, 1, 2].map(|at| self.begin(&recut, at, &first[at]).advance(&images(&second[at]), None).unwrap());
         if has_late_checkpoint {
             self.add_to_each();
             self.pin(&recut);
@@ -280,4 +280,13 @@ fn no_heir_is_finished_from_a_source_that_has_voted_and_not_retired() {
     let refusal = cluster.begin(&recut, 0, &pinned).finish(&cluster.layout.after(&recut).unwrap(), &images(&pinned));
     assert!(refusal.unwrap_err().to_string().contains("lacks its last checkpoint or its tail"));
     assert!(!cluster.options(recut.heirs[0].replicas[0]).storage.anchor.exists());
+}
+
+#[test]
+#[should_panic = "they are not of the replicas that"]
+fn no_heir_is_begun_from_the_replica_of_another_machine() {
+    let mut cluster = Cluster::founded();
+    let recut = cluster.layout.plan_recut(1, &[Shard { tier: 0, index: 0 }], 1, 1).unwrap();
+    let [pinned, ..] = cluster.pin(&recut);
+    cluster.begin(&recut, 1, &pinned);
 }
