@@ -7,15 +7,14 @@ On three machines, one agent was paused just as a split was committed. That mach
 A node heard of a new map only from its own machine's agent. So the gateway knew only the retired shard.
 
 ## Fix
-The agents of the first three machines give the map to each gateway and hub that lacks it a quarter of a second later (`agent/src/relaying.rs`). It goes in pieces, since a large map is longer than a request may be.
+Nodes give each other the map (`server/src/peers/maps.rs`). Each end of a link says how far its map has got, and one that is still behind after 100 ms asks the other. A link from a node that only the later map has is
+kept for that alone, and opens once the map has come. A replica first saves the map in its data folder, since it must not restart on an older one than it has acted on.
+
+The first fix had three agents give the map to every gateway and hub. That left out replicas, and so fronts and workflows, and is gone.
 To fail `/healthz` on hearing of a later map was rejected: most maps change no shard, so it would take sound gateways away from their clients.
 
-## What is left
-A replica, and so a front, still takes a map only from its machine's file, since it must not restart on an older one than it has acted on. Until its agent is back, its workflows and its clients cannot reach the heirs.
-This follows from the code, and was not run.
-
-## Test
-`a_gateway_finds_the_heirs_although_its_machines_agent_is_paused`, in `cli/tests/faults/machines.rs`. It failed before the fix.
+## Tests
+`a_gateway_finds_the_heirs_although_its_machines_agent_is_paused` and `a_front_finds_the_heirs_although_…`, in `cli/tests/faults/machines.rs`.
 
 ## Cost
-Three requests to each gateway's admin port, whenever a node is added, moved or retired.
+One short frame on each link for each version of the map.

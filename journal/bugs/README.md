@@ -244,7 +244,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 682 | [A host's dead address was always tried first](682-dead-address-is-always-first.md) | Fixed |
 | 683 | [The body of a 204 could reach the next call](683-body-of-a-204-reaches-the-next-call.md) | Fixed |
 | 640 | [A plain `cancel` at the wrong shard ended another workflow](640-cancel-in-the-wrong-shard.md) | Fixed |
-| 660 | [A gateway whose agent stopped during a recut refused every request, and passed its health check](660-gateway-without-its-agent.md) | **Partly open** |
+| 660 | [A gateway whose agent stopped during a recut refused every request, and passed its health check](660-gateway-without-its-agent.md) | Fixed |
 | 661 | [After `becalm scale`, the command that had started the folder was refused](661-up-refuses-its-own-command.md) | Fixed |
 | 662 | [A source that came back blank was never stopped, so its change never ended](662-blank-source-is-never-stopped.md) | Fixed |
 | 790 | [Expired data kept its space](790-expired-data-keeps-its-space.md) | Fixed |
