@@ -178,7 +178,7 @@ impl<'a> Writer<'a> {
             folders::delete(&storage)?;
             folders.push(HeirFolder { storage, identity: images[0].manifest().identity_of_heir(&node.name, id) });
         }
-        let memory = self.cluster.memory.map_or(1 << 30, |size| size.0 as usize);
+        let memory = crate::memory_of(self.cluster) as usize;
         Ok(Heirs::begin(layout, folders, memory, &Vec::from_iter(images), pace)?)
     }
 

@@ -23,7 +23,7 @@ mod serving;
 mod tending;
 mod throttle;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::io::Write;
 use std::net::TcpListener;
@@ -74,6 +74,8 @@ struct State {
     ledger: Ledger,
     jobs: BTreeMap<Job, Progress>,
     departures: BTreeMap<Generation, Departure>,
+    /// The retired nodes that have been found to have stopped.
+    stopped: BTreeSet<NodeId>,
     /// Counts the changes that another thread may have to act on.
     changes: u64,
 }
@@ -90,8 +92,14 @@ impl Agent {
         let door = channel::Door::new(&setup.cluster, &setup.machine.name)?;
         let throttle = Arc::new(Throttle::new());
         cluster.map.iter().for_each(|map| throttle.set_rate(map.copy_rate));
-        let state =
-            State { cluster: cluster.into(), ledger, jobs: BTreeMap::new(), departures: BTreeMap::new(), changes: 0 };
+        let state = State {
+            cluster: cluster.into(),
+            ledger,
+            jobs: BTreeMap::new(),
+            departures: BTreeMap::new(),
+            stopped: BTreeSet::new(),
+            changes: 0,
+        };
         let agent = Arc::new(Agent { setup, agents, throttle, state: Mutex::new(state), changed: Condvar::new() });
         agent.spawn("agent-port", move |agent| agent.listen(&listener, &Arc::new(door)));
         // The map may have changed while this machine was down, and its nodes be elsewhere.
@@ -199,4 +207,9 @@ fn with_each<T: Send>(nodes: &[NodeId], work: impl Fn(NodeId) -> T + Sync) -> Ve
         let threads = Vec::from_iter(nodes.iter().map(|&id| scope.spawn(move || work(id))));
         threads.into_iter().map(|thread| thread.join().expect("the work does not panic")).collect()
     })
+}
+
+/// The budget of each node that an agent starts.
+fn memory_of(cluster: &Cluster) -> u64 {
+    cluster.memory.map_or(1 << 30, |size| size.0)
 }

@@ -74,6 +74,7 @@ impl Agent {
         let ready = if staged.anchor.try_exists()? {
             None
         } else {
+            self.map().iter().try_for_each(|map| self.agents.ask(source, &Request::Learn(Map::clone(map).into())))?;
             let mut receiver = Receiver::open(&staged.data)?;
             let mut fetch = |request: Request| {
                 let offer: Offer = self.agents.ask(source, &request)?;

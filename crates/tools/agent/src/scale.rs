@@ -44,7 +44,7 @@ impl Scaler {
             if !scaler.map.is_changing() {
                 scaler.cluster.following(forecast.end.clone().into())?;
                 scaler.check_agents(&mut wished)?;
-                forecast.check_space(&densities, &spaces)?;
+                forecast.check_space(&densities, &spaces, crate::memory_of(&scaler.cluster))?;
             }
             if !std::mem::replace(&mut is_shown, true) && !forecast.steps.is_empty() {
                 println!(

@@ -13,6 +13,7 @@ use serde::Serialize;
 
 use crate::agreement::{Motion, Vote};
 use crate::channel::{Channel, Door};
+use crate::heirs::Estate;
 use crate::messages::{Progress, Report, Request, Space, Stamp};
 use crate::{Agent, NODE_TIMEOUT, folders, with_each};
 
@@ -90,11 +91,19 @@ impl Agent {
 
     fn report(&self, known: &Stamp) -> Result<Report> {
         let cluster = self.cluster();
-        let (admin, ids) = (Admin::new(&cluster, NODE_TIMEOUT)?, self.living_here(&cluster));
+        let (admin, mut ids) = (Admin::new(&cluster, NODE_TIMEOUT)?, self.living_here(&cluster));
+        // Workflows wait while votes are counted, so no other node may delay that.
+        if let Some(map) = &cluster.map
+            && let Some(open) = map.recut.as_ref().filter(|open| open.is_closing)
+        {
+            ids.retain(|&id| Estate::of_source(map, &open.recut, id).is_some());
+        }
         let standings = with_each(&ids, |id| Some((id, admin.standing(&cluster.nodes[id as usize]).ok()?)));
         let is_tidy = self.leftovers(&cluster).is_empty() && folders::condemned(&self.setup.dir).is_none();
         let map = self.map_beyond(known);
         let (state, stamp) = (self.state(), Stamp::of(cluster.map.as_deref()));
+        let mut retired = cluster.nodes.iter().zip(0..).filter(|(node, _)| node.is_retired && self.hosts(node));
+        let is_tidy = is_tidy && retired.all(|(_, id)| state.stopped.contains(&id));
         let acceptor = &state.ledger.acceptor;
         let with_age = |it: &Progress| Progress { age: it.began.map_or(it.age, |at| at.elapsed()), ..it.clone() };
         Ok(Report {

@@ -20,12 +20,10 @@ const IDLE_PAUSE: Duration = Duration::from_secs(1);
 impl Agent {
     pub(crate) fn tend_for_ever(self: &Arc<Self>) {
         let (mut seen, mut last_error) = (0, None);
-        // The retired nodes that have been found to have stopped.
-        let mut stopped = BTreeSet::new();
         loop {
             let (cluster, mut pause) = (self.cluster(), IDLE_PAUSE);
             if let Some(map) = &cluster.map {
-                let error = self.tend(&cluster, map, &mut stopped).err().map(|error| format!("{error:#}"));
+                let error = self.tend(&cluster, map).err().map(|error| format!("{error:#}"));
                 error.iter().filter(|_| error != last_error).for_each(|error| self.log(error));
                 last_error = error;
                 if map.is_changing() {
@@ -36,11 +34,12 @@ impl Agent {
         }
     }
 
-    fn tend(self: &Arc<Self>, cluster: &Cluster, map: &Map, stopped: &mut BTreeSet<NodeId>) -> Result<()> {
+    fn tend(self: &Arc<Self>, cluster: &Cluster, map: &Map) -> Result<()> {
         // The nodes must hear of the map even if a folder cannot be written.
         let furnished = self.furnish(cluster, map).and(self.tend_moves(map));
         self.tend_heirs(cluster, map);
         let admin = Admin::new(cluster, NODE_TIMEOUT)?;
+        let mut stopped = self.state().stopped.clone();
         // A volume may have been mounted or prepared since.
         stopped.retain(|&id| !self.storage(&cluster.nodes[id as usize]).data.exists());
         let here = cluster.nodes.iter().zip(0..).filter(|(node, id)| self.hosts(node) && !stopped.contains(id));
@@ -52,6 +51,7 @@ impl Agent {
             let node = &cluster.nodes[*id as usize];
             node.is_retired && !standings.contains_key(id) && !self.storage(node).data.exists()
         }));
+        self.state().stopped = stopped;
         let version = self.map().map_or(map.version, |latest| latest.version);
         if standings.values().any(|standing| standing.map.0 + u64::from(standing.has_seen_a_later_map) > version) {
             self.agents.latest(cluster).iter().try_for_each(|map| self.learn(&mut self.state(), map))?;

@@ -65,9 +65,17 @@ impl HeirBuilder {
 
     /// Must be called before a later copy deletes this key or writes it, even with the same bytes: its parts may differ.
     pub fn uncount(&mut self, store: &dyn Store, key: &[u8]) {
-        if let Some(stored) = Some(key).filter(|key| key[0] == Space::Lattice as u8).and_then(|key| store.get(key)) {
-            self.add(key, self.digest(store, key, &stored).wrapping_neg());
-        }
+        self.subtract(key, self.digest_at(store, key));
+    }
+
+    /// The two halves of [`HeirBuilder::uncount`], for a host that reads on several threads.
+    pub fn digest_at(&self, store: &dyn Store, key: &[u8]) -> Option<u64> {
+        let stored = Some(key).filter(|key| key[0] == Space::Lattice as u8).and_then(|key| store.get(key))?;
+        Some(self.digest(store, key, &stored))
+    }
+
+    pub fn subtract(&mut self, key: &[u8], digest: Option<u64>) {
+        digest.into_iter().for_each(|digest| self.add(key, digest.wrapping_neg()));
     }
 
     /// Must be called once a later copy is whole, with each key that it has written.
@@ -139,7 +147,7 @@ impl HeirBuilder {
             let changes = estate.sources.iter().flat_map(|(_, source)| source.tail.within(space, self.keys.hashes()));
             entries.extend(changes.filter(|_| !is_lost).cloned());
         }
-        entries.iter().for_each(|(key, _)| self.uncount(store, key));
+        store.uncount(self, &Vec::from_iter(entries.iter().map(|(key, _)| &key[..])));
         store.put(&entries);
         entries.iter().for_each(|(key, stored): &(Bytes, Bytes)| self.count(store, key, stored));
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 
+use super::HeirBuilder;
 use crate::bytes::{decode, decode_all};
 use crate::stored::key::{Hashes, Space, bound};
 use crate::stored::record::Record;
@@ -16,6 +17,9 @@ const MOST_BUFFERED: usize = 8 << 20;
 pub trait HeirStore: Store {
     /// Writes entries whose keys are distinct and ascend. An empty value deletes its key.
     fn put(&mut self, entries: &[(Bytes, Bytes)]);
+
+    /// Does what [`HeirBuilder::uncount`] does, for each key. These reads are most of what requests wait for.
+    fn uncount(&self, builder: &mut HeirBuilder, keys: &[&[u8]]);
 }
 
 /// All that a retired replica has beyond its last checkpoint. It is no larger than a checkpoint.

@@ -15,6 +15,8 @@ const ASSUMED_OVERHEAD: f64 = 3.0;
 /// A plan must leave this part of each disk free, or else this many bytes.
 const RESERVE_DIVISOR: u64 = 10;
 const AMPLE_RESERVE: u64 = 4 << 30;
+/// The most that one compaction takes from below a store's first level, which is about as large as the memory budget.
+const DEEP_COMPACTION: u64 = 1 << 30;
 
 pub struct Forecast {
     /// In words, and in order.
@@ -31,6 +33,8 @@ struct Copy {
     partitions: usize,
     from: String,
     to: String,
+    /// How many replicas run on `to` afterwards.
+    replicas: u64,
 }
 
 impl Forecast {
@@ -53,6 +57,11 @@ impl Forecast {
             record_verdicts(&mut end);
             if let Some(open) = end.recut.clone() {
                 commit_recut(&mut end, open.recut);
+            }
+            for Copy { to, replicas, .. } in &mut round {
+                *replicas =
+                    end.nodes.iter().filter(|it| it.keeps_data() && (end.is_on_one_host || it.machine == *to)).count()
+                        as u64;
             }
             rounds.extend(Some(round).filter(|round| !round.is_empty()));
         }
@@ -85,13 +94,18 @@ impl Forecast {
         Duration::from_secs_f64(seconds.fold(0.0, |sum, round| sum + round))
     }
 
-    /// Fails if some disk would be nearly full at any point.
-    pub(crate) fn check_space(&self, densities: &[f64], spaces: &BTreeMap<String, Space>) -> Result<()> {
+    /// Fails if some disk would be nearly full at any point. `memory` is each node's budget.
+    pub(crate) fn check_space(&self, densities: &[f64], spaces: &BTreeMap<String, Space>, memory: u64) -> Result<()> {
         let mut growth = BTreeMap::<&String, i64>::new();
         for round in &self.rounds {
             round.iter().for_each(|copy| *growth.entry(&copy.to).or_default() += copy.bytes(densities) as i64);
-            for (host, space) in round.iter().filter_map(|copy| spaces.get_key_value(&copy.to)) {
-                let needed = growth[host].max(0) as u64 + (space.total / RESERVE_DIVISOR).min(AMPLE_RESERVE);
+            for (copy, space) in round.iter().filter_map(|copy| Some((copy, spaces.get(&copy.to)?))) {
+                // Each replica takes all on its disk to be like itself, and refuses writes unless all have room to compact.
+                let largest = space.replicas.values().copied().fold(copy.bytes(densities), u64::max);
+                let margin =
+                    ((memory / 4 + largest.min(memory + DEEP_COMPACTION)) * copy.replicas).min(space.total / 2);
+                let (host, reserve) = (&copy.to, (space.total / RESERVE_DIVISOR).min(AMPLE_RESERVE));
+                let needed = growth[host].max(0) as u64 + reserve.max(margin);
                 let (needed_mib, free_mib) = (needed >> 20, space.free >> 20);
                 ensure!(
                     needed <= space.free,
@@ -114,7 +128,7 @@ fn copies(map: &Map, layout: &Layout, step: &Step) -> Vec<Copy> {
     let copy = |node: NodeId, to: Option<&String>| {
         let ((shard, _), from) = (layout.shard_and_index(node)?, &host_of(map, &map.nodes[node as usize].machine).name);
         let (tier, partitions) = (shard.tier.into(), layout.span(shard).len());
-        Some(Copy { tier, partitions, from: from.clone(), to: to.unwrap_or(from).clone() })
+        Some(Copy { tier, partitions, from: from.clone(), to: to.unwrap_or(from).clone(), replicas: 0 })
     };
     match step {
         Step::Move { node, to } => Vec::from_iter(copy(*node, Some(to))),

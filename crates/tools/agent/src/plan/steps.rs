@@ -46,7 +46,10 @@ pub fn next_steps(map: &Map) -> Result<Vec<Step>> {
     if let Some(start) = hubs.0.or(gateways.0) {
         return Ok(vec![start]);
     }
-    let moves = layout.shards().filter_map(|shard| next_move(map, &layout, goal, shard).transpose());
+    let moves = layout
+        .shards()
+        .filter(|&shard| !awaits_a_merge(&layout, goal, shard))
+        .filter_map(|shard| next_move(map, &layout, goal, shard).transpose());
     let moves = moves.collect::<Result<Vec<_>>>()?;
     let leavers = moves.iter().map(|(node, _)| node).chain(map.moves.iter().map(|open| &open.node));
     let giving = machines_of(map, &Vec::from_iter(leavers.copied()));
@@ -102,6 +105,18 @@ fn possible_recuts(map: &Map, layout: &Layout, tier: u16, targets: &[Target]) ->
     let runs = shards.chunk_by(|_, &next| targets.iter().all(|target| target.first != layout.span(next).start));
     let is_together = |run: &[Shard]| run.iter().all(|&shard| hosts(shard) == hosts(run[0]));
     runs.flat_map(|run| run.chunks(if is_together(run) { run.len() } else { 1 })).filter_map(recut).collect()
+}
+
+/// Whether a shard is to be merged on machines that have the pieces of another merge to gather first.
+fn awaits_a_merge(layout: &Layout, goal: &Goal, shard: Shard) -> bool {
+    let targets = &goal.tiers[usize::from(shard.tier)];
+    let is_in_pieces = |at: usize| {
+        let end = targets.get(at + 1).map_or(PARTITIONS as Partition, |next| next.first);
+        layout.span(layout.group_at(shard.tier, targets[at].first).shard).end < end
+    };
+    let own = targets.partition_point(|target| target.first <= layout.span(shard).start) - 1;
+    let is_beside = |at: &usize| targets[*at].machines.iter().all(|machine| targets[own].machines.contains(machine));
+    is_in_pieces(own) && (0..own).filter(is_beside).any(is_in_pieces)
 }
 
 /// The replica that a shard moves next, and where to. Only a shard that lies within one of the goal's moves.

@@ -138,6 +138,15 @@ fn a_machine_that_gives_away_most_of_its_data_splits_one_shard_at_a_time() {
 }
 
 #[test]
+fn a_machine_that_takes_in_the_data_of_others_gathers_one_merge_at_a_time() {
+    let steps = Forecast::of(&wish(&with_cores(&[8])).apply(&founded_on(&with_cores(&[8; 4]))).unwrap()).unwrap().steps;
+    for gathered in steps.split(|step| step.starts_with("merge")) {
+        let arrivals = |machine| gathered.iter().filter(|step| step.ends_with(machine)).count();
+        assert!(["to m0", "to m1", "to m2"].into_iter().all(|machine| arrivals(machine) <= 4), "{steps:#?}");
+    }
+}
+
+#[test]
 fn shards_that_were_founded_on_the_same_machines_in_other_orders_are_merged_where_they_are() {
     let map = Wish { shards: vec![(None, 1)], ..Wish::default() }.apply(&founded(3, 3, 3)).unwrap();
     assert_eq!(Forecast::of(&map).unwrap().steps, ["merge 3 shards of store", "merge 3 shards of ledger"]);
@@ -160,13 +169,16 @@ fn a_plan_with_too_few_machines_or_zones_or_with_no_shard_is_refused() {
 #[test]
 fn a_plan_that_would_fill_a_disk_is_refused() {
     let map = Wish { shards: vec![(None, 2)], ..Wish::default() }.apply(&founded(3, 3, 1)).unwrap();
-    let check = |free| {
-        let space = Space { free, total: 1000 << 20, replicas: [(0, 400 << 20)].into() };
+    let check = |free, size| {
+        let space = Space { free, total: 1000 << 20, replicas: [(0, size)].into() };
         let spaces = BTreeMap::from([("m0".to_owned(), space)]);
-        Forecast::of(&map).unwrap().check_space(&Forecast::densities(&map, &spaces), &spaces)
+        Forecast::of(&map).unwrap().check_space(&Forecast::densities(&map, &spaces), &spaces, 40 << 20)
     };
-    assert!(check(499 << 20).unwrap_err().to_string().contains("fill the disk of m0"));
-    check(500 << 20).unwrap();
+    // A tenth must stay free; or what four replicas keep for their checkpoints and compactions, up to half of the disk.
+    for (size, needed) in [(10, 110), (50, 240), (400, 900)] {
+        assert!(check((needed - 1) << 20, size << 20).unwrap_err().to_string().contains("fill the disk of m0"));
+        check(needed << 20, size << 20).unwrap();
+    }
 }
 
 #[test]

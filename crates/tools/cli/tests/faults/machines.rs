@@ -186,6 +186,9 @@ fn machines_with_cores_and_hubs_grow_and_then_merge_the_shards_that_they_were_fo
         assert!(fleet.succeeds("scale . --machines machines --shards 1").contains("Shards: 1 of"));
         let map = Map::load(&fleet.dir.path().join("cluster.map")).unwrap().unwrap();
         assert!(!map.recuts.last().unwrap().orders.is_empty());
+        let has_drained = |log: fs::DirEntry| fs::read_to_string(log.path()).unwrap().contains("drained");
+        let logs = (3..=5).flat_map(|it| fleet.dir.path().join(format!("m{it}/logs")).read_dir().unwrap()).flatten();
+        assert!(logs.filter(|log| log.file_name().to_string_lossy().starts_with("gateway")).all(has_drained));
         (3..=5).for_each(|machine| fleet.cut_power(machine));
         assert!(fleet.succeeds("status . --ready --wait 60").contains("12 of 12 nodes"));
         fleet.cut_power(6);

@@ -44,8 +44,8 @@ pub struct Heir {
     draft: Draft,
 }
 
-/// Is shown each entry that is being copied, as it is stored, and the heir's store as it was before the copy.
-pub(super) type Visit<'a> = dyn FnMut(&Tree, &[u8], &[u8]) -> io::Result<()> + 'a;
+/// Is shown the heir's store as it was before a copy, with each entry as it is stored, and then with none.
+pub(super) type Visit<'a> = dyn FnMut(&Tree, Option<(&[u8], &[u8])>) -> io::Result<()> + 'a;
 
 impl Heir {
     /// Begins in a folder that is missing or empty, or that holds an unfinished heir. The `sources` must be in the order
@@ -91,8 +91,12 @@ impl Heir {
             let of_source = sources.iter().zip(&differences);
             of_source.flat_map(move |(source, difference)| difference.within(&keys_of(space, partitions(source))))
         });
-        let entries =
-            entries.map(|entry| entry.and_then(|(key, value)| visit(&self.tree, &key, &value).map(|()| (key, value))));
+        let entries = entries.map(|entry| entry.map(Some)).chain([Ok(None)]).filter_map(|entry| {
+            let show = |entry: Option<(Slice, Slice)>| {
+                visit(&self.tree, entry.as_ref().map(|(key, value)| (&key[..], &value[..]))).map(|()| entry)
+            };
+            entry.and_then(show).transpose()
+        });
         self.tree.put_stored(self.position + 1, entries, u64::MAX)?;
         while self.tree.compact_once()? {}
         (self.sources, self.position) = (sources.iter().map(|&it| it.clone()).collect(), self.position + 1);

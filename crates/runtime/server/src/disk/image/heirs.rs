@@ -24,6 +24,11 @@ use super::heir::{Heir, invalid};
 use super::{Image, Share};
 use crate::os;
 
+/// An heir reads the old values of changed keys on up to this many threads, since that of a merge does the work of several
+/// sources. Each thread has at least so many keys.
+const READERS: usize = 4;
+const KEYS_FOR_A_READER: usize = 2048;
+
 pub struct HeirFolder {
     pub storage: Storage,
     pub identity: Identity,
@@ -106,16 +111,17 @@ impl Unfinished {
             return Ok(Unfinished { heir, builder, storage });
         }
         // A compaction makes the difference as long to read as the tables that it rewrote, so that is read only once.
-        let (is_first, mut heads, mut unpaced) = (heir.sources.is_empty(), Vec::new(), 0);
-        let heir = heir.copy(&images, &mut |tree, key, value| {
+        let (is_first, mut replaced, mut heads, mut unpaced) = (heir.sources.is_empty(), Vec::new(), Vec::new(), 0);
+        let heir = heir.copy(&images, &mut |tree, entry| {
+            if entry.is_none() || replaced.len() == 4 * READERS * KEYS_FOR_A_READER {
+                uncount(tree, &mut builder, &std::mem::take(&mut replaced))?;
+            }
+            let Some((key, value)) = entry.map(|(key, value)| long_keys::unfold(key, value)) else { return Ok(()) };
             unpaced += key.len() + value.len();
             if let Some(pace) = pace.as_ref().filter(|_| unpaced >= STEP_BYTES) {
                 pace(std::mem::take(&mut unpaced));
             }
-            let (key, value) = long_keys::unfold(key, value);
-            if !is_first {
-                Checked::run(tree, |store| builder.uncount(store, &store.whole(key)))?;
-            }
+            replaced.extend((!is_first).then(|| key.to_vec()));
             if !builder.count_if_whole(key, value) {
                 heads.push((key.to_vec(), value.to_vec()));
             }
@@ -124,6 +130,18 @@ impl Unfinished {
         Checked::run(&heir.tree, |store| heads.iter().for_each(|(key, value)| builder.count(store, key, value)))?;
         Ok(Unfinished { heir, builder, storage })
     }
+}
+
+/// Takes what the store has under these keys out of the builder's digests.
+fn uncount(tree: &Tree, builder: &mut HeirBuilder, keys: &[impl AsRef<[u8]> + Sync]) -> io::Result<()> {
+    let digest = |store: &Checked<&Tree>, key: &[u8]| builder.digest_at(store, &store.whole(key));
+    let shares = keys.chunks(keys.len().div_ceil(READERS).max(KEYS_FOR_A_READER)).collect();
+    let digests = side_by_side(shares, |share| {
+        Checked::run(tree, |store| Vec::from_iter(share.iter().map(|key| digest(store, key.as_ref()))))
+    })?;
+    let digests = digests.into_iter().flat_map(|(_, digests)| digests);
+    keys.iter().zip(digests).for_each(|(key, digest)| builder.subtract(key.as_ref(), digest));
+    Ok(())
 }
 
 /// Under another seed, an heir would take the holds of keys that are not its own.
@@ -221,6 +239,10 @@ impl<T: AsRef<Tree>> Store for Checked<T> {
 }
 
 impl HeirStore for Checked<Heir> {
+    fn uncount(&self, builder: &mut HeirBuilder, keys: &[&[u8]]) {
+        self.check(uncount(&self.inner.tree, builder, keys))
+    }
+
     fn put(&mut self, entries: &[(Bytes, Bytes)]) {
         let result = self.inner.put(entries.iter().map(|(key, value)| (&key[..], &value[..])));
         self.check(result)
