@@ -25,6 +25,8 @@ LONGEST_MS = {"add": 1000, "checkout": 2000}
 P99_MS = {"p99_ms": 20, "checkout_p99_ms": 100}
 CALM_SECONDS = 10
 DOWN_SECONDS = 3
+# The one agent of `up` copies for three machines, so it is given three times the usual rate.
+COPY_RATE = "192MiB"
 
 
 class Operator:
@@ -42,7 +44,7 @@ class Operator:
         time.sleep(warm_up)
         for shards in (4, 1):
             time.sleep(CALM_SECONDS)
-            command = [str(self.becalm), "scale", str(self.shop.folder), "--shards", str(shards)]
+            command = [str(self.becalm), "scale", str(self.shop.folder), "--shards", str(shards), "--copy-rate", COPY_RATE]
             self.note(f"scale to {shards}")
             if self.kills:
                 self.interrupt(command)
@@ -119,7 +121,7 @@ def parser() -> argparse.ArgumentParser:
     options.add_argument("rate", type=int, help="requests a second")
     options.add_argument("--carts", type=int, default=10_000_000)
     options.add_argument("--warm-up", type=int, default=30, metavar="SECONDS")
-    options.add_argument("--seconds", type=int, default=180)
+    options.add_argument("--seconds", type=int, default=240)
     options.add_argument("--no-kills", action="store_true")
     options.add_argument("--becalm", type=Path, default=TARGET / "release" / "becalm", help="the build to measure")
     return options

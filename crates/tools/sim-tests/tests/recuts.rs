@@ -22,6 +22,7 @@ fn quillmart_keeps_its_promises_while_its_shards_split_and_merge() {
         "recut: aborted after its votes",
         "recut: machines whose heirs began blank",
         "node: incarnation kept out by a vote",
+        "node: a call's start reordered by a merge",
         "node: request rerouted to an heir",
         "node: suspended workflow given to an heir",
     ] {

@@ -135,8 +135,12 @@ impl Wish {
             } else {
                 (member.duty, member.machine.zone) = (*duty, machine.zone.clone());
             }
-            member.machine.cores = machine.cores;
+            member.machine.cores = machine.cores.or(member.machine.cores);
             serving.extend((*duty == Duty::Serving).then(|| member.machine.name.clone()));
+        }
+        // Machines have shares by their cores only while those of all are known.
+        if serving.iter().flat_map(|name| map.member(name)).any(|member| member.machine.cores.is_none()) {
+            map.members.iter_mut().for_each(|member| member.machine.cores = None);
         }
         Ok(serving)
     }

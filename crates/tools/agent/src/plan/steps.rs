@@ -75,11 +75,13 @@ fn deal(map: &Map, goal: &Goal, role: &'static str, wanted: usize) -> (Option<St
     let size = |machine: &String| if role == HUB { 1 } else { size_of_machine(map, machine) };
     let (whole, mut places) = (goal.machines.iter().map(size).sum::<usize>(), Vec::new());
     for machine in &goal.machines {
-        let mut present = nodes::living(map, role).filter(|(node, _)| node.machine == *machine).map(|(_, id)| id);
-        let (size, load) = (size(machine), nodes::load(map, machine));
-        for nth in 1..=(wanted * size).div_ceil(whole) {
-            let node = present.next();
-            places.push(((((2 * nth - 1) << 16) / size, node.is_none(), load), machine, node));
+        let present = nodes::living(map, role).filter(|(node, _)| node.machine == *machine).map(|(_, id)| id);
+        let (present, size, load) = (Vec::from_iter(present), size(machine), nodes::load(map, machine));
+        // Unless its cores are known, a machine may have many because it is large, or has nothing else to do.
+        let keeps_its_own = host_of(map, machine).cores.is_none();
+        for nth in 0..(wanted * size).div_ceil(whole).max(present.len()) {
+            let (node, crowding) = (present.get(nth).copied(), ((2 * nth + 1) << 16) / size);
+            places.push(((node.is_none() || !keeps_its_own, crowding, node.is_none(), load), machine, node));
         }
     }
     places.sort_by_key(|&(rank, ..)| rank);

@@ -147,6 +147,16 @@ fn a_machine_that_takes_in_the_data_of_others_gathers_one_merge_at_a_time() {
 }
 
 #[test]
+fn naming_a_spare_moves_no_gateway_and_no_replica() {
+    let mut lopsided = founded(3, 3, 1);
+    let gateways = lopsided.nodes.iter_mut().filter(|node| node.is_gateway());
+    gateways.for_each(|gateway| gateway.machine = "m0".into());
+    for (map, machines) in [(lopsided, 3), (founded_on(&with_cores(&[16, 8])), 6)] {
+        assert_eq!(wish(&(list(0..machines, 3) + "a z0 spare")).apply(&map).unwrap().goal, None);
+    }
+}
+
+#[test]
 fn shards_that_were_founded_on_the_same_machines_in_other_orders_are_merged_where_they_are() {
     let map = Wish { shards: vec![(None, 1)], ..Wish::default() }.apply(&founded(3, 3, 3)).unwrap();
     assert_eq!(Forecast::of(&map).unwrap().steps, ["merge 3 shards of store", "merge 3 shards of ledger"]);

@@ -160,6 +160,7 @@ fn a_front_finds_the_heirs_although_its_machines_agent_is_paused_and_keeps_their
             fleet.await_answer(2, "/items/any", "404");
             fleet.succeeds("stop --kill --dir m2");
             fleet.succeeds("start . --node cart-checkout-2 --bin bin --dir m2");
+            await_that(|| TcpStream::connect((fleet.address(2), 16680)).is_ok());
             fleet.await_answer(2, "/items/any", "404");
             let copy = Map::load(&fleet.dir.path().join("m2/data/cart-checkout-2").join(Map::REPLICAS_COPY));
             assert_eq!(copy.unwrap().unwrap().recuts.len(), 1);

@@ -29,7 +29,12 @@ impl World<'_> {
         let partition = self.followed_partition(shard);
         let owners =
             self.layout.all_shards().filter(|&it| it.tier == shard.tier && self.layout.span(it).contains(&partition));
-        let mut replicas = owners.map(|owner| self.layout.replicas(owner)[index]);
+        let mut replicas = owners.scan((shard, index), |(source, index), owner| {
+            if let Some(recut) = self.layout.recut_that_made(owner) {
+                (*source, *index) = (owner, (0..).find(|&own| recut.index_in(*source, own) == *index)?);
+            }
+            Some(self.layout.replicas(owner)[*index])
+        });
         replicas.find(|&node| self.machines[node as usize].exists).expect("some machine has the partition")
     }
 
