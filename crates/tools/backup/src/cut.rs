@@ -45,16 +45,21 @@ pub fn for_each<T: Send>(
     (0..).zip(answers).filter_map(|(id, answer)| Some((id, answer?))).collect()
 }
 
-/// Each `attempt` asks another replica to open the cut. An error is an obstacle that may pass.
-pub fn take(admin: &Admin, cluster: &Cluster, attempt: usize) -> Result<Cut> {
+/// Each `attempt` asks another replica to open the cut. `own` has the numbers of this command's cuts, whose images a replica
+/// that was away may still have. An error is an obstacle that may pass.
+pub fn take(admin: &Admin, cluster: &Cluster, attempt: usize, own: &mut BTreeSet<u64>) -> Result<Cut> {
     let ready = ready_replicas(admin, cluster)?;
     let opener = &cluster.nodes[*ready.iter().cycle().nth(attempt).expect("some replica is ready") as usize];
     let (map, program) = (map_of(admin, cluster, opener)?, program_of(admin)?);
     let points = || for_each((admin, cluster), &ready, |node| standing(admin, node, 0).ok()?.point);
-    ensure!(points().is_empty(), "another backup of this cluster is being taken, or was until under 20 s ago");
+    ensure!(
+        points().values().all(|it| own.contains(&it.number)),
+        "another backup of this cluster is being taken, or was until under 20 s ago"
+    );
 
     let (began, closed) = (Utc::now(), open(admin, opener).context("the cut has failed"));
     let (layout, points) = (map.layout(), points());
+    own.extend(points.values().map(|it| it.number));
     let cut = closed.and_then(|closed| {
         let chosen = closed.choose(&layout, &points).map_err(|shard| {
             anyhow!("no majority of {} took part in the cut", names(cluster, layout.replicas(shard)))

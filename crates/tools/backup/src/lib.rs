@@ -14,6 +14,10 @@
 //! | Places a backup's nodes on other machines | `replan` |
 //! | Writes their data folders, and recovers their shards | `restore` |
 
+// Unlike the standard ones, these macros do not panic when a pipe is closed.
+#[macro_use(eprint, eprintln)]
+extern crate anstream;
+
 mod cut;
 mod lock;
 mod manifest;

@@ -96,7 +96,7 @@ pub fn recover_shards(cluster: &Cluster, patience: Duration) -> Result<bool> {
         in_parallel(stalled.collect(), THREADS, |(shard, stall)| {
             let name = &cluster.nodes[stall.founder as usize].name;
             ensure!(
-                shard.iter().all(|&id| says(id, |it| it.data_missing)),
+                shard.iter().all(|&id| says(id, |it| it.data_missing || it.held.is_some())),
                 "the shard of `{name}` has served since it was restored, and has lost data since: see `becalm status`"
             );
             ensure!(

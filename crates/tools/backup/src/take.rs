@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use becalm_cluster::{Cluster, Node};
+use becalm_cluster::{Cluster, Node, name_restore};
 use becalm_node::{DISK, NodeId};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_server::image::{ImageFile, Manifest};
@@ -45,14 +45,15 @@ pub trait Source {
 
 /// Returns the backup, and how many bytes were copied for it.
 pub fn take(source: &dyn Source, place: &Place, options: &Options) -> Result<(Backup, u64)> {
-    let name = source.cluster()?.name;
+    // A drill's copy, or what is left of a cluster that was restored, must not write the other's latest backup.
+    let whose = |it: Cluster| format!("`{}` ({})", it.name, name_restore(it.restore.as_deref()));
     if let Some(last) = Backup::ids(place)?.iter().rev().find_map(|id| Backup::load(place, Some(id)).ok()) {
-        let other = last.file.name;
-        ensure!(other == name, "{place} has the backups of the cluster `{other}`: give `{name}` a place of its own");
+        let (own, other) = (whose(source.cluster()?), whose(last.file));
+        ensure!(other == own, "{place} has the backups of {other}: give {own} a place of its own");
     }
-    let mut copied = 0;
+    let (mut copied, mut cuts) = (0, BTreeSet::new());
     for _ in 0..MOST_CUTS {
-        let attempt = |lock: &Lock| attempt(source, place, lock, options, &mut copied);
+        let attempt = |lock: &Lock| attempt(source, place, lock, options, &mut copied, &mut cuts);
         match Lock::hold(place, options.patience, attempt)? {
             Ok(backup) => return Ok((backup, copied)),
             Err(setback) => eprintln!("Taking another cut, since {setback:#}."),
@@ -68,8 +69,9 @@ fn attempt(
     lock: &Lock,
     options: &Options,
     copied: &mut u64,
+    cuts: &mut BTreeSet<u64>,
 ) -> Result<Result<Backup>> {
-    let (cluster, cut) = await_cut(source, options.patience)?;
+    let (cluster, cut) = await_cut(source, options.patience, cuts)?;
     let images = Progress::show("Copied", |progress| {
         let images = copy_images(&cluster, &cut, place, options, progress);
         *copied += progress.done();
@@ -87,11 +89,11 @@ fn attempt(
     backup.save(place).map(|()| Ok(backup))
 }
 
-fn await_cut(source: &dyn Source, patience: Duration) -> Result<(Cluster, Cut)> {
+fn await_cut(source: &dyn Source, patience: Duration, cuts: &mut BTreeSet<u64>) -> Result<(Cluster, Cut)> {
     let (deadline, mut said) = (Instant::now() + patience, String::new());
     for attempt in 0.. {
         let cluster = source.cluster()?;
-        let taken = cut::take(&Admin::new(&cluster, TIMEOUT)?, &cluster, attempt);
+        let taken = cut::take(&Admin::new(&cluster, TIMEOUT)?, &cluster, attempt, cuts);
         match taken {
             Ok(cut) => return Ok((cluster, cut)),
             Err(obstacle) if Instant::now() >= deadline => return Err(obstacle.context("no backup was taken")),

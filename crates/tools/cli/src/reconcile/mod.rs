@@ -214,6 +214,10 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
         (Finding::NothingForgotten | Finding::Forgotten | Finding::Remembered, _) => {
             ("unchanged", "the shard that decides this was never recovered, so it has forgotten nothing".into())
         }
+        // Its payment, if it made one, has no order, as if the request had been forgotten.
+        (Finding::Answered { status: 500, body }, _) if body.contains(r#""code":"abandoned""#) => {
+            ("barred", "it was abandoned, and a repeat is answered with 500 `abandoned`".into())
+        }
         (Finding::Answered { status, body }, _) => ("answered", format!("it keeps its answer: {status} {body}")),
         (Finding::HasCalled { workflow }, _) => {
             ("running", format!("workflow {workflow} has made its call: let it end, and run this again"))
@@ -237,4 +241,12 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
             ("not_held", format!("it has {units}, and only a held counter can be lowered"))
         }
     }
+}
+
+#[test]
+fn a_request_that_was_abandoned_is_reported_like_one_whose_outcome_was_forgotten() {
+    let bar = Correction::Show { table: 0, key: Default::default() };
+    let result = |status, body: &str| describe(&bar, Finding::Answered { status, body: body.into() }).0;
+    assert_eq!(result(500, r#"{"status":500,"code":"abandoned","detail":"Some of this"#), "barred");
+    assert_eq!(result(200, r#"{"code":"abandoned"}"#), "answered");
 }

@@ -116,16 +116,18 @@ fn a_restored_folder_can_be_resumed_split_backed_up_and_restored_again() {
     archive.expect("backup live --to place", true, "");
     archive.expect("restore folder --from place --dir copy", true, "");
     let copy = archive.expect_restored("copy", 40);
-    archive.expect("backup copy --to place --wait 0", false, "is held");
+    archive.expect("backup copy --to own --wait 0", false, "is held");
     let resume = archive.expect("reconcile list copy", true, "run: becalm ");
     archive.expect(resume.split_once("run: becalm ").unwrap().1.trim(), true, "");
     archive.expect("scale copy --shards 2", true, "");
     Client(copy.address).ok(r#"POST /texts/late {"text": "short"}"#);
-    archive.expect("backup copy --to place", true, "");
+    archive.expect("backup copy --to place", false, "a place of its own");
+    archive.expect("backup copy --to own", true, "");
+    archive.expect("backup live --to own", false, "a place of its own");
     drop(copy);
     let _restarted = archive.expect_restored("copy", 41);
     archive.expect("status copy --wait 60", true, "");
-    archive.expect("restore folder --from place --dir second", true, "");
+    archive.expect("restore folder --from own --dir second", true, "");
     archive.expect_restored("second", 41);
 
     fs::write(archive.dir.path().join("machines"), "10.0.0.1\n10.0.0.2\n").unwrap();
@@ -204,6 +206,38 @@ fn a_damaged_or_partial_backup_is_refused_and_nothing_is_written_over() {
     archive.expect("restore folder --from place --dir copy --without shelf-2", true, "");
     archive.expect_restored("copy", 20);
     archive.expect("restore folder --from place --dir copy --without shelf-2", false, "never writes over");
+}
+
+/// With `RECORD_BACKUP=1`, this first adds one in the present format.
+#[test]
+fn a_backup_of_every_earlier_format_is_restored() {
+    const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/backups");
+    let archive = Archive::with_texts(0);
+    let tar =
+        |words: &[&str]| assert!(Command::new("tar").args(words).current_dir(&archive.dir).status().unwrap().success());
+    if std::env::var_os("RECORD_BACKUP").is_some() {
+        let keep =
+            |name| _ = Client(archive.cluster.address).ok(&format!(r#"POST /texts/{name} {{"text": "text {name}"}}"#));
+        // A split puts the first texts in tables, and a recut in the map.
+        (0..20).for_each(keep);
+        archive.expect("scale live --shards 2", true, "");
+        (20..30).for_each(keep);
+        archive.expect("backup live --to place", true, "");
+        tar(&[
+            "cJf",
+            &format!("{FIXTURES}/{}.tar.xz", becalm_operate::Release::this().disk_format),
+            "--remove-files",
+            "place",
+        ]);
+    }
+    let fixtures = Vec::from_iter(fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path()));
+    assert!(!fixtures.is_empty());
+    for (number, fixture) in fixtures.iter().enumerate() {
+        tar(&["xf", fixture.to_str().unwrap()]);
+        archive.expect(&format!("restore folder --from place --dir copy-{number}"), true, "");
+        archive.expect_restored(&format!("copy-{number}"), 30);
+        fs::remove_dir_all(archive.dir.path().join("place")).unwrap();
+    }
 }
 
 /// A server that is killed when this is dropped.

@@ -27,7 +27,8 @@ const DECLINED: (u16, &str) = (402, r#"{"error": {"type": "card_error"}}"#);
 /// The `CART,ID` of each call by its idempotency key, and whether it was paid.
 type Ledger = Arc<Mutex<BTreeMap<String, (String, bool)>>>;
 
-/// Serves a slow provider that declines every fourth payment. Returns its address.
+/// Serves a provider that declines every fourth payment, and is slow for some shoppers, so that a cut meets every step.
+/// Returns its address.
 fn provider(ledger: Ledger) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = format!("http://{}", listener.local_addr().unwrap());
@@ -43,12 +44,13 @@ fn charge(stream: TcpStream, ledger: &Ledger) -> Option<()> {
     let mut body = String::new();
     reader.take(header("content-length: ")?.parse().ok()?).read_to_string(&mut body).ok()?;
     let request = body.split('&').find_map(|field| field.strip_prefix("description="))?.replace("%2F", ",");
+    let is_slow = request.starts_with('2');
     let (status, answer) = {
         let mut ledger = ledger.lock().unwrap();
         let pays = !ledger.len().is_multiple_of(4);
         if ledger.entry(header("idempotency-key: ")?).or_insert((request, pays)).1 { PAID } else { DECLINED }
     };
-    std::thread::sleep(Duration::from_millis(200));
+    std::thread::sleep(Duration::from_millis(if is_slow { 400 } else { 0 }));
     let headers = format!("Idempotent-Replayed: true\r\nConnection: close\r\nContent-Length: {}", answer.len());
     write!(&stream, "HTTP/1.1 {status} Status\r\n{headers}\r\n\r\n{answer}").ok()
 }
@@ -172,6 +174,23 @@ fn the_manuals_drill_shows_every_acknowledged_add_and_leaves_the_running_cluster
 }
 
 #[test]
+fn the_quiet_time_is_waited_for_although_no_call_was_in_flight_at_the_cut() {
+    let fleet = Fleet::plan_quillmart_with(&provider(Ledger::default()), "--nodes gateway=3 --combine");
+    fleet.launch();
+    let terminal = Terminal::open(&fleet, "new");
+    terminal.run("sed -i '/^quiet_seconds/d' $CLUSTER && becalm backup $CLUSTER --to $PLACE");
+    restore_on_three_machines(&fleet, &terminal);
+    assert!(terminal.run("! becalm reconcile calls . --wait 1").contains("the quiet time is not over"));
+}
+
+fn restore_on_three_machines(fleet: &Fleet, terminal: &Terminal) {
+    let ([plan, on_each_machine, finish], network) = (blocks("Restoring on machines"), fleet.client(1).0.ip());
+    terminal.run(&format!("printf '{network}%s\\n' 0 1 2 > machines\n{plan}\ncp ../token . && ln -s ../bin bin"));
+    terminal
+        .run(&format!("for ADDRESS in $(cat machines); do DIR=machine-$ADDRESS\n{on_each_machine}\ndone\n{finish}"));
+}
+
+#[test]
 fn a_restore_onto_more_machines_by_the_manual_charges_no_cart_twice_and_oversells_nothing() {
     follow_the_manual("--nodes gateway=3 --nodes cart=6", None, 5);
 }
@@ -195,7 +214,6 @@ fn follow_the_manual(options: &str, down: Option<usize>, machines: usize) {
         [1, 2, 3].into_iter().for_each(|machine| fleet.stop(machine));
         (acknowledged, after(0))
     });
-    let calls = ledger.lock().unwrap().len();
 
     let network = fleet.client(1).0.ip().to_string();
     let addresses = Vec::from_iter((0..machines).map(|n| format!("{network}{n}")));
@@ -205,7 +223,12 @@ fn follow_the_manual(options: &str, down: Option<usize>, machines: usize) {
     terminal.run(plan);
     terminal.run("cp ../token . && ln -s ../bin bin");
     keeps_the_old_cluster_out(&terminal, &addresses[0]);
+    let calls = ledger.lock().unwrap().len();
     for address in &addresses {
+        if Some(address) == addresses.last() {
+            let said = terminal.run(&format!("! {finish} --wait 5"));
+            assert!(said.contains("gave up waiting") && said.contains("safe to run this again"), "{said}");
+        }
         terminal.run(&format!("ADDRESS={address} DIR=machine-{address}\n{on_each_machine}"));
     }
     assert!(terminal.run(finish).contains("Every shard is held"));
@@ -227,15 +250,6 @@ fn follow_the_manual(options: &str, down: Option<usize>, machines: usize) {
     assert_eq!(terminal.run(answer).matches("\tresolved\t").count(), listed.lines().count() - 1);
     assert!(!terminal.run(answer).contains("\tresolved\t"));
     println!("{} calls. {}", listed.lines().count() - 1, terminal.run(abandon));
-    let restored = keys(&terminal.run("becalm export cluster.toml contents --program program"));
-    assert!(acknowledged.iter().all(|cart| restored.contains(cart)) && restored.len() < all.len());
-    for (shopper, n) in restored.iter().filter_map(|cart| cart.split_once('-')).filter(|(_, n)| *n != "0") {
-        let earlier = format!("{shopper}-{}", n.parse::<usize>().unwrap() - 1);
-        assert!(
-            restored.contains(&earlier),
-            "the backup lacks {earlier}, and has the add that was sent after its answer"
-        );
-    }
     write("payments.csv", format!("cart,id\n{}", paid.join("\n")));
     assert!(terminal.run(bar).contains("\tbarred\t"));
     let resume = terminal.run(list).split_once("run: ").unwrap().1.to_owned();
@@ -246,7 +260,23 @@ fn follow_the_manual(options: &str, down: Option<usize>, machines: usize) {
     assert!(terminal.run(lower).contains("\tlowered\t"));
     assert_eq!(ledger.lock().unwrap().len(), calls, "a held cluster has called the provider");
     terminal.run(&resume);
+    wait_for(|| {
+        terminal.run(list_calls);
+        write("calls.csv", fs::read_to_string(terminal.dir.join("calls.csv")).unwrap().lines().map(fill_in).collect());
+        println!("{}", terminal.run(&format!("{answer}\n{abandon}")));
+        (terminal.run("becalm workflows .").lines().count() == 1).then_some(())
+    });
     terminal.run("becalm status cluster.toml --wait 60");
+    assert_eq!(ledger.lock().unwrap().len(), calls, "a restored workflow has called the provider");
+    let restored = keys(&terminal.run("becalm export cluster.toml contents --program program"));
+    assert!(acknowledged.iter().all(|cart| restored.contains(cart)) && restored.len() < all.len());
+    for (shopper, n) in restored.iter().filter_map(|cart| cart.split_once('-')).filter(|(_, n)| *n != "0") {
+        let earlier = format!("{shopper}-{}", n.parse::<usize>().unwrap() - 1);
+        assert!(
+            restored.contains(&earlier),
+            "the backup lacks {earlier}, and has the add that was sent after its answer"
+        );
+    }
 
     // Every shopper tries again, under the same id and under another.
     let try_again = |cart: &String| {
@@ -259,7 +289,8 @@ fn follow_the_manual(options: &str, down: Option<usize>, machines: usize) {
     let carts = BTreeSet::from_iter(now_paid.iter().map(|it| it.split(',').next()));
     assert!(now_paid.len() > paid.len() && carts.len() == now_paid.len(), "a cart is charged twice: {now_paid:?}");
     wait_for(|| (shop.ok("GET /items/vase")["available"] == UNITS - now_paid.len()).then_some(()));
-    terminal.run(&format!("CLUSTER=cluster.toml\n{back_up}"));
+    assert!(terminal.run("! becalm backup cluster.toml --to $PLACE").contains("a place of its own"));
+    terminal.run(&format!("CLUSTER=cluster.toml PLACE=second-place\n{back_up}"));
     assert!(terminal.run(finish).contains("Nothing was changed"));
 }
 

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::Node;
 use becalm_node::{
-    Abandonment, LastingEffect, REMEMBERED_DECISIONS, ResolveRefusal, StuckCall, WaitsFor, WorkflowSummary,
+    Abandonment, LastingEffect, REMEMBERED_DECISIONS, ResolveRefusal, SECOND, Status, StuckCall, Tuning, WaitsFor,
+    WorkflowSummary,
 };
 use serde_json::json;
 
@@ -14,6 +15,8 @@ use super::TIME_LIMIT;
 use crate::admin::Admin;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
+/// A key is listed as in doubt only once a workflow has tried to release it.
+const TIME_TO_FIND_A_KEY: Duration = Duration::from_secs(1);
 
 /// What became of an operator's answer to a call.
 #[derive(Clone, Copy)]
@@ -27,22 +30,38 @@ pub enum Answered {
 impl Admin<'_> {
     /// The calls from before a recovery from old data, once their quiet time is over. `report` is told the seconds that are left.
     pub fn restored_calls(&self, patience: Duration, mut report: impl FnMut(u64)) -> Result<Vec<StuckCall>> {
-        let deadline = Instant::now() + patience;
+        let (began, deadline) = (Instant::now(), Instant::now() + patience);
         loop {
             let listed = self.at_each_leader(|leader, groups| {
                 let calls = self.list_twice(leader, groups)?.filter_map(|it| it.stuck_call);
                 Ok(calls.filter(|call| call.may_have_been_decided).collect())
             });
-            let left = listed.iter().flatten().filter_map(|call| call.quiet_seconds_left).max().unwrap_or(0);
+            let of_calls = listed.iter().flatten().filter_map(|call| call.quiet_seconds_left);
+            let left = of_calls.fold(self.quiet_seconds_left(began), u64::max);
             match listed {
-                Ok(calls) if calls.iter().all(|call| !call.may_be_in_flight) => return Ok(calls),
+                Ok(calls) if left == 0 && calls.iter().all(|call| !call.may_be_in_flight) => return Ok(calls),
                 listed if Instant::now() >= deadline => {
                     return listed.and(Err(anyhow::anyhow!("the quiet time is not over: see `becalm status --ready`")));
                 }
                 _ => (left > 0).then(|| report(left)),
             };
-            std::thread::sleep(BETWEEN_LOOKS.max(Duration::from_secs(left.min(30))));
+            std::thread::sleep(
+                BETWEEN_LOOKS
+                    .max(Duration::from_secs(left.min(30)).min(deadline.saturating_duration_since(Instant::now()))),
+            );
         }
+    }
+
+    /// What is left of the quiet time since the last founding. The cluster knows nothing of the calls that were sent after its backup.
+    /// Whatever the nodes' clocks say, that was before this command `began`.
+    fn quiet_seconds_left(&self, began: Instant) -> u64 {
+        let quiet = self.cluster.quiet_seconds.map_or(Tuning::default().quiet_time / SECOND, |it| it.get().into());
+        let left = |status: &Status| {
+            let gauge = |name| status.gauges.iter().find(|it| it.0 == name).map(|it| it.1);
+            Some((gauge("founded_at_seconds")? + quiet + 1).saturating_sub(gauge("clock_seconds")?))
+        };
+        let most = (quiet + 1).saturating_sub(began.elapsed().as_secs());
+        self.ask_all().iter().flatten().filter_map(left).max().unwrap_or(most).min(most)
     }
 
     /// Gives stuck calls these statuses and bodies, by their idempotency keys. The result lacks each that is not stuck.
@@ -81,16 +100,28 @@ impl Admin<'_> {
             .collect())
     }
 
-    /// Reopens each key in doubt, and abandons each workflow that has no known effect and waits for no threshold. Its takes are
-    /// released, so every shard must be held, and be recounted afterwards. Returns what it has ended.
+    /// Reopens each key in doubt, and abandons each workflow that has no known effect and is between two steps. Returns those.
+    ///
+    /// Their takes are released, although they may have been sold. That is sound only after a restore, when all is recounted.
     pub fn abandon_untouched(&self) -> Result<Vec<WorkflowSummary>> {
-        let mut replicas = self.cluster.nodes.iter().zip(self.ask_all()).filter(|(node, _)| node.keeps_data());
-        if let Some((node, _)) = replicas.find(|(_, answer)| !answer.as_ref().is_ok_and(|it| it.held.is_some())) {
-            anyhow::bail!(
-                "nothing was abandoned: `{}` is down, or its shard is not held. Use `becalm cancel`",
-                node.name
-            );
+        let answers = self.ask_all();
+        let replicas = || answers.iter().flatten().filter(|it| !it.shard.is_empty());
+        ensure!(
+            self.cluster.restore.is_some()
+                && (replicas().all(|it| it.held.is_some()) || replicas().all(|it| it.held.is_none())),
+            "nothing was abandoned, since this is only for a cluster that has just been restored. Use `becalm cancel`"
+        );
+        let mut ended = self.abandon_those_listed()?;
+        loop {
+            std::thread::sleep(TIME_TO_FIND_A_KEY);
+            match self.abandon_those_listed()? {
+                more if more.is_empty() => return Ok(ended),
+                more => ended.extend(more),
+            }
         }
+    }
+
+    fn abandon_those_listed(&self) -> Result<Vec<WorkflowSummary>> {
         self.at_each_leader(|leader, groups| {
             let mut ended = BTreeMap::new();
             self.repeat_while_listed(leader, groups, |it| {
@@ -106,9 +137,7 @@ impl Admin<'_> {
                     let command = json!({ "workflow": it.workflow, "group": it.group, "partition": it.partition, "abandonment": abandonment });
                     self.tell(leader, "/cancel", &command.to_string())?;
                 }
-                // One that is releasing a key will list that as in doubt.
-                let is_ending = it.waits_for == WaitsFor::Shard && !it.may_be_abandoned;
-                Ok(is_ending || ended.contains_key(&(it.workflow, it.partition)))
+                Ok(ended.contains_key(&(it.workflow, it.partition)))
             })?;
             Ok(ended.into_values().collect())
         })
