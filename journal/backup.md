@@ -12,7 +12,7 @@ There was no backup. Copying the folders of a running cluster a second apart, an
 5. **An image counts** if its process was heard in time, and its replica was caught up, not held, and not voting on a recut. A backup needs a majority of each shard, by the rules of a read's quorum,
    under one layout and one build.
 6. **An image is kept only while somebody asks for it,** at least every 20 s.
-7. **In a place, files are named by their checksums, and the manifest is written last and deleted first.** One command at a time changes a place.
+7. **In a place, files are named by their checksums, and the manifest is written last and deleted first.** One command at a time changes a place, and it is of one cluster and one restore.
 8. **A restore is a forced recovery of every shard.** Its folders have blank anchors. The name and the seed stay, and all else that admits a node is new: the keys, and an id that folders, links and maps must share.
 
 Rule 8 gives [the hold](the-hold.md), and halts every call from before, with no new code in the nodes.
@@ -43,7 +43,7 @@ Rule 8 gives [the hold](the-hold.md), and halts every call from before, with no 
 | Some machines were prepared blank by mistake. | `restore finish` needs data on a majority of each shard. |
 | The new machines' clocks are behind, so old calls look young. | No restored call is sent at all. |
 | Something expires early. | Ages are counts of time that the data has surely seen, so they stand still. An image has the settings of the lifetimes, so a lower one still needs consent. |
-| A drill finds the real provider's key in the environment. | A folder for `up` takes every secret anew, and is held. |
+| A drill finds the real provider's key in the environment. | A folder for `up` takes every secret anew. |
 
 **What is open.**
 - The order of two requests that only a client links rests on two clocks running within a factor of two of each other for half a second. Nothing else rests on a clock.
@@ -68,3 +68,17 @@ Rule 8 gives [the hold](the-hold.md), and halts every call from before, with no 
 - **"A held cluster can be exported at once."** A key that a seal was holding cannot be read until its workflow has ended, so the first drill hung. It now answers the calls first.
 - **"`resolve` and `cancel` will do."** Each lists every leader's workflows, and a restore halts every call that was in flight. Hence `reconcile calls`, `answers` and `abandon`.
 - **"A folder for `up` can keep the cluster file's settings."** The first drill read the real key from the environment.
+- Four more were found once the commands worked: [730](bugs/730-restore-in-the-middle-of-a-step.md), [731](bugs/731-no-quiet-time-without-calls.md), [732](bugs/732-abandoned-payer-looks-answered.md) and [733](bugs/733-restores-share-a-place.md).
+
+## In the simulator
+`becalm sim --back-up` opens cuts as requests begin, holds back the opener's packets, crashes replicas at their points, and loses images. When a cut is to be restored, all that a node does
+after hearing of it is left out of the history. As it closes, every disk is replaced by its image or a blank one, and the run goes on. So the usual oracle judges the past and the restored future as one run of the single program.
+
+| Planted bug | The first seed of Quillmart that finds it |
+| --- | --- |
+| `CutTellsClients`, `CutAtLastCheckpoint`, `GatewayDropsCut`, `BackupOfOneReplica` | 0, 4, 8, 83 |
+| `CutIsNotLogged` | None of 400, since a probation outlasts a cut. `protocols/cuts.rs` scripts it. |
+
+The only failures so far were the simulator's own. It first added a failed cut's traces to the history late, when they no longer fitted the nodes' state, and now begins such a run again.
+And it cut a replica off for good while a restore had left a key in doubt, which by design waits for every replica, so it now deals that fault only to runs with no restore.
+It restores nothing in the middle of a recut, and no service acts after the cut, so only the tests on real processes reconcile.

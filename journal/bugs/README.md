@@ -247,6 +247,10 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 660 | [A gateway whose agent stopped during a recut refused every request, and passed its health check](660-gateway-without-its-agent.md) | Fixed |
 | 661 | [After `becalm scale`, the command that had started the folder was refused](661-up-refuses-its-own-command.md) | Fixed |
 | 662 | [A source that came back blank was never stopped, so its change never ended](662-blank-source-is-never-stopped.md) | Fixed |
+| 730 | [The steps of a restore failed if a workflow was in the middle of a step at the cut](730-restore-in-the-middle-of-a-step.md) | Fixed |
+| 731 | [A restore skipped the quiet time if no call was in flight at the cut](731-no-quiet-time-without-calls.md) | Fixed |
+| 732 | [A payment whose workflow a restore had abandoned was not reported as a lost order](732-abandoned-payer-looks-answered.md) | Fixed |
+| 733 | [A drill's copy, or what was left of a restored cluster, could write a place's latest backup](733-restores-share-a-place.md) | Fixed |
 | 790 | [Expired data kept its space](790-expired-data-keeps-its-space.md) | Fixed |
 | 800 | [Calls could not use many real services, and did not say why](800-calls-that-real-services-need.md) | Fixed |
 | 801 | [The servers missed rules of HTTP](801-rules-of-http.md) | Fixed |
