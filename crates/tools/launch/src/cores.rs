@@ -2,7 +2,10 @@
 //!
 //! Most of what a request costs a gateway is cache misses, and a thread that shares its core, or moves, finds nothing in
 //! the cache. So while the gateways are busy, each has a core to itself and the other nodes' threads keep to the rest.
-//! While they are not, the work is further in, and every node may use every core.
+//! If there are enough, those have cores of their own too. The system otherwise moves two of them onto one core whenever
+//! a compaction has another, and each then takes twice as long over an iteration. See `journal/cache-misses.md`.
+//!
+//! While the gateways are not busy, the work is further in, and every node may use every core.
 
 use std::time::{Duration, Instant};
 
@@ -57,15 +60,18 @@ impl Cores {
         self.is_divided = should_divide(was_divided, wanted.div_duration_f64(elapsed) / self.gateways as f64);
         // This is repeated, because a thread that a node starts meanwhile inherits the cores of the one that starts it.
         if self.is_divided || was_divided {
-            tenants.iter().for_each(|tenant| system::confine(tenant.pid, self.cores_of(tenant), &self.all));
+            tenants.iter().for_each(|tenant| system::confine(tenant.pid, self.cores_of(tenant, tenants), &self.all));
         }
     }
 
-    fn cores_of(&self, tenant: &Tenant) -> &[usize] {
+    fn cores_of(&self, tenant: &Tenant, tenants: &[Tenant]) -> &[usize] {
+        let (rest, others) = (&self.all[self.gateways..], tenants.iter().filter(|it| it.gateway.is_none()));
+        let (count, at) = (others.clone().count(), others.take_while(|it| it.pid != tenant.pid).count());
         match tenant.gateway {
             _ if !self.is_divided => &self.all,
             Some(at) => &self.all[at..=at],
-            None => &self.all[self.gateways..],
+            None if count > rest.len() => rest,
+            None => &rest[at * rest.len() / count..(at + 1) * rest.len() / count],
         }
     }
 }
@@ -130,9 +136,23 @@ mod tests {
         assert_eq!([2, 3, 9].map(|gateways| leaves_enough(4, gateways)), [true, false, false]);
         let (all, looked_at) = (vec![4, 5, 6, 7], Instant::now());
         let cores = Cores { all, gateways: 2, is_divided: true, looked_at, demands: Vec::new() };
-        assert_eq!(cores.cores_of(&Tenant { pid: 1, gateway: Some(1) }), [5]);
-        assert_eq!(cores.cores_of(&Tenant { pid: 1, gateway: None }), [6, 7]);
-        assert_eq!(Cores { is_divided: false, ..cores }.cores_of(&Tenant { pid: 1, gateway: Some(1) }), [4, 5, 6, 7]);
+        let tenants = [Tenant { pid: 1, gateway: Some(1) }, Tenant { pid: 2, gateway: None }];
+        assert_eq!(cores.cores_of(&tenants[0], &tenants), [5]);
+        assert_eq!(cores.cores_of(&tenants[1], &tenants), [6, 7]);
+        assert_eq!(Cores { is_divided: false, ..cores }.cores_of(&tenants[0], &tenants), [4, 5, 6, 7]);
+    }
+
+    #[test]
+    fn the_other_nodes_share_cores_only_if_there_are_too_few_for_them() {
+        let (all, looked_at) = (vec![0, 1, 2, 3], Instant::now());
+        let cores = Cores { all, gateways: 1, is_divided: true, looked_at, demands: Vec::new() };
+        let shares = |others: u32| {
+            let tenants = Vec::from_iter((0..=others).map(|pid| Tenant { pid, gateway: (pid == 0).then_some(0) }));
+            Vec::from_iter(tenants[1..].iter().map(|tenant| cores.cores_of(tenant, &tenants)))
+        };
+        assert_eq!(shares(2), [&[1][..], &[2, 3]]);
+        assert_eq!(shares(3), [[1], [2], [3]]);
+        assert_eq!(shares(4), [[1, 2, 3]; 4]);
     }
 
     #[test]
