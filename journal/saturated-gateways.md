@@ -43,7 +43,7 @@ Three settings ran side by side for 6 s, on 8 cores each, with at most 6,000 con
 At 50,000/s, one after another on a busier machine, the first setting gave 6.3, 34 and 93, 2,294. The third gave 6.0, 17. With 64 turns and 50 ms it was 17, 1,925 and 16, 1,933.
 No history broke a promise.
 
-So neither change shows a gain alone, and the two together seem to. They are on the branch `short-iterations`, until they have been timed on a quiet machine and tried under floods on real processes.
+So neither change shows a gain alone, and the two together seem to. On a quiet machine they [showed no clear gain](cache-misses.md#what-was-changed), so they stay on the branch `short-iterations`.
 They add no capacity: three gateways that shared a core served 25,100 to 25,200 a second each, whatever their settings.
 
 ## Not built
