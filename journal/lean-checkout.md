@@ -94,8 +94,22 @@ This is CPU µs for a checkout in that cluster of one thread, in three runs, on 
 
 Together they gain 14%. No single step is larger than the noise. In `perf`, the tree of records had 9% of the samples and the tables 6%, and the heap of stale timers had 1%.
 
+### The result
+`3ddd8f4a` and `6791b508` took turns on the same 8 cores, in runs of 2 s of warm-up and 6 s. Those are far shorter than the workload's, and so short that no checkpoint was measured, so no rate is claimed.
+
+| Traffic | `6791b508` | Checkouts' p99, ms | `3ddd8f4a` | Checkouts' p99, ms |
+| --- | --- | --- | --- | --- |
+| `checkouts` | 11,000/s | 2,064, 108, 57 | 16,000/s | 71, 102, 102 |
+| `checkout-heavy` | 18,000/s | 156 | 22,000/s | 70 |
+| `hot`, provider of 50 ms | 12,000/s, on another host | 156 | 24,000/s | 93 |
+| `checkouts`, provider of 50 ms, `--nodes cart+checkout+stock=6 --nodes gateway=2` | | | 26,000/s | 99 |
+
+**So checkouts alone have gained about 1.5 times, and not four.** A checkout costs 288 to 307 µs where it cost 362 to 371. For 60,000 a second on eight cores it could cost 110.
+The call alone takes 25 to 30, and the gateway as much.
+
 ### A slow provider
 `slow-provider` loses 5% of replies, and the first retry waited 50 ms. So checkouts' p99 was 94 ms when their median was 32, and that pause set the passing rate. It is now 5 ms.
+That run passed at 120,000/s. Afterwards, at 150,000/s, their p99 was 67 ms and their median 39. That run missed by the other requests' p99, which was 22 ms.
 
 ### Memory
 With a budget of 64 MiB, in an overload of checkouts, a replica had 64 to 77 MiB allocated and up to 135 MiB resident. 15 MiB of that is there at the start, mostly the program itself. The rest was mimalloc's.

@@ -26,4 +26,11 @@ A service that takes no connections gets up to four attempts at each call before
 At first the workflow itself remembered that its call was unsent. The script still failed in 3 of 6 runs.
 
 ## What is left
-A request that the service's kernel has taken, but its program has not read, cannot be told from one that hangs. If it is abandoned, it waits as a retry does.
+**The script still fails whenever its provider drops many connections.** On a busier machine, with 2,000 to 9,500 overflows a run, it failed 8 runs of 8.
+
+A trial build also counted a request as unsent if none of it had been acknowledged, and logged each attempt. It failed 3 runs of 3, and was not kept. Of its 11 frozen carts:
+- Four had a request that the provider's kernel had acknowledged and its program had not read. That cannot be told from one that hangs.
+- Two had used up their four attempts, each abandoned after a second.
+- Five had had fewer, all unsent. Their leaders had probably changed, or had no memory to bring them back.
+
+Each abandoned attempt adds a connection to a queue that is full already. The next thing to try is to stop counting overdue attempts as room for new workflows while attempts go unsent.
