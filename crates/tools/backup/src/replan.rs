@@ -12,7 +12,9 @@ use becalm_operate::place::{Ports, place};
 
 use crate::Backup;
 
-/// Places the nodes as `becalm cluster` would. `counts` may give the numbers of gateways and hubs. The result has its map.
+/// Places the nodes as `becalm cluster` would. `counts` may give the numbers of gateways and hubs.
+///
+/// The result has a map only if it needs one, since that rules out Kubernetes, and a unit for each node.
 pub fn on_machines(
     backup: &Backup,
     restore: &str,
@@ -27,11 +29,8 @@ pub fn on_machines(
     );
     let (mut nodes, layout) = (backup.map.placed(), backup.map.layout());
     let shards = Vec::from_iter(layout.shards().map(|shard| layout.replicas(shard)));
-    let of_each_tier = layout.tiers.iter().map(|shards| (nodes[shards[0][0] as usize].role.clone(), shards[0].len()));
-    let of_each_tier = Vec::from_iter(of_each_tier);
-    let roles = of_each_tier.iter().flat_map(|(tier, replicas)| tier.split('+').map(|role| (role.trim(), *replicas)));
-    let roles = Vec::from_iter(roles);
-    let tiers = Tier::all(&roles, of_each_tier.iter().map(|(tier, _)| tier.as_str()))?;
+    let roles = roles_of(&backup.map);
+    let tiers = Tier::all(&roles, nodes.iter().map(|node| node.role.as_str()))?;
 
     let living = || nodes.iter().filter(|node| !node.is_retired);
     let size = |tier: &Tier| (tier.name.clone(), living().filter(|node| tier.includes(&node.role)).count());
@@ -63,7 +62,22 @@ pub fn on_machines(
             None => nodes.push(Node { name: new_name(nodes.iter(), &new.role), ..new.clone() }),
         }
     }
-    with_map(backup, restore, Cluster { nodes, ..fresh }, false)
+    let mapped = with_map(backup, restore, Cluster { nodes, ..fresh }, false)?;
+    let nodes = mapped.nodes.iter().filter(|node| !node.is_retired).cloned().collect();
+    Ok(Some(Cluster { nodes, map: None, ..mapped.clone() })
+        .filter(|file| has_the_shards_of(backup, file))
+        .unwrap_or(mapped))
+}
+
+/// Whether a cluster file gives each replica its place in the backup, with no map. It never does once a cluster has been scaled.
+pub fn has_the_shards_of(Backup { map, .. }: &Backup, file: &Cluster) -> bool {
+    map.version == map.first.version && file.layout(&roles_of(map)).is_ok_and(|it| it.tiers == map.first.tiers)
+}
+
+/// The roles that the cluster was founded with, tier by tier, each with its number of replicas.
+fn roles_of(map: &Map) -> Vec<(&str, usize)> {
+    let firsts = map.first.tiers.iter().map(|shards| (&map.nodes[shards[0][0] as usize].role, shards[0].len()));
+    firsts.flat_map(|(tier, replicas)| tier.split('+').map(move |role| (role.trim(), replicas))).collect()
 }
 
 /// Gives each node a machine of its own on this computer, as `becalm up` does. That chooses their addresses when it starts.

@@ -60,7 +60,9 @@ pub fn run(Args { target, out }: Args) -> Result<()> {
             crate::scale::read_list(&list)?.iter().map(|(machine, _)| systemd::agent(&cluster, machine)).collect()
         }
         Target::Systemd { cluster, .. } | Target::Kubernetes { cluster, .. } if cluster.load()?.map.is_some() => {
-            anyhow::bail!("this cluster has been scaled, so agents must run its nodes: use `deploy systemd --agents`")
+            anyhow::bail!(
+                "this cluster has a map, as after `scale`, so agents must run its nodes: use `deploy systemd --agents`"
+            )
         }
         Target::Systemd { cluster, .. } => systemd::files(&cluster.load()?),
         Target::Kubernetes { cluster, program, image, disk } => {

@@ -31,7 +31,7 @@ pub struct Args {
 enum Step {
     /// Restore a whole cluster into a new folder, for `becalm up --dir`
     Folder(Folder),
-    /// Write the cluster file, the map and the secrets of a restored cluster, and its program
+    /// Write the cluster file and the secrets of a restored cluster, its program, and a map if it needs one
     Plan(Plan),
     /// Write one machine's data folders, in place of `becalm prepare`
     Data(Data),
@@ -173,6 +173,9 @@ fn plan(args: Plan) -> Result<()> {
         println!("{}\t{}\t{}\t{http}", node.name, printable(&node.role), node.machine);
     }
     announce(&backup, &cluster);
+    if cluster.map.is_some() {
+        println!("Every machine needs {} too, and its nodes must be run by `start` or by an agent.", map.display());
+    }
     println!("Unless you have the binaries that it ran, build them:\n  becalm build {program}");
     Ok(())
 }
@@ -187,6 +190,8 @@ fn data(args: Data) -> Result<()> {
     let (restore, place) = (id_of(&cluster)?, Place::open(&args.from)?);
     let backup = Backup::load(&place, Some(backup_of(restore)))?.without(&args.damaged.without)?;
     ensure!(backup.file.name == cluster.name, "{place} has the backups of `{}`", backup.file.name);
+    let is_whole = cluster.map.is_some() || replan::has_the_shards_of(&backup, &cluster);
+    ensure!(is_whole, "the map that `becalm restore plan` wrote must lie beside the cluster file");
     let named = args.data.zip(args.anchor).map(|(data, anchor)| Storage { data, anchor });
     let mut replicas = Vec::new();
     for node in args.which.nodes(&cluster)?.into_iter().filter(|node| node.keeps_data()) {
@@ -216,9 +221,7 @@ fn finish(Finish { cluster, wait }: Finish) -> Result<()> {
 }
 
 fn id_of(cluster: &Cluster) -> Result<&str> {
-    let id = cluster.restore.as_deref().context("this is no cluster file that `becalm restore plan` wrote")?;
-    ensure!(cluster.map.is_some(), "the map that `becalm restore plan` wrote must lie beside the cluster file");
-    Ok(id)
+    cluster.restore.as_deref().context("this is no cluster file that `becalm restore plan` wrote")
 }
 
 /// Writes each version, and gives the arguments that build the newest or the served one, and carry the others.

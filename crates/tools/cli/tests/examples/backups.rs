@@ -132,6 +132,11 @@ fn a_restored_folder_can_be_resumed_split_backed_up_and_restored_again() {
 
     fs::write(archive.dir.path().join("machines"), "10.0.0.1\n10.0.0.2\n").unwrap();
     archive.expect("restore plan --from place --machines machines", false, "needs as many machines");
+    fs::write(archive.dir.path().join("machines"), "10.0.0.1\n10.0.0.2\n10.0.0.3\n").unwrap();
+    archive.expect("restore plan --from own --machines machines", true, "Every machine needs cluster.map");
+    archive.expect("restore data . --from own --machine 10.0.0.1 --dir first", true, "The data of 2 replicas");
+    fs::remove_file(archive.dir.path().join("cluster.map")).unwrap();
+    archive.expect("restore data . --from own --machine 10.0.0.2 --dir next", false, "must lie beside");
     let other = Archive::with_texts(0);
     other.expect(&format!("backup live --to {}/place", archive.dir.path().display()), false, "a place of its own");
 }

@@ -183,6 +183,16 @@ fn the_quiet_time_is_waited_for_although_no_call_was_in_flight_at_the_cut() {
     assert!(terminal.run("! becalm reconcile calls . --wait 1").contains("the quiet time is not over"));
 }
 
+#[test]
+fn a_cluster_that_was_never_scaled_needs_no_agents_when_it_is_restored_onto_as_many_machines() {
+    let fleet = Fleet::plan_quillmart_with(&provider(Ledger::default()), "--nodes gateway=3 --nodes cart=9");
+    fleet.launch();
+    let terminal = Terminal::open(&fleet, "new");
+    terminal.run("becalm backup $CLUSTER --to $PLACE");
+    restore_on_three_machines(&fleet, &terminal);
+    terminal.run("becalm deploy systemd cluster.toml");
+}
+
 fn restore_on_three_machines(fleet: &Fleet, terminal: &Terminal) {
     let ([plan, on_each_machine, finish], network) = (blocks("Restoring on machines"), fleet.client(1).0.ip());
     terminal.run(&format!("printf '{network}%s\\n' 0 1 2 > machines\n{plan}\ncp ../token . && ln -s ../bin bin"));
