@@ -984,3 +984,25 @@ After 16 violations, the generator's clients were made to try 200 times in place
 The old test was wrong: it asked for the outcome of an abandoned checkout only when both the answer and the order had expired. The checker of histories is unchanged, and each answer is judged as before.
 But the new test is **less strict in one way**: no client abandons a checkout, so it cannot see one that ends only because it is asked again. Nor does anything prove that those three charges had orders.
 The audit's `short_lifetimes` now covers that. Its shoppers never retry at once, and it judges by the provider's ledger, which does not expire: a charged cart must last a sealed cart's lifetime, and the stock must fall by just what was paid for.
+
+## A review from 736e767d to 437b62f3
+A checker who wrote none of these changes read them.
+
+| Change | Is it as strict? |
+| --- | --- |
+| `world/limits.rs` follows the present layout | Yes. Each exemption has its old conditions, about the shard that now has the key or the workflow. |
+| It exempts an erasure that waits behind an exempt holder | Yes. The language has an erasure wait for a seal, and this excuses it only where a merge or a read of that key already was. |
+| `world/orphans.rs` | Yes. A replica is excused only while it is frozen under the very token of an expiry's fence, and such a key must still be thawed or go. |
+| `oracle/wire.rs` | Yes. A record with no `?` field has its old bytes. It takes `height` from the reference interpreter, and nothing from the runtime. |
+| `oracle/mod.rs` | Stricter. It only adds the rules of expiry. |
+| `oracle/replay.rs` | Yes, for a program with no expiry. A 410 in place of an answer must follow an erasure or a whole lifetime, and be final. A workflow that still waits is excused only if its key was first found gone after the last quiet moment. |
+| `protocols/cluster.rs`, `faults/disks.rs`, the audit's `cluster.py` and `history.py` | Yes. They follow new signatures, the metrics' token and shards that change. No limit or assertion differs. |
+| `protocols/fold_records.rs` | Yes in its assertions, and the smaller memory has a cause. The checker tried the default again: at all six moments 35 to 40 of the 40 records stayed, so the watermark passed too few to show anything. The log then took 108 to 168 KB, in steps of two values. That fits folds that are sent again, which is the open part of [282](bugs/282-watermark-copies-large-outcomes.md), but it was not traced. |
+| The audit's `strangers.py`, and `intruders.rs` | Stricter. A stranger's socket now belongs to another user, and must get 401 for the metrics. `Origin` and `Host` are tried with a valid token, so a 401 cannot pass for their refusal. |
+| The audit's *held-view* excuses a payment that spans a recut | **No,** as its author said. HELDVIEW |
+| `short_lifetimes` asks for no card that needs authentication | Yes. That was asked of a record which this run leaves empty, so it could never pass. Such cards are now among its own. |
+| `short_lifetimes` marks its recuts | **It was not.** `status` need not pass during a recut, but it was also excused for 16 s after each. That time is calm again. |
+| `erasing.calm` is left out of the count of hops | **No, it is looser.** Only the erasure's path is now counted, and not those of the program's other six requests. Their kinds of step are counted in other programs. |
+| `becalm sim` fails for a missed target only with `--strict` | The tests are as strict, since they call the library. **`bench/simulate` was not,** and had also lost its counts. It now asks for both. |
+
+Without `--strict`, every rule of the overload oracle counts as a target. Two of them are promises: "no answer is late" (P41) and "memory is bounded" (P51).

@@ -13,8 +13,10 @@ from pathlib import Path
 from typing import Any
 
 from cluster import ROLES, Node
+from history import facts_in, read_lines
 from lifetimes import Lifetimes
 from machines import OnMachines, address_of, zone_of
+from programs import QUILLMART
 from reconciling import cart_of
 from routing import RoutingMap
 
@@ -26,6 +28,10 @@ RESTART = 'echo "$BECALM_ADDRESS $BECALM_BIN" > draft && mv draft restart; while
 def threads_of(node: Node) -> list[int]:
     pid = Path(f"/proc/self/fdinfo/{node.process}").read_text().split("Pid:")[1].split()[0]
     return [int(thread) for thread in os.listdir(f"/proc/{pid}/task")]
+
+
+def lines_of(contents: dict[str, Any]) -> list[dict[str, Any]]:
+    return [line | {"removed": line["id"] in contents["removed"]} for line in contents["lines"]]
 
 
 class Cells(Lifetimes):
@@ -68,6 +74,20 @@ class Cells(Lifetimes):
                 rival.wait()
             for thread in threads:
                 os.sched_setaffinity(thread, cores)
+
+    def seals_exported(self) -> None:
+        """A view shows only a sealed cart's order. An export shows what the replicas have sealed, each by a digest."""
+        c = self.cluster
+        self.minority()
+        for zone in self.columns():
+            self.heal(1)
+            with c.change("a column killed"):
+                c.kill(zone)
+            c.operate("export", "cluster.toml", "contents", "--program", QUILLMART, "--to", "carts.jsonl")
+            sealed = [cart for cart in read_lines(c.folder / "carts.jsonl") if "sealed" in cart]
+            (c.folder / "carts.jsonl").unlink()
+            wrong = [cart for cart in sealed if facts_in(lines_of(cart["value"])) != facts_in(cart["sealed"]["lines"])]
+            self.expect(sealed and not wrong, f"{len(sealed)} sealed values are those of their orders: {wrong[:1]}")
 
     def move_to(self, count: int) -> bool:
         """Scales to so many machines. An agent is dead from the vote on the first recut until 8 s later."""
@@ -163,4 +183,4 @@ class Cells(Lifetimes):
         with c.change("the first edition served again", 8, only_a_delay=True, serves_first=True):
             self.provider.release()
 
-    ALL: list[Any] = [*Lifetimes.ALL, starved_machine, stale_routes, live_edit]
+    ALL: list[Any] = [*Lifetimes.ALL, starved_machine, seals_exported, stale_routes, live_edit]

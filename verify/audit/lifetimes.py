@@ -63,7 +63,7 @@ class Lifetimes(Recuts):
             with c.change("shards are being recut", only_a_delay=True, is_recutting=True):
                 pass
             Scaler(c, self.rng).scale(shards)
-            with c.change("recut", SEALED_LIFETIME, only_a_delay=True):
+            with c.change("calm", SEALED_LIFETIME):
                 pass
 
     async def shop_through_faults(self, visitors: Visitors) -> None:

@@ -190,7 +190,8 @@ class Restores(Cells):
 
     def recuts(self) -> None:
         for shards in 3, 2:
-            Scaler(self.cluster, self.rng).scale(shards, Scaler.one_paused, "copying")
+            with self.cluster.change("recut"):
+                Scaler(self.cluster, self.rng).scale(shards, Scaler.one_paused, "copying")
 
     def killed_backup(self) -> None:
         """The command dies with the place's lock, and soon after its cut."""
