@@ -3,17 +3,20 @@
 A machine's nodes share its address, and so are cut off together. A column is therefore a zone, with its gateways and
 hubs, and a fault that cuts off less than a machine does not fit such a cluster."""
 
+import asyncio
 import json
 import os
 import re
 import subprocess
 import time
+from collections import Counter
 from math import inf
 from pathlib import Path
 from typing import Any
 
+from client import Client
 from cluster import ROLES, Node
-from history import facts_in, read_lines
+from history import APART, facts_in, read_lines
 from lifetimes import Lifetimes
 from machines import OnMachines, address_of, zone_of
 from programs import QUILLMART
@@ -89,6 +92,21 @@ class Cells(Lifetimes):
             wrong = [cart for cart in sealed if facts_in(lines_of(cart["value"])) != facts_in(cart["sealed"]["lines"])]
             self.expect(sealed and not wrong, f"{len(sealed)} sealed values are those of their orders: {wrong[:1]}")
 
+    def expect_adds_at(self, address: str) -> None:
+        c = self.cluster
+        doors = {name: c.nodes[name].door.netloc for name in c.gateways if c.nodes[name].address == address}
+
+        async def add(client: Client, gateway: str) -> int:
+            cart, line = f"{APART}-cart{next(self.numbers)}", {"id": "a0", "sku": APART, "qty": 1}
+            return (await client.attempt(gateway, "add", cart, line))["status"]
+
+        async def add_many(client: Client) -> list[int]:
+            return await asyncio.gather(*(add(client, gateway) for gateway in [*doors] * 20))
+
+        with open(c.folder.with_name(f"{APART}.jsonl"), "a") as out:
+            said = Counter(asyncio.run(add_many(Client(doors, out))))
+        self.expect(said.keys() == {200}, f"gateways whose agent is dead reach every shard: {said}")
+
     def move_to(self, count: int) -> bool:
         """Scales to so many machines. An agent is dead from the vote on the first recut until 8 s later."""
         c, recuts = self.cluster, len(self.cluster.placement().get("recuts", ()))
@@ -104,6 +122,7 @@ class Cells(Lifetimes):
                 if victim and (len(now.get("recuts", ())) > recuts or (now.get("recut") or {}).get("is_closing")):
                     c.kill_agents([victim])
                     time.sleep(8)
+                    self.expect_adds_at(victim)
                     c.start_agents([victim])
                     victim = None
                 time.sleep(0.01)
