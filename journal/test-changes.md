@@ -999,7 +999,7 @@ A checker who wrote none of these changes read them.
 | `protocols/cluster.rs`, `faults/disks.rs`, the audit's `cluster.py` and `history.py` | Yes. They follow new signatures, the metrics' token and shards that change. No limit or assertion differs. |
 | `protocols/fold_records.rs` | Yes in its assertions, and the smaller memory has a cause. The checker tried the default again: at all six moments 35 to 40 of the 40 records stayed, so the watermark passed too few to show anything. The log then took 108 to 168 KB, in steps of two values. That fits folds that are sent again, which is the open part of [282](bugs/282-watermark-copies-large-outcomes.md), but it was not traced. |
 | The audit's `strangers.py`, and `intruders.rs` | Stricter. A stranger's socket now belongs to another user, and must get 401 for the metrics. `Origin` and `Host` are tried with a valid token, so a 401 cannot pass for their refusal. |
-| The audit's *held-view* excuses a payment that spans a recut | **No,** as its author said. HELDVIEW |
+| The audit's *held-view* excuses a payment that spans a recut | **No,** as its author said. Heirs now answer such a view at once, so the excuse is gone, and `recuts-stuck` holds without it. |
 | `short_lifetimes` asks for no card that needs authentication | Yes. That was asked of a record which this run leaves empty, so it could never pass. Such cards are now among its own. |
 | `short_lifetimes` marks its recuts | **It was not.** `status` need not pass during a recut, but it was also excused for 16 s after each. That time is calm again. |
 | `erasing.calm` is left out of the count of hops | **No, it is looser.** Only the erasure's path is now counted, and not those of the program's other six requests. Their kinds of step are counted in other programs. |

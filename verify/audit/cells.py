@@ -10,6 +10,7 @@ import re
 import subprocess
 import time
 from collections import Counter
+from contextlib import suppress
 from math import inf
 from pathlib import Path
 from typing import Any
@@ -58,7 +59,9 @@ class Cells(Lifetimes):
             return {name for shard in c.status()["shards"] for name in shard["leaders"] if name}
 
         def waited(name: str) -> float:
-            return c.nodes[name].metric("becalm_core_wait_percent ")
+            with suppress(OSError):  # A starved node may miss a scrape.
+                return c.nodes[name].metric("becalm_core_wait_percent ")
+            return 0
 
         starved = set(self.nodes_at(c.nodes[self.rng.choice(sorted(leaders()))].address)) & set(c.of(*ROLES))
         threads, core = [min(threads_of(c.nodes[name])) for name in starved], self.rng.choice(sorted(cores))

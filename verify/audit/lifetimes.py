@@ -60,7 +60,7 @@ class Lifetimes(Recuts):
             fault()
             self.heal(8)
         for shards in 2, 1:
-            with c.change("shards are being recut", only_a_delay=True, is_recutting=True):
+            with c.change("shards are being recut", only_a_delay=True):
                 pass
             Scaler(c, self.rng).scale(shards)
             with c.change("calm", SEALED_LIFETIME):

@@ -79,11 +79,9 @@ class OnMachines(Cluster):
         self.operate("restore", "finish", "cluster.toml", "--wait=90")
 
     def start_machines(self) -> None:
-        try:
-            for address in self.machines:
-                self.operate("start", *self.on_machine(address), "--bin", self.bin)
-        finally:
-            self.find_nodes()
+        for address in self.machines:
+            self.operate("start", *self.on_machine(address), "--bin", self.bin)
+        self.find_nodes()
 
     def start_agents(self, machines: Iterable[str]) -> None:
         for address in machines:
@@ -105,14 +103,15 @@ class OnMachines(Cluster):
     def placement(self) -> dict[str, Any]:
         """The latest map that any machine has, or else the cluster file's machines and nodes."""
         file = tomllib.loads((self.folder / "cluster.toml").read_text())
-        maps = [json.loads(path.read_text()) for path in self.folder.glob("127.*/cluster.map")]
-        return max(maps, key=lambda it: it["version"], default={"machines": file["machine"], "nodes": file["node"]})
+        maps = [json.loads(path.read_text()) for path in self.folder.glob("127.*/machine.map")]
+        first = {"members": [{"machine": machine} for machine in file["machine"]], "nodes": file["node"]}
+        return max(maps, key=lambda it: it["version"], default=first)
 
     def find_nodes(self) -> None:
         """Takes up each node that runs, and forgets those that have ended."""
         self.forget([name for name, node in self.nodes.items() if node.exited()])
         placement = self.placement()
-        addresses = {machine["name"]: machine["address"] for machine in placement["machines"]}
+        addresses = {it["machine"]["name"]: it["machine"]["address"] for it in placement["members"]}
         for node in (it for it in placement["nodes"] if it["name"] not in self.nodes and it["machine"] in addresses):
             address, name = addresses[node["machine"]], node["name"]
             try:
@@ -130,8 +129,8 @@ class OnMachines(Cluster):
 
     def close(self) -> None:
         self.kill_agents(self.agents)
-        if (self.folder / "cluster.toml").exists():
-            self.find_nodes()
         super().close()
+        for folder in self.folder.glob("127.*"):
+            subprocess.run([self.becalm, "stop", "--kill", "--dir", folder], capture_output=True)
         for bulky in [*self.folder.glob("127.*/data"), self.bin, self.bin.with_name("rust")]:
             shutil.rmtree(bulky, ignore_errors=True)

@@ -20,7 +20,7 @@ class Recuts(Doubts, RecutFaults):
             self.provider.withhold(0.03, inf)
         for shards, seconds in (3, 50), (2, 3), (1, 3):
             before = stuck()
-            with c.change("shards are being recut", only_a_delay=True, is_recutting=True):
+            with c.change("shards are being recut", only_a_delay=True):
                 pass
             if not scaler.scale(shards):
                 break

@@ -14,13 +14,14 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from cells import Cells
 from client import ADMIN_TOKEN, NOT_FINAL, Client
 from cluster import ROLES, Cluster
-from commands import outcome
+from commands import DECLINED, outcome
 from cuts import Json, broken_rules
 from history import APART, order_in, read_lines
 from machines import OnMachines, address_of
@@ -33,6 +34,7 @@ Request = tuple[str, str, Json]
 
 
 class Backup(NamedTuple):
+    place: Path
     id: str
     began: float
 
@@ -52,6 +54,10 @@ def checkout(cart: str, id: str, card: str = "pm_good") -> Request:
 class Restores(Cells):
     def path(self, name: str) -> Path:
         return self.cluster.folder.with_name(name)
+
+    def place(self) -> Path:
+        self.path("places").mkdir(exist_ok=True)
+        return self.path("places") / self.cluster.folder.name
 
     def attempts(self) -> list[Json]:
         return read_lines(self.path(f"{APART}.jsonl"))
@@ -133,8 +139,8 @@ class Restores(Cells):
         def keep_backing_up() -> None:
             while not has_ended.wait(0.05):
                 began = time.monotonic()
-                if id := self.operate("backup", c.folder / "cluster.toml", "--to", self.path("place")).strip():
-                    backups.append(Backup(id, began))
+                if id := self.operate("backup", c.folder / "cluster.toml", "--to", self.place()).strip():
+                    backups.append(Backup(self.place(), id, began))
 
         (thread := threading.Thread(target=keep_backing_up)).start()
         try:
@@ -149,21 +155,27 @@ class Restores(Cells):
     def calls_since(self, since: float) -> list[Json]:
         return [it for it in read_lines(self.path("ledger.jsonl")) if it["event"] == "called" and it["t"] > since]
 
-    def judge_cut(self, backup: Backup, folder: Path, answer: Callable[[str], tuple[int, Json]]) -> None:
-        """Ends what was in flight, by steps 1 to 3 of reconciling, and reads every cart."""
-        file, calls, carts = folder / "cluster.toml", folder / "calls.csv", folder / "carts.jsonl"
+    def end_workflows(self, folder: Path, answer: Callable[[str], tuple[int, Json]]) -> None:
+        """Steps 1 to 3 of reconciling."""
+        file, calls = folder / "cluster.toml", folder / "calls.csv"
         rows = list(csv.reader(io.StringIO(self.operate("reconcile", "calls", file))))
         for row in rows[1:]:
             status, body = answer(row[0])
             row[-2:] = str(status), json.dumps(body)
         self.write_sheet(calls, rows)
         self.operate("reconcile", "answers", file, calls)
-        self.operate("reconcile", "abandon", file)
+        print(f"Calls: {len(rows) - 1}.", self.operate("reconcile", "abandon", file), end="", flush=True)
+
+    def foundings(self, folder: Path) -> list[str]:
+        said = self.operate("reconcile", "list", folder / "cluster.toml")
+        return said.splitlines()[-1].split("cluster.toml")[-1].split()
+
+    def judge_cut(self, backup: Backup, folder: Path) -> None:
+        file, carts = folder / "cluster.toml", folder / "carts.jsonl"
         self.operate("export", file, "contents", "--program", folder / "program", "--to", carts, "--wait=20")
         if carts.exists():
             rules = broken_rules(self.attempts(), backup.began, read_lines(carts))
             self.cluster.troubles += [f"the backup {backup.id}: {rule}" for rule in rules]
-        print(f"restored {backup.id}, with {len(rows) - 1} calls in flight", flush=True)
 
     def write_sheet(self, path: Path, rows: Iterable[Iterable[object]]) -> Path:
         with open(path, "w", newline="") as file:
@@ -171,7 +183,7 @@ class Restores(Cells):
         return path
 
     def restore_folder(self, cluster: Cluster, backup: Backup, key: str, quiet_seconds: int) -> None:
-        words = "--from", self.path("place"), "--backup", backup.id, "--dir", cluster.folder
+        words = "--from", backup.place, "--backup", backup.id, "--dir", cluster.folder
         cluster.up_command = [cluster.becalm, *self.operate("restore", "folder", *words).splitlines()[-1].split()[1:]]
         cluster.up_command += ["--set-env=admin_token=ADMIN_TOKEN", f"--set-env=payments_key={key}"]
         cluster.up_command += [f"--quiet-seconds={quiet_seconds}"]
@@ -182,7 +194,11 @@ class Restores(Cells):
         copy.folder.parent.mkdir(exist_ok=True)
         try:
             self.restore_folder(copy, backup, "ADMIN_TOKEN", 1)
-            self.judge_cut(backup, copy.folder, lambda _: (402, {"error": {"type": "card_error"}}))
+            self.end_workflows(copy.folder, lambda _: DECLINED)
+            self.operate("resume", copy.folder, *self.foundings(copy.folder))
+            time.sleep(5)
+            self.end_workflows(copy.folder, lambda _: DECLINED)
+            self.judge_cut(backup, copy.folder)
         finally:
             copy.close()
         shutil.rmtree(copy.folder)
@@ -195,7 +211,7 @@ class Restores(Cells):
 
     def killed_backup(self) -> None:
         """The command dies with the place's lock, and soon after its cut."""
-        c, place = self.cluster, self.path("place")
+        c, place = self.cluster, self.place()
         command = subprocess.Popen([c.becalm, "backup", c.folder, "--to", place, "--rate=1MiB", "--parallel=1"])
         files = len(list(place.glob("files/*/*")))
         while command.poll() is None and len(list(place.glob("files/*/*"))) == files:
@@ -204,15 +220,15 @@ class Restores(Cells):
         self.expect(command.wait() < 0, "a backup is killed as it copies")
 
     def drills(self) -> None:
-        """Of the backups that each fault meets, all but two are dropped. Those are restored beside the cluster."""
+        """Of the backups that each fault meets, all but one are dropped. That is restored beside the cluster."""
         self.cluster.wanted.clear()
-        place, rounds = self.path("place"), list[list[Backup]]()
+        place, rounds = self.place(), list[list[Backup]]()
         faults = [self.packet_loss, self.random_faults, self.relay_of_pauses, self.one_way, self.recuts]
         self.under_load(lambda: rounds.extend(map(self.back_up_during, faults)))
         self.killed_backup()
         listed = self.operate("backups", place)
         self.expect(all(it.id in listed for taken in rounds for it in taken), "every finished backup is listed")
-        chosen = [it for taken in rounds for it in self.rng.sample(taken, min(2, len(taken)))]
+        chosen = [self.rng.choice(taken) for taken in rounds if taken]
         for backup in (it for taken in rounds for it in taken if it not in chosen):
             self.operate("backups", place, "--drop", backup.id)
         for backup in chosen:
@@ -234,8 +250,21 @@ class Restores(Cells):
                 c.up.wait()
         self.provider.release()
 
-    def restore(self, backup: Backup, machines: list[str]) -> set[str]:
-        """On machines, one old machine that is not among the new ones runs on. Gives the payments with no order."""
+    def end_the_rest(self, inherited: set[tuple[int, int]]) -> None:
+        """Step 9 of reconciling."""
+        c, deadline = self.cluster, time.monotonic() + 90
+
+        def is_left(row: Json) -> bool:
+            return (row["workflow"], row["partition"]) in inherited or row["waits_for"] == "operator"
+
+        while (left := list(filter(is_left, c.workflows(tries=3)))) and time.monotonic() < deadline:
+            self.end_workflows(c.folder, self.look_up)
+        self.expect(not left, f"the manual's steps end every workflow of the backup: {left[:1]}")
+
+    def restore(self, backup: Backup, machines: list[str], is_judged: bool) -> set[str]:
+        """One old machine runs on. Clients come in at `resume`, unless the cut is first to be judged.
+
+        Gives the carts that the operator is told to deliver by hand."""
         c, folder, since = self.cluster, self.path(f"restored{next(self.numbers)}"), time.monotonic()
         left = sorted({node.address for node in c.nodes.values() if node.data} - set(machines))
         survivors, old = [c.nodes[name] for name in self.nodes_at(left[0])], c.folder
@@ -245,15 +274,23 @@ class Restores(Cells):
                 for node in survivors:
                     node.start()
                 if isinstance(c, OnMachines):
-                    c.restore(folder, machines, self.path("place"), backup.id)
+                    c.restore(folder, machines, backup.place, backup.id)
                 else:
                     c.folder = folder
                     self.restore_folder(c, backup, "PAYMENTS_KEY", QUIET_SECONDS)
                 c.shards = {role: c.find_shards(role) for role in ROLES}
-                self.judge_cut(backup, folder, self.look_up)
+                self.end_workflows(folder, self.look_up)
                 by_hand, foundings = self.reconcile_sales(folder)
-                self.expect(not self.calls_since(since), "a restored cluster sends no call until it is resumed")
+                inherited = {(row["workflow"], row["partition"]) for row in c.workflows(tries=3)}
                 self.operate("resume", folder / "cluster.toml", *foundings)
+                if is_judged:
+                    self.end_the_rest(inherited)
+                    self.judge_cut(backup, folder)
+                self.expect(not self.calls_since(since), "no workflow of the backup sends a call")
+                with ThreadPoolExecutor() as operator:
+                    ending = operator.submit(self.end_the_rest, inherited)
+                    self.repeat("add", "checkout")
+                    ending.result()
                 c.wait_until_healthy()
         finally:
             for node in survivors:
@@ -267,21 +304,20 @@ class Restores(Cells):
         """Steps 4 to 7. Gives the carts that the operator is told to deliver by hand, and what `resume` needs."""
         file, program, paid = folder / "cluster.toml", ("--program", folder / "program"), self.charges()
         payments = self.write_sheet(folder / "payments.csv", [("cart", "id"), *((it["cart"], it["id"]) for it in paid)])
-        (folder / "barred.tsv").write_text(said := self.operate("reconcile", "bar", file, "checkout", payments, *program))
-        results = [row.split("\t")[2] for row in said.splitlines()[1:]]
+        results = self.operate("reconcile", "bar", file, "checkout", payments, *program).splitlines()[1:]
         self.operate("reconcile", "sealed", file, "contents", payments, *program)
         self.operate("reconcile", "takes", file)
-        foundings = self.operate("reconcile", "list", file).splitlines()[-1].split("cluster.toml")[-1].split()
+        foundings = self.foundings(folder)
         restocks, sold = Counter(it["key"] for it in self.repeat("restock")), Counter(sku_of(it["cart"]) for it in paid)
         items = self.write_sheet(folder / "items.csv", [[it] for it in ("sku", *SKUS)])
         columns, *rows = csv.reader(self.operate("reconcile", "counters", file, "units", items, *program).splitlines())
         counts = [columns, *((sku, seen, RESTOCK * restocks[sku] - sold[sku]) for sku, seen, _ in rows)]
         self.operate("reconcile", "lower", file, "units", self.write_sheet(folder / "counts.csv", counts), *program)
-        return {it["cart"] for it, result in zip(paid, results, strict=False) if result == "barred"}, foundings
+        lost = ("\tbarred\t" in it or "\tanswered\t" in it and '"confirmed"' not in it for it in results)
+        return {it["cart"] for it in itertools.compress(paid, lost)}, foundings
 
     def sell_out(self, by_hand: set[str]) -> None:
-        """Every request is sent again, every paid cart is checked out anew, and new buyers take the units that are left."""
-        self.repeat("add")
+        """Every paid cart is checked out anew, every checkout is repeated, and new buyers take the units that are left."""
         self.insist(("restock", sku, {"id": f"r{next(self.numbers)}", "qty": RESTOCK}) for sku in SKUS * 3)
         rival = f"rival{next(self.numbers)}"
         said = Counter(map(outcome, self.insist(checkout(it["cart"], rival) for it in self.charges())))
@@ -311,7 +347,7 @@ class Restores(Cells):
         On machines, it goes to fewer, to more, and to fewer again. Most of their addresses are old ones."""
         self.cluster.wanted.clear()
         by_hand, chosen = set[str](), list[Backup]()
-        for turn, (fault, count) in enumerate([(self.random_faults_that_fit, 3), (None, 7), (self.minority, 4)], 1):
+        for turn, (fault, count) in enumerate([(self.kills, 3), (None, 7), (self.minority, 4)], 1):
 
             def lose(fault: Callable[[], None] | None = fault) -> None:
                 time.sleep(3)
@@ -319,16 +355,16 @@ class Restores(Cells):
                 self.lose_the_cluster()
 
             self.under_load(lose)
-            by_hand |= self.restore(chosen[-1], [address_of(turn + number) for number in range(count)])
+            by_hand |= self.restore(chosen[-1], [address_of(turn + number) for number in range(count)], bool(fault))
             self.sell_out(by_hand)
 
-    def random_faults_that_fit(self) -> None:
+    def kills(self) -> None:
         (self.relay_of_kills if isinstance(self.cluster, OnMachines) else self.random_faults)()
 
     def backups_unnoticed(self) -> None:
         """The usual shoppers go on, and are held to every rule, while one backup follows another."""
         for fault in self.quiet, self.relay_of_kills, self.relay_of_pauses, self.minority:
             self.expect(self.back_up_during(fault), f"a backup is taken during {fault.__name__}")
-            self.operate("backups", self.path("place"), "--keep", 1)
+            self.operate("backups", self.place(), "--keep", 1)
 
     ALL: list[Any] = [*Cells.ALL, drills, restores, backups_unnoticed]

@@ -41,11 +41,6 @@ def held(checkout, views):
         yield Finding("held", cart.key, f"a view during the payment of {checkout.id} is not what the seal gave", values)
 
 
-def spans_a_recut(states: list[dict]) -> bool:
-    """An heir is a restarted replica."""
-    return any(state.get("is_recutting") or state.get("shards") != states[0].get("shards") for state in states)
-
-
 def due_at_once(history, checkout, a):
     """The documents let the view wait if a replica is away or has restarted, or if a write raced with the seal."""
     cart, world, (start, _) = checkout.cart, history.world, payment(checkout)
@@ -53,7 +48,6 @@ def due_at_once(history, checkout, a):
     return (len(cart.checkouts) == 1 and not hung_up(a) and gateway_ran(history, a)
             and not any(w["t0"] < start + AT_ONCE and (w["status"] != 200 or w["t1"] > checkout.start - AT_ONCE) for w in writes)
             and world.untouched("cart", cart.attempts[0]["t0"] - RECOVERY, a["t1"])
-            and not spans_a_recut(world.during(checkout.start, a["t1"]))
             and a["gateway"] not in world.touched(a["t0"] - RECOVERY, a["t1"]))
 
 
