@@ -19,12 +19,20 @@ pub struct Meanings<'a> {
     /// How many loops enclose the present expression, which tells the variables of two loops over one collection apart.
     depth: u64,
     pub steps: BTreeMap<StepId, u64>,
+    /// Whether calls, and tests of what is absent, are seen through. No digest that is made so is stored.
+    simplifies: bool,
+    /// How many more calls may be seen through in this request.
+    calls_left: usize,
 }
+
+/// Functions that each call the one before twice would otherwise take exponential time.
+const MOST_CALLS: usize = 1000;
 
 impl<'a> Meanings<'a> {
     pub fn new(program: &'a Program) -> Meanings<'a> {
         let variables = vec![0; program.variables.len()];
-        let mut this = Meanings { program, variables, functions: Vec::new(), depth: 0, steps: BTreeMap::new() };
+        let (functions, steps) = Default::default();
+        let mut this = Meanings { program, variables, functions, depth: 0, steps, simplifies: false, calls_left: 0 };
         for function in &program.functions {
             function.params.iter().zip(0..).for_each(|(&id, index)| this.variables[id] = node("argument", [index]));
             let digest = this.expr(&function.body);
@@ -33,8 +41,18 @@ impl<'a> Meanings<'a> {
         this
     }
 
+    pub fn simplifying(program: &'a Program) -> Meanings<'a> {
+        Meanings { simplifies: true, ..Meanings::new(program) }
+    }
+
+    /// Whether a step is an `if` that turns no request aside, given what is absent from it.
+    pub fn never_turns(&self, step: &Step) -> bool {
+        self.steps[&step.id] == node("if", [truth(false)])
+    }
+
     /// Digests each step of a request, as it is for a client that leaves out the optional parameters which `is_absent` names.
     pub fn request(&mut self, request: &Request, is_absent: impl Fn(VarId) -> bool) {
+        self.calls_left = if self.simplifies { MOST_CALLS } else { 0 };
         for &id in &request.params {
             let given = node("parameter", [text(self.program.first_name_of_param(id))]);
             self.variables[id] = if is_absent(id) { none() } else { given };
@@ -102,7 +120,7 @@ impl<'a> Meanings<'a> {
 
     pub fn expr(&mut self, Expr { kind, ty, span: _ }: &Expr) -> u64 {
         match kind {
-            ExprKind::Bool(value) => node("bool", [u64::from(*value)]),
+            ExprKind::Bool(value) => truth(*value),
             ExprKind::Int(value) => node("int", [*value as u64]),
             ExprKind::Text(value) => node("text", [text(value)]),
             ExprKind::Format(parts) => node("format", [self.exprs(parts)]),
@@ -121,18 +139,37 @@ impl<'a> Meanings<'a> {
             ExprKind::Variant(index, payload) => node("variant", [*index as u64, self.exprs(payload.as_deref())]),
             ExprKind::Not(inner) => node("not", [self.expr(inner)]),
             ExprKind::Negate(inner) => node("negate", [self.expr(inner)]),
-            ExprKind::Binary(op, left, right) => match (self.expr(left), self.expr(right)) {
-                (left, right) if *op == BinaryOp::OrElse && left == none() => right,
-                (left, right) => node(&format!("{op:?}"), [left, right]),
+            ExprKind::Binary(op, left, right) => {
+                let has_some = [left, right].iter().any(|it| matches!(it.kind, ExprKind::Variant(_, Some(_))));
+                let (left, right) = (self.expr(left), self.expr(right));
+                let simple =
+                    simplified(*op, left, right, has_some).filter(|_| self.simplifies || *op == BinaryOp::OrElse);
+                simple.unwrap_or_else(|| node(&format!("{op:?}"), [left, right]))
+            }
+            ExprKind::If(test, then, otherwise) => match self.expr(test) {
+                test if self.simplifies && test == truth(true) => self.expr(then),
+                test if self.simplifies && test == truth(false) => self.expr(otherwise),
+                test => node("if", [test, self.expr(then), self.expr(otherwise)]),
             },
-            ExprKind::If(test, then, otherwise) => node("if", [self.expr(test), self.expr(then), self.expr(otherwise)]),
             ExprKind::Match(value, arms) => {
                 let value = self.expr(value);
+                let for_none =
+                    arms.iter().find(|(pattern, _)| matches!(pattern, Pattern::Any | Pattern::Variant(0, _)));
+                if let Some((_, arm)) = for_none.filter(|_| self.simplifies && value == none()) {
+                    return self.expr(arm);
+                }
                 node("match", arms.iter().flat_map(|(pattern, arm)| [self.pattern(pattern, value), self.expr(arm)]))
             }
             ExprKind::Let(name, value, body) => {
                 self.variables[*name] = self.expr(value);
                 self.expr(body)
+            }
+            ExprKind::Call(id, args) if self.calls_left > 0 => {
+                self.calls_left -= 1;
+                let (function, args) =
+                    (&self.program.functions[*id], Vec::from_iter(args.iter().map(|it| self.expr(it))));
+                function.params.iter().zip(args).for_each(|(&param, arg)| self.variables[param] = arg);
+                self.expr(&function.body)
             }
             ExprKind::Call(id, args) => node("call", [self.functions[*id], self.exprs(args)]),
             ExprKind::Builtin(builtin, args) => node(&format!("{builtin:?}"), [self.exprs(args)]),
@@ -178,6 +215,24 @@ impl<'a> Meanings<'a> {
         self.depth = outer;
         node("", digests)
     }
+}
+
+/// The value of an operator, if an operand that is `none`, `true` or `false` decides it. One operand `has_some` payload.
+fn simplified(op: BinaryOp, left: u64, right: u64, has_some: bool) -> Option<u64> {
+    let nones = [left, right].iter().filter(|&&it| it == none()).count();
+    match op {
+        BinaryOp::OrElse if left == none() => Some(right),
+        BinaryOp::Equal | BinaryOp::NotEqual if nones + usize::from(has_some) == 2 => {
+            Some(truth(has_some == (op == BinaryOp::NotEqual)))
+        }
+        BinaryOp::And | BinaryOp::Or if left == truth(op == BinaryOp::Or) => Some(left),
+        BinaryOp::And | BinaryOp::Or if left == truth(op == BinaryOp::And) => Some(right),
+        _ => None,
+    }
+}
+
+fn truth(value: bool) -> u64 {
+    node("bool", [u64::from(value)])
 }
 
 fn none() -> u64 {

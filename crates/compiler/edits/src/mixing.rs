@@ -40,16 +40,11 @@ pub fn conflicts(old: &Edition, new: &Edition, is_at_once: bool) -> Vec<Diagnost
                 })
             }
             Topic::OptionalField(ty, index) if uses(subject, |op| matches!(op, Op::Fold { .. })) => {
-                let is_kept = |value: &Expr| match &value.kind {
-                    ExprKind::Field(record, field) => record.ty == *ty && field == index,
-                    kind => matches!(kind, ExprKind::Variant(0, None)),
-                };
-                let makes = |it: &Expr| it.ty == *ty && matches!(&it.kind, ExprKind::Record(values) if !is_kept(&values[*index]));
-                source_of(new.program, ty, makes).map(|source| {
+                source_of_field(new.program, ty, *index).map(|source| {
                     Diagnostic::new(format!("a fold of the old version would drop `{name}` from {subject}"), clause.span, "this is new")
                         .also(source, "and this can give it a value")
                         .explain(LIVE)
-                        .hint("take two edits: first declare the field but leave it out of every record, and roll that out; then use it")
+                        .hint("take two edits: first declare the field, have each fold keep it as `{ ..before, n: 1 }` does, and roll that out; then give it values")
                 })
             }
             Topic::Decider if uses(subject, |_| true) && !can_be_sealed(old.program, subject) => Some(
@@ -60,7 +55,90 @@ pub fn conflicts(old: &Edition, new: &Edition, is_at_once: bool) -> Vec<Diagnost
             _ => None,
         });
     }
+    errors.extend(new.clauses.iter().filter_map(|clause| dropped(old, new, clause, &live)));
+    errors.extend(unerased(old, new).filter(|_| !is_at_once));
     errors
+}
+
+fn steps(program: &Program) -> impl Iterator<Item = &becalm_ir::Step> {
+    program.requests.iter().flat_map(|request| request.flow.all_steps())
+}
+
+/// The first of two edits may have declared a `?` field, and left a fold that builds its record afresh, without it.
+fn dropped(old: &Edition, new: &Edition, clause: &crate::Clause, live: &[&Op]) -> Option<Diagnostic> {
+    let (Topic::OptionalField(ty, index), Topic::OptionalField(old_ty, _)) =
+        (&clause.topic, &old.clause_like(clause)?.topic)
+    else {
+        return None;
+    };
+    let keeps = |value: &Expr, ty: &Type| {
+        value
+            .subexpressions()
+            .into_iter()
+            .any(|it| matches!(&it.kind, ExprKind::Field(record, field) if record.ty == *ty && field == index))
+    };
+    let is_ours = |op: &Op| state_of(op).is_some_and(|state| subject_of_state(new.program, state) == clause.subject);
+    let fold = steps(new.program).filter(|it| is_ours(&it.op)).find(|fold| {
+        let before = steps(old.program).find(|it| it.id == fold.id && live.iter().any(|&op| std::ptr::eq(op, &it.op)));
+        let values = before.map_or(Vec::new(), |it| values_in_fold(old.program, &it.op, old_ty, *index));
+        !values.is_empty()
+            && values.iter().all(|it| matches!(it.kind, ExprKind::Variant(0, None)))
+            && values_in_fold(new.program, &fold.op, ty, *index).into_iter().any(|it| keeps(it, ty))
+    })?;
+    let source =
+        source_of_field(new.program, ty, *index).filter(|_| source_of_field(old.program, old_ty, *index).is_none())?;
+    let title = format!("a fold of the old version would drop `{}` from {}", clause.spelt, clause.subject);
+    let error = Diagnostic::new(title, fold.span, "this keeps it only in the new version")
+        .also(source, "and this can give it a value");
+    Some(
+        error
+            .explain(LIVE)
+            .hint("take two edits: first only have the fold keep the field, and roll that out; then give it values"),
+    )
+}
+
+/// What one field is given, in each record of a type that a fold's update builds.
+fn values_in_fold<'a>(program: &'a Program, op: &'a Op, ty: &Type, index: usize) -> Vec<&'a Expr> {
+    let Op::Fold { update, .. } = op else { return Vec::new() };
+    let (mut pending, mut called, mut found) = (vec![update], std::collections::BTreeSet::new(), Vec::new());
+    while let Some(expr) = pending.pop() {
+        pending.extend(expr.children());
+        match &expr.kind {
+            ExprKind::Call(id, _) if called.insert(*id) => pending.push(&program.functions[*id].body),
+            ExprKind::Record(values) if expr.ty == *ty => found.push(&values[index]),
+            _ => {}
+        }
+    }
+    found
+}
+
+/// Where the program can give a `?` field a value that it did not have.
+fn source_of_field(program: &Program, ty: &Type, index: usize) -> Option<Span> {
+    let is_kept = |value: &Expr| match &value.kind {
+        ExprKind::Field(record, field) => record.ty == *ty && *field == index,
+        kind => matches!(kind, ExprKind::Variant(0, None)),
+    };
+    source_of(program, ty, |it| {
+        it.ty == *ty && matches!(&it.kind, ExprKind::Record(values) if !is_kept(&values[index]))
+    })
+}
+
+/// An `erase` ends only the states that its own version has, and says that all is gone.
+fn unerased(old: &Edition, new: &Edition) -> Option<Diagnostic> {
+    let roles = steps(old.program).filter_map(|it| if let Op::Erase { role, .. } = it.op { Some(role) } else { None });
+    let is_new = |&id: &StateId| old.program.states.iter().all(|it| it.table != new.program.states[id].table);
+    roles.flat_map(|role| new.program.erased_states(role)).filter(is_new).find_map(|id| {
+        let write = steps(new.program)
+            .find(|it| state_of(&it.op) == Some(id) && !matches!(it.op, Op::Read { .. } | Op::Close { .. }))?;
+        let title = format!("an `erase` of the old version would leave {} as it is", subject_of_state(new.program, id));
+        let error = Diagnostic::new(title, new.program.states[id].span, "this is new")
+            .also(write.span, "and this writes to it");
+        Some(
+            error
+                .explain(LIVE)
+                .hint("take two edits: first only declare the state, and roll that out; then write to it"),
+        )
+    })
 }
 
 /// The steps that may yet run as the old version has them. A workflow whose version is unchanged runs on the new code.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_ir::{Op, Span, StateKind};
+use becalm_ir::{Op, Role, Span, StateKind};
 use becalm_syntax::Diagnostic;
 
 use crate::Edition;
@@ -39,16 +39,30 @@ pub fn uncovered(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
     errors
 }
 
-/// A new role joins the nodes of the first one, if other roles share those already.
-pub fn new_roles<'a>(old: &Edition, new: &'a Edition) -> impl Iterator<Item = Diagnostic> + 'a {
+/// A new role joins the nodes of the first one, which roles with as many replicas may share.
+pub fn new_roles(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
     let (known, added) = new.program.roles.split_at(old.program.roles.len());
-    let peers =
-        move |replicas: usize| known.iter().filter(move |it| it.replicas == replicas && known[0].replicas == replicas);
-    added.iter().filter(move |role| peers(role.replicas).count() < 2).map(|role| {
-        Diagnostic::new(format!("role `{}` is new, and no nodes can take it", role.name), role.span, "")
-            .explain("A new role joins the nodes of the first role. Those must have as many replicas, and several roles already.")
-            .hint("put its states and its `once`s at a role that has the same type of key; each state has keys of its own")
-    })
+    let has_groups = |role: &Role| {
+        new.clauses
+            .iter()
+            .any(|it| matches!(it.topic, Topic::Groups) && parts(&it.subject).1 == role.name && it.value == 1)
+    };
+    let refusal = |role: &Role| {
+        let error = Diagnostic::new(format!("role `{}` is new, and no nodes can take it", role.name), role.span, "");
+        Some(match known.first() {
+            None => {
+                error.explain("The cluster has only gateways.").hint("it has no data either, so set up a new cluster")
+            }
+            Some(first) if first.replicas != role.replicas => error
+                .explain("A new role joins the nodes of the first role.")
+                .hint(format!("write `replicas {}`", first.replicas)),
+            _ if has_groups(role) && !known.iter().any(|it| it.replicas == role.replicas && has_groups(it)) => error
+                .explain("A new role joins the nodes of the first role, and those have no Raft groups.")
+                .hint("give it no `once`, `Bounded`, `Ordered` or expiry"),
+            _ => return None,
+        })
+    };
+    added.iter().filter_map(refusal).collect()
 }
 
 /// The kind and the name of a subject.

@@ -23,6 +23,8 @@ struct Effect {
     once: Option<StepId>,
     /// Whether no workflow but one can bring it about, if it follows a `once`.
     is_own: bool,
+    /// The number of its type of identity, if its state has several.
+    kind: Option<i64>,
     /// The steps on the way that can turn an event aside, each with the way out that leads here.
     guards: BTreeMap<u64, Span>,
     span: Span,
@@ -64,7 +66,7 @@ pub fn same_route(one: &Request, other: &Request) -> bool {
 
 pub fn hazards(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
     let (mut old_meanings, mut new_meanings, mut errors) =
-        (Meanings::new(old.program), Meanings::new(new.program), Vec::new());
+        (Meanings::simplifying(old.program), Meanings::simplifying(new.program), Vec::new());
     for request in &old.program.requests {
         let name = old.program.first_name_of_request(request);
         let is_heir = |it: &&Request| new.program.first_name_of_request(it) == name || same_route(request, it);
@@ -94,10 +96,16 @@ fn changed_merges<'a>(before: &'a Effects, after: &'a Effects) -> impl Iterator<
     let changed =
         after.merges.iter().filter(move |new| lacks(before, new) && before.merges.iter().any(|old| replaces(new, old)));
     changed.map(|merge| {
+        if before.merges.iter().any(|old| old.target == merge.target && old.kind != merge.kind) {
+            let title = "a repeat of this request could be counted twice";
+            return Diagnostic::new(title, merge.span, "its identity would be stored in another way")
+                .explain("Identities are stored with the number of their type, and this state has gained or lost a type of identity.")
+                .hint(format!("give each `by` of this state a type that it had, as in `by \"refund/{{id}}\"` for a text, and keep one of each; {OR_ACCEPT}"));
+        }
         let (title, why) = match merge.is_counted {
             true => (
                 "a repeat of this request could be counted twice",
-                "A counter knows a repeat by its key, identity and amount. An identity of a new type, anywhere in the program, changes them all.",
+                "A counter knows a repeat by its key, identity and amount.",
             ),
             false => ("a repeat of this request could leave a second element", "A set knows a repeat only by its being the same element."),
         };
@@ -151,13 +159,22 @@ fn effects(program: &Program, request: &Request, meanings: &mut Meanings) -> Eff
     let mut effects = Effects::default();
     walk(&request.flow, &mut |step, way| {
         let turns = way.iter().filter(|(step, _)| !step.arms.is_empty() || step.op.waits_for_data());
+        let turns = turns.filter(|(step, arm)| arm.is_some() || !meanings.never_turns(step));
         let guard = |&(step, arm): &(&Step, Option<usize>)| {
             (node(&format!("{:?}", arm.map(|it| &step.arms[it].outcome)), [meanings.steps[&step.id]]), step.span)
         };
         let (guards, once, digest) = (turns.map(guard).collect(), once_on(way), meanings.steps[&step.id]);
         let (target, span) = (step.id.into(), step.span);
-        let effect =
-            Effect { target, digest, is_counted: true, once: once.map(|it| it.id), is_own: true, guards, span };
+        let effect = Effect {
+            target,
+            digest,
+            is_counted: true,
+            once: once.map(|it| it.id),
+            is_own: true,
+            kind: None,
+            guards,
+            span,
+        };
         match &step.op {
             Op::Once { .. } => effects.onces.push(effect),
             Op::Call { service, .. } => {
@@ -171,12 +188,19 @@ fn effects(program: &Program, request: &Request, meanings: &mut Meanings) -> Eff
                 let (target, is_counted) =
                     (node(program.first_name_of_state(merge.state), fields), merge.identity.is_some());
                 let is_own = !is_counted || once.is_some_and(|once| has_all_of(merge, &once.op, meanings));
-                effects.merges.push(Effect { target, is_counted, is_own, ..effect });
+                effects.merges.push(Effect { target, is_counted, is_own, kind: kind_of_identity(merge), ..effect });
             }
             _ => {}
         }
     });
     effects
+}
+
+fn kind_of_identity(merge: &Merge) -> Option<i64> {
+    let identity = merge.identity.as_ref()?;
+    let ExprKind::Record(parts) = &identity.kind else { return None };
+    // The compiler has written this record, so its parts have no places of their own.
+    if let ExprKind::Int(kind) = parts.first().filter(|it| it.span == identity.span)?.kind { Some(kind) } else { None }
 }
 
 fn is_into_set(program: &Program, merge: &Merge) -> bool {

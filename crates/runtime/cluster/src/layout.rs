@@ -55,10 +55,10 @@ impl Cluster {
     }
 
     /// The program's `roles`, less those that edits have added. Those come last and no node names them. They run in the first
-    /// tier, which must have as many replicas, and several roles, so that its nodes have the binary with all of them.
+    /// tier, which must have as many replicas.
     pub fn founding_roles<'r, 'n>(&self, roles: &'r [(&'n str, usize)]) -> &'r [(&'n str, usize)] {
         let node_of = |role: &str| self.nodes.iter().find(|node| node.has_role(role));
-        let host = roles.first().filter(|(role, _)| node_of(role).is_some_and(|node| roles_in(&node.role).count() > 1));
+        let host = roles.first().filter(|(role, _)| node_of(role).is_some());
         let is_added =
             |(role, replicas): &&(&str, usize)| host.is_some_and(|it| it.1 == *replicas) && node_of(role).is_none();
         &roles[..roles.len() - roles.iter().rev().take_while(is_added).count()]

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -77,7 +79,9 @@ impl NodeSetup {
             Part::Role { role, .. } => schema.roles[role as usize].name,
             Part::AllRoles(_) => ALL_ROLES,
         };
-        let fits = node.binary().eq_ignore_ascii_case(role);
+        let roles = Vec::from_iter(schema.roles.iter().map(|role| (role.name, role.replicas)));
+        let has_added_roles = cluster.founding_roles(&roles).len() < roles.len() && node.has_role(roles[0].0);
+        let fits = node.binary().eq_ignore_ascii_case(role) || has_added_roles && role == ALL_ROLES;
         ensure!(
             fits,
             "`{}` has the role `{}`, but this binary is for `{role}`: run `{}`",
@@ -85,6 +89,16 @@ impl NodeSetup {
             node.role,
             node.binary()
         );
+        // The cluster file does not name the roles that edits add, so whoever has started this node cannot know of them.
+        if has_added_roles && role != ALL_ROLES {
+            let binary = std::env::current_exe()?.with_file_name(ALL_ROLES);
+            let error = Command::new(&binary).args(std::env::args_os().skip(1)).exec();
+            let added = roles[roles.len() - 1].0;
+            anyhow::bail!(
+                "no node has the role `{added}`, so this one takes it, but cannot run {}: {error}",
+                binary.display()
+            );
+        }
 
         let secrets = cluster.load_secrets()?;
         let layout = Arc::new(cluster.layout_of(schema, secrets.hash_seed)?);

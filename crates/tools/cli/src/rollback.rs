@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use becalm_operate::admin::{Admin, TIMEOUT};
 
 pub use crate::rollout::Args;
-use crate::rollout::Running;
+use crate::rollout::{Running, check_settings};
 
 pub fn run(rollout: Args) -> Result<()> {
     let cluster = rollout.cluster.load()?;
@@ -15,8 +15,13 @@ pub fn run(rollout: Args) -> Result<()> {
     let builds = || running.nodes.iter().map(|(_, it)| &it.carries);
     let latest = builds().max_by_key(|build| builds().filter(|other| build.contains(&other[0])).count());
     let latest = latest.expect("some node has answered");
-    let previous = *latest.get(1).context("the nodes' build carries no earlier version")?;
-    let bin = rollout.build(&latest.iter().map(|&it| running.load(it)).collect::<Result<Vec<_>>>()?)?;
+    // One that has failed at its first machine has left no trace in any node that answers.
+    let has_failed_early = rollout.way_back()? == Some(latest[0]);
+    let previous =
+        *latest.get(usize::from(!has_failed_early)).context("the nodes' build carries no earlier version")?;
+    let versions = latest.iter().map(|&it| running.load(it)).collect::<Result<Vec<_>>>()?;
+    check_settings(&cluster, &versions, previous)?;
+    let bin = rollout.build(&versions)?;
     println!("Having every node serve version {previous:016x}");
     rollout.pass(&admin, &bin, latest[0], previous)?;
     println!("Every node serves version {previous:016x}.");

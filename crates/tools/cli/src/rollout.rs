@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf, absolute};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use becalm_cluster::{Cluster, Deployed, Node};
+use anyhow::{Context, Result, bail, ensure};
+use becalm_cluster::{Cluster, Deployed, Node, SettingValue};
 use becalm_operate::admin::Admin;
 
 use crate::cluster::Existing;
@@ -65,7 +65,59 @@ pub fn version_of(loaded: &Loaded) -> u64 {
     becalm_emit::version(loaded.to_emit())
 }
 
+/// A node would refuse to start for any of these reasons, half way through the rollout. Only it can read its files and its environment.
+pub fn check_settings(cluster: &Cluster, versions: &[Loaded], served: u64) -> Result<()> {
+    for version in versions {
+        let program = &version.program;
+        let needed = match version_of(version) == served {
+            true => Vec::from_iter(&program.settings),
+            false => becalm_launch::needed_when_carried(program),
+        };
+        for becalm_ir::Setting { name, ty, default, .. } in needed {
+            let version = version_of(version);
+            let text = match cluster.settings.get(name) {
+                Some(SettingValue::Text(text)) => text.clone(),
+                Some(SettingValue::Int(number)) => number.to_string(),
+                Some(SettingValue::Bool(truth)) => truth.to_string(),
+                None if default.is_none() => {
+                    bail!("add the setting `{name}` to the cluster file first: version {version:016x} needs it")
+                }
+                _ => continue,
+            };
+            if let Err(invalid) = becalm_interpret::Value::from_text(&text, ty, program) {
+                bail!("the setting `{name}` in the cluster file does not suit version {version:016x}: {invalid}");
+            }
+        }
+    }
+    for name in cluster.settings.keys() {
+        let is_declared = versions.iter().flat_map(|it| &it.program.settings).any(|it| it.name == *name);
+        ensure!(is_declared, "take the setting `{name}` out of the cluster file first: no version has it any more");
+    }
+    Ok(())
+}
+
+/// Begins the line of a cluster file that names the version from before the last upgrade, whether or not that has got anywhere.
+const WAY_BACK: &str = "# Served before the last `becalm upgrade`: ";
+
 impl Args {
+    pub fn note_way_back(&self, version: u64) -> Result<()> {
+        self.rewrite(|text| {
+            let others = text.split_inclusive('\n').filter(|line| !line.starts_with(WAY_BACK));
+            format!("{WAY_BACK}{version:016x}\n{}", String::from_iter(others))
+        })
+    }
+
+    pub fn way_back(&self) -> Result<Option<u64>> {
+        let text = becalm_cluster::read_text(self.cluster.file())?;
+        Ok(text.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(WAY_BACK)?, 16).ok()))
+    }
+
+    fn rewrite(&self, change: impl Fn(&str) -> String) -> Result<()> {
+        let file = fs::canonicalize(self.cluster.file())?;
+        replace(&file, &change(&becalm_cluster::read_text(&file)?))
+            .with_context(|| format!("cannot change {}", file.display()))
+    }
+
     /// Gives the folder with the binaries that carry these versions, the newest first. They are built only once.
     pub fn build(&self, versions: &[Loaded]) -> Result<PathBuf> {
         let builds = absolute(self.dir.clone().unwrap_or(self.cluster.file().with_file_name("builds")))?;
@@ -89,7 +141,7 @@ impl Args {
     /// Makes every node run the binaries in `bin`, whose `newest` version is given, and serve the version `served`.
     pub fn pass(&self, admin: &Admin, bin: &Path, newest: u64, served: u64) -> Result<()> {
         let file = fs::canonicalize(self.cluster.file())?;
-        set_serve(&file, served).with_context(|| format!("cannot set `serve` in {}", file.display()))?;
+        self.rewrite(|text| with_serve(text, served))?;
         let is_wanted = |it: &Deployed| it.carries.first() == Some(&newest) && it.serves == served;
         admin.roll(is_wanted, Duration::from_secs(self.wait.into()), &mut |machine, nodes| {
             let names = Vec::from_iter(nodes.iter().map(|node| node.name.as_str())).join(" ");
@@ -111,9 +163,8 @@ impl Args {
     }
 }
 
-fn set_serve(file: &Path, version: u64) -> Result<()> {
-    let text = with_serve(&becalm_cluster::read_text(file)?, version);
-    Cluster::parse(&text)?;
+fn replace(file: &Path, text: &str) -> Result<()> {
+    Cluster::parse(text)?;
     // The file may have secrets in it, so the draft gets its permissions before its contents.
     let (draft, permissions) = (file.with_extension("new"), fs::metadata(file)?.permissions());
     let mut written = fs::File::create(&draft)?;

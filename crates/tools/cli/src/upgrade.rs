@@ -10,7 +10,7 @@ use becalm_edits::Terms;
 use becalm_operate::admin::{Admin, TIMEOUT};
 
 use crate::load::{Loaded, load};
-use crate::rollout::{self, Running, version_of};
+use crate::rollout::{self, Running, check_settings, version_of};
 use crate::versions::{self, BYGONE, REMEMBERED};
 
 #[derive(clap::Args)]
@@ -42,14 +42,9 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
             return Ok(());
         }
     };
-    check_settings(&cluster, &versions)?;
-    let roles = Vec::from_iter(versions[0].program.roles.iter().map(|role| (role.name.as_str(), role.replicas)));
-    let founded = versions.iter().map(|it| it.program.roles.len()).min().unwrap_or_default();
-    if let Some((role, _)) = cluster.founding_roles(&roles).get(founded) {
-        bail!(
-            "`{role}` is new, and only nodes that several roles share can take a new one: put its states at another role"
-        );
-    }
+    old.iter().chain([&new]).try_for_each(|&served| check_settings(&cluster, &versions, served))?;
+    check_new_roles(&cluster, &versions[0])?;
+    old.iter().try_for_each(|&old| rollout.note_way_back(old))?;
     let bin = rollout.build(&versions)?;
     if let Some(old) = old.filter(|_| !running.served().contains(&new)) {
         println!("Giving every node version {new:016x}, while {old:016x} is served");
@@ -108,18 +103,19 @@ fn workflows_in_flight(admin: &Admin) -> Result<BTreeSet<u64>> {
     Ok(versions)
 }
 
-/// A node would refuse to start for either of these reasons, half way through the rollout.
-fn check_settings(cluster: &Cluster, versions: &[Loaded]) -> Result<()> {
-    for setting in versions[0].program.settings.iter().filter(|it| it.default.is_none()) {
-        ensure!(
-            cluster.settings.contains_key(&setting.name),
-            "add the setting `{}` to the cluster file first",
-            setting.name
+/// A new role joins the first role's nodes, which would refuse to start if it needed Raft groups and they had none.
+fn check_new_roles(cluster: &Cluster, edited: &Loaded) -> Result<()> {
+    let roles = Vec::from_iter(edited.program.roles.iter().map(|role| (role.name.as_str(), role.replicas)));
+    let (founded, plan) = (cluster.founding_roles(&roles).len(), edited.to_emit().plan());
+    let is_with_the_first =
+        |id: usize| cluster.nodes.iter().any(|it| it.has_role(roles[0].0) && it.has_role(roles[id].0));
+    let has_groups = (0..founded).any(|id| is_with_the_first(id) && plan.needs_consensus(id));
+    if let Some(id) = (founded..roles.len()).find(|&id| plan.needs_consensus(id) && !has_groups) {
+        bail!(
+            "the new role `{}` joins the nodes of `{}`, which have no Raft groups: put its `once`, `Bounded`, `Ordered` or expiry at a role that has one",
+            roles[id].0,
+            roles[0].0
         );
-    }
-    for name in cluster.settings.keys() {
-        let is_declared = versions.iter().flat_map(|it| &it.program.settings).any(|it| it.name == *name);
-        ensure!(is_declared, "take the setting `{name}` out of the cluster file first: no version has it any more");
     }
     Ok(())
 }

@@ -72,6 +72,15 @@ fn ordinary_edits_are_accepted() {
         ("mood: Mood;;mood: glad", "feeling was mood: Mood;;feeling: glad"),
         ("glad;;{ happy", "happy;;{ happy was glad"),
         ("state entries", "role Guest by guest: Int, replicas 3\nstate left at Guest: Bounded\nstate entries"),
+        ("{ id, mood: glad };;\nwatch", "entry(id);;\nfn entry(id: Int) -> Entry = { id, mood: glad }\nwatch"),
+        (
+            "id: Int) =;;merge 1 into",
+            "id: Int, weight: Option<Int>) =;;merge match weight { some(n) => n, none => 1 } into",
+        ),
+        (
+            "Speed) =;;  |> once",
+            "Speed, code: Option<Int>) =;;  |> if code == some(0) => error 400 \"zero\" \"No.\"\n  |> once",
+        ),
         ("Mood;;Entry", "Feeling;;Post"),
         ("sad }", "sad, angry }"),
         ("fast }", "fast, urgent }"),
@@ -128,7 +137,13 @@ fn an_edit_that_would_misread_data_or_repeat_an_effect_is_refused_at_its_place_w
             "this route was that of the request `pay`",
         ),
         ("cents < 0", "cents < 1", "could go another way than its first try <if cents < 1"),
+        (
+            "Speed) =;;  |> once",
+            "Speed, code: Option<Int>) =;;  |> if code == none => error 400 \"code\" \"No.\"\n  |> once",
+            "could go another way",
+        ),
         ("merge 1 into", "merge 2 into", "could be counted twice <merge 2 into"),
+        ("  |> call", "  |> merge 1 into visits[id] by id |> call", "give each `by` of this state a type that it had"),
         ("mood: glad", "mood: sad", "could leave a second element"),
         ("mood: Mood };;mood: glad", "mood: Mood, note?: Text };;mood: glad, note: some(\"x\")", "a second element"),
         ("  |> call", "  |> call charge(1) as fee |> call", "declare a second service"),
@@ -157,6 +172,44 @@ fn what_an_old_version_cannot_read_goes_out_in_two_edits() {
         assert_eq!(refusals(PROGRAM, &declared, Terms::default()) + &refusals(&declared, &used, Terms::default()), "");
         assert!(refusals(PROGRAM, &used, Terms::default()).contains("take two edits"));
     }
+}
+
+#[test]
+fn a_new_state_that_an_old_erase_would_miss_goes_out_in_two_edits() {
+    let state = |name: &str| format!("state {name} at Desk: Flag expires after 1 day at Desk ordered \"a race\"\n");
+    let erasing = format!(
+        "{PROGRAM}{}request forget(id: Text(1..64)) = DELETE \"/{{id}}\"
+         forget |> once id at Desk[id] for 1 day |> erase Desk[id] within 1 day ordered \"a race\" |> reply {{}}\n",
+        state("old")
+    );
+    let declared = format!("{erasing}{}", state("new"));
+    let used = format!(
+        "{declared}request mark(id: Text(1..64)) = PUT \"/{{id}}\" mark |> merge true into new[id] |> reply {{}}"
+    );
+    assert_eq!(refusals(&erasing, &declared, Terms::default()) + &refusals(&declared, &used, Terms::default()), "");
+    assert!(refusals(&erasing, &used, Terms::default()).contains("take two edits"));
+}
+
+#[test]
+fn a_program_with_one_role_can_gain_another_that_its_nodes_can_take() {
+    let first = "role A by a: Int, replicas 3 state x at A: Flag";
+    let with = |kind: &str| {
+        refusals(first, &format!("{first} role B by b: Text, replicas 3 state y at B: {kind}"), Terms::default())
+    };
+    assert_eq!(with("Flag"), "");
+    assert!(with("Bounded").contains("give it no `once`"));
+}
+
+#[test]
+fn a_field_gets_no_values_while_a_live_fold_builds_its_record_without_it() {
+    let declared = edited(PROGRAM, ("total: Int", "total: Int, tip?: Int"));
+    let kept = edited(&declared, ("{ total: cents }", "{ ..before, total: cents }"));
+    let used = format!(
+        r#"{kept}request tip(id: Text(1..64)) = PUT "/{{id}}"
+           tip |> once id at Desk[id] |> fold tabs[id] from old to new = {{ ..old, tip: some(1) }} ordered "any" |> reply {{}}"#
+    );
+    assert_eq!(refusals(&declared, &kept, Terms::default()) + &refusals(&kept, &used, Terms::default()), "");
+    assert!(refusals(&declared, &used, Terms::default()).contains("would drop `tip`"));
 }
 
 #[test]

@@ -120,10 +120,14 @@ impl Gateway {
         }
     }
 
+    fn is_for_a_newer_version(&self, request: &Request) -> bool {
+        self.readers.is_some_and(|[served, newest]| (newest.values_read)(request) > (served.values_read)(request))
+    }
+
     pub fn request(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, request: &Request, waited: Micros) {
         env.counts.requests += 1;
         let cx = Cx::new(self.settings.clone());
-        if self.readers.is_some_and(|[served, newest]| (newest.values_read)(request) > (served.values_read)(request)) {
+        if self.is_for_a_newer_version(request) {
             covered("request was for a newer version");
             return respond(
                 env,
@@ -168,6 +172,7 @@ impl Gateway {
         covered("refused by a front without its data");
         env.counts.requests += 1;
         let invalid = (self.route)(Cx::new(self.settings.clone()), request).err();
+        let invalid = invalid.filter(|_| !self.is_for_a_newer_version(request));
         let refusal = || Reply::refused("This node is out of service. Nothing was stored; try another.");
         respond(env, id, invalid.unwrap_or_else(refusal));
     }

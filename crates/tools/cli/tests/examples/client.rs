@@ -71,7 +71,7 @@ impl Client {
         }
     }
 
-    fn exchange(&self, request: &str) -> io::Result<String> {
+    pub fn exchange(&self, request: &str) -> io::Result<String> {
         let mut words = request.splitn(3, ' ');
         let [method, target, body] = [(); 3].map(|()| words.next().unwrap_or_default());
         let mut stream = TcpStream::connect(self.0)?;

@@ -14,8 +14,11 @@ use serde_json::{Value, json};
 use crate::client::{Client, TOKEN};
 use crate::cluster::Cluster;
 use crate::fleet::{Fleet, MACHINES, MAIL_KEY, printed};
+use crate::operations::wait_for;
 
 const QUILLMART: &str = include_str!("../../../../../examples/quillmart/quillmart.calm");
+const FIRST_QUILLMART: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../compiler/emit-tests/tests/frozen/6791b508/quillmart.calm");
 
 /// A note on each line, coupons, refunds through a service that is declared before the first one, an index of each
 /// customer's orders, a rule, a higher limit, a new name, and an answer for a status that the provider was not known to give.
@@ -167,7 +170,7 @@ impl Drop for EndsTheLoad<'_> {
 
 #[test]
 fn quillmart_is_edited_twice_under_load_and_rolled_back_and_every_request_takes_effect_once() {
-    edit_under_load("--nodes gateway=3", &[]);
+    edit_under_load("--nodes gateway=3", &NEW_ROLE[..2]);
 }
 
 #[test]
@@ -175,19 +178,85 @@ fn quillmart_is_edited_and_rolled_back_under_load_on_fronts_that_have_all_roles(
     edit_under_load("--nodes cart+checkout+stock=3 --groups 3 --fronts", NEW_ROLE);
 }
 
+/// Plans and starts the cluster afresh, with the compiler of the first release and its Quillmart.
+fn launch_with(compiler: &str, fleet: &Fleet, url: &str) {
+    let run = |words: String| {
+        let output = Command::new(compiler)
+            .args(words.split(' '))
+            .current_dir(&fleet.dir)
+            .env("KEY", MAIL_KEY)
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{words}: {}", printed(&output));
+    };
+    for entry in fleet.dir.path().read_dir().unwrap().map(Result::unwrap) {
+        if !["machines", "token", "program.calm"].iter().any(|kept| entry.file_name() == *kept) {
+            std::fs::remove_file(entry.path()).or_else(|_| std::fs::remove_dir_all(entry.path())).unwrap();
+        }
+    }
+    run(format!(
+        "cluster {FIRST_QUILLMART} --machines machines --nodes gateway=3 --memory 128MiB --first-port 16500 --http-port {} \
+         --set payments_url={url} --set-file admin_token=token --set-env payments_key=KEY",
+        fleet.client(1).0.port()
+    ));
+    run("certs .".into());
+    run(format!("build {FIRST_QUILLMART} --dir first"));
+    for machine in MACHINES {
+        let place = format!("--machine {} --dir m{machine}", fleet.address(machine));
+        run(format!("prepare . {place}"));
+        run(format!("start . {place} --bin first/bin"));
+    }
+    run("init .".into());
+    run("status . --wait 60".into());
+    std::os::unix::fs::symlink("built/bin", fleet.path("bin")).unwrap();
+}
+
+/// Stocks the shop and buys some carts. It judges no headers, since those of the first release were not today's.
+fn fill(fleet: &Fleet) -> Vec<(String, Value)> {
+    let send = |request: &str| -> Value {
+        let response = wait_for(|| fleet.client(1).exchange(request).ok().filter(|it| it.starts_with("HTTP/1.1 200")));
+        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap()
+    };
+    send(r#"PUT /items/pen {"price_cents": 100, "version": 1}"#);
+    send(r#"POST /items/pen/restocks {"id": "r", "qty": 100000000}"#);
+    send(r#"POST /carts/stuck/lines {"id": "a", "sku": "pen", "qty": 1}"#);
+    let buy = |cart: String| {
+        send(&format!(r#"POST /carts/{cart}/lines {{"id": "a", "sku": "pen", "qty": 1}}"#));
+        let checkout = |id: usize| format!(r#"POST /carts/{cart}/checkouts {{"id": "k{id}", "payment_method": "pm"}}"#);
+        let order = (0..20).map(|id| send(&checkout(id))).find(|it| it["status"] == "confirmed").unwrap();
+        (cart, order)
+    };
+    (0..20).map(|number| buy(format!("early-{number}"))).collect()
+}
+
 /// `more` is a part of the first edit.
 fn edit_under_load(nodes: &str, more: &[(&str, &str)]) {
     let ((url, ledger), is_over) = (provider(), AtomicBool::new(false));
     let fleet = &Fleet::plan_quillmart_with(&url, nodes);
-    fleet.launch();
-    everywhere(fleet, r#"PUT /items/pen {"price_cents": 100, "version": 1}"#);
-    everywhere(fleet, r#"POST /items/pen/restocks {"id": "r", "qty": 100000000}"#);
+    // `verify/upgrade/edit` sets this. Roles could not share nodes in that release.
+    let old_release = std::env::var("BECALM_FIRST_RELEASE").ok().filter(|_| !nodes.contains('+'));
+    match &old_release {
+        Some(compiler) => launch_with(compiler, fleet, &url),
+        None => fleet.launch(),
+    }
+    let early_orders = fill(fleet);
+    let stuck = r#"POST /carts/stuck/checkouts {"id": "k", "payment_method": "pm_unknown"}"#;
+    let said = wait_for(|| {
+        Some(fleet.client(1).exchange(stuck).unwrap_or_default()).filter(|it| !it.starts_with("HTTP/1.1 503"))
+    });
+    assert!(said.is_empty() || said.starts_with("HTTP/1.1 504"), "{said}");
+    if old_release.is_some() {
+        fleet.ok(&format!("build program.calm --dir built --keep {FIRST_QUILLMART} --accept-expiry"));
+        MACHINES.into_iter().for_each(|machine| fleet.stop(machine));
+        fleet.start_all();
+        fleet.ok("status . --ready --wait 60");
+    }
     let orders = std::thread::scope(|scope| {
         let (is_over, load) = (&is_over, EndsTheLoad(&is_over));
         let shoppers = Vec::from_iter((0..8).map(|shopper| scope.spawn(move || shop(fleet, shopper, is_over))));
-        let discounted = edit_twice_and_roll_back(fleet, edited(&edited(QUILLMART, FIRST), more));
+        let discounted = edit_twice_and_roll_back(fleet, edited(&edited(QUILLMART, FIRST), more), stuck);
         drop(load);
-        Vec::from_iter(shoppers.into_iter().flat_map(|it| it.join().unwrap()).chain([discounted]))
+        Vec::from_iter(shoppers.into_iter().flat_map(|it| it.join().unwrap()).chain([discounted]).chain(early_orders))
     });
     let ledger = ledger.lock().unwrap().clone();
     assert_eq!(ledger.len(), orders.len() + 1, "one charge for each order, and one refund");
@@ -205,13 +274,10 @@ fn edit_under_load(nodes: &str, more: &[(&str, &str)]) {
 }
 
 /// Gives the one cart that it has bought, with its order.
-fn edit_twice_and_roll_back(fleet: &Fleet, first: String) -> (String, Value) {
+fn edit_twice_and_roll_back(fleet: &Fleet, first: String, stuck: &str) -> (String, Value) {
     let client = fleet.client(1);
     let write = |text: &str| std::fs::write(fleet.path("edited"), text).unwrap();
     let succeeds = |(is_done, said): (bool, String)| assert!(is_done, "{said}");
-    let stuck = r#"POST /carts/stuck/checkouts {"id": "k", "payment_method": "pm_unknown"}"#;
-    client.ok(r#"POST /carts/stuck/lines {"id": "a", "sku": "pen", "qty": 1}"#);
-    client.assert_waits(stuck);
 
     write(&first.replace("note?: Text(1..200)", "note: Option<Text(1..200)>"));
     let (is_done, said) = roll(fleet, "upgrade . edited", "");
@@ -228,7 +294,15 @@ fn edit_twice_and_roll_back(fleet: &Fleet, first: String) -> (String, Value) {
     client.eventually("GET /listed/pen", json!(true));
     client.ok(r#"PUT /coupons/half {"percent": 50}"#);
 
+    let served = || std::fs::read_to_string(fleet.path("cluster.toml")).unwrap().lines().next().unwrap().to_owned();
+    let before = served();
+    write(&edited(&first, &[("payments_url: Text", "payments_url: Text(1..9)")]));
+    let (is_done, said) = roll(fleet, "upgrade . edited", "");
+    assert!(!is_done && said.contains("`payments_url` in the cluster file does not suit"), "{said}");
     write(&edited(&first, SECOND));
+    assert!(!roll(fleet, "upgrade . edited", "exit 1").0);
+    succeeds(roll(fleet, "rollback .", ""));
+    assert_eq!(served(), before, "a rollback of an upgrade that got nowhere must not undo the one before it");
     succeeds(roll(fleet, "upgrade . edited", ""));
     client.ok(r#"POST /carts/last/lines {"id": "a", "sku": "pen", "qty": 1, "note": "wrap it"}"#);
     assert_eq!(client.ok("GET /carts/last")["lines"][0]["note"], "wrap it");
@@ -247,6 +321,23 @@ fn edit_twice_and_roll_back(fleet: &Fleet, first: String) -> (String, Value) {
     let said = printed(&fleet.start(3));
     assert!(said.contains("stopped at once"), "the first build lacks the version that is served: {said}");
     ("last".into(), order)
+}
+
+#[test]
+fn an_operator_can_resolve_a_call_with_a_response_that_fits_a_later_answer() {
+    let fleet = Fleet::plan_quillmart("http://127.0.0.1:1");
+    fleet.launch();
+    everywhere(&fleet, r#"PUT /items/pen {"price_cents": 100, "version": 1}"#);
+    everywhere(&fleet, r#"POST /items/pen/restocks {"id": "r", "qty": 1}"#);
+    everywhere(&fleet, r#"POST /carts/c/lines {"id": "a", "sku": "pen", "qty": 1}"#);
+    let checkout = r#"POST /carts/c/checkouts {"id": "k", "payment_method": "pm"}"#;
+    fleet.client(1).assert_waits(checkout);
+    let key = wait_for(|| {
+        let listed: Value = serde_json::from_str(fleet.ok("workflows . --json").lines().next()?).unwrap();
+        listed["stuck_call"]["idempotency_key"].as_str().map(str::to_owned)
+    });
+    fleet.resolves(&format!(r#"resolve . {key} --status 200 --body {{"status":"canceled"}}"#));
+    assert_eq!(everywhere(&fleet, checkout)["reason"], "payment_declined");
 }
 
 const ROOMS: &str = r#"
@@ -275,7 +366,11 @@ fn up_takes_an_edited_program_and_build_refuses_what_the_data_beside_it_would() 
         &[
             ("state talk", "setting token: Secret state talk was said"),
             ("text: Text }> }>", "body was text: Text, by?: Text }>, is_pinned: Flag }>"),
-            ("state visited at Room: Flag", "retired state visited"),
+            (
+                "state visited at Room: Flag",
+                r#"retired state visited role Guest by guest: Int, replicas 3 state came at Guest: Flag
+                   request come(guest: Int) = PUT "/guests/{guest}" come |> merge true into came[guest] |> reply {}"#,
+            ),
             (
                 "text: Text) = POST \"/rooms/{room}\"",
                 "text: Text, by: Option<Text>) = POST \"/rooms/{room}\" bearer token",
@@ -288,6 +383,7 @@ fn up_takes_an_edited_program_and_build_refuses_what_the_data_beside_it_would() 
     let client = Client(cluster.address);
     client.ok(r#"POST /rooms/a {"n": 1, "text": "hi"}"#);
     client.ok(r#"POST /rooms/a {"n": 2, "text": "yo", "by": "ann"}"#);
+    client.ok("PUT /guests/7");
     let words = json!([{"n": 1, "body": "hi"}, {"n": 2, "body": "yo", "by": "ann"}]);
     assert_eq!(client.ok("GET /rooms/a"), json!({"all": {"words": words, "is_pinned": true}}));
     cluster.stop("TERM");
