@@ -31,10 +31,11 @@ const PROGRAMS: [(&str, &str); 19] = [
 ];
 
 /// Copies of programs that may have changed since seeds were pinned on them.
-const PINNED: [(&str, &str); 7] = [
+const PINNED: [(&str, &str); 8] = [
     ("pinned_auction", "pinned/auction.calm"),
     ("pinned_busy_keys", "pinned/busy_keys.calm"),
     ("pinned_chat", "pinned/chat.calm"),
+    ("pinned_expiring_quillmart", "pinned/expiring_quillmart.calm"),
     ("pinned_ledger", "pinned/ledger.calm"),
     ("pinned_poll", "pinned/poll.calm"),
     ("pinned_quillmart", "pinned/quillmart.calm"),
@@ -66,6 +67,70 @@ const SHOP_EDITS: [&[(&str, &str)]; 3] = [
         ("amount > review_above", "amount > closing_hour"),
         ("reply { all, left, total }", "let sold = count(all) |> reply { greeting, sold, left, total }"),
     ],
+];
+
+/// Each first text becomes the second.
+type Edit = &'static [(&'static str, &'static str)];
+
+/// Carts go out of use, so this must reach keys that nothing writes again.
+const NEW_RULE: (&str, &str) =
+    ("state posts", "state known at Wall: Flag watch touched[cart] as it |> merge it into known[cart] state posts");
+
+/// The second and third versions of `evolving.calm`.
+const EVOLUTION: [Edit; 2] = [
+    &[
+        ("Int(1..3) }", "Int(1..5), note?: Id }"),
+        ("total: Int }", "total: Int, tip?: Int }"),
+        ("sad }", "sad, later angry }"),
+        ("limit 2", "limit 3"),
+        ("Max<Line> }", "Max<Line>, is_here: Flag }"),
+        ("into fans[wall]", "into fans[wall] |> merge true into posts[wall][id].is_here"),
+        ("request buy(", "request order was buy("),
+        ("\nbuy\n", "\norder\n"),
+        ("declined: {}", "declined: {} later answer 404 declined: {}"),
+        ("|> reply after", "|> merge cart into orders[wall] |> call ship(cart) as sent |> reply after"),
+        (
+            "state lines",
+            r#"role Customer by who: Id, replicas 3
+               state orders at Customer: Set<Id>
+               state parcels at Customer: Ordered<{ sent: Int, last?: Id }> = { sent: 0 }
+               state liked at Customer: Set<Id>
+               watch fans[wall] as all |> each fan in all |> merge wall into liked[fan]
+               service ship(cart: Id) = POST "http://ship.test" { json { cart } retry for 1 day answer 200 sent: {} }
+               request resend(cart: Id, id: Id) = POST "/carts/{cart}/parcels"
+               resend |> once id at Customer[cart] |> call ship(cart) as sent
+                 |> fold parcels[cart] from old to new = { ..old, sent: old.sent + 1 } ordered "in any order" |> reply new
+               state lines"#,
+        ),
+    ],
+    &[
+        ("later angry", "angry"),
+        NEW_RULE,
+        ("sent + 1 }", "sent + 1, last: some(id) }"),
+        ("state visits", "state views was visits"),
+        ("into visits", "into views"),
+        ("state opened at Wall: Flag", "retired state opened"),
+        ("|> merge true into opened[wall]", ""),
+        ("|> merge true into opened[wall]", ""),
+        ("once id at Desk[cart]", "once id at Desk[cart] for 90 days"),
+    ],
+];
+
+/// Edits of `evolving.calm` that the compiler must refuse, or that it has compiled wrongly.
+const BAD_EDITS: [(&str, Edit, Mistake); 5] = [
+    ("variant_made_at_once", &[("sad }", "sad, angry }")], Mistake::None),
+    (
+        "field_folded_at_once",
+        &[("total: Int }", "total: Int, tip?: Int }"), ("total + 1 }", "total + 1, tip: some(tip) }")],
+        Mistake::None,
+    ),
+    ("amount_edited", &[("merge 1 into", "merge 2 into")], Mistake::None),
+    (
+        "new_field_ignored",
+        &[("Int(1..3) }", "Int(1..3), note?: Id }")],
+        Mistake::Emitted("becalm_data::values_read(gateway::ROUTES, request)", "None"),
+    ),
+    ("new_rule_not_swept", &[NEW_RULE], Mistake::Emitted("rules: 0x", "rules: 0 & 0x")),
 ];
 
 enum Mistake {
@@ -109,10 +174,34 @@ fn main() {
         }
         code += &format!("pub fn {module}() -> ProgramUnderTest {{ {under_test} }}\n");
     }
+    emit_evolution(&mut code);
     let all = PROGRAMS.map(|(name, _)| format!("({name:?}, {name})")).join(", ");
     code += &format!("pub const ALL: [(&str, Make); {}] = [{all}];\n", PROGRAMS.len());
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets this"));
     fs::write(out.join("programs.rs"), code).expect("the output can be written");
+}
+
+/// Adds `evolving` in its three versions, and the first of those with each bad edit.
+fn emit_evolution(code: &mut String) {
+    println!("cargo::rerun-if-changed=evolving.calm");
+    let text = fs::read_to_string("evolving.calm").expect("the program can be read");
+    let edited = |text: &str, edits: &[(&str, &str)]| {
+        edits.iter().fold(text.to_owned(), |text, (old, new)| replace(&text, old, new))
+    };
+    let [first, second, third] = [0, 1, 2].map(|edits| {
+        emit(
+            code,
+            &format!("evolving_{edits}"),
+            "evolving",
+            &edited(&text, &EVOLUTION[..edits].concat()),
+            &Mistake::None,
+        )
+    });
+    *code += &format!("pub fn evolving() -> ProgramUnderTest {{ {first}.followed_by(&[{second}, {third}]) }}\n");
+    for (module, edits, mistake) in BAD_EDITS {
+        let bad = emit(code, module, "evolving", &edited(&text, edits), &mistake);
+        *code += &format!("pub fn {module}() -> ProgramUnderTest {{ {first}.followed_by(&[{bad}]) }}\n");
+    }
 }
 
 /// Adds a module for each build to `code`, and gives an expression for their `ProgramUnderTest`.

@@ -2,6 +2,7 @@
 
 use crate::load::load;
 use crate::optimise;
+use crate::versions::{allow_edit, terms_in_simulation};
 use anyhow::Context;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -11,9 +12,9 @@ use std::process::Command;
 pub struct Args {
     /// A .calm file, or a folder with exactly one
     path: PathBuf,
-    /// An edited version of the program, which every seed rolls out node by node
+    /// An edited version of the program, which every seed rolls out node by node. Give it again for a further edit
     #[arg(long, value_name = "PATH")]
-    edit: Option<PathBuf>,
+    edit: Vec<PathBuf>,
     #[command(flatten)]
     optimise: optimise::Args,
     /// --seeds N runs that many, and --seed S shows one. `becalm sim PATH -- --help` lists the rest
@@ -23,13 +24,14 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
-    let edited = args.edit.as_deref().map(load).transpose()?;
-    edited.iter().try_for_each(|edited| crate::versions::allow_edit(&loaded, edited, Default::default()))?;
-    if let Some(changes) = edited.as_ref().and_then(|edited| crate::versions::beyond_the_simulator(&loaded, edited)) {
-        anyhow::bail!("this edit can be rolled out, but the simulator follows only edits of expressions: {changes}");
+    let edited = args.edit.iter().map(|path| load(path)).collect::<anyhow::Result<Vec<_>>>()?;
+    for (index, version) in edited.iter().enumerate() {
+        let earlier = edited[..index].iter().rev().chain([&loaded]);
+        earlier.zip(terms_in_simulation()).try_for_each(|(before, terms)| allow_edit(before, version, terms))?;
     }
     let source = |loaded| args.optimise.apply(loaded);
-    let simulated = becalm_launch::Simulated { source: source(&loaded), edit: edited.as_ref().map(source) };
+    let edits = &Vec::from_iter(edited.iter().map(source));
+    let simulated = becalm_launch::Simulated { source: source(&loaded), edits };
     let edit = args.edit.iter().flat_map(|path| ["--edit".as_ref(), path.as_os_str()]);
     let simulator = becalm_launch::build_simulator(simulated, &loaded.source.path.with_file_name(".becalm"))?;
     // The simulator only quotes its first argument, in the command that replays a failure.

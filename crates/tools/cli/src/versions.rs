@@ -81,10 +81,9 @@ pub fn allow_edit(before: &Loaded, after: &Loaded, terms: Terms) -> Result<()> {
     bail!("this program cannot run on the data of {}: {}", before.source.path.display(), first.title)
 }
 
-/// Names what the simulator cannot follow in an edit, if anything. Its oracle has one set of states and steps.
-pub fn beyond_the_simulator(before: &Loaded, after: &Loaded) -> Option<String> {
-    let [old, new] = [before, after].map(|version| becalm_emit::fingerprint(&version.program, &version.checked));
-    (old != new).then(|| becalm_cluster::differences(&old, &new))
+/// The terms on which a simulated version follows each earlier one, the newest first. No real data expires there.
+pub fn terms_in_simulation() -> impl Iterator<Item = Terms> {
+    [Terms { accepts_expiry: true, ..Terms::default() }].into_iter().chain(std::iter::repeat(BYGONE))
 }
 
 /// Names a program's version as `serve` does, and each of its workflows' as `becalm workflows --json` does.

@@ -20,6 +20,7 @@ fn random_programs_keep_their_meaning() {
         "fault released its holds",
         "call retried",
         "serving the edited one",
+        "request that only a newer version understood",
         "the unoptimised finished what the optimised began",
         "the optimised finished what the unoptimised began",
     ] {

@@ -1,4 +1,4 @@
-//! Random edits of a program's text, of all kinds. Many do not compile, and many more must be refused by a cluster that
+//! Random edits of a program's text, most of them inside its flows. Many do not compile, and many more must be refused by a cluster that
 //! has data: this module does not know which.
 
 use becalm_ir::{Expr, ExprKind, Program, Span, Step, Type};
@@ -33,12 +33,12 @@ pub fn edit(text: &str, program: &Program, seed: u64) -> Option<Edit> {
     Some(Edit { kind, text: make(&mut editor)? })
 }
 
-struct Editor<'a> {
-    dice: Dice,
-    text: &'a str,
-    program: &'a Program,
+pub(crate) struct Editor<'a> {
+    pub dice: Dice,
+    pub text: &'a str,
+    pub program: &'a Program,
     /// A name that the program does not have yet.
-    name: String,
+    pub name: String,
 }
 
 impl<'a> Editor<'a> {
@@ -136,7 +136,7 @@ impl<'a> Editor<'a> {
         self.dice.among(spans)
     }
 
-    fn steps(&self) -> impl Iterator<Item = &'a Step> + use<'a> {
+    pub fn steps(&self) -> impl Iterator<Item = &'a Step> + use<'a> {
         self.program.requests.iter().flat_map(|request| request.flow.all_steps())
     }
 
@@ -154,11 +154,11 @@ impl<'a> Editor<'a> {
             .flat_map(Expr::subexpressions)
     }
 
-    fn quote(&self, span: Span) -> &'a str {
+    pub fn quote(&self, span: Span) -> &'a str {
         &self.text[span.start..span.end]
     }
 
-    fn replace(&self, span: Span, new: &str) -> String {
+    pub fn replace(&self, span: Span, new: &str) -> String {
         [&self.text[..span.start], new, &self.text[span.end..]].concat()
     }
 }

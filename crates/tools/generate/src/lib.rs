@@ -5,6 +5,7 @@
 //! hard on a code generator and with so few keys and values that requests collide.
 
 mod coverage;
+mod declarations;
 mod edit;
 mod expr;
 mod flow;
@@ -18,6 +19,7 @@ mod types;
 use becalm_ir::{Lattice, RoleId, StateId, Type};
 
 pub use coverage::Coverage;
+pub use declarations::edit_a_declaration;
 pub use edit::{Edit, edit};
 pub use lifetimes::{with_an_erasure, with_lifetimes};
 

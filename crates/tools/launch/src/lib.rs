@@ -56,11 +56,11 @@ pub fn build(source: Source, earlier: &[Source], dir: &Path) -> Result<Vec<PathB
     cache.build(&package, &dir.join("bin"))
 }
 
-/// A program to simulate, and perhaps an edited version of it with the same fingerprint.
+/// A program to simulate, and the versions that are to follow it.
 #[derive(Clone, Copy)]
 pub struct Simulated<'a> {
     pub source: Source<'a>,
-    pub edit: Option<Source<'a>>,
+    pub edits: &'a [Source<'a>],
 }
 
 impl Simulated<'_> {
@@ -84,9 +84,9 @@ impl Simulated<'_> {
             format!("becalm_sim::ProgramUnderTest::new(include_str!(\"{module}.calm\"), {optimised}, {unoptimised})")
         };
         let first = under_test(name, self.source);
-        let edit =
-            self.edit.map_or("None".into(), |edit| format!("Some({})", under_test(&format!("{name}_edited"), edit)));
-        (modules, format!("becalm_sim::main({first}, {edit})"))
+        let edits = self.edits.iter().zip(1..).map(|(&edit, number)| under_test(&format!("{name}_edit{number}"), edit));
+        let edits = Vec::from_iter(edits).join(", ");
+        (modules, format!("becalm_sim::main({first}, &[{edits}])"))
     }
 }
 

@@ -9,5 +9,5 @@ fn main() -> ExitCode {
         eprintln!("name one of {:?}", becalm_sim_tests::ALL.map(|(name, _)| name));
         return ExitCode::FAILURE;
     };
-    becalm_sim::main(under_test(), None)
+    becalm_sim::main(under_test(), &[])
 }

@@ -47,7 +47,7 @@ fn quillmarts_carts_and_answers_expire_whatever_fails() {
 fn a_key_that_expiry_has_fenced_since_is_not_blamed_on_the_workflow_that_reopened_it() {
     let unoptimised = Options { builds: Some(Builds::Unoptimised), ..Options::default() };
     for seed in [9177, 12978] {
-        let summary = survey(&programs::quillmart(), seed..seed + 1, &unoptimised, 1);
+        let summary = survey(&programs::pinned_expiring_quillmart(), seed..seed + 1, &unoptimised, 1);
         assert_eq!(summary.failures, []);
         assert!(summary.counts.keys().any(|it| it.ends_with("frozen by expiry as their workflow ended")), "{seed}");
     }

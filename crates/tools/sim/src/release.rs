@@ -7,6 +7,8 @@ use crate::values::{nth_int, nth_text};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Release {
+    /// Which edit is going out, counted from 0.
+    pub edit: usize,
     pub build: Build,
     /// Whether the cluster file has a gateway serve the edited version. It always names one that the build has.
     pub serves_edited: bool,
@@ -17,17 +19,23 @@ pub struct Release {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Build {
     First,
+    /// The edited version, and all before it.
     Both,
     Edited,
 }
 
 impl Release {
-    pub const FIRST: Release = Release { build: Build::First, serves_edited: false, changed_settings: false };
+    pub const FIRST: Release = Release { edit: 0, build: Build::First, serves_edited: false, changed_settings: false };
+
+    /// The version that is served, counted from 0.
+    pub fn served(self) -> usize {
+        self.edit + usize::from(self.serves_edited)
+    }
 
     /// An edit's way out: every node carries both versions, then the new one is served, and at last the old one is
     /// dropped by some later build.
-    pub fn stages(changed_settings: bool) -> [Release; 4] {
-        let stage = |build, serves_edited| Release { build, serves_edited, changed_settings };
+    pub fn stages(edit: usize, changed_settings: bool) -> [Release; 4] {
+        let stage = |build, serves_edited| Release { edit, build, serves_edited, changed_settings };
         [Release::FIRST, stage(Build::Both, false), stage(Build::Both, true), stage(Build::Edited, true)]
     }
 }

@@ -6,7 +6,7 @@ use crate::Options;
 use crate::random::Random;
 use becalm_interpret::{Context, Value};
 use becalm_ir::{self as ir, StateKind, Step, StepId};
-use becalm_node::{Lifetime, Micros, Part, Program, SECOND, Schema, Table, TableKind};
+use becalm_node::{Lifetime, Micros, Part, Program, SECOND, Schema, Table, TableId, TableKind, Version};
 
 use crate::release::{Build, Release, settings};
 use crate::values::Literals;
@@ -20,10 +20,11 @@ pub struct ProgramUnderTest {
     pub source: String,
     /// The first is the program as it was written.
     pub(crate) variants: Vec<Variant>,
-    /// The same variants with short lifetimes, if the program has any lifetime.
+    /// The same variants with short lifetimes.
     short_lived: Vec<Variant>,
     pub(crate) literals: Literals,
-    steps: BTreeMap<StepId, Step>,
+    /// Each step of any version, with its line.
+    steps: BTreeMap<StepId, (Step, usize)>,
 }
 
 /// One build of a program: the `GATEWAY` and the `ROLES` of `becalm_emit::library`.
@@ -46,16 +47,17 @@ pub struct Variant {
     pub inspector: &'static Program,
     /// The first settings and the changed ones, each as text and as values.
     settings: [(Vec<String>, Vec<Value>); 2],
-    pub edit: Option<Box<Edit>>,
+    /// The later versions, the oldest first.
+    pub edits: Vec<Edit>,
     /// A run is too short for a realistic lifetime too, so some seeds make each last [`SHORT_LIFETIME`].
     pub is_short_lived: bool,
 }
 
-/// A second version of a program, by itself and in binaries that carry the first version too.
+/// A later version of a program, by itself and in binaries that carry all earlier versions too.
 #[derive(Clone)]
 pub struct Edit {
     alone: Variant,
-    keeping_the_first: Variant,
+    carrying: Variant,
 }
 
 impl ProgramUnderTest {
@@ -72,6 +74,7 @@ impl ProgramUnderTest {
         let limits: &[usize] = if program.states.iter().any(has_limit) { &[usize::MAX, 8, 3] } else { &[usize::MAX] };
         let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
         let ids = |step: &Step| [step.id].into_iter().chain(program.second_read(step));
+        let line = |step: &Step| 1 + source[..step.span.start].matches('\n').count();
         let variants = |is_short_lived| {
             limits
                 .iter()
@@ -81,29 +84,42 @@ impl ProgramUnderTest {
         ProgramUnderTest {
             source: source.to_owned(),
             variants: variants(false),
-            short_lived: if program.lifetimes().next().is_some() { variants(true) } else { Vec::new() },
+            short_lived: variants(true),
             literals: Literals::of(source),
-            steps: steps.flat_map(|step| ids(step).map(|id| (id, step.clone()))).collect(),
+            steps: steps.flat_map(|step| ids(step).map(|id| (id, (step.clone(), line(step))))).collect(),
         }
     }
 
     /// Some seeds will go over to one of the edited programs, node by node, and perhaps back again.
-    ///
-    /// # Panics
-    ///
-    /// If a cluster would refuse one of the edits.
-    pub fn with_edits(mut self, edits: &[ProgramUnderTest]) -> ProgramUnderTest {
-        let pairs = edits.iter().flat_map(|edited| self.variants.iter().zip(&edited.variants));
-        self.variants = pairs.map(|(first, edited)| first.with_edit(edited.clone())).collect();
-        let pairs = edits.iter().flat_map(|edited| self.short_lived.iter().zip(&edited.short_lived));
-        self.short_lived = pairs.map(|(first, edited)| first.with_edit(edited.clone())).collect();
+    pub fn with_edits(self, edits: &[ProgramUnderTest]) -> ProgramUnderTest {
+        self.with_one_of(&Vec::from_iter(edits.chunks(1)))
+    }
+
+    /// Some seeds will roll out all of these versions in turn. Nothing here checks that a cluster would accept them.
+    pub fn followed_by(self, versions: &[ProgramUnderTest]) -> ProgramUnderTest {
+        self.with_one_of(&[versions])
+    }
+
+    fn with_one_of(mut self, series: &[&[ProgramUnderTest]]) -> ProgramUnderTest {
+        let edited = |of: fn(&ProgramUnderTest) -> &[Variant]| {
+            let pairs = series.iter().flat_map(|later| of(&self).iter().enumerate().map(move |it| (it, later)));
+            let like = |index: usize, version| of(version).get(index).unwrap_or(&of(version)[0]).clone();
+            Vec::from_iter(pairs.map(|((index, first), later)| {
+                later.iter().fold(first.clone(), |so_far, version| so_far.with_edit(like(index, version)))
+            }))
+        };
+        (self.variants, self.short_lived) = (edited(|it| &it.variants), edited(|it| &it.short_lived));
+        for (id, step) in series.iter().copied().flatten().flat_map(|version| &version.steps) {
+            self.steps.entry(*id).or_insert_with(|| step.clone());
+        }
         self
     }
 
     /// The variants of which a seed draws one. Which these are has a random stream of its own.
     pub(crate) fn variants_for(&self, seed: u64, options: &Options) -> &[Variant] {
         let is_drawn = Random::of(&[seed, u64::from_be_bytes(*b"lifetime")]).chance(0.1);
-        let is_short_lived = !options.calm && !self.short_lived.is_empty() && options.expire.unwrap_or(is_drawn);
+        let has_lifetimes = self.variants[0].versions().any(|it| it.program.lifetimes().next().is_some());
+        let is_short_lived = !options.calm && has_lifetimes && options.expire.unwrap_or(is_drawn);
         if is_short_lived { &self.short_lived } else { &self.variants }
     }
 
@@ -133,11 +149,11 @@ impl ProgramUnderTest {
     }
 
     pub(crate) fn step(&self, id: StepId) -> &Step {
-        &self.steps[&id]
+        &self.steps[&id].0
     }
 
     pub(crate) fn line_of(&self, step: StepId) -> usize {
-        1 + self.source[..self.step(step).span.start].matches('\n').count()
+        self.steps[&step].1
     }
 }
 
@@ -165,11 +181,27 @@ impl Emitted<'_> {
         leak(Program { schema: self.gateway.schema, part: Part::AllRoles(parts), earlier: earlier.to_vec().leak() })
     }
 
-    fn carrying(self, earlier: Emitted<'static>) -> Emitted<'static> {
-        let both = |own: &Program, earlier| leak(Program { earlier: vec![earlier].leak(), ..*own });
-        let roles = self.roles.iter().zip(earlier.roles).map(|(own, earlier)| both(own, *earlier));
-        Emitted { gateway: both(self.gateway, earlier.gateway), roles: Vec::from_iter(roles).leak() }
+    /// `earlier` has the newest first. The binary with all roles is given too.
+    fn carrying(self, earlier: &[Emitted<'static>]) -> (Emitted<'static>, &'static Program) {
+        let with = |own: &Program, earlier: Vec<&'static Program>| leak(Program { earlier: earlier.leak(), ..*own });
+        let of_role = |role: usize| earlier.iter().filter_map(|it| it.roles.get(role).copied()).collect();
+        let mut roles = Vec::from_iter(self.roles.iter().enumerate().map(|(role, own)| with(own, of_role(role))));
+        let all_roles = self.all_roles(&Vec::from_iter(earlier.iter().map(|it| it.all_roles(&[]))));
+        // The first role's nodes take the roles that edits add.
+        if earlier.iter().any(|it| it.roles.len() < roles.len()) {
+            roles[0] = all_roles;
+        }
+        let gateway = with(self.gateway, earlier.iter().map(|it| it.gateway).collect());
+        (Emitted { gateway, roles: roles.leak() }, all_roles)
     }
+}
+
+pub fn step_of(program: &ir::Program, id: StepId) -> Option<&Step> {
+    program.requests.iter().flat_map(|request| request.flow.all_steps()).find(|step| step.id == id)
+}
+
+pub fn state_of(program: &ir::Program, table: TableId) -> Option<ir::StateId> {
+    program.states.iter().position(|state| state.table == table)
 }
 
 /// A node needs its program to last for ever.
@@ -194,7 +226,8 @@ impl Variant {
         let (settings, schema) = (settings(&program, &program), optimised.gateway.schema);
         let inspector = leak(Program { schema, part: Part::Gateway { route: inspection_route }, earlier: &[] });
         let all_roles = [unoptimised, optimised].map(|build| build.all_roles(&[]));
-        Variant { program, schema, optimised, unoptimised, all_roles, inspector, settings, edit: None, is_short_lived }
+        let edits = Vec::new();
+        Variant { program, schema, optimised, unoptimised, all_roles, inspector, settings, edits, is_short_lived }
     }
 
     pub fn length_of(&self, lifetime: ir::Duration) -> Micros {
@@ -205,37 +238,70 @@ impl Variant {
         if self.is_short_lived { SHORT_LIFETIME } else { (count * lifetime.unit.seconds()) as Micros * SECOND }
     }
 
-    pub fn expires_within_a_run(&self) -> bool {
-        self.program.lifetimes().any(|it| self.length_of(it) < 3600 * SECOND)
+    /// The shortest that any version has of a lifetime.
+    pub fn shortest(&self, lifetime: impl Fn(&ir::Program) -> Option<ir::Duration>) -> Option<Micros> {
+        self.versions().filter_map(|it| Some(it.length_of(lifetime(&it.program)?))).min()
     }
 
-    fn with_edit(&self, mut alone: Variant) -> Variant {
-        assert_eq!(self.schema.fingerprint, alone.schema.fingerprint);
+    fn lengths(&self) -> impl Iterator<Item = Micros> {
+        self.program.lifetimes().map(|it| self.length_of(it))
+    }
+
+    pub fn expires_within_a_run(&self) -> bool {
+        self.versions().flat_map(Variant::lengths).any(|length| length < 3600 * SECOND)
+    }
+
+    fn with_edit(mut self, mut alone: Variant) -> Variant {
         alone.settings = settings(&alone.program, &self.program);
-        let keeping_the_first = Variant {
-            optimised: alone.optimised.carrying(self.optimised),
-            unoptimised: alone.unoptimised.carrying(self.unoptimised),
-            all_roles: [
-                alone.unoptimised.all_roles(&self.all_roles[..1]),
-                alone.optimised.all_roles(&self.all_roles[1..]),
-            ],
-            ..alone.clone()
-        };
-        Variant { edit: Some(Box::new(Edit { alone, keeping_the_first })), ..self.clone() }
+        let earlier = |build: fn(&Variant) -> Emitted<'static>| Vec::from_iter(self.versions().rev().map(build));
+        let (optimised, all_optimised) = alone.optimised.carrying(&earlier(|it| it.optimised));
+        let (unoptimised, all_unoptimised) = alone.unoptimised.carrying(&earlier(|it| it.unoptimised));
+        let carrying = Variant { optimised, unoptimised, all_roles: [all_unoptimised, all_optimised], ..alone.clone() };
+        self.edits.push(Edit { alone, carrying });
+        self
+    }
+
+    /// This version and the later ones.
+    pub fn versions(&self) -> impl DoubleEndedIterator<Item = &Variant> {
+        [self].into_iter().chain(self.edits.iter().map(|edit| &edit.alone))
+    }
+
+    /// Whether only expressions are edited, and at most once. Then any build may meet any other. Otherwise real nodes
+    /// would refuse some links, so a rollout must keep to the manual's order.
+    pub fn mixes_freely(&self) -> bool {
+        let is_alike =
+            |it: &Variant| it.schema.fingerprint == self.schema.fingerprint && it.lengths().eq(self.lengths());
+        self.edits.len() <= 1 && self.versions().all(is_alike)
+    }
+
+    /// The release that has the newest version alone.
+    pub fn last_release(&self) -> Release {
+        self.edits.len().checked_sub(1).map_or(Release::FIRST, |edit| Release::stages(edit, false)[3])
+    }
+
+    /// A state, as the first version that has it declares it.
+    pub fn table(&self, id: TableId) -> &'static Table {
+        self.versions().find_map(|it| it.schema.table(id)).expect("a table is a state")
+    }
+
+    pub fn has_workflow(&self, version: Version) -> bool {
+        let has =
+            |part: Part| matches!(part, Part::Role { workflows, .. } if workflows.iter().any(|it| it.1 == version));
+        self.optimised.roles.iter().any(|role| has(role.part))
     }
 
     /// The binaries that a node with this release runs.
     pub fn build(&self, release: Release) -> &Variant {
-        match (release.build, &self.edit) {
+        match (release.build, self.edits.get(release.edit)) {
             (Build::First, _) | (_, None) => self,
             (Build::Edited, Some(edit)) => &edit.alone,
-            (Build::Both, Some(edit)) => &edit.keeping_the_first,
+            (Build::Both, Some(edit)) => &edit.carrying,
         }
     }
 
     /// The version that a gateway with this release serves.
     pub fn served(&self, release: Release) -> &Variant {
-        self.edit.as_ref().filter(|_| release.serves_edited).map_or(self, |edit| &edit.alone)
+        self.versions().nth(release.served()).unwrap_or(self)
     }
 
     pub fn settings(&self, release: Release) -> &[String] {
@@ -244,8 +310,13 @@ impl Variant {
 
     /// The settings of each version in a node's binary, as a host finds them by name.
     pub fn settings_of_build(&self, release: Release) -> Vec<Vec<String>> {
-        let kept = (release.build == Build::Both).then_some(self);
-        [self.build(release)].into_iter().chain(kept).map(|it| it.settings(release).to_vec()).collect()
+        let kept =
+            Vec::from_iter(self.versions().take(if release.build == Build::Both { release.edit + 1 } else { 0 }));
+        [self.build(release)]
+            .into_iter()
+            .chain(kept.into_iter().rev())
+            .map(|it| it.settings(release).to_vec())
+            .collect()
     }
 
     /// What the reference needs to run a request as a gateway with this release does.

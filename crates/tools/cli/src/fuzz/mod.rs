@@ -1,5 +1,5 @@
 //! `becalm fuzz`: tests the compiler on random programs, each of which must check, compile and pass `becalm sim`.
-//! Each is then edited at random, and must pass again while the edits that its fingerprint allows are rolled out.
+//! Each is then edited at random, and must pass again while the edits that a cluster would accept are rolled out.
 //! As in any simulation, a seed runs the optimised build, the unoptimised one, or a mixture of the two.
 
 mod edits;
@@ -70,15 +70,15 @@ pub fn run(args: Args) -> Result<()> {
     let programs: Vec<Loaded> = (args.from..args.from + args.programs).map(write_and_load).collect::<Result<_>>()?;
     let mut tally = edits::Tally::default();
     let edited = programs.iter().zip(args.from..).map(|(program, number)| edits::apply(program, number, &mut tally));
-    let edited: Vec<Loaded> = edited.collect::<Result<_>>()?;
-    let sources =
-        programs.iter().zip(&edited).map(|(it, edit)| Simulated { source: it.to_emit(), edit: Some(edit.to_emit()) });
+    let edited: Vec<Vec<Loaded>> = edited.collect::<Result<_>>()?;
+    let edits = Vec::from_iter(edited.iter().map(|versions| Vec::from_iter(versions.iter().map(Loaded::to_emit))));
+    let sources = programs.iter().zip(&edits).map(|(it, edits)| Simulated { source: it.to_emit(), edits });
     let sources: Vec<_> = sources.collect();
     let simulators = becalm_launch::build_simulators(&sources, &args.dir.join("bin"))?;
 
     let runs = programs.iter().zip(&edited).zip(&simulators).zip(args.from..);
     let queue = Mutex::new(runs.flat_map(|(((it, edited), simulator), number)| {
-        [None, Some(edited.source.path.as_path())].map(|edit| (simulator, &it.source.path, edit, number))
+        [&[][..], edited].map(|edit| (simulator, &it.source.path, edit, number))
     }));
     let next = || queue.lock().expect("no thread panics").next();
     let work = || -> Result<Vec<Verdict>> {
@@ -108,10 +108,10 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Saves the report beside the program. Of a failure, it prints the finding and the command that replays it.
-fn simulate(simulator: &Path, program: &Path, edit: Option<&Path>, number: u64, args: &Args) -> Result<Verdict> {
+fn simulate(simulator: &Path, program: &Path, edits: &[Loaded], number: u64, args: &Args) -> Result<Verdict> {
     // A seed chooses the faults, so each program gets seeds of its own.
     let seeds = ["--from", &(number * args.seeds).to_string(), "--seeds", &args.seeds.to_string()];
-    let option = edit.iter().flat_map(|path| ["--edit".as_ref(), path.as_os_str()]);
+    let option = edits.iter().flat_map(|it| ["--edit".as_ref(), it.source.path.as_os_str()]);
     let output = Command::new(simulator)
         .arg(program)
         .args(option)
@@ -120,7 +120,7 @@ fn simulate(simulator: &Path, program: &Path, edit: Option<&Path>, number: u64, 
         .args(&args.rest)
         .output()?;
     let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    let saved = edit.unwrap_or(program).with_extension("txt");
+    let saved = edits.last().map_or(program, |it| &it.source.path).with_extension("txt");
     fs::write(&saved, &report)?;
     if !output.status.success() {
         let finding = report

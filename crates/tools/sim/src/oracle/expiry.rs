@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{Duration, StateKind};
+use becalm_ir::{Duration, Program, StateKind};
 use becalm_node::{Micros, Op, Outcome, Trace};
 
 use super::lattices::sealed_values;
@@ -10,6 +10,7 @@ use super::ledger::{Fate, LatticeLog, Ledger, NEVER, Sealing, Span, StateKey};
 use super::{Judge, require};
 use crate::Violation;
 use crate::history::{Entry, History, Moment};
+use crate::under_test::state_of;
 use crate::world::DRIFT;
 
 pub const NEVER_EARLY: &str = "nothing expires early";
@@ -19,8 +20,6 @@ pub const FOR_GOOD: &str = "what has expired never returns";
 pub struct Timeline {
     /// The true time of each moment.
     times: Vec<Micros>,
-    /// When the last reads had ended.
-    pub end: Micros,
     /// When anyone first began to seal each key, even a leader whose log was lost.
     first_fences: BTreeMap<(becalm_node::TableId, becalm_node::Bytes), Moment>,
 }
@@ -31,19 +30,16 @@ impl Timeline {
             Entry::Traced(_, Trace::Began { op: Op::Seal { table, key }, .. }) => Some(((*table, key.clone()), moment)),
             _ => None,
         });
-        Timeline { times: history.iter().map(|it| it.0).collect(), end: Micros::MAX, first_fences: fences.collect() }
-    }
-
-    fn time(&self, moment: Moment) -> Micros {
-        self.times.get(moment).copied().unwrap_or(self.end)
+        Timeline { times: history.iter().map(|it| it.0).collect(), first_fences: fences.collect() }
     }
 }
 
 impl Judge<'_> {
     /// Whether a lifetime can have passed between two moments, by the fastest clocks that count as right.
-    pub fn outlasts(&self, lifetime: Option<Duration>, from: Moment, to: Moment) -> bool {
-        let passed = self.timeline.time(to).saturating_sub(self.timeline.time(from));
-        from < to && lifetime.is_some_and(|it| passed + passed / 1000 * DRIFT >= self.variant.length_of(it))
+    pub fn outlasts(&self, lifetime: impl Fn(&Program) -> Option<Duration>, from: Moment, to: Moment) -> bool {
+        let time = |moment: Moment| self.timeline.times.get(moment).copied().unwrap_or(self.end);
+        let passed = time(to).saturating_sub(time(from));
+        from < to && self.variant.shortest(lifetime).is_some_and(|length| passed + passed / 1000 * DRIFT >= length)
     }
 }
 
@@ -78,7 +74,8 @@ pub fn check_end(judge: &Judge, key: &StateKey, last: &Outcome, later: &Outcome)
 
 fn may_be_gone(judge: &Judge, ledger: &Ledger, key: &StateKey, by: Moment) -> bool {
     let state = &judge.context.program.states[key.0];
-    let idle = state.expiry.idle.as_ref().map(|idle| idle.after);
+    let idle = |it: &Program| Some(it.states[state_of(it, state.table)?].expiry.idle.as_ref()?.after);
+    let sealed = |it: &Program| it.states[state_of(it, state.table)?].expiry.sealed;
     if ledger.erasures.get(key).is_some_and(|all| all.iter().any(|erasure| erasure.began < by)) {
         return ledger
             .lattices
@@ -90,7 +87,7 @@ fn may_be_gone(judge: &Judge, ledger: &Ledger, key: &StateKey, by: Moment) -> bo
     }
     let Some(log) = ledger.lattices.get(key) else { return false };
     if let Some((seal, _)) = sealed_values(log).find(|(seal, _)| seal.ending.committed.is_some()) {
-        return judge.outlasts(state.expiry.sealed, seal.ending.span.began, by);
+        return judge.outlasts(sealed, seal.ending.span.began, by);
     }
     let fenced = judge.timeline.first_fences.get(&(state.table, key.1.clone())).copied();
     let born = log.writes.iter().map(|write| write.span.began).chain(fenced).min().unwrap_or(NEVER);

@@ -53,7 +53,7 @@ impl Search<'_, '_> {
                 (before == value).then(|| (index, after.clone()))
             }
             Access { kind: AccessKind::Errored(event), .. } => {
-                event.folded(value).is_err().then(|| (index, value.clone()))
+                event.folded(&super::versions::as_folded_by(event, value)).is_err().then(|| (index, value.clone()))
             }
         };
         let mut next: Vec<_> = left.iter().filter_map(after).collect();

@@ -58,6 +58,8 @@ pub fn attribute_rejections(judge: &Judge, ledger: &mut Ledger, derivable: &Deri
 struct Key<'l> {
     log: &'l LatticeLog,
     limit: usize,
+    /// The limit before any edit had raised it.
+    first_limit: usize,
     /// What rules may have put here, and from when.
     derivable: &'l [(Moment, FactMap)],
     /// Everything that was acknowledged or shown.
@@ -95,6 +97,10 @@ impl<'l> Key<'l> {
         Key {
             log,
             limit,
+            first_limit: match judge.variant.table(judge.context.program.states[state_key.0].table).kind {
+                becalm_node::TableKind::Lattice { limit: Some(first) } => first,
+                _ => limit,
+            },
             derivable: derivable.get(state_key).map_or(&[], Vec::as_slice),
             known,
             committed,
@@ -227,7 +233,7 @@ impl<'l> Key<'l> {
         let paths: BTreeSet<_> = sent.flat_map(|write| write.facts.0.keys()).chain(facts.0.keys()).collect();
         // A better value for a path that the key has needs no room.
         let has = |path| self.known.iter().any(|(by, known)| by.ended < span.began && known.0.contains_key(path));
-        paths.len() > self.limit && !facts.0.keys().all(has) && span.began < self.seen_sealed
+        paths.len() > self.first_limit && !facts.0.keys().all(has) && span.began < self.seen_sealed
     }
 }
 

@@ -22,6 +22,7 @@ mod rules;
 mod runs;
 mod tally;
 mod translate;
+mod versions;
 mod wire;
 
 use std::collections::BTreeMap;
@@ -32,7 +33,6 @@ use becalm_ir::{End, StateId, StateKind};
 use becalm_node::{Bytes, Layout, Micros, Outcome, Run, TableId};
 
 use crate::history::History;
-use crate::release::Release;
 use crate::scenario::Scenario;
 use crate::under_test::Variant;
 use crate::{Counts, ProgramUnderTest, Violation};
@@ -50,16 +50,19 @@ macro_rules! require {
 }
 use require;
 
-/// What every check needs to know of the program.
+/// What every check needs to know of the program. The ledger is kept in the terms of its newest [version](versions).
+#[derive(Clone)]
 struct Judge<'s> {
     under_test: &'s ProgramUnderTest,
     variant: &'s Variant,
     context: Context<'s>,
     wire: Wire<'s>,
     layout: Arc<Layout>,
-    timeline: expiry::Timeline,
+    timeline: Arc<expiry::Timeline>,
+    /// When the last reads had ended.
+    end: Micros,
     /// The status and the body of each response that a service has saved.
-    responses: Vec<(u16, Vec<u8>)>,
+    responses: Arc<[(u16, Vec<u8>)]>,
 }
 
 /// A history whose code has been found right, and whose last state is still to be read.
@@ -79,15 +82,16 @@ impl<'s> Case<'s> {
         counts: &mut Counts,
     ) -> Result<Case<'s>, Violation> {
         let (variant, layout) = (scenario.variant, scenario.layout.clone());
-        let context = variant.context(Release::FIRST);
+        let context = variant.context(variant.last_release());
         let judge = Judge {
             under_test,
             variant,
             context,
             wire: Wire(context.program),
             layout,
-            timeline: expiry::Timeline::of(history),
-            responses: calls::responses(history),
+            timeline: Arc::new(expiry::Timeline::of(history)),
+            end: Micros::MAX,
+            responses: calls::responses(history).into(),
         };
         let mut replayed = replay::replay(&judge, &runs::Runs::of(history, &scenario.fenced_at_once())?, counts)?;
         calls::check(&replayed.ledger, history)?;
@@ -126,13 +130,14 @@ impl<'s> Case<'s> {
                 }
                 _ => (table, key, &mut *counts),
             };
-            bounds::check_replica(&self.judge, &(self.judge.state(table), key), facts, counts)
+            let (judge, state) = self.judge.newest_with(table);
+            bounds::check_replica(&judge, &(state, key), facts, counts)
         })
     }
 
     /// `last` is the outcome of a read of each of [`Case::keys`], made when all else was over, and before `now`.
     pub fn close(&mut self, last: Vec<Outcome>, now: Micros, counts: &mut Counts) -> Result<(), Violation> {
-        self.judge.timeline.end = now;
+        self.judge.end = now;
         let last = self.keys().into_iter().map(|(table, key)| (self.judge.state(table), key)).zip(last).collect();
         let Case { judge, replayed, derivable, takes_coverage } = self;
         replayed.finish(judge, last)?;

@@ -21,6 +21,9 @@ pub struct Tally<'h> {
 
 impl Ledger<'_> {
     pub fn enter(&mut self, judge: &Judge, Tally { span, op, outcome, refused, ending }: Tally) {
+        if op.table().is_some_and(|table| judge.is_retired(table)) {
+            return;
+        }
         let state_key = |table: &TableId, key: &Bytes| (judge.state(*table), key.clone());
         let fate = match outcome {
             Some(Outcome::Done) => Fate::Acknowledged,
@@ -71,7 +74,9 @@ impl Ledger<'_> {
                 *last = span.began.max(*last);
             }
             (Op::Erase { key, tables, .. }, _) => {
-                for state_key in tables.iter().map(|table| state_key(table, key)) {
+                for state_key in
+                    tables.iter().filter(|&&table| !judge.is_retired(table)).map(|table| state_key(table, key))
+                {
                     self.erasures.entry(state_key.clone()).or_default().push(span);
                     if outcome.is_some() {
                         self.find_gone(judge, span, vec![state_key]);

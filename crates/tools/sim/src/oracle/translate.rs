@@ -112,7 +112,11 @@ impl Judge<'_> {
     /// `None` if the outcome is not well formed, or is not one that such an action has.
     pub fn outcome(&self, action: &Action, outcome: &Outcome) -> Option<reference::Outcome> {
         let wire = self.wire;
-        let contents = |state, facts| Some(wire.decode_facts(state, &FactMap::from(facts))?.value(wire.lattice(state)));
+        let contents = |state, facts| {
+            self.view(state, &wire.lattice(state).value_type(), |newest, state| {
+                Some(newest.wire.decode_facts(state, &FactMap::from(facts))?.value(newest.wire.lattice(state)))
+            })
+        };
         let by_key = |keys: &BTreeSet<Value>, values: Vec<Option<Value>>| {
             let values = values.into_iter().collect::<Option<Vec<_>>>().filter(|values| values.len() == keys.len())?;
             Some(reference::Outcome::Values(keys.iter().cloned().zip(values).collect()))
@@ -134,7 +138,8 @@ impl Judge<'_> {
                 by_key(keys, all.iter().map(|stored| self.ordered(*state, stored.as_ref())).collect())?
             }
             (Action::Read { state, .. }, Outcome::Final { facts, payload }) => {
-                let payload = wire.decode(payload, self.note_type(*state)?)?;
+                let payload = self
+                    .view(*state, self.note_type(*state)?, |it, state| it.wire.decode(payload, it.note_type(state)?))?;
                 reference::Outcome::Final { contents: contents(*state, facts)?, note: payload }
             }
             (Action::Seal { state, .. }, Outcome::SealedValue(facts)) => {
@@ -170,8 +175,12 @@ impl Judge<'_> {
 
     /// The value of an ordered state, from what is stored for it.
     pub fn ordered(&self, state: StateId, stored: Option<&Bytes>) -> Option<Value> {
-        let StateKind::Ordered { ty, .. } = &self.wire.0.states[state].kind else { return None };
-        stored.map_or_else(|| Some(self.initial(state)), |bytes| self.wire.decode(bytes, ty))
+        let Some(bytes) = stored else { return self.ordered_type(state).map(|_| self.initial(state)) };
+        self.view(state, self.ordered_type(state)?, |it, state| it.wire.decode(bytes, it.ordered_type(state)?))
+    }
+
+    pub fn ordered_type(&self, state: StateId) -> Option<&ir::Type> {
+        if let StateKind::Ordered { ty, .. } = &self.wire.0.states[state].kind { Some(ty) } else { None }
     }
 }
 

@@ -100,7 +100,7 @@ impl<'s> Scenario<'s> {
         let random = &mut Random::of(&[seed]);
         let variants = under_test.variants_for(seed, options);
         let variant = &variants[if options.calm { 0 } else { random.below(variants.len()) }];
-        let shape = Shape::draw(seed, &variant.program.roles, options);
+        let shape = Shape::draw(seed, &variant.program.roles, options).with_room_for_new_roles(variant);
         let (layout, http_nodes) = layout(random, shape, variant, options);
         let (tuning, profile) =
             if options.calm { (Tuning::default(), FaultProfile::CALM) } else { (tuning(random), profile(random)) };
@@ -156,7 +156,7 @@ impl<'s> Scenario<'s> {
 
     /// The states whose fences some node may send before their intents are committed.
     pub fn fenced_at_once(&self) -> Vec<TableId> {
-        let tables = self.variant.schema.tables.iter().filter(|table| table.sealed_at.is_some());
+        let tables = self.variant.versions().flat_map(|it| it.schema.tables).filter(|table| table.sealed_at.is_some());
         tables.filter(|_| self.builds != Builds::Unoptimised).map(|table| table.id).collect()
     }
 
@@ -180,7 +180,9 @@ impl<'s> Scenario<'s> {
         part.liveness_requests.retain(|request| numbers.contains(&request.number));
         for fault_phase in std::iter::once(&mut part.fault_phase).chain(&mut part.targeted) {
             fault_phase.requests.retain(|request| numbers.contains(&request.number));
-            fault_phase.faults.retain(|fault| numbers.contains(&fault.number));
+            // Without one of its restarts, a rollout would have builds meet that real nodes keep apart.
+            let is_needed = |fault: &Fault| matches!(fault.kind, FaultKind::Deploy(..)) && !self.variant.mixes_freely();
+            fault_phase.faults.retain(|fault| numbers.contains(&fault.number) || is_needed(fault));
         }
         part
     }

@@ -24,6 +24,7 @@ pub struct Flows {
     /// Calls that workflows have begun. They tell which service a call is for.
     pub calls: Vec<BegunCall>,
     cancelled: BTreeSet<Run>,
+    pub versions: BTreeMap<Run, becalm_node::Version>,
 }
 
 /// A call, as it was first begun.
@@ -62,7 +63,8 @@ impl Flows {
                 self.waiting.remove(run);
                 self.progress += 1;
             }
-            Trace::Admitted { run, step, key, identity, event, .. } => {
+            Trace::Admitted { run, step, key, identity, event, version } => {
+                self.versions.insert(*run, *version);
                 // Another event under the same number is news, which the oracle will not accept.
                 if !self.admitted.insert((*run, *step, [key, identity, event].map(Bytes::clone))) {
                     return false;

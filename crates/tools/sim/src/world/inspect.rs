@@ -7,7 +7,6 @@ use super::machine::Machine;
 use super::{Purpose, World};
 use crate::Violation;
 use crate::history::Entry;
-use crate::release::Release;
 
 const READ: &str = "READ";
 const PEEK: &str = "PEEK";
@@ -47,11 +46,12 @@ impl World<'_> {
 
     fn read_each(&mut self, keys: &[(TableId, Bytes)]) -> Result<Vec<Outcome>, Violation> {
         let gateway = self.scenario.gateways().next().unwrap_or_else(|| self.add_machine());
-        let inspector = self.scenario.variant.inspector;
+        let release = self.scenario.variant.last_release();
+        let inspector = self.scenario.variant.served(release).inspector;
         let declared = |table: &TableId| inspector.schema.table(*table).expect("a table is a state");
         let before = self.history.len();
         self.crash(&mut self.random(Purpose::Start, gateway.into()), gateway);
-        self.machines[gateway as usize].release = Release::FIRST;
+        self.machines[gateway as usize].release = release;
         self.start_with(gateway, inspector);
         self.wait("a new gateway becomes ready", 10 * SECOND, |world| world.unready([gateway]))?;
         let mut outcomes = Vec::new();

@@ -139,7 +139,7 @@ impl Limits {
         let run = self.workflow_of(attempt).unwrap_or(Run::Request(attempt));
         let sealing = self.sealing.iter().filter(|((sealer, _), _)| *sealer == run).map(|(_, key)| key.clone());
         sealing.chain(self.state_keys(run)).filter(|state_key| self.in_doubt.contains(state_key)).any(|(table, key)| {
-            let role = world.scenario.variant.schema.table(table).expect("a table is a state").role;
+            let role = world.scenario.variant.table(table).role;
             world.layout.replicas(world.layout.shard_of(role, &key)).iter().any(|node| world.isolated.contains(node))
         })
     }
@@ -156,7 +156,7 @@ impl Limits {
         if world.isolated.contains(&self.runners[&run]) || !self.intended.contains(&(run, *step)) {
             return false;
         }
-        let declared = world.scenario.variant.schema.table(*table).expect("a table is a state");
+        let declared = world.scenario.variant.table(*table);
         let TableKind::Lattice { limit: Some(limit) } = declared.kind else { return false };
         writes.iter().any(|(key, facts)| {
             let state_key = (*table, key.clone());

@@ -129,7 +129,7 @@ impl World<'_> {
 
     /// A leader that lacks a version goes on when its shard is given a build that has it.
     fn deploy_both_versions(&mut self, leader: NodeId, status: &Status) -> Result<(), Violation> {
-        if self.scenario.variant.edit.is_none() || self.machines[leader as usize].release.build == Build::Both {
+        if self.scenario.variant.edits.is_empty() || self.machines[leader as usize].release.build == Build::Both {
             let detail = format!(
                 "node {leader} has these awaiting their version: {:?}, and lacks {:?}",
                 status.awaiting_version, status.lacks_version

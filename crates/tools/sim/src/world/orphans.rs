@@ -96,8 +96,8 @@ impl World<'_> {
     }
 
     fn replicas_of_key(&self, table: TableId, key: &Bytes) -> &[NodeId] {
-        let (layout, declared) = (&self.layout, self.scenario.variant.schema.table(table));
-        layout.replicas(layout.group_of(declared.expect("a table is a state").role, key).shard)
+        let (layout, declared) = (&self.layout, self.scenario.variant.table(table));
+        layout.replicas(layout.group_of(declared.role, key).shard)
     }
 
     /// Checks, when all is quiescent, how workflows have ended, and that every key that is still frozen may be an orphan.

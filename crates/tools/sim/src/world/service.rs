@@ -15,10 +15,12 @@ use super::{Event, Purpose, World};
 use crate::Violation;
 use crate::history::{Entry, Process};
 use crate::random::Random;
-use crate::release::Release;
+use crate::under_test::Variant;
 use crate::values::{Leaves, Literals, nth_int, nth_text, value};
 
 type Response = (u16, Vec<u8>);
+/// A service as one version declares it.
+type Declared<'s> = (&'s Variant, ir::ServiceId);
 
 /// The longest that a call takes to arrive.
 pub const LATEST_ARRIVAL: Micros = 4 * SECOND;
@@ -40,7 +42,7 @@ pub struct Delivery {
     headers: &'static [&'static str],
 }
 
-impl World<'_> {
+impl<'s> World<'s> {
     pub(super) fn call(
         &mut self,
         random: &mut Random,
@@ -120,10 +122,11 @@ impl World<'_> {
 
     /// Draws a response that settles the call, unless that is in doubt.
     fn respond(&self, call: &Call) -> Result<Response, Violation> {
-        let Some(service) = self.service_of(call) else {
+        let callers = self.services_of(call);
+        let Some(&service) = callers.first() else {
             return Err(Violation::new("every call is a workflow's", format!("no workflow began {call:?}")));
         };
-        let ir::Service { answers, name, .. } = &self.scenario.variant.program.services[service];
+        let ir::Service { answers, name, .. } = &service.0.program.services[service.1];
         let answers = Vec::from_iter(kinds_of(answers));
         let random = &mut self.random(Purpose::Service, self.service.served.len() as u64);
         let mut answer = answers[0];
@@ -133,7 +136,7 @@ impl World<'_> {
             }
             let response =
                 (answer.status, self.draw(random, service, answer.body, tries % 100 < 50).to_string().into());
-            if self.objection(service, &response, false).is_none() {
+            if callers.iter().all(|&it| objection(it, &response, false).is_none()) {
                 return Ok(response);
             }
         }
@@ -143,8 +146,9 @@ impl World<'_> {
     /// Tries to draw a response that fits an answer and yet must not count. One that only lacks a header is given just for
     /// a key that has been served, since a service that gave it to a first attempt would be believed.
     fn early_refusal(&mut self, id: CallId, key: &str, call: &Call) -> Option<Response> {
-        let service = self.service_of(call)?;
-        let answers = kinds_of(&self.scenario.variant.program.services[service].answers);
+        let callers = self.services_of(call);
+        let service = *callers.first()?;
+        let answers = kinds_of(&service.0.program.services[service.1].answers);
         let marked = Vec::from_iter(answers.filter(|answer| answer.unless.is_some() || answer.in_doubt.is_some()));
         let random = &mut self.random(Purpose::Service, id ^ self.now);
         if marked.is_empty() || random.chance(0.3) {
@@ -155,33 +159,41 @@ impl World<'_> {
             let mut body = self.draw(random, service, answer.body, true);
             answer.unless.iter().for_each(|test| add_fields(&mut body, self.draw(random, service, test.body, true)));
             let response = (answer.status, body.to_string().into());
-            (self.objection(service, &response, is_served)? != Objection::FitsNoAnswer).then_some(response)
+            let counts = callers.iter().any(|&it| objection(it, &response, is_served).is_none());
+            (!counts && objection(service, &response, is_served)? != Objection::FitsNoAnswer).then_some(response)
         })?;
         self.counts.add("service: refusals before the key was looked up", 1);
         Some(refusal)
     }
 
-    fn service_of(&self, call: &Call) -> Option<ir::ServiceId> {
-        let step = self.flows.calls.iter().rfind(|begun| begun.call == *call)?.step;
-        if let ir::Op::Call { service, .. } = self.under_test.step(step).op { Some(service) } else { None }
+    /// The call's service in each version that has a workflow which has begun it, the oldest first.
+    fn services_of(&self, call: &Call) -> Vec<Declared<'s>> {
+        let begun = Vec::from_iter(self.flows.calls.iter().rev().filter(|begun| begun.call == *call));
+        let declared = |version: &'s Variant| {
+            let mut own =
+                begun.iter().filter(|it| self.flows.versions.get(&it.run).is_none_or(|&it| version.has_workflow(it)));
+            let step = own.find_map(|it| crate::under_test::step_of(&version.program, it.step))?;
+            if let ir::Op::Call { service, .. } = step.op { Some((version, service)) } else { None }
+        };
+        self.scenario.variant.versions().filter_map(declared).collect()
     }
 
     /// Draws a value for a variable, with the literals of the service if `is_nearby`, and otherwise of the whole program.
-    fn draw(&self, random: &mut Random, service: ir::ServiceId, variable: ir::VarId, is_nearby: bool) -> Json {
-        let program = &self.scenario.variant.program;
+    fn draw(&self, random: &mut Random, (version, service): Declared, variable: ir::VarId, is_nearby: bool) -> Json {
+        let (program, source) = (&version.program, version.schema.edition.source);
         let (span, ty) = (program.services[service].span, &program.variables[variable].ty);
-        let nearby = is_nearby.then(|| Literals::with_phrases(&self.under_test.source[span.start..span.end]));
+        let nearby = is_nearby.then(|| Literals::with_phrases(&source[span.start..span.end]));
         value(random, nearby.as_ref().unwrap_or(&self.under_test.literals), program, "", ty).to_json(ty, program)
     }
+}
 
-    /// What the reference has against a response that has no headers.
-    fn objection(&self, service: ir::ServiceId, (status, body): &Response, is_in_doubt: bool) -> Option<Objection> {
-        let context = self.scenario.variant.context(Release::FIRST);
-        let (method, (args, url, sent)) = (context.program.services[service].method, Default::default());
-        let call = ExternalCall { service, args, method, url, headers: Vec::new(), content_type: "", body: sent };
-        let response = reference::Response { status: *status, headers: Vec::new(), body: body.clone() };
-        call.judge(context, &response, is_in_doubt).err()
-    }
+/// What the reference has against a response that has no headers.
+fn objection((version, service): Declared, (status, body): &Response, is_in_doubt: bool) -> Option<Objection> {
+    let context = version.context(crate::release::Release::FIRST);
+    let (method, (args, url, sent)) = (context.program.services[service].method, Default::default());
+    let call = ExternalCall { service, args, method, url, headers: Vec::new(), content_type: "", body: sent };
+    let response = reference::Response { status: *status, headers: Vec::new(), body: body.clone() };
+    call.judge(context, &response, is_in_doubt).err()
 }
 
 /// Gives an object the fields of another that it lacks, at every depth.

@@ -6,6 +6,7 @@
 
 mod failover;
 mod limits;
+mod rollout;
 mod steps;
 
 use std::collections::BTreeMap;
@@ -94,9 +95,12 @@ impl Builder<'_> {
     }
 
     fn restart_each_node(&mut self, must_edit: bool) {
+        if !self.scenario.variant.mixes_freely() {
+            return self.roll_out_in_passes();
+        }
         self.requests(SECOND, 6 * SECOND, None);
         self.background();
-        let edited = self.scenario.variant.edit.is_some() && (self.random.chance(0.6) || must_edit);
+        let edited = !self.scenario.variant.edits.is_empty() && (self.random.chance(0.6) || must_edit);
         let releases = match edited {
             true => self.releases_of_an_edit(),
             false => vec![Release { changed_settings: true, ..Release::FIRST }],
@@ -115,7 +119,7 @@ impl Builder<'_> {
 
     /// The manual's two passes, those and the way back, or any stages in any order. No node waits for another.
     fn releases_of_an_edit(&mut self) -> Vec<Release> {
-        let stages @ [_, carrying, serving, alone] = Release::stages(self.random.chance(0.3));
+        let stages @ [_, carrying, serving, alone] = Release::stages(0, self.random.chance(0.3));
         match self.random.below(5) {
             0 => vec![carrying, serving],
             1 => vec![carrying, serving, carrying],

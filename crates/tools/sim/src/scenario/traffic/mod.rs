@@ -18,6 +18,7 @@ pub use steady::Steady;
 use crate::ProgramUnderTest;
 use crate::random::Random;
 use crate::release::Release;
+use crate::under_test::Variant;
 use crate::values::{Leaves, Literals, nth_int, nth_text, value};
 
 #[derive(Clone, Debug)]
@@ -83,17 +84,29 @@ pub fn generate(
     count: Option<usize>,
     names: Names,
 ) -> (Vec<Request>, Vec<Request>) {
-    let program = &under_test.variants[0].program;
+    generate_for(random, under_test, &under_test.variants[0], fault_phase, count, names)
+}
+
+/// The same, for any version of the program.
+pub fn generate_for(
+    random: &mut Random,
+    under_test: &ProgramUnderTest,
+    version: &Variant,
+    fault_phase: Micros,
+    count: Option<usize>,
+    names: Names,
+) -> (Vec<Request>, Vec<Request>) {
+    let program = &version.program;
     if program.requests.is_empty() {
         return (Vec::new(), Vec::new());
     }
     let count = count.unwrap_or_else(|| random.span(12, 100) as usize);
-    let mut domains = Domains::new(random, under_test, count, names);
+    let mut domains = Domains::new(random, under_test, program, count, names);
     let weigh = |request| random.pick(&[1, 2, 4]) * if merges(program, request, true) { 2 } else { 1 };
     let weights: Vec<_> = program.requests.iter().map(weigh).collect();
     let persistence = random.pick(&[0.3, 0.8, 1.0]);
     let make = |random: &mut Random, domains: &Domains, request: &ir::Request, at: Micros| {
-        let mut http = http(random, domains, under_test, request);
+        let mut http = http(random, domains, version, request);
         if random.chance(0.03) {
             spoil(random, &mut http);
         }
@@ -181,10 +194,15 @@ fn uses<'p>(program: &'p Program, op: &'p Op) -> Vec<(&'p str, Use)> {
 }
 
 impl<'s> Domains<'s> {
-    fn new(random: &mut Random, under_test: &'s ProgramUnderTest, requests: usize, names: Names) -> Domains<'s> {
+    fn new(
+        random: &mut Random,
+        under_test: &'s ProgramUnderTest,
+        program: &'s Program,
+        requests: usize,
+        names: Names,
+    ) -> Domains<'s> {
         let (origin, identity_drift) = if names == Names::Fresh { (200, requests) } else { (0, 0) };
         let scale = requests.div_ceil(100);
-        let program = &under_test.variants[0].program;
         let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
         let mut all: Vec<_> = steps.flat_map(|step| uses(program, &step.op)).collect();
         all.sort_unstable();
@@ -238,8 +256,8 @@ impl Leaves for Domains<'_> {
     }
 }
 
-fn http(random: &mut Random, domains: &Domains, under_test: &ProgramUnderTest, request: &ir::Request) -> Http {
-    let program = &under_test.variants[0].program;
+fn http(random: &mut Random, domains: &Domains, version: &Variant, request: &ir::Request) -> Http {
+    let program = &version.program;
     let argument = |&param: &ir::VarId| {
         let ir::Variable { name, ty, .. } = &program.variables[param];
         (param, value(random, domains, program, name, ty))
@@ -269,8 +287,7 @@ fn http(random: &mut Random, domains: &Domains, under_test: &ProgramUnderTest, r
         }
         target = format!("{target}?{}", query.finish());
     }
-    let authorization =
-        request.bearer.map(|secret| format!("Bearer {}", under_test.variants[0].settings(Release::FIRST)[secret]));
+    let authorization = request.bearer.map(|secret| format!("Bearer {}", version.settings(Release::FIRST)[secret]));
     Http { method: request.method.name(), target, authorization, body }
 }
 

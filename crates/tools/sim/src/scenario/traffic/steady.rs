@@ -32,7 +32,7 @@ impl<'s> Steady<'s> {
     pub fn new(random: &mut Random, under_test: &'s ProgramUnderTest) -> Steady<'s> {
         let requests = &under_test.variants[0].program.requests;
         let weights = requests.iter().map(|request| random.pick(&[1, 2]) * weight(request)).collect();
-        let domains = Domains::new(random, under_test, 1, Names::First);
+        let domains = Domains::new(random, under_test, &under_test.variants[0].program, 1, Names::First);
         Steady { under_test, domains, weights, greedy_kind: random.below(requests.len()), made: 0, servable: 0.0 }
     }
 
@@ -72,7 +72,7 @@ impl<'s> Steady<'s> {
         };
         self.domains.chosen = self.domains.names.iter().map(index).collect();
         let request = &self.under_test.variants[0].program.requests[kind];
-        (kind, http(random, &self.domains, self.under_test, request))
+        (kind, http(random, &self.domains, &self.under_test.variants[0], request))
     }
 }
 

@@ -1,5 +1,7 @@
 //! Runs the reference interpreter beside each attempt and each workflow, and gives it the outcomes that they had.
 
+mod edits;
+
 use std::collections::BTreeMap;
 
 use super::expiry::{FOR_GOOD, NEVER_EARLY};
@@ -13,12 +15,11 @@ use super::tally::Tally;
 use super::translate::{is_same_answer, translation};
 use super::{Judge, require};
 use crate::history::{Moment, is_definite, is_refusal};
-use crate::release::Release;
 use crate::scenario::Http;
 use crate::trace::name;
+use crate::under_test::{state_of, step_of};
 use crate::{Counts, Violation};
 
-const EITHER_VERSION: &str = "either version does the same before a `once`";
 const NEVER_REFUSED: &str = "a workflow that has changed something is never refused";
 
 pub struct Replayed<'s> {
@@ -51,7 +52,9 @@ pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result
     for (id, attempt) in &runs.attempts {
         replay.attempt(*id, attempt).map_err(|violation| violation.at(name(Run::Request(*id))))?;
     }
-    if judge.variant.edit.is_some() {
+    if !judge.variant.mixes_freely() {
+        Replay::new(judge, runs, &mut Counts::default()).repeats_across_edits()?;
+    } else if !judge.variant.edits.is_empty() {
         Replay::new(judge, runs, &mut Counts::default()).attempts_under_the_other_version()?;
     }
     let mut answers = BTreeMap::new();
@@ -102,31 +105,14 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         Replay { judge, runs, counts, replayed, offered, told, told_at, erasures }
     }
 
-    /// A retry may meet the other version, so that must ask for the same operations, up to the key and identity of a
-    /// `once`.
-    fn attempts_under_the_other_version(mut self) -> Result<(), Violation> {
-        for (id, Attempt { http, release, steps, .. }) in &self.runs.attempts {
-            let context = self.judge.variant.context(Release { serves_edited: !release.serves_edited, ..*release });
-            let Ok(routed) = context.route(request(http)) else {
-                require!(steps.is_empty(), EITHER_VERSION, "{} is valid for only one", name(Run::Request(*id)));
-                continue;
-            };
-            let mut event = Event::start(context, routed);
-            if let Err(violation) = self.follow(Run::Request(*id), &mut event, steps, true) {
-                // A flow with no `once` may stop short at a fault, in a `let` that is its own.
-                let reached_once = steps.iter().any(|step| matches!(step.op, Op::Once { .. }));
-                let detail = format!("{}: {violation}", name(Run::Request(*id)));
-                require!(!reached_once && answer_of(&event).is_some_and(is_fault), EITHER_VERSION, "{detail}");
-            }
-        }
-        Ok(())
-    }
-
     /// An attempt is a run of the version that its gateway serves, and so is any workflow that it is admitted as.
     fn attempt(&mut self, id: RequestId, attempt: &Attempt<'h>) -> Result<(), Violation> {
         let context = self.judge.variant.context(attempt.release);
         let (http, reply) = (attempt.http, attempt.reply);
         let refused = reply.is_some_and(is_refusal);
+        if self.is_for_a_newer_version(attempt)? {
+            return Ok(());
+        }
         let routed = match context.route(request(http)) {
             Ok(routed) => routed,
             Err(answer) => {
@@ -136,7 +122,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
                 return Ok(());
             }
         };
-        let request = &self.judge.context.program.requests[routed.request].name;
+        let request = &context.program.requests[routed.request].name;
         let status = reply.map_or("no reply".to_owned(), |reply| reply.status.to_string());
         self.counts.add(format!("answer: {request} {status}"), 1);
 
@@ -167,6 +153,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             }
         }
         let mut event = event.clone();
+        self.count_versions_outlived(workflow, &event);
         assert_eq!(event.resume(reference::Outcome::Done), Resumed::Moved, "the event was at a `once`");
         if self.follow(run, &mut event, &workflow.steps, false)? {
             event.fail(Fault::Overflow);
@@ -274,14 +261,14 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         steps: &[Performed<'h>],
         refused: bool,
     ) -> Result<bool, Violation> {
-        let mut errored = false;
+        let (judge, mut errored) = (self.judge.under(event.scope().context), false);
         for performed in steps {
             let Performed { step, op, outcome, began, ended, .. } = *performed;
             let span = Span { run: Some(run), began, ended };
             let expected = event.next().clone();
             let action = match (&expected, event.step()) {
                 (Next::Action { step: id, action }, Some(source)) if *id == step && !errored => {
-                    Some(action).filter(|action| self.judge.is_same_operation(source, action, op))
+                    Some(action).filter(|action| judge.is_same_operation(source, action, op))
                 }
                 _ => None,
             };
@@ -304,7 +291,14 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             match (op, outcome) {
                 (Op::Fold { table, key, .. }, Some(Outcome::RuntimeError)) => {
                     let access = Access { span, kind: AccessKind::Errored(Box::new(event.clone())) };
-                    self.replayed.ledger.folds.entry((self.judge.state(*table), key.clone())).or_default().push(access);
+                    if !self.judge.is_retired(*table) {
+                        self.replayed
+                            .ledger
+                            .folds
+                            .entry((self.judge.state(*table), key.clone()))
+                            .or_default()
+                            .push(access);
+                    }
                     self.counts.add("workflow: a fold errored", 1);
                     errored = true;
                 }
@@ -322,27 +316,35 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
     fn resume(
         &mut self,
         run: Run,
-        event: &mut Event,
+        event: &mut Event<'s>,
         action: &Action,
         performed: &Performed,
         outcome: &Outcome,
     ) -> Result<(), Violation> {
         let had_no_room = self.runs.workflows.get(&run).is_some_and(|it| !it.granted.contains(&performed.step));
-        let translated = match self.judge.outcome(action, outcome) {
+        let judge = self.judge.under(event.scope().context);
+        let translated = match judge.outcome(action, outcome) {
             Some(reference::Outcome::Full) if had_no_room => Some(reference::Outcome::AllFull),
             translated => translated,
         };
-        if let (Action::Fold { state, .. }, Outcome::Folded { after, .. }, Some(reference::Outcome::Value(before))) =
-            (action, outcome, &translated)
+        if let (
+            Action::Fold { state, .. },
+            Outcome::Folded { before: stored, after },
+            Some(reference::Outcome::Value(before)),
+        ) = (action, outcome, &translated)
         {
-            let (expected, after) = (event.folded(before), self.judge.ordered(*state, Some(after)));
+            let (expected, after) = (event.folded(before), judge.ordered(*state, Some(after)));
             require!(expected.clone().ok() == after, "the same update as the reference", "{after:?}, not {expected:?}");
+            let is_whole = stored
+                .as_ref()
+                .zip(judge.ordered_type(*state))
+                .is_none_or(|(it, ty)| judge.wire.decode(it, ty).is_some());
+            require!(is_whole, "a fold drops no field that it does not know", "{performed:?}");
         }
         if let (Action::Call(call), Outcome::Response { body, .. }) = (action, outcome)
             && translation(body).is_some()
         {
-            let alike =
-                self.judge.responses.iter().filter(|it| call.outcome(self.judge.context, it.0, &it.1) == translated);
+            let alike = self.judge.responses.iter().filter(|it| call.outcome(judge.context, it.0, &it.1) == translated);
             self.replayed.ledger.originals.insert((run, body.clone()), alike.map(|it| it.1.clone()).collect());
         }
         let label = match &translated {
@@ -355,7 +357,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         require!(calm, "a majority is enough", "{performed:?}");
         let label = if resumed == Resumed::NotYet { "not yet" } else { &label };
         self.counts.add(format!("step: line {:3} {label}", self.judge.under_test.line_of(performed.step)), 1);
-        if let Some(spread) = self.judge.spread(performed.op) {
+        if let Some(spread) = judge.spread(performed.op) {
             self.counts.add(format!("{spread} {label}"), 1);
         }
         Ok(())
@@ -388,7 +390,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
     fn check_expired_answer(&self, workflow: &Workflow, span: Span, told: &Reply) -> Result<(), Violation> {
         let Workflow { admission, steps, .. } = workflow;
         let ended = steps.iter().map(|step| step.began).fold(self.offered[admission].0, Moment::max);
-        let lifetime = self.judge.under_test.step(admission.step).op.kept_for();
+        let lifetime = |program: &ir::Program| step_of(program, admission.step)?.op.kept_for();
         require!(
             self.judge.outlasts(lifetime, ended, span.ended),
             NEVER_EARLY,
@@ -438,9 +440,9 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
     }
 }
 
-impl Replayed<'_> {
+impl<'s> Replayed<'s> {
     /// Enters the last reads, and makes sure that they show no threshold for which a workflow is still waiting.
-    pub fn finish(&mut self, judge: &Judge, last: BTreeMap<StateKey, Outcome>) -> Result<(), Violation> {
+    pub fn finish(&mut self, judge: &Judge<'s>, last: BTreeMap<StateKey, Outcome>) -> Result<(), Violation> {
         let span = Span { run: None, began: self.end, ended: self.end + 1 };
         for (state_key, outcome) in &last {
             self.ledger.read(judge, span, [state_key.clone()].into_iter(), outcome);
@@ -449,8 +451,12 @@ impl Replayed<'_> {
             let next = event.next().clone();
             let mut values = BTreeMap::new();
             if let Next::Action { action: Action::Read { state, keys }, .. } = &next {
+                let Some(newest) = state_of(judge.wire.0, event.scope().context.program.states[*state].table) else {
+                    continue;
+                };
+                let judge = judge.under(event.scope().context);
                 // A key may have expired since the history ended, and the workflow's end is then not in it.
-                let keys_read = Vec::from_iter(keys.iter().map(|key| (*state, judge.wire.key(*state, key).into())));
+                let keys_read = Vec::from_iter(keys.iter().map(|key| (newest, judge.wire.key(*state, key).into())));
                 let found_gone =
                     self.ledger.expired.iter().filter(|(_, gone)| gone.iter().all(|it| keys_read.contains(it)));
                 if found_gone.map(|(span, _)| span.ended).min().is_some_and(|first| first > self.last_quiescent) {
@@ -458,7 +464,7 @@ impl Replayed<'_> {
                 }
                 for key in keys {
                     let one = Action::Read { state: *state, keys: [key.clone()].into() };
-                    let outcome = last.get(&(*state, judge.wire.key(*state, key).into()));
+                    let outcome = last.get(&(newest, judge.wire.key(*state, key).into()));
                     if let Some(reference::Outcome::Values(value)) = outcome.and_then(|it| judge.outcome(&one, it)) {
                         values.extend(value);
                     }

@@ -1,0 +1,87 @@
+//! Judging a history in which several versions of the program ran.
+//!
+//! Each run is replayed in its own version. Stored bytes are decoded only in the newest version, whose types have every field,
+//! and an older one must then have seen that value less what it does not know. A retired state is left out of the ledger.
+
+use becalm_interpret::{Context, Event, Routed, Value};
+use becalm_ir::{Op, Program, StateId, Type};
+use becalm_node::TableId;
+use serde_json::Value as Json;
+
+use super::Judge;
+use super::wire::Wire;
+use crate::release::Release;
+use crate::under_test::state_of;
+
+impl<'s> Judge<'s> {
+    pub fn under(&self, context: Context<'s>) -> Judge<'s> {
+        Judge { context, wire: Wire(context.program), ..self.clone() }
+    }
+
+    pub fn is_retired(&self, table: TableId) -> bool {
+        state_of(self.context.program, table).is_none()
+    }
+
+    /// The newest version that has this state, and its id there.
+    pub fn newest_with(&self, table: TableId) -> (Judge<'s>, StateId) {
+        let found = self.variant.versions().rev().find_map(|it| Some((it, state_of(&it.program, table)?)));
+        let (version, state) = found.expect("a table is a state");
+        (self.under(version.context(Release::FIRST)), state)
+    }
+
+    /// What this version sees, in the type `ty`, of what the newest would `decode` from a state.
+    pub fn view(&self, state: StateId, ty: &Type, decode: impl Fn(&Judge, StateId) -> Option<Value>) -> Option<Value> {
+        let (newest, state) = self.newest_with(self.wire.0.states[state].table);
+        let value = decode(&newest, state)?;
+        if std::ptr::eq(newest.wire.0, self.wire.0) { Some(value) } else { narrowed(&value, ty, self.wire.0) }
+    }
+}
+
+/// What the update of an event that is at a `fold` sees of a value.
+pub fn as_folded_by(event: &Event, value: &Value) -> Value {
+    let (program, step) = (event.scope().context.program, event.step().expect("the event is at a step"));
+    let Op::Fold { before, .. } = step.op else { panic!("the event is at a fold") };
+    narrowed(value, &program.variables[before].ty, program).expect("every live version knows each variant that is made")
+}
+
+/// A value without the fields that this type lacks, or `None` if it has a variant that the type lacks.
+fn narrowed(value: &Value, ty: &Type, program: &Program) -> Option<Value> {
+    let part = |value, ty| narrowed(value, ty, program);
+    let variant = |index, payload: Option<Value>| Some(Value::Variant(index, Some(Box::new(payload?))));
+    match (value, ty) {
+        (Value::Record(values), Type::Record(fields)) => {
+            values.iter().zip(fields).map(|(it, (_, ty))| part(it, ty)).collect::<Option<_>>().map(Value::Record)
+        }
+        (Value::List(items), Type::List(ty)) => {
+            items.iter().map(|it| part(it, ty)).collect::<Option<_>>().map(Value::List)
+        }
+        (Value::Set(items), Type::Set(ty)) => {
+            items.iter().map(|it| part(it, ty)).collect::<Option<_>>().map(Value::Set)
+        }
+        (Value::Map(entries), Type::Map(_, ty)) => {
+            entries.iter().map(|(key, it)| Some((key.clone(), part(it, ty)?))).collect::<Option<_>>().map(Value::Map)
+        }
+        (Value::Variant(index, Some(payload)), Type::Option(ty)) => variant(*index, part(payload, ty)),
+        (Value::Variant(index, payload), Type::Enum(id)) => {
+            match (payload, &program.enums[*id].variants.get(*index)?.1) {
+                (Some(payload), Some(ty)) => variant(*index, part(payload, ty)),
+                _ => Some(value.clone()),
+            }
+        }
+        _ => Some(value.clone()),
+    }
+}
+
+/// How many values a version has found in a request. A `none` is no value.
+pub fn values_found(Context { program, .. }: Context, routed: &Routed) -> usize {
+    fn count(json: &Json) -> usize {
+        match json {
+            Json::Null => 0,
+            Json::Array(items) => 1 + items.iter().map(count).sum::<usize>(),
+            Json::Object(fields) => 1 + fields.values().map(count).sum::<usize>(),
+            _ => 1,
+        }
+    }
+    let params = program.requests[routed.request].params.iter().zip(&routed.args);
+    params.map(|(&id, value)| count(&value.to_json(&program.variables[id].ty, program))).sum()
+}
