@@ -37,8 +37,28 @@ what a `none` does in the budget.
 - **A raised limit** would admit a late copy of a merge that had been told `full`. Each merge carries its limit, and a replica vouches for a peer only at the newest one.
 - **A new answer for a call in flight.** Letting the new workflow take the journal over fails, since a new arm renumbers later steps. So the response is translated when it arrives, and logged under the name of an answer that the old version has. Every build replays that.
 
+## A new role where roles are separate
+A new role joins the first tier, which leaves the layout, its digest and the map as they are. A tier of one role runs that role's binary, which lacks the new code. Putting every role in the first role's binary would have cost all programs
+their small binaries, and naming the role in the cluster file would have changed units and manifests in the middle of a rollout. So the binary sees that no node has the last roles, and becomes the `all-roles` beside it.
+
+## Simulating every kind of edit
+- **Code** is replayed in the version that ran it. Stored bytes are decoded only in the newest version, and narrowed as values. So the oracle shares nothing with the way that emitted code skips a field.
+- **State** is judged once, in the newest version, with the lowest limit for `full` and the shortest lifetime for "early". A retired state is left out.
+- **Order.** Simulated nodes have no handshake, so the passes keep to the manual's order, and shrinking keeps their restarts. Edits of expressions alone still go out in any order. Activation is therefore tested only by the server's own tests, and on real processes.
+
+The first 150 seeds found [831](bugs/831-waiting-front-denies-a-new-route.md), and so did 3 of the first 16 random programs. After its fix 1,050 seeds of `evolving.calm` passed, 200 of them with short lifetimes and 150 with recuts.
+Five mistakes are planted. One, a new rule that is not run on old keys, went unseen for 200 seeds while its rule watched keys that clients kept writing. It is caught now that it watches carts, which go out of use.
+
+## Format 12 is not converted
+The bytes could be rewritten, but a workflow of format 12 lacks facts on which today's rules depend, and that no folder has.
+
+- Its admission does not name the account that its calls went to. A converter could only fill in today's. If the key has changed since, the call is sent to an account that has never seen its idempotency key, and charges again.
+- Its merges into a limited state reserved no places, and its journal does not say which keys were full. So one that was in flight may be partly stored and then be refused, which is what reservations were added to prevent.
+- An operator's decision was not preceded by a logged halt, so a replica cannot tell whether one was made and then forgotten.
+
+None of that touches a cluster with no workflow in flight. A conversion for that case alone may well be safe, but was not built: it would need readers and fixtures for a format that was never released. Such folders are refused, and left as they are.
+
 ## Not done
-- Nodes of its own for a new role, and a first Raft group at a role. A new role joins the first tier if that has several roles, which leaves the layout, its digest and the map as they are.
+- Nodes of its own for a new role, and a first Raft group at a role. So a program with only lattices cannot gain a `once`.
 - The data of a retired state is not deleted.
-- The simulator's oracle has one set of states and steps, so it follows none of the new kinds of edit. They are tested by the compiler's tests and on real processes.
-- Format 12 was not looked at.
+- In the simulator, only a `later` answer ends the calls of an older version. Its versions are compiled apart, so a plain one cannot.

@@ -13,7 +13,8 @@ Leaving it out of the fingerprint alone would have opened the folders, but left 
 `resolve` also refused a response that fitted only an added answer, `later` or not, since only a service's own responses were translated. An operator's are now translated too.
 
 ## Tests
-`todays_quillmart_can_take_over_the_data_of_the_first_release`, `a_later_answer_leaves_its_workflow_the_same_version_and_a_plain_one_does_not`.
+`todays_quillmart_can_take_over_the_data_of_the_first_release`, `a_later_answer_leaves_its_workflow_the_same_version_and_a_plain_one_does_not`, `an_operator_can_resolve_a_call_with_a_response_that_fits_a_later_answer`.
 
 ## Cost
 One more use of `later`. A response with the status of such an answer is parsed once more each time that it is read.
+The simulator draws from a program's literals, so the two seeds of the test of fences by expiry now run on a copy of the program as it was.

@@ -261,3 +261,9 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 770 | [`becalm scale` ended before its last step had](770-scale-ends-too-soon.md) | Fixed |
 | 771 | [A plan could leave so little disk that the new replicas would refuse writes](771-plan-leaves-too-little-disk.md) | Fixed |
 | 772 | [A key that a seal was holding could not be read after a split or a merge](772-held-key-unreadable-after-a-recut.md) | Fixed |
+| 830 | [Two wider answers kept Quillmart from its own older data](830-wider-answers-strand-data.md) | Fixed |
+| 831 | [A front that was catching up denied a new route](831-waiting-front-denies-a-new-route.md) | Fixed |
+| 832 | [A rollback could undo the wrong upgrade](832-rollback-goes-too-far.md) | Fixed |
+| 833 | [The advice for a `?` field could lose its values](833-old-fold-drops-a-declared-field.md) | Fixed |
+| 834 | [An old version's `erase` left a new state as it was](834-old-erase-misses-a-new-state.md) | Fixed |
+| 835 | [Edits that changed no repeat were refused](835-safe-edits-refused.md) | Fixed |
