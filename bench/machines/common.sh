@@ -26,10 +26,11 @@ gateways_of() {
 
 # Runs generator $2 with its output in the file $1. Prints that file's end.
 generate() {
-  local log=$1 code=0
+  local log=$1 code=0 gateways=(--routes "$cluster/routes.json")
+  [[ -e $cluster/routes.json ]] || gateways=(--url "$(gateways_of "$2")")
   mkdir -p "$(dirname "$log")"
   QUILLMART_ADMIN_TOKEN=$(<"$cluster/admin_token") "$bin/quillmart-load" "${@:3}" \
-    --generator "$2" --url "$(gateways_of "$2")" >"$log" 2>&1 || code=$?
+    --generator "$2" "${gateways[@]}" >"$log" 2>&1 || code=$?
   echo "finished with exit code $code" >>"$log"
   tail -n 4 "$log"
   return $code
