@@ -7,7 +7,7 @@
 //! serve = "9f2c41d07be3a655"  # optional: the version of the program that clients are served; the newest by default
 //! memory = "1GiB"             # optional: each node's budget
 //! batch_ms = 3                # optional: how long a busy node gathers input before it acts; 1 by default
-//! hub_batch_ms = 6            # optional: the same for what goes to and through hubs; 4 by default
+//! hub_batch_ms = 6            # optional: the same for what goes to and through hubs
 //! through_hubs = [["gateway", "store"]]   # optional: only these pairs of roles use the hubs; all by default
 //! secrets = "cluster.secrets" # optional: the file with the cluster's own keys and seed
 //! tls = "certificates"        # optional: a folder with ca.pem, and NODE.pem and NODE.key for each node

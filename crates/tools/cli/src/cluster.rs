@@ -36,7 +36,7 @@ pub struct Args {
     /// How long a busy node gathers input before it acts. Try 3 where packets are expensive [default: 1]
     #[arg(long, value_name = "MS")]
     batch_ms: Option<u8>,
-    /// How long packets gather on their way to and through hubs, when these are busy [default: 4]
+    /// How long packets gather on their way to and through hubs, when these are busy [default: 4; with a hub on each machine, an eighth for each other machine]
     #[arg(long, value_name = "MS")]
     hub_batch_ms: Option<u8>,
     /// Have only this pair of roles use the hubs. May be repeated [default: all do]

@@ -192,6 +192,7 @@ impl Shoppers {
                 // The id after each is kept for the second try of a declined payment.
                 Op::Checkout { id: take(&mut visit.next_id, 2), seen, stuck: false }
             }
+            Action::ReadItem if self.profile.has_hot_reads => Op::ReadItem(self.hot_item),
             Action::ReadItem => Op::ReadItem(popular(random)),
             Action::Restock => Op::Restock {
                 item: popular(random),

@@ -12,6 +12,8 @@ pub enum Traffic {
     Standard,
     /// The standard traffic, with 30% of the units sold being of one item.
     Flash,
+    /// The same, and every stock read is of that item too.
+    HotReads,
     /// Nothing but checkouts, each of another cart.
     Checkouts,
     /// 60% checkouts.
@@ -42,6 +44,8 @@ pub struct Profile {
     /// The share of added lines that are for the hot item, and from when.
     pub hot_lines: f64,
     pub hot_from: Micros,
+    /// Whether every stock read is of the hot item.
+    pub has_hot_reads: bool,
     /// If set, every visit has a cart that the run stored for itself beforehand.
     pub own_carts: Option<Contents>,
     /// The share of visits that have a stored cart, unless they all have the run's own.
@@ -60,6 +64,7 @@ impl Traffic {
             leave_after_checkout: 1.0,
             hot_lines: 0.0,
             hot_from: 0,
+            has_hot_reads: false,
             own_carts: None,
             stored_share: 0.4,
         };
@@ -69,6 +74,7 @@ impl Traffic {
             Traffic::Standard | Traffic::SlowProvider => standard,
             // Lines that were stored before the sale are bought too, so more than 30% of new ones must be hot.
             Traffic::Flash => Profile { hot_lines: 0.46, ..standard },
+            Traffic::HotReads => Profile { hot_lines: 0.46, has_hot_reads: true, ..standard },
             Traffic::Checkouts => own(Contents::Typical, [0.0, 0.0, 0.0, 1.0, 0.0, 0.0]),
             Traffic::CheckoutHeavy => own(Contents::Typical, [0.2, 0.15, 0.0, 0.6, 0.05, 0.0]),
             Traffic::Hot => own(Contents::OneHot, [0.0, 0.0, 0.0, 1.0, 0.0, 0.0]),
