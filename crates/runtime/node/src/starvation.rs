@@ -6,10 +6,10 @@
 use crate::wire::Cpu;
 
 /// A node that waits for a core for this percentage of each of so many seconds in a row is starved.
-const STARVED_PERCENT: u8 = 50;
+const STARVED_PERCENT: u8 = 45;
 const STARVED_AFTER_SECONDS: u8 = 3;
 /// It stays so until it has waited for less than this percentage of each of so many, since giving up the lead eases it.
-const AMPLE_PERCENT: u8 = 20;
+const AMPLE_PERCENT: u8 = 30;
 const FED_AFTER_SECONDS: u8 = 30;
 
 #[derive(Default)]

@@ -1,7 +1,7 @@
 //! Measures the time for which the node's thread is ready to run, and has no core. Only Linux says.
 //!
-//! The scheduler counts the wait behind other threads. What a hypervisor takes shows only as an iteration that lasted
-//! longer than it ran, although the thread never blocked.
+//! The scheduler counts the wait behind other threads. What a hypervisor takes is counted only for the whole machine.
+//! Within one iteration, both show as time in which the thread neither ran nor blocked.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -16,10 +16,13 @@ pub struct CoreWait {
     schedstat: Option<File>,
     /// When the scheduler's total was last read, and what it was.
     last: (Time, Micros),
-    /// What iterations have lost since then.
-    lost: Micros,
+    stat: Option<File>,
+    ticks: Ticks,
     at_start: Option<Usage>,
 }
+
+/// What the machine's cores have spent their time on, in the order of `/proc/stat`.
+type Ticks = [u64; 8];
 
 /// A thread's CPU time, and how often it has blocked.
 #[derive(Clone, Copy)]
@@ -31,7 +34,8 @@ struct Usage {
 impl CoreWait {
     /// The default measures nothing.
     pub fn of_this_thread() -> CoreWait {
-        CoreWait { schedstat: File::open("/proc/thread-self/schedstat").ok(), ..CoreWait::default() }
+        let [schedstat, stat] = ["/proc/thread-self/schedstat", "/proc/stat"].map(|path| File::open(path).ok());
+        CoreWait { schedstat, stat, ..CoreWait::default() }
     }
 
     pub fn begin_iteration(&mut self) {
@@ -39,24 +43,37 @@ impl CoreWait {
     }
 
     /// How much of an iteration, which `took` so long, was spent without a core.
-    pub fn end_iteration(&mut self, took: Micros) -> Micros {
+    pub fn end_iteration(&self, took: Micros) -> Micros {
         let ends = self.at_start.filter(|_| took >= WORTH_A_LOOK).and_then(|start| Some((start, usage()?)));
         let unbroken = ends.filter(|(start, end)| start.blocked == end.blocked);
-        let lost = unbroken.map_or(0, |(start, end)| took.saturating_sub(end.ran - start.ran));
-        self.lost += lost;
-        lost
+        unbroken.map_or(0, |(start, end)| took.saturating_sub(end.ran - start.ran))
     }
 
     /// Once a second, gives the percentage of the time since the last such answer that was spent without a core.
     pub fn take_due(&mut self, now: Time) -> Option<u8> {
-        let (schedstat, mut line) = (self.schedstat.as_ref().filter(|_| now >= self.last.0 + SECOND)?, [0; 80]);
+        let schedstat = self.schedstat.as_ref().filter(|_| now >= self.last.0 + SECOND)?;
         let elapsed = now - std::mem::replace(&mut self.last.0, now);
-        let length = schedstat.read_at(&mut line, 0).ok()?;
-        let total = str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse::<u64>().ok()? / 1000;
+        let [_, total] = first_numbers(schedstat)?.map(|nanoseconds| nanoseconds / 1000);
         let queued = total.saturating_sub(std::mem::replace(&mut self.last.1, total));
-        // The two overlap, by an amount that is not known.
-        Some((100 * queued.max(std::mem::take(&mut self.lost)) / elapsed).min(100) as u8)
+        let ticks = self.stat.as_ref().and_then(first_numbers).unwrap_or_default();
+        let before = std::mem::replace(&mut self.ticks, ticks);
+        let stolen = percent_stolen(std::array::from_fn(|at| ticks[at].saturating_sub(before[at])));
+        Some((100 * queued / elapsed).clamp(stolen, 100) as u8)
     }
+}
+
+fn first_numbers<const N: usize>(file: &File) -> Option<[u64; N]> {
+    let mut start = [0; 256];
+    let length = file.read_at(&mut start, 0).ok()?;
+    let numbers = str::from_utf8(&start[..length]).ok()?.split_whitespace().filter_map(|word| word.parse().ok());
+    Vec::from_iter(numbers.take(N)).try_into().ok()
+}
+
+/// The share of the time that the machine wanted, which its hypervisor withheld. On a quiet machine that is only noise.
+fn percent_stolen(ticks: Ticks) -> u64 {
+    let ([_, _, _, idle, awaiting_disk, _, _, stolen], all) = (ticks, ticks.iter().sum::<u64>());
+    let wanted = all - idle - awaiting_disk;
+    if 2 * wanted > all { 100 * stolen / wanted } else { 0 }
 }
 
 #[cfg(target_os = "linux")]
@@ -81,6 +98,13 @@ fn usage() -> Option<Usage> {
 #[cfg(target_os = "linux")]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stolen_time_counts_only_on_a_machine_that_wanted_half_of_its_cores() {
+        assert_eq!(percent_stolen([200, 0, 100, 200, 0, 0, 0, 300]), 50);
+        assert_eq!(percent_stolen([2, 0, 1, 790, 0, 0, 0, 7]), 0);
+        assert_eq!(percent_stolen([0; 8]), 0);
+    }
 
     #[test]
     fn time_that_a_thread_spent_blocked_is_not_lost() {

@@ -48,6 +48,13 @@ fn no_leader_moves_while_every_replica_is_short_of_cpu() {
 }
 
 #[test]
+fn one_replica_is_not_left_with_the_groups_of_two_that_are_starved() {
+    let mut cluster = spread();
+    assert_eq!(after_waiting(&mut cluster, 6, [5, 80, 5])[1], 0);
+    assert_eq!(after_waiting(&mut cluster, 6, [80, 80, 5]), [1; 3]);
+}
+
+#[test]
 fn a_surge_that_starved_one_replica_moves_no_leader_once_it_is_over() {
     let mut cluster = spread();
     after_waiting(&mut cluster, 6, [80, 40, 40]);
