@@ -9,8 +9,10 @@ use crate::wire::Cpu;
 const STARVED_PERCENT: u8 = 45;
 const STARVED_AFTER_SECONDS: u8 = 3;
 /// It stays so until it has waited for less than this percentage of each of so many, since giving up the lead eases it.
-const AMPLE_PERCENT: u8 = 30;
+const FED_PERCENT: u8 = 30;
 const FED_AFTER_SECONDS: u8 = 30;
+/// A node that waits for less than this can take on the groups of one that is starved.
+const AMPLE_PERCENT: u8 = 40;
 
 #[derive(Default)]
 pub struct Starvation {
@@ -31,7 +33,7 @@ impl Starvation {
         self.percent_waited = percent_waited;
         let (is_starved, is_ample) = (self.cpu == Cpu::Starved, percent_waited < AMPLE_PERCENT);
         let (is_evidence, needed) = match is_starved {
-            true => (is_ample, FED_AFTER_SECONDS),
+            true => (percent_waited < FED_PERCENT, FED_AFTER_SECONDS),
             false => (percent_waited >= STARVED_PERCENT, STARVED_AFTER_SECONDS),
         };
         self.seconds = if is_evidence { (self.seconds + 1) % needed } else { 0 };

@@ -41,7 +41,7 @@ fn a_starved_replica_gives_up_its_group_and_gets_it_back_only_after_a_long_time_
 fn no_leader_moves_while_every_replica_is_short_of_cpu() {
     let mut cluster = spread();
     cluster.notices.clear();
-    for percentages in [[80, 30, 30], [80, 80, 30], [80; 3]] {
+    for percentages in [[80, 40, 40], [80, 80, 40], [80; 3]] {
         assert_eq!(after_waiting(&mut cluster, 6, percentages), [1; 3]);
     }
     assert_eq!(cluster.notices, []);
