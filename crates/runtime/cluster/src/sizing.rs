@@ -32,10 +32,9 @@ impl Sizing {
     }
 }
 
-/// How many replicas a machine has, each with a gateway. A pair keeps a little over two cores busy, with the threads of
-/// its disk. The rest is for the hub and the kernel's network.
+/// How many replicas a machine has, each with a gateway. With fewer, a replica's one thread is full while cores are idle.
 fn pairs_on(cores: usize) -> usize {
-    ((3 * cores + 4) / 8).max(1)
+    (cores / 2).max(1)
 }
 
 /// The most shards that fit on machines with these zones and numbers of places. A shard has one replica on a machine,
@@ -69,25 +68,25 @@ mod tests {
 
     #[test]
     fn four_times_the_machines_have_four_times_the_nodes() {
-        assert_eq!(sized(&[3], &CELL), Some((vec![3], 9, 3)));
-        assert_eq!(sized(&[3], &CELL.repeat(4)), Some((vec![12], 36, 12)));
+        assert_eq!(sized(&[3], &CELL), Some((vec![4], 12, 3)));
+        assert_eq!(sized(&[3], &CELL.repeat(4)), Some((vec![16], 48, 12)));
     }
 
     #[test]
     fn the_smallest_of_three_zones_limits_the_shards() {
-        assert_eq!(sized(&[3], &[("a", 8), ("a", 8), ("b", 16), ("c", 8)]).unwrap().0, [3]);
-        assert_eq!(sized(&[3], &[("a", 8), ("b", 8), ("c", 8), ("d", 8)]).unwrap().0, [4]);
-        assert_eq!(sized(&[3], &[("a", 8); 6]).unwrap().0, [6]);
+        assert_eq!(sized(&[3], &[("a", 8), ("a", 8), ("b", 16), ("c", 8)]).unwrap().0, [4]);
+        assert_eq!(sized(&[3], &[("a", 8), ("b", 8), ("c", 8), ("d", 8)]).unwrap().0, [5]);
+        assert_eq!(sized(&[3], &[("a", 8); 6]).unwrap().0, [8]);
     }
 
     #[test]
     fn tiers_share_the_places_on_each_machine() {
-        assert_eq!(sized(&[3, 3, 3], &CELL).unwrap().0, [1, 1, 1]);
+        assert_eq!(sized(&[3, 3, 3], &CELL).unwrap().0, [2, 2, 2]);
     }
 
     #[test]
     fn small_machines_have_no_hubs_of_their_own_and_unknown_ones_are_not_sized() {
-        assert_eq!(sized(&[3], &[("a", 1), ("b", 2), ("c", 8)]), Some((vec![1], 5, 0)));
+        assert_eq!(sized(&[3], &[("a", 1), ("b", 2), ("c", 8)]), Some((vec![1], 6, 0)));
         assert_eq!(sized(&[3], &[("a", 0), ("b", 8), ("c", 8)]), None);
     }
 }

@@ -202,7 +202,7 @@ mod tests {
     fn machines_that_are_alike_get_the_same_nodes_and_share_their_shards_with_two_others() {
         let (cluster, counts) =
             sized(&String::from_iter((0..30).map(|n| format!("m{n} z{} cores=8\n", n % 3)))).unwrap();
-        assert_eq!(counts, [[3, 3, 1]; 30]);
+        assert_eq!(counts, [[4, 4, 1]; 30]);
         let machine = |&id: &u32| cluster.machine_of(&cluster.nodes[id as usize]);
         let shards = cluster.layout(&ROLES).unwrap().tiers.concat();
         let cell = |shard: &Vec<u32>| BTreeMap::from_iter(shard.iter().map(machine).map(|it| (&it.zone, &it.name)));
@@ -213,7 +213,7 @@ mod tests {
     #[test]
     fn a_larger_machine_gets_more_nodes_but_only_one_hub() {
         let list = "\u{feff}a1 a cores=16\r\nb1 b cores=16\r\nc1 c CORES=16\r\na2 a cores=8\nb2 b cores=8\nc2 c cores=8 # new\n\n";
-        assert_eq!(sized(list).unwrap().1, [[[6, 6, 1]; 3], [[3, 3, 1]; 3]].concat());
+        assert_eq!(sized(list).unwrap().1, [[[8, 8, 1]; 3], [[4, 4, 1]; 3]].concat());
     }
 
     #[test]
