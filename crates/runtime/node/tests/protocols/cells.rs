@@ -1,6 +1,6 @@
 //! Machines that differ: in how far they are from a caller, and in how much CPU they give their nodes.
 
-use becalm_node::{Distance, Near, Node, NodeId, SECOND};
+use becalm_node::{Distance, MILLISECOND, Near, Node, NodeId, SECOND};
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS};
 
@@ -99,4 +99,32 @@ fn iterations_that_are_long_only_for_want_of_a_core_do_not_shrink_the_grant_unti
         cluster.figure(SETS[0], "credits_granted")
     };
     assert_eq!([grant_after(20, 0), grant_after(20, 15), grant_after(80, 79)], [512, 4096, 512]);
+}
+
+/// Shrinks a replica's grant to the least.
+fn stall(cluster: &mut Cluster, id: NodeId) {
+    tell(cluster, id, |node| (0..12).for_each(|_| node.report_delay(100 * MILLISECOND)));
+}
+
+#[test]
+fn the_replica_on_the_callers_machine_is_spared_reads_while_it_is_short_of_time() {
+    let mut cluster = Cluster::new();
+    stall(&mut cluster, SETS[1]);
+    assert_eq!(reads_sent(&mut cluster, SETS[1], Distance::SameMachine), [300, 0, 300]);
+}
+
+#[test]
+fn one_of_three_leaders_holds_back_its_shards_merges_only_once_it_has_been_short_for_a_second() {
+    let mut cluster = spread();
+    stall(&mut cluster, SETS[1]);
+    let mut queued_in_a_burst = |after| {
+        cluster.wait(after);
+        assert_eq!(cluster.ask("add first a"), "Done");
+        cluster.drain();
+        let burst = Vec::from_iter((0..100).map(|key| cluster.send(&format!("add k{key} a"))));
+        burst.into_iter().for_each(|add| assert_eq!(cluster.answer(add), "Done"));
+        cluster.figure(GATE, "queued")
+    };
+    assert_eq!(queued_in_a_burst(0), 0);
+    assert!(queued_in_a_burst(SECOND) > 50);
 }
