@@ -1,8 +1,82 @@
 # Cells
 
-## The questions for real machines
-On loopback a packet is cheap, and routing by key saved no CPU that we could see. So only real machines can say:
+## The problem
+600 machines of one core passed 250,000 requests a second, and [each did 22%](real-machines.md) of what it does among 12. Every gateway talked to every shard, so
+packets emptied as the cluster grew, and each size needed settings found by hand. [Routing by key](routing.md) keeps most of a request on three machines.
+This entry has the layout that goes with it, and what the runtime does on it.
 
-1. On three machines of eight cores, which is cheapest: a hub on each machine, a coordinator on each machine, both, or neither?
+On loopback a packet is cheap, so we took three questions to real machines:
+
+1. On three machines of eight cores, which is cheapest: a hub on each machine, a coordinator on each machine, or neither?
 2. Do twelve machines keep 80% of three machines' rate for each core, and how much of that needs routing by key?
 3. Do thirty carry 2,000,000 requests a second, and a flash sale, with every role in one tier?
+
+## The rules
+1. **The layout follows from the machines alone.** Each has a replica and a gateway for every two cores, and a hub. All roles share one tier, with a group for each replica.
+   `becalm cluster` and `becalm scale` call the same function, so a cluster that has grown has the shape of one that was founded so.
+2. **A cell is derived, and not stored.** It is a machine and those that share a shard with it. Within it, nodes talk directly and use no coordinator.
+3. **What leaves a cell goes through the machine's hub.** The hub spaces its writes to each other hub by 125 µs times their number, so it writes 8,000 times a second at any size up to 65 machines.
+4. **A caller asks the nearest replica first:** on its machine, or else in its zone. It passes over one that grants less than half of the most.
+5. **Time without a core does not shrink a node's grant,** until the node gets less than a quarter of one.
+6. **Where every replica leads, one leader's grant binds its shard's lattices only once it has been short for a second.**
+7. **A replica that alone is starved of CPU gives up its groups, and is not read from.** Starved means 45% of three seconds spent waiting for a core or for the hypervisor. It ends after 30 s below 30%.
+8. **A group asks at most 64 others a second for their watermarks.** Among more, deduplication records live longer in proportion. We did not measure this one.
+
+None of these decides an answer. A wrong distance, a stale cell or a needless handover costs only time.
+
+## The machines
+They are virtual, with eight cores of an EPYC and a tunnelled network, and every node used mutual TLS. A round trip takes 2 ms at rest, and TCP measured 4 to 19 ms under load.
+The tunnel takes 1.3 to 1.8 of each machine's cores. At any time about one machine in six had 40 to 60% of its time stolen by its host, and which ones changed within minutes.
+That decided most runs. All runs used HTTP/2, and the limits for a slow network. A *trial* is a single run of 14 to 40 s.
+
+## Within a cell
+These are trials on three machines with three replicas and three gateways each, 3 million carts and no routing. CPU and packets are for the quietest machine.
+
+| | Rate | Replicas' threads, cores | Gateways and hub | Tunnel | Packets a second | Add's median, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Directly | 250,000/s | 1.78 | 1.36 | 1.49 | 59,000 | 31 |
+| Through the machine's hub | 250,000/s | 1.73 | 1.78 | 1.45 | 29,000 | 39 |
+| Directly, with batches of 3 ms | 200,000/s | 1.34 | 1.07 | 1.41 | 31,000 | 35 |
+| Through a coordinator on the same machine, 3 ms | 200,000/s | 1.56 | 0.76 | 1.36 | 26,000 | 48 |
+
+The hub halves the packets, and the tunnel costs the same, so it adds only its own 0.4 of a core and two hops. The coordinator moves work to the replica's thread, which is the scarce one.
+Hence rule 2, although the design had a coordinator on each machine. `24f43803` has both.
+
+## Slow machines
+Each row adds to the one before. The machines differed from run to run, so none is a measure of one change by itself.
+
+| Build | Twelve machines, routed | What happened |
+| --- | --- | --- |
+| Rules 1 to 3 and 5, three pairs; only waiting behind other threads counts as starving | 600,000/s | One machine had 55% stolen, and its replicas read 34 to 41%, where healthy ones read up to 29. Its cell's p99 was 2 s. |
+| The same | 800,000/s | Two such machines in one cell. Their grants fell to 36 of 4,096, and the cell collapsed. |
+| Stolen time counts; four pairs | 700,000/s | One slow machine gave up its groups, and its cell's adds had a p99 of 67 ms. Another's peers were judged too busy to take over, and there it was 240. |
+| Peers take over up to 40%; rules 4 and 6; prefetching | 700,000/s for 60 s | With one machine at 50%, adds had 61 to 110 ms from five generators. The sixth was itself starved. Stock reads missed, at 117. |
+
+With three pairs, each replica's thread ran for 66% of the time and waited for a core for another 25%, while two cores were idle. Hence four.
+
+## Counts on one machine
+`bench/cells.py 1 2 4 8 16 --rate 50`, on one of those machines, with three pairs. At that rate nothing shares a packet, and heartbeats are most of the traffic, so these are ceilings.
+Counts are for each request, and every history was clean.
+
+| Cells | Nodes | Messages: routed, not | Packets within cells | Packets between cells | CPU, ms | An idle replica: % of a core, MiB | From a restart until ready, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 21 | 21.3, 22.9 | 16.7, 18.2 | | 5.5, 5.8 | 1.0, 19 | 0.13 to 0.23 |
+| 2 | 42 | 21.0, 26.3 | 16.7, 18.4 | 0.38, 3.1 | 5.6, 7.4 | 1.3, 21 | 0.18 to 0.23 |
+| 4 | 84 | 21.8, 26.2 | 17.2, 16.4 | 0.69, 5.5 | 6.7, 8.1 | 1.3, 22 | 0.18 to 0.20 |
+| 8 | 168 | 21.9, 27.9 | 15.6, 16.7 | 0.93, 7.9 | 7.0, 6.4 | 1.2, 25 | 0.18 to 0.25 |
+| 16 | 336 | 21.2, 28.8 | 16.3, 19.8 | 0.91, 11.5 | 5.0, 6.0 | 0.8, 26 | 0.20 to 0.30 |
+
+With 32 cells, the 672 nodes were too many for eight cores, and `init` gave up after two minutes.
+
+## Wrong guesses
+- **"A core that never sleeps is not stolen."** Eight spinning threads lost only 1 to 7%, so we filled the idle time with spinners of the lowest priority. Steal fell to 7% everywhere,
+  and a cell that had passed collapsed with the others. We suspect that the host's threads for the machine's network then lack time.
+- **"Longer batches will help, as on small machines."** At 700,000/s, 2 ms cut the writes for each request from 0.42 to 0.29, and the stock reads' p99 stayed at 118 ms.
+- **"It is BBR's pacing."** With CUBIC nothing changed.
+- **"A replica that is short of time is slow."** A flood at one key makes its leader so wherever that is, and would chase it round the shard. Waiting for a core does not follow the load.
+
+## Not solved
+- **Routing gathers the reads of one key on three gateways.** 155,000 a second of one item, among 500,000, overloaded them, and the carts that they serve with them.
+- **A starved machine's gateways still get requests.** The fewest open requests gives them a share, and that share is the p99.
+- **Two starved machines in one cell** leave it no quick majority.
+- **A tier of its own for a small role** was not built. Tiers are fixed at founding, so a cluster could not grow into it.
