@@ -115,7 +115,8 @@ fn the_replica_on_the_callers_machine_is_spared_reads_while_it_is_short_of_time(
 
 #[test]
 fn one_of_three_leaders_holds_back_its_shards_merges_only_once_it_has_been_short_for_a_second() {
-    let mut cluster = spread();
+    let mut cluster = crate::shared_nodes::shared_by_groups(3);
+    cluster.wait(3 * SECOND);
     stall(&mut cluster, SETS[1]);
     let mut queued_in_a_burst = |after| {
         cluster.wait(after);

@@ -41,9 +41,13 @@ static ALL_ROLES: Program = Program {
 
 /// A cluster with every role on the nodes of `SETS`, and two units in stock.
 fn shared() -> Cluster {
+    shared_by_groups(1)
+}
+
+pub fn shared_by_groups(groups: usize) -> Cluster {
     let mut cluster = Cluster::blank(|_| {});
     (0..=GATE).for_each(|node| cluster.kill(node));
-    let layout = Layout::new(1, 0, vec![vec![SETS.into()]], GATE as usize + 1, |_| 1);
+    let layout = Layout::new(1, 0, vec![vec![SETS.into()]], GATE as usize + 1, |_| groups);
     (cluster.recut, cluster.edited_sets) = (Some(layout.with_roles_in(vec![0; 3])), Some(&ALL_ROLES));
     SETS.into_iter().chain([GATE]).for_each(|node| cluster.start(node));
     cluster.found(SETS[0]);

@@ -128,13 +128,13 @@ fn a_scaled_cluster_has_the_shape_of_one_that_was_founded_on_its_machines() {
 #[test]
 fn a_machine_that_gives_away_most_of_its_data_splits_one_shard_at_a_time() {
     let steps = Forecast::of(&wish(&with_cores(&[8; 4])).apply(&founded_on(&with_cores(&[8]))).unwrap()).unwrap().steps;
-    let (mut shards, mut most) = (3, 0);
+    let (mut shards, mut most) = (4, 0);
     for step in &steps {
         shards += 3 * usize::from(step.ends_with("into 4"));
         shards -= usize::from(step.contains("from m0 "));
         most = most.max(shards);
     }
-    assert!(shards == 3 && most <= 6, "{steps:#?}");
+    assert!(shards == 4 && most <= 7, "{steps:#?}");
 }
 
 #[test]
