@@ -76,7 +76,7 @@ With 32 cells, the 672 nodes were too many for eight cores, and `init` gave up a
 - **"A replica that is short of time is slow."** A flood at one key makes its leader so wherever that is, and would chase it round the shard. Waiting for a core does not follow the load.
 
 ## Not solved
-- **Routing gathers the reads of one key on three gateways.** 155,000 a second of one item, among 500,000, overloaded them, and the carts that they serve with them.
+- **Routing gathers the reads of one key on three gateways.** 155,000 a second of one item, among 500,000, overloaded them, and the carts that they serve with them. Balancers now share out such a key, which has yet to be measured.
 - **A starved machine's gateways still get requests.** The fewest open requests gives them a share, and that share is the p99.
 - **Two starved machines in one cell** leave it no quick majority.
 - **A tier of its own for a small role** was not built. Tiers are fixed at founding, so a cluster could not grow into it.

@@ -84,6 +84,24 @@ fn every_kind_of_key_reaches_a_machine_that_holds_it() {
 
 #[test]
 #[ignore = "needs HAProxy; `.ci/run` runs it"]
+fn a_hot_key_is_shared_among_all_gateways_until_it_cools() {
+    let site = Site::new();
+    let (haproxy, _) = site.serve();
+    let reached = Mutex::new(BTreeSet::new());
+    let has_reached_all = || {
+        let burst = Vec::from_iter((0..100).map(|_| haproxy.get("/rows/7/widths").body));
+        let mut reached = reached.lock().unwrap();
+        reached.extend(burst);
+        reached.len() == 9
+    };
+    std::thread::scope(|scope| (0..16).for_each(|_| _ = scope.spawn(|| await_that(has_reached_all))));
+    assert!((0..30).all(|_| site.holders(1, &8.to_bytes()).contains(&haproxy.get("/rows/8/widths").body)));
+    let holders = site.holders(1, &7.to_bytes());
+    await_that(|| (0..8).all(|_| holders.contains(&haproxy.get("/rows/7/widths").body)));
+}
+
+#[test]
+#[ignore = "needs HAProxy; `.ci/run` runs it"]
 fn a_request_leaves_its_cell_only_while_all_of_that_is_down() {
     let site = Site::new();
     let (haproxy, unready) = site.serve();

@@ -6,24 +6,29 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::clock::Micros;
+use crate::clock::{Micros, SECOND};
 use crate::history::Op;
 use crate::http::Pool;
 use crate::routes::{Gateways, Table};
 use crate::shop::{Cart, Shop};
+
+/// A partition's requests beyond so many in a second go to any gateway, or a hot key would overload those of its cell.
+const HOT_RATE: u32 = 500;
 
 pub struct Balancer {
     gateways: Gateways,
     table: Arc<Table>,
     shop: Shop,
     random: SmallRng,
+    /// By partition: a second, and how many requests it has had in that.
+    rates: Vec<(u32, u32)>,
 }
 
 impl Balancer {
     pub fn new<T>(gateways: &Gateways, shop: Shop, pool: &mut Pool<T>) -> Balancer {
         let table = gateways.table();
         pool.follow(&table.addresses, &table.present);
-        Balancer { gateways: gateways.clone(), table, shop, random: SmallRng::from_os_rng() }
+        Balancer { gateways: gateways.clone(), table, shop, random: SmallRng::from_os_rng(), rates: Vec::new() }
     }
 
     /// Takes up the latest routing map.
@@ -55,7 +60,11 @@ impl Balancer {
     ) -> Option<usize> {
         let (table, random) = (&self.table, &mut self.random);
         if let Some(misrouted) = self.gateways.misrouted {
-            let cell = table.cell(self.shop, cart, op);
+            let (partition, second) = (table.partition(self.shop, cart, op), (now / SECOND) as u32);
+            self.rates.resize(self.rates.len().max(partition as usize + 1), (0, 0));
+            let rate = &mut self.rates[partition as usize];
+            *rate = (second, if rate.0 == second { rate.1 + 1 } else { 1 });
+            let cell = if rate.1 > HOT_RATE { &table.present } else { table.cell_at(op, partition) };
             let is_usable = |&gateway: &usize| Some(gateway) != last && pool.is_healthy(gateway, now);
             let outside = table.present.iter().copied().filter(|gateway| !cell.contains(gateway)).filter(is_usable);
             // Of gateways that are equally busy, each is as likely as the next.
@@ -85,7 +94,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::clock::{Clock, NEVER, SECOND};
+    use crate::clock::{Clock, NEVER};
     use crate::target::Share;
 
     const SHOP: Shop = Shop { seed: 1, carts: 1000, items: 10 };
@@ -123,7 +132,12 @@ mod tests {
         }
 
         fn choices(&mut self, last: Option<usize>) -> Vec<usize> {
-            (0..1000).map(|_| self.balancer.choose(&mut self.pool, self.cart, &Op::View, last, 0).unwrap()).collect()
+            self.choices_every(SECOND / 100, last)
+        }
+
+        fn choices_every(&mut self, gap: Micros, last: Option<usize>) -> Vec<usize> {
+            let times = (0..1000).map(|number| number * gap);
+            times.map(|now| self.balancer.choose(&mut self.pool, self.cart, &Op::View, last, now).unwrap()).collect()
         }
 
         fn chosen(&mut self, last: Option<usize>) -> Vec<usize> {
@@ -151,6 +165,13 @@ mod tests {
         assert_eq!(rig.chosen(None), [1]);
         rig.pool.suspect(1, SECOND);
         assert_eq!(rig.chosen(None), [2, 3]);
+    }
+
+    #[test]
+    fn the_excess_of_a_hot_key_goes_to_any_gateway() {
+        let choices = Rig::new(0.0).choices_every(0, None);
+        assert!(choices[..500].iter().all(|&gateway| gateway < 2));
+        assert_eq!(BTreeSet::from_iter(&choices[500..]).len(), 4);
     }
 
     #[test]

@@ -156,13 +156,21 @@ impl Table {
 
     /// The gateways that best serve a request.
     pub fn cell(&self, shop: Shop, cart: Cart, op: &Op) -> &[usize] {
+        self.cell_at(op, self.partition(shop, cart, op))
+    }
+
+    pub fn partition(&self, shop: Shop, cart: Cart, op: &Op) -> u32 {
         let hash = match op {
             Op::ReadItem(item) | Op::Restock { item, .. } | Op::SetPrice(item) => {
                 self.hash(format!("sku{}-{item}\0", shop.seed).as_bytes())
             }
             _ => self.hash_of_cart(shop, cart),
         };
-        let (cells, partition) = (&self.cells[route_of(op)], scaled(hash, self.partitions));
+        scaled(hash, self.partitions)
+    }
+
+    pub fn cell_at(&self, op: &Op, partition: u32) -> &[usize] {
+        let cells = &self.cells[route_of(op)];
         cells.get(cells.partition_point(|cell| cell.last < partition)).map_or(&self.present, |cell| &cell.gateways)
     }
 

@@ -12,6 +12,8 @@ const END: &str = "# END becalm balancer";
 const STARTER: &str = include_str!("haproxy.cfg");
 /// The line of the starter that an operator must fill in if the gateways have a certificate.
 pub const TLS_LINE: &str = "default-server ssl ca-file FILE verifyhost NAME";
+/// A partition that gets more requests a second than this has a hot key, which could overload its cell's few gateways.
+const HOT_RATE: usize = 500;
 
 impl RoutingMap {
     /// A new configuration, which [`RoutingMap::haproxy`] completes.
@@ -69,11 +71,14 @@ impl RoutingMap {
             let (seed, map) = (&self.hash_seed, self.haproxy_map_name());
             let (width, offset) = ((1u64 << 32) / self.partitions as u64, usize::from(tier) * self.partitions);
             let place = format!("url_dec,xxh3({seed}),and({}),div({width}),add({offset})", u32::MAX);
-            steps.push(format!("set-var(req.cell) {escaped},{place},map_str({map})"));
+            steps.push(format!("set-var(req.place) {escaped},{place}"));
+            steps.push("track-sc2 var(req.place) table anywhere".into());
+            steps.push(format!("set-var(req.cell) var(req.place),map_str({map})"));
             rules.extend(
                 steps.iter().map(|step| format!("http-request {step} if {{ var(req.shape) -m int {number} }}")),
             );
         }
+        rules.push(format!("use_backend anywhere if {{ sc2_http_req_rate(anywhere) gt {HOT_RATE} }}"));
         // After a reload, the old process finishes its clients' requests with a map that may be stale.
         rules.push("use_backend %[var(req.cell)] if { var(req.cell),nbsrv -m int gt 0 } !{ stopping }".into());
         rules.push("default_backend anywhere".into());
@@ -83,6 +88,8 @@ impl RoutingMap {
     fn backends(&self) -> Result<Vec<String>> {
         let retries = self.gateways.len().max(3);
         let mut lines = vec![format!("\nbackend anywhere\n    retries {retries}\n    option httpchk GET /ready")];
+        let places = self.partitions * self.tiers.len().max(1);
+        lines.push(format!("    stick-table type integer size {places} store http_req_rate(1s)"));
         for Gateway { name, address, admin, .. } in &self.gateways {
             for word in [name, address, admin] {
                 let is_plain = word.chars().all(|it| it.is_ascii_alphanumeric() || "-_.:[]".contains(it));
