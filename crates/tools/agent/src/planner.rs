@@ -23,9 +23,11 @@ const IDLE_PAUSE: Duration = Duration::from_secs(1);
 const VOTING_LIMIT: Duration = Duration::from_millis(1200);
 /// The least time between two attempts, in which the groups work off what has waited.
 const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(3);
-/// What the sources have written since the last round began is copied while requests wait. So they vote only if that was
-/// no more than this long ago. Each round that misses allows half as much again, so a slow disk puts the vote off but not for ever.
-const FRESH_FOR: Duration = Duration::from_millis(150);
+/// What the sources have written since the last round began is copied while requests wait. So they vote after a round this quick,
+/// or else once rounds have ceased to get much quicker.
+const QUICK_ROUND: Duration = Duration::from_millis(250);
+/// A longer round than this has probably met a compaction. Each round allows a fifth more, so a slow disk puts the vote off but not for ever.
+const SLOW_ROUND: Duration = Duration::from_millis(700);
 /// While votes are awaited, a planner that is silent for this long is passed over.
 const HASTY_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -37,6 +39,8 @@ struct Timers {
     attempt: Option<(u64, Instant)>,
     /// The version beyond which some agent had accepted a map, at the last turn.
     doubted: Option<u64>,
+    /// How long the last round of copying took.
+    last_round: Duration,
     last_complaint: Option<String>,
 }
 
@@ -173,16 +177,19 @@ impl Agent {
 }
 
 /// Once every machine has ended a round of copying, begins the next, or else the vote.
-fn pace_recut(map: &Map, open: &mut OpenRecut, survey: &Survey, timers: &Timers) {
+fn pace_recut(map: &Map, open: &mut OpenRecut, survey: &Survey, timers: &mut Timers) {
     let estates = Estate::all(map, &open.recut);
     let sources = Vec::from_iter(estates.iter().flat_map(|estate| estate.sources.clone()));
-    let mut jobs = estates.iter().map(|estate| survey.job(map, estate.sources[0], estate.job()));
+    let jobs = estates.iter().map(|estate| survey.job(map, estate.sources[0], estate.job()));
     let has_rested = timers.attempt.is_none_or(|(attempt, at)| attempt < open.since || at.elapsed() > BETWEEN_ATTEMPTS);
     if !has_rested || survey.obstacle_at(map, &sources).is_some() {
         open.rounds = 0;
     } else if jobs.clone().all(|job| job.is_some_and(|job| job.copied_at == Some(map.version))) {
-        let fresh_for = FRESH_FOR.mul_f64(1.5f64.powi(open.rounds.min(30) as i32));
-        match jobs.all(|job| job.is_some_and(|job| job.age <= fresh_for)) {
+        let age = jobs.flatten().map(|job| job.age).max().unwrap_or_default();
+        let has_levelled_off = 4 * age >= 3 * std::mem::replace(&mut timers.last_round, age);
+        match age <= QUICK_ROUND
+            || has_levelled_off && age <= SLOW_ROUND.mul_f64(1.2f64.powi(open.rounds.min(99) as i32))
+        {
             true => (open.is_closing, open.recut.attempt) = (true, map.version + 1),
             false => open.rounds += 1,
         }

@@ -98,7 +98,8 @@ impl Heir {
             entry.and_then(show).transpose()
         });
         self.tree.put_stored(self.position + 1, entries, u64::MAX)?;
-        while self.tree.compact_once()? {}
+        // A compaction can take as long as the first copy, and requests may be waiting for this one. The node does it later.
+        while (self.sources.is_empty() || self.tree.compaction_is_behind()) && self.tree.compact_once()? {}
         (self.sources, self.position) = (sources.iter().map(|&it| it.clone()).collect(), self.position + 1);
         Ok(self)
     }
