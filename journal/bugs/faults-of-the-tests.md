@@ -24,8 +24,9 @@ The scenarios were not changed for these programs. The first two rows are now th
 | `chat` 1, and its pinned copy at 1 and 79, with `--slow-beside-greed` | The least grant is 2 credits, where a real one is 32. A debtor's eighth of it is rounded up to a half, at each of three gateways. Rounded down, 98% are prompt. |
 
 ## Blind spots
-- **Seed 596 of random program 19** did not come to rest in 150 s. A rule there joins a key of about 60 facts with itself, and the seed's chunks of 16 bytes make each round a slice, which waits
-  for a round trip. A trace showed 7,084 slices and steady progress. The wait now leaves out the time in which some run of a rule goes on to its next slice, up to 600 s. A rule that is stuck still fails at 150 s.
+- **Seeds 231 and 596 of random program 19 fail, and are not mended.** Their replicas do not come to rest in 150 s. A rule there joins a key of about 60 facts with itself, and the seed's chunks of 16 bytes make each round a slice, which waits
+  for a round trip. A trace showed 7,084 slices and steady progress. The wait for rest cannot tell such a rule from one that is stuck. Leaving out the time in which slices go on was tried, and taken back:
+  both seeds were still at their slices after 750 s. So it has not been shown that they end.
 - **Two seeds that once charged twice** no longer showed their bug. A scripted test now does, with that bug planted, and with a leader that believes the slowest clock.
 - **Seeds that caught a planted bug** of flow control did so by little, and any change of timing could upset them. Each such bug now has several scenarios that suit it, of which most must catch it.
 - **A key that a workflow leaves frozen** was noticed only if every replica had it so. A majority is now enough, and only endings that reached the log count.

@@ -175,11 +175,6 @@ mod enabled {
         COVERAGE.take()
     }
 
-    /// The count that [`take_coverage`] would now give for this path.
-    pub fn times_covered(path: &str) -> u64 {
-        COVERAGE.with_borrow(|coverage| coverage.get(path).copied().unwrap_or(0))
-    }
-
     /// For each lattice, the most facts that any replica on this thread has held under one key since the last call, and
     /// that key.
     pub fn take_largest_keys() -> BTreeMap<TableId, (usize, Bytes)> {

@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use becalm_node::sim_hooks::{take_coverage, times_covered};
+use becalm_node::sim_hooks::take_coverage;
 use becalm_node::{GroupId, MILLISECOND, Micros, NodeId, RequestId, Run, SECOND, Shard, Status};
 
 use super::rollback::Step;
@@ -16,9 +16,6 @@ const POLL_INTERVAL: Micros = 100 * MILLISECOND;
 /// The time limit on anything that must eventually happen. It is long because an expired call is not shown to the
 /// operator for a minute.
 const LIVENESS_TIMEOUT: Micros = 150 * SECOND;
-/// A seed's tiny chunks can cut one run of a rule into thousands of slices, each of which waits for a round trip. The time in which
-/// such a run goes on does not count against the replicas' coming to rest, up to this much.
-const LONGEST_RULE: Micros = 4 * LIVENESS_TIMEOUT;
 /// Enough time for a workflow that waits at a threshold to read again, and for a shard to choose a leader.
 const QUIET_PERIOD: Micros = 3 * SECOND;
 /// What nodes do once a second, or once in a term, that takes a sync or a Raft entry, which a request may then have to wait behind.
@@ -187,23 +184,6 @@ impl World<'_> {
         Ok(())
     }
 
-    fn wait_for_rest(
-        &mut self,
-        promise: &'static str,
-        lacking: impl Fn(&World) -> Option<String>,
-    ) -> Result<(), Violation> {
-        let (began, slices) = (self.now, || times_covered("rule went on in another pass"));
-        // The count of slices at the last look, the time of that, and how much of the wait has passed without any slice.
-        let seen = std::cell::Cell::new((slices(), began, 0));
-        self.wait(promise, LIVENESS_TIMEOUT + LONGEST_RULE, |world| {
-            let (before, at, idle) = seen.get();
-            seen.set((slices(), world.now, if slices() == before { idle + world.now - at } else { idle }));
-            lacking(world).filter(|_| seen.get().2 <= LIVENESS_TIMEOUT)
-        })?;
-        let late = |what| Violation::new(promise, format!("after {} s, {what}", (self.now - began) / SECOND));
-        lacking(self).map(late).map_or(Ok(()), Err)
-    }
-
     fn finish_requests(&mut self) -> Result<(), Violation> {
         self.wait("requests finish", LIVENESS_TIMEOUT, |world| {
             let busy = world.clients.busy();
@@ -216,7 +196,7 @@ impl World<'_> {
             let not_quiescent = || world.layout.shards().find_map(|shard| world.not_quiescent(shard));
             world.unfinished_recut().or_else(not_quiescent).or_else(|| world.unready(world.scenario.gateways()))
         };
-        self.wait_for_rest(promise, lacking)?;
+        self.wait(promise, LIVENESS_TIMEOUT, lacking)?;
         // Shards never say that they are quiescent while a workflow is at a threshold, so they are given time instead.
         if self.flows.some_workflow_waits() {
             loop {
@@ -227,7 +207,7 @@ impl World<'_> {
                     self.operate()?;
                     self.poll_after(QUIET_PERIOD)?;
                 }
-                self.wait_for_rest(promise, lacking)?;
+                self.wait(promise, LIVENESS_TIMEOUT, lacking)?;
                 if self.flows.progress == before {
                     break;
                 }
