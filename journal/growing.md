@@ -45,3 +45,34 @@ On one machine, every replica shares a disk and its cores with the copying, and 
 1. How long do requests wait at a switch and at a move, with 10 million carts, real disks and 70% of the passing rate?
 2. Do 3 machines of 8 cores grow to 12 within 10 minutes, with a power cut in mid-move?
 3. Does the grown cluster pass 90% of the rate of one that was founded on those 12?
+
+## What real machines showed
+Virtual machines of 8 cores in three zones, with a tunnelled network and mutual TLS, of which several lost 15 to 60% of their time to their hosts. Nodes had 2 GiB each. The agent was the **development build**.
+Three machines have 3 shards and twelve have 12. Each change ran in a flash sale, routed by key over HTTP/2. Three machines had passed 200,000 requests a second [elsewhere](cells.md). All are single runs.
+
+| Run | Carts; rate | Faults | Took | Longest add; checkout | Attempts; violations |
+| --- | --- | --- | --- | --- | --- |
+| 1. 3 to 12 | 10 million; 130,000 | A destination's power cut in mid-copy | 175 s | 2,015; 2,441 ms | 32,448,268; 0, by each generator apart |
+| 2. 12 to 3, with one thread for a merge | 10 million; 130,000 | None | About 180 s, at 128 MiB a second | Not known | The machines were given back before the check had ended. |
+| 3. 12 to 3 | 10 million and those of three trials; 140,000 | The command killed | 265 s, the last 160 at 200 MiB a second. The traffic ended before the third merge. | 3,080; 2,638 ms | 39,009,842; 0 |
+RUN4
+
+A gateway refuses a request after 0.9 s, and the client comes back a second later. So a pause just over that shows as 2 s. In run 1 that happened to 33 requests at the first of three splits, and the other two kept both limits.
+
+**Run 3 showed that waiting for a quick round can do harm.** Its first merge's rounds took 25 s, 3.2, 1.1, 0.9 and 0.8, each just too long. Every round adds a run to the heir's store, so compaction came next, and
+rounds of 7, 19, 4.8 and 1.8 s. By then 1.8 s was allowed, and that merge made the longest pause of all. The sources now vote once rounds cease to shorten, and an heir leaves compaction to its node.
+Run 4 has both changes. **No merge has been timed with them.**
+
+The shrunk cluster of run 3 was refused when it was to grow again: six replicas of 2 GiB would have wanted 19 GiB free, and a disk had 17. Run 4 began afresh.
+
+RATES
+
+## `bench/growing.py` on one machine
+One run, with 10 million carts in memory, 20,000 requests a second, and a load of about 150 from other work. It checked 13,052,074 attempts and found no violation, with a replica and the command killed in each copy.
+It says nothing about latency: the service was overloaded for most of the run, the generator lagged by 1.2 s, and I could not tell how much of that the copying caused. At their low priority the first copies took 130 to 150 s where
+44 were forecast, and the traffic ended before the merge.
+
+## What is left
+- A switch still starts processes, dials, passes a probation and elects leaders, which took 0.4 to 0.6 s on those machines. Heirs that had started and dialed beforehand would save much of that.
+- The cluster makes one split or merge at a time, whatever its size.
+- One gateway is started or stopped for each version of the map.
