@@ -55,7 +55,7 @@ Three machines have 3 shards and twelve have 12. Each change ran in a flash sale
 | 1. 3 to 12 | 10 million; 130,000 | A destination's power cut in mid-copy | 175 s | 2,015; 2,441 ms | 32,448,268; 0, by each generator apart |
 | 2. 12 to 3, with one thread for a merge | 10 million; 130,000 | None | About 180 s, at 128 MiB a second | Not known | The machines were given back before the check had ended. |
 | 3. 12 to 3 | 10 million and those of three trials; 140,000 | The command killed | 265 s, the last 160 at 200 MiB a second. The traffic ended before the third merge. | 3,080; 2,638 ms | 39,009,842; 0 |
-RUN4
+| 4. 3 to 12 | 10 million; 140,000 | The command killed, and a destination's power cut in mid-copy | 202 s, of which the last 7 had no traffic | **16,698 of 8 million adds got no final answer** | 35,234,613; 0 |
 
 A gateway refuses a request after 0.9 s, and the client comes back a second later. So a pause just over that shows as 2 s. In run 1 that happened to 33 requests at the first of three splits, and the other two kept both limits.
 
@@ -65,7 +65,15 @@ Run 4 has both changes. **No merge has been timed with them.**
 
 The shrunk cluster of run 3 was refused when it was to grow again: six replicas of 2 GiB would have wanted 19 GiB free, and a disk had 17. Run 4 began afresh.
 
-RATES
+**Run 4 was overloaded for 29 s around its second split,** and refused about a million attempts. Its first split kept checkouts' p99 under 1.4 s and quick requests' p99.9 at 1.02 s, and its third 1.1 s and 0.88 s.
+The refusals began just as the paced rounds ended, on three machines of which one lost about 40% of its time to its host when measured later, and whose rounds were the slowest. Unpaced rounds have the nodes' own priority,
+and since run 1 they use up to four threads for each heir. That is my guess at the cause, and it has not been tested. The next thing to try is four threads in all.
+
+| Standard traffic for 14 s, by the limits for a slow network | Founded on the 12 | Grown to the same 12, in run 4 |
+| --- | --- | --- |
+| 500,000 a second | Missed, with an add's p99 of 103 ms, while one generator lagged | Not run |
+| 650,000 | **Passed**: 51 ms, and 214 for checkouts | **Passed**: 59 ms, and 242 |
+| 800,000 | Missed: 1,974 ms | Not run |
 
 ## `bench/growing.py` on one machine
 One run, with 10 million carts in memory, 20,000 requests a second, and a load of about 150 from other work. It checked 13,052,074 attempts and found no violation, with a replica and the command killed in each copy.
