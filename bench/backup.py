@@ -90,7 +90,9 @@ def measure(args: argparse.Namespace) -> Figures:
     with tempfile.TemporaryDirectory(prefix="backups-", dir=args.place or args.dir) as place:
         figures: Figures = {"carts": args.carts, "rate": args.rate, "disk": disk_speed(args.dir)}
         with opened(args, "--combine", f"--memory={args.memory}MiB") as shop:
-            shop.fill(args.carts, args.carts // 20)
+            with shop.load("fill", "--carts", args.carts, "--items", 50_000, "--http2", 40) as fill:
+                if fill.wait():
+                    sys.exit("the fill failed")
             back_up = ["backup", shop.folder, "--to", place]
             steps = {
                 "before": [],
