@@ -82,3 +82,33 @@ after hearing of it is left out of the history. As it closes, every disk is repl
 The only failures so far were the simulator's own. It first added a failed cut's traces to the history late, when they no longer fitted the nodes' state, and now begins such a run again.
 And it cut a replica off for good while a restore had left a key in doubt, which by design waits for every replica, so it now deals that fault only to runs with no restore.
 It restores nothing in the middle of a recut, and no service acts after the cut, so only the tests on real processes reconcile.
+
+## What was measured
+These are single runs of the steps of `bench/backup.py`, with the development build of the command, at 5,000 requests a second. Other work kept the machine at a load of 120 to 300 on 32 cores, and the backups were in memory files.
+Each cell has seconds, and the command's peak memory in MiB.
+
+| | 1 million carts, one shard | 10 million, one shard | 10 million, two shards |
+| --- | --- | --- | --- |
+| The disk's MiB/s, writing and reading | 818, 1,537 | | 287, 847 |
+| A full backup | 9.8; 113, for 713 MiB | 109; 118, for 6,414 MiB | |
+| An incremental one | 2.8; 98, for 121 MiB | 32; 87, for 1,051 MiB | |
+| A full one with no throttle | 7.2; 118, with no load | | 54; 174, for 5,189 MiB |
+| Writing a restore's folders | 1.5; 91 | | 6.2; 205 |
+| From its start until all replicas are ready | 3.5 | | 117 |
+| An export | 48; 56 | | 531; 72 |
+| The largest node's MiB: before, and during the full backup | 155, 151 | 236, 250 | |
+| An add's p99 in ms: with no command, and during the backups | 18 and 68; 34 and 24 | 31; 91, 41 and 75 | |
+
+The second run ended before its export, since its program's file was changed under it. The third made up for that, with its backup and its restore beside its export.
+No run broke a promise. The noise is too great to say whether a backup keeps the limits on latency, and the second column suggests that it costs some.
+
+- **A healthy replica was left out in the third run,** most likely because it was starved for longer than the 50 ms of rule 3. It was restored blank, hence the 117 s.
+- **An increment is far larger than what changed,** since each replica's log since its checkpoint is copied again, and so is all that compaction has rewritten.
+- **With no throttle a backup ran at about 100 MiB/s,** an eighth of what the disk reads or less. Each slice takes two connections and waits for two turns of its node.
+
+Once, by hand, a backup under checkout-heavy traffic was restored from three shards of `up` onto three machines with agents and TLS. Its 879 calls, 188 workflows and 1,077 keys were ended in 14 s, and 526 more calls after the resume.
+A second such cluster was then merged into one shard, with all of its keys.
+
+## What is left
+- The limits on latency during a backup and an export, on a quiet machine.
+- No restore has been tried under Kubernetes, and no S3 server but SeaweedFS, without TLS.
