@@ -344,10 +344,10 @@ class Restores(Cells):
     def restores(self) -> None:
         """The cluster is lost three times. It is restored twice from one backup, and then from one of its own.
 
-        On machines, it goes to fewer, to more, and to fewer again. Most of their addresses are old ones."""
+        On machines, it goes to six, to three and to seven. Most of their addresses are old ones."""
         self.cluster.wanted.clear()
         by_hand, chosen = set[str](), list[Backup]()
-        for turn, (fault, count) in enumerate([(self.kills, 3), (None, 7), (self.minority, 4)], 1):
+        for turn, (fault, count) in enumerate([(self.kills, 6), (None, 3), (self.minority, 7)], 1):
 
             def lose(fault: Callable[[], None] | None = fault) -> None:
                 time.sleep(3)
