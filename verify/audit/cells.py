@@ -54,14 +54,15 @@ class Cells(Lifetimes):
     def starved_machine(self) -> None:
         """A machine's replicas share one core with busy processes. Shoppers may only be delayed."""
         c, cores = self.cluster, os.sched_getaffinity(0)
+        most: dict[str, float] = {}
 
         def leaders() -> set[str]:
             return {name for shard in c.status()["shards"] for name in shard["leaders"] if name}
 
         def waited(name: str) -> float:
             with suppress(OSError):  # A starved node may miss a scrape.
-                return c.nodes[name].metric("becalm_core_wait_percent ")
-            return 0
+                most[name] = max(most.get(name, 0), c.nodes[name].metric("becalm_core_wait_percent "))
+            return most.get(name, 0)
 
         starved = set(self.nodes_at(c.nodes[self.rng.choice(sorted(leaders()))].address)) & set(c.of(*ROLES))
         threads, core = [min(threads_of(c.nodes[name])) for name in starved], self.rng.choice(sorted(cores))
@@ -72,6 +73,7 @@ class Cells(Lifetimes):
                 for thread in threads:
                     os.sched_setaffinity(thread, {core})
             self.soon(lambda: min(map(waited, starved)) >= 45, "starved replicas say so")
+            print(f"the most that they have waited for a core, in percent: {most}", flush=True)
             self.soon(lambda: (now := leaders()) and not now & starved, "leaders leave a starved machine", 30)
             time.sleep(3)
         finally:
