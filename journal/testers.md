@@ -138,3 +138,29 @@ From `2c9b21cc` on, with the audit's shoppers and checker on real processes. The
 **P37, P50 and P63** had lost their notes on shared nodes. The notes are back: no run can take a shared tier's checkout and stock away and leave its carts, and its roles still share memory and disk.
 
 **Not tried:** recuts with fronts, hubs, five replicas, wrong clocks, full disks or large data; a forced recovery or an upgrade during one; exports and live edits.
+
+## Backups, restores, cells and erasure
+This tester wrote none of the code. It began at 0d5fb692, on real processes, at a load of 75 to 330 on 32 cores. **No run lost an add that preceded its backup, charged twice or oversold.**
+
+| What was tried | Seed | Result |
+| --- | --- | --- |
+| Restores and drills of backups that were taken under load | 85001 to 85003 | All stopped by [730](bugs/730-restore-in-the-middle-of-a-step.md) |
+| The same, with the workflows in the middle of a step barred by hand | 85011 to 85013 | One held. In two, not even a bar ended a workflow that was at its seal |
+| The same after the fix, under `up` and on 3, 7 and 4 machines | 85021 to 85023 | Held |
+| With clients let in at `resume`; with separate roles; on machines | 85031 to 85033 | Held |
+| Four drills each, of 36 backups during an upgrade and a rollback, and of 44 while 3 machines became 6 and 3 again | 85041 | Held |
+| Erasures through seven kinds of fault; through recuts | 85005, 85015 | Held, in 27,339 and 50,242 attempts. No file had erased text |
+| Two cells with a hub on each machine, through ten kinds of fault | 85006 | Held, in 87,620 attempts |
+| A killed `upgrade`, a `rollback`, and 21 backups, beside every timed rule | 85007 | Held, in 70,711 attempts |
+| A starved machine; growing and shrinking with an agent dead and a stale routing map; sealed values against their orders | 85024 | Held, in 86,459 attempts. Five earlier starts of this scene failed in the new harness. In one, a starved replica reset a scrape, which was not traced |
+| `stuck_across_recuts` with no excuse for held views; `short_lifetimes` with `status` judged after its recuts | 85025, 85026 | Held |
+| By hand: an erasure, an expiry and a split between increments, then a restore, a split and a merge | | What had gone stayed gone, and a young key outlasted the hold. After `--keep 1` the place had no erased text |
+| By hand: a flipped bit, a manifest cut short, stray files, too few machines, `init` and `finish` too early | | Each was refused or ignored, as it should be |
+
+It also found [731](bugs/731-no-quiet-time-without-calls.md), [732](bugs/732-abandoned-payer-looks-answered.md) and [733](bugs/733-restores-share-a-place.md) on paper, and [850](bugs/850-restore-writes-over-a-program.md) by hand.
+
+**Found, and not fixed:**
+- A backup of `up` with three gateways, planned onto three machines, gets one gateway, since each of its nine nodes counted as a machine. `--nodes gateway=3` corrects that.
+- A replica that wakes from a pause of 5 s can report `clock_is_slow` for 3 s.
+
+**Not tried:** S3; backups with fronts, five replicas, wrong clocks, full disks or large data; a restore of a program with rules; HAProxy; an old agent beside a restored cluster. No fault was aimed at the few milliseconds of a cut.

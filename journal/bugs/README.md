@@ -267,3 +267,4 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 833 | [The advice for a `?` field could lose its values](833-old-fold-drops-a-declared-field.md) | Fixed |
 | 834 | [An old version's `erase` left a new state as it was](834-old-erase-misses-a-new-state.md) | Fixed |
 | 835 | [Edits that changed no repeat were refused](835-safe-edits-refused.md) | Fixed |
+| 850 | [`restore folder` wrote over a program that was in its folder](850-restore-writes-over-a-program.md) | Fixed |

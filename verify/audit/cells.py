@@ -29,9 +29,8 @@ PATIENCE = 240  # Seconds, for a change of machines.
 RESTART = 'echo "$BECALM_ADDRESS $BECALM_BIN" > draft && mv draft restart; while [ -e restart ]; do sleep 0.05; done'
 
 
-def threads_of(node: Node) -> list[int]:
-    pid = Path(f"/proc/self/fdinfo/{node.process}").read_text().split("Pid:")[1].split()[0]
-    return [int(thread) for thread in os.listdir(f"/proc/{pid}/task")]
+def main_thread_of(node: Node) -> int:
+    return int(Path(f"/proc/self/fdinfo/{node.process}").read_text().split("Pid:")[1].split()[0])
 
 
 def lines_of(contents: dict[str, Any]) -> list[dict[str, Any]]:
@@ -65,7 +64,7 @@ class Cells(Lifetimes):
             return most.get(name, 0)
 
         starved = set(self.nodes_at(c.nodes[self.rng.choice(sorted(leaders()))].address)) & set(c.of(*ROLES))
-        threads, core = [min(threads_of(c.nodes[name])) for name in starved], self.rng.choice(sorted(cores))
+        threads, core = [main_thread_of(c.nodes[name]) for name in starved], self.rng.choice(sorted(cores))
         spin = ["taskset", "--cpu-list", str(core), "timeout", "90", "sh", "-c", "while :; do :; done"]
         rivals = [subprocess.Popen(spin, start_new_session=True) for _ in range(32)]  # Linux may share by session.
         try:

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, SECRETS_FILE, Secrets, SettingValue};
 
 use crate::files;
@@ -16,6 +16,19 @@ use crate::up::{SEEDED_FILE, SERVED_FILE};
 
 /// Has the id of a restore, from its beginning until `up` has recovered every shard.
 const FILE: &str = "restoring";
+/// What a restore writes in its folder.
+const WRITTEN: [&str; 10] = [
+    CLUSTER_FILE,
+    SECRETS_FILE,
+    "cluster.map",
+    "data",
+    "anchors",
+    "program",
+    "versions",
+    past::FILE,
+    SERVED_FILE,
+    SEEDED_FILE,
+];
 
 /// Gives what the folder remembers, but for its `secrets`, or `None` if it is no folder of `up`. The secrets that `up` would offer
 /// again are taken out of the `cluster` too.
@@ -44,8 +57,10 @@ pub struct Restoring {
 impl Restoring {
     pub fn begin(dir: &Path, id: String) -> Result<Restoring> {
         let has = |name: &&str| dir.join(name).exists();
-        let names: &[_] = if has(&FILE) { &[CLUSTER_FILE] } else { &[CLUSTER_FILE, SECRETS_FILE, "data", "anchors"] };
-        ensure!(!names.iter().any(has), "{} has a cluster already, and a restore never writes over one", dir.display());
+        let names: &[_] = if has(&FILE) { &[CLUSTER_FILE] } else { &WRITTEN };
+        if let Some(name) = names.iter().copied().find(has) {
+            bail!("{} has `{name}` already, and a restore never writes over anything", dir.display());
+        }
         let lock = files::open_lock(dir)?;
         lock.try_lock().with_context(|| format!("{} is in use", dir.display()))?;
         let id = fs::read_to_string(dir.join(FILE)).unwrap_or(id);
@@ -88,4 +103,19 @@ pub(crate) fn note_recovery(dir: &Path) -> Result<()> {
         File::open(dir)?.sync_all()?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restore_refuses_a_folder_with_anything_that_it_would_write_over() {
+        for name in ["program", "versions", "up.toml", "cluster.map", SERVED_FILE] {
+            let dir = tempfile::tempdir().unwrap();
+            fs::write(dir.path().join(name), "mine").unwrap();
+            let refusal = Restoring::begin(dir.path(), "id".into()).err().map(|it| it.to_string());
+            assert!(refusal.is_some_and(|it| it.contains(name)), "{name} would be lost");
+        }
+    }
 }
