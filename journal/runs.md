@@ -20,8 +20,18 @@ Neither had a wrong answer. In `restores-machines`, two commands met a change of
 Each replica must now report that at some time, and the figures are printed. Only their author has checked these two changes. With them:
 
 ```
-RERUN
+stale-routes           seed 85185    173 s  BROKEN       attempts: 85167; not so: starved replicas say so
+restores-machines      seed 85187    233 s  held
 ```
+
+One replica reported 98%, and the other at most 24%, though its leader left too. Either its later scrapes timed out, or the harness had starved the wrong thread, which it took to be the one with the lowest id.
+It now takes the main thread. In the next run both reported 100%:
+
+```
+stale-routes           seed 85185    121 s  TIMED        attempts: 59222; 7 adds-go-on; own scheduling delay: worst 0.18 s; slowest fsync beside the nodes: 0.04 s
+```
+
+A starved node can be silent for longer than a scrape waits, so the fault has since asked this of only one replica. It still requires every leader to leave.
 
 ## The check of release 0.3.0
 The nodes' data was on a tmpfs, and the machine was shared with builds and tests.

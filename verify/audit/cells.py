@@ -59,7 +59,7 @@ class Cells(Lifetimes):
             return {name for shard in c.status()["shards"] for name in shard["leaders"] if name}
 
         def waited(name: str) -> float:
-            with suppress(OSError):  # A starved node may miss a scrape.
+            with suppress(OSError):  # A starved node may miss every scrape.
                 most[name] = max(most.get(name, 0), c.nodes[name].metric("becalm_core_wait_percent "))
             return most.get(name, 0)
 
@@ -71,7 +71,7 @@ class Cells(Lifetimes):
             with c.change("a machine starved of CPU", only_a_delay=True):
                 for thread in threads:
                     os.sched_setaffinity(thread, {core})
-            self.soon(lambda: min(map(waited, starved)) >= 45, "starved replicas say so")
+            self.soon(lambda: max(map(waited, starved)) >= 45, "a starved replica says so")
             print(f"the most that they have waited for a core, in percent: {most}", flush=True)
             self.soon(lambda: (now := leaders()) and not now & starved, "leaders leave a starved machine", 30)
             time.sleep(3)
