@@ -5,7 +5,7 @@ A request cost about 40 µs, although `node` and `data` need [5 µs with warm ca
 
 ## How it was measured
 Every figure is from 8 cores of an AMD EPYC virtual machine (family 25) that ran nothing else, with `up`'s defaults. Each table is from one host, and tables cannot be compared with each other.
-A *short* run has 300,000 carts, 3 s of warm-up and 7 s. All are single runs, and no history broke a promise. Threads were timed by `/proc` and sampled by `perf`. The branch `speed-lab` has the scripts and switches.
+A *short* run has 300,000 carts, 3 s of warm-up and 7 s. All are single runs, and no history broke a promise. Threads were timed by `/proc` and sampled by `perf`. The branches `speed-lab` and `speed-switches` have the scripts and switches.
 
 ## The budget
 The *prototype* is Quillmart written in C++, with three replicas and fsync, and with no failover, checkpoints, repair or flow control. These are short runs, in µs a request.
@@ -78,6 +78,34 @@ So compare rows whose store's threads were about as busy.
 This shows no gain for change 6, and no clear one for 4. In an earlier, overloaded run at 184,000/s, short bursts had the lowest median of 15 settings: 9 ms, against 10 to 148. They also slowed the writes there.
 
 The two changes of [`short-iterations`](saturated-gateways.md#the-cliff) are no better than settings that should change little, so they stay on their branch.
+
+## Where it ended
+These runs are of full length, with a million carts, on one host. They are in the order in which they ran.
+
+| | Rate | Verdict | p99 of adds, stock reads, checkouts, ms | CPU µs a request |
+| --- | --- | --- | --- | --- |
+| `79227f80` | 180,000 | miss | 30, 36, 98 | 41.8 |
+| [Redis](redis.md) | 165,000 | miss, very narrowly | 17, 20, 48 | 37.5 |
+| **`79227f80`** | 165,000 | pass | 18, 19, 76 | 40.7 |
+| `29adf0e3` | 145,000 | miss | 32, 36, 112 | 43.4 |
+| **`79227f80`** | 165,000 | pass | 19, 19, 91 | 40.9 |
+| **`79227f80`** | 165,000 | pass | 18, 20, 85 | 41.3 |
+
+**So 165,000/s passes, with little to spare. That is level with Redis, and the aim of twice its rate is missed.** `79227f80` also has the second round of [the leaner checkout](lean-checkout.md).
+
+Of its 41 µs, gateways have 13.8 in the kernel and 7.6 in their own code. Storage threads have 2.5 and 11.1. Logs have 2.5, the store 2.0, and calls 1.4. The prototype has 22 in all.
+Gateways' own code also cost 7.6 µs in the old commit's run, at its lower rate. So some of what prefetching seemed to gain above was the price of the old commit's queues.
+
+These are short runs on the same host. The first two flatter the new commit, whose longer log put its first checkpoint beyond the run.
+
+| | Verdict | p99 of adds, checkouts, ms | CPU µs a request |
+| --- | --- | --- | --- |
+| HTTP/2, 16 connections, 280,000/s: `79227f80` | pass | 15, 64 | 22.0 |
+| The same: `29adf0e3` | miss | 70, 166 | 23.3 |
+| `big`, 30,000/s: `79227f80` | miss | 332, 7,897 | 227 |
+| The same: `29adf0e3` | miss | 200, 11,534 | 229 |
+
+In all four, the three storage threads were about 90% busy while the gateways' cores were a quarter idle. `shared` and `cold` were not timed.
 
 ## Wrong guesses
 - **That link-time optimisation gains 6%.** With prefetching it gained nothing.
