@@ -31,6 +31,7 @@ It now takes the main thread. In the next run both reported 100%:
 stale-routes           seed 85185    121 s  TIMED        attempts: 59222; 7 adds-go-on; own scheduling delay: worst 0.18 s; slowest fsync beside the nodes: 0.04 s
 ```
 
+The seven adds got 200 after 1.1 to 1.4 s, while one replica was starved. All were for the last places of two nearly full carts, which looks like [bug 37](bugs/37-full-key-gets-504.md). The rule was left as it is.
 A starved node can be silent for longer than a scrape waits, so the fault has since asked this of only one replica. It still requires every leader to leave.
 
 ## The check of release 0.3.0

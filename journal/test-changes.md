@@ -1005,4 +1005,11 @@ A checker who wrote none of these changes read them.
 | `erasing.calm` is left out of the count of hops | **No, it is looser.** Only the erasure's path is now counted, and not those of the program's other six requests. Their kinds of step are counted in other programs. |
 | `becalm sim` fails for a missed target only with `--strict` | The tests are as strict, since they call the library. **`bench/simulate` was not,** and had also lost its counts. It now asks for both. |
 
-Without `--strict`, every rule of the overload oracle counts as a target. Two of them are promises: "no answer is late" (P41) and "memory is bounded" (P51).
+At that commit, without `--strict`, every rule of the overload oracle counted as a target. Two of them are promises: "no answer is late" (P41) and "memory is bounded" (P51).
+
+The same checker read two later changes.
+
+| Change | Is it as strict? |
+| --- | --- |
+| `hubs_carry_the_traffic_…` gives each gateway a machine of its own | Yes. No assertion differs, and nodes of one cell now talk directly. |
+| `an_edit_gives_old_keys_a_lifetime_…` counts from the writes, and not from the first restart | Yes, as to the promise, since the manual lets a key age from its last change. The writes now follow the build, so the bound stays tight. As before, it sees nothing early if the rollout takes over 20 s. |
