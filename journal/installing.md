@@ -17,5 +17,5 @@ Restoring `SIGPIPE`'s default is the usual cure. But it would kill `scale` or `u
 `anstream`'s macros drop the text and go on, and `clap` depends on that crate already. `export` still fails, since its output is its result.
 
 ## Overload
-An overload scenario checks answers, as every seed does, and also the runtime's targets for rates, latency and memory. An author can do nothing about the second kind,
+An overload scenario checks promises, among them the time limits and the memory budget, and also the runtime's own targets for rates and latency. An author can do nothing about the second kind,
 and some seeds of it are known to miss. So only `--strict` fails on them. The project's own tests call the simulator as a library, and judge both kinds.
