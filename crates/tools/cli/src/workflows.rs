@@ -70,7 +70,10 @@ pub fn run(args: Args) -> Result<()> {
         }
     }
     withheld.iter().for_each(|(why, calls)| eprintln!("calls withheld: {calls}. For each, {}.", printable(why)));
-    failed.iter().for_each(|(what, calls)| eprintln!("stuck calls to {}: {calls}", printable(what)));
+    failed
+        .iter()
+        .filter(|_| !args.json)
+        .for_each(|(what, calls)| eprintln!("stuck calls to {}: {calls}", printable(what)));
     for held in held_shards(&admin.ask_all()) {
         let name = &cluster.nodes[held.replicas[0] as usize].name;
         eprintln!("note: the shard of `{name}` is held until an operator resumes it, and workflows may wait for that");

@@ -149,22 +149,24 @@ fn an_edit_gives_old_keys_a_lifetime_only_with_its_flag_and_a_rollback_revives_n
     let fleet = &Fleet::plan_named("kept_notes");
     fleet.launch();
     let client = fleet.client(1);
-    fill(fleet.client(1));
     fs::write(fleet.path("edited"), erasing_program("20 seconds")).unwrap();
     let (is_done, said) = roll(fleet, "upgrade . edited", "");
     assert!(
         !is_done && said.contains("this will delete the keys of `notes` that have been idle for 20 seconds"),
         "{said}"
     );
-    let (is_done, said) = roll(fleet, "upgrade . edited --accept-expiry", "[ -e began ] || touch began");
+    // A key may age from its last change, so the wait for the build must come before that.
+    assert!(!roll(fleet, "upgrade . edited --accept-expiry", "exit 1").0);
+    let written = Instant::now();
+    fill(fleet.client(1));
+    let (is_done, said) = roll(fleet, "upgrade . edited --accept-expiry", "");
     assert!(is_done, "{said}");
-    let since_the_first_restart = || fs::metadata(fleet.path("began")).unwrap().modified().unwrap().elapsed().unwrap();
     let all = ["GET /pads/kept-open", "GET /pads/kept-long", "GET /pads/kept-open/title", "GET /pads/kept-long/title"];
     let mut alive = all.to_vec();
     while !alive.is_empty() {
         alive.retain(|request| client.send(request).0 != 410);
-        assert!(alive.len() == all.len() || since_the_first_restart().as_secs() >= 20, "something went early");
-        assert!(since_the_first_restart().as_secs() < 300, "{alive:?} never go");
+        assert!(alive.len() == all.len() || written.elapsed().as_secs() >= 20, "something went early");
+        assert!(written.elapsed().as_secs() < 300, "{alive:?} never go");
         std::thread::sleep(Duration::from_millis(500));
     }
     let (is_done, said) = roll(fleet, "rollback .", "");

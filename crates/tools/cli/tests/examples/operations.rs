@@ -132,6 +132,15 @@ fn a_shard_that_lost_two_machines_is_recovered_from_the_third() {
 #[test]
 fn hubs_carry_the_traffic_and_are_not_needed() {
     let fleet = Fleet::plan_with("--nodes hub=3");
+    // Hubs carry only what leaves a cell, so each gateway gets a machine of its own, at the same address.
+    let mut file =
+        becalm_cluster::Cluster::parse(&std::fs::read_to_string(fleet.path("cluster.toml")).unwrap()).unwrap();
+    for gateway in file.nodes.iter_mut().filter(|node| node.is_gateway()) {
+        let host = file.machines.iter().find(|machine| machine.name == gateway.machine).unwrap().clone();
+        gateway.machine = gateway.name.clone();
+        file.machines.push(becalm_cluster::Machine { name: gateway.name.clone(), ..host });
+    }
+    std::fs::write(fleet.path("cluster.toml"), file.to_toml()).unwrap();
     let (mut notes, total) = (0..1000, |name: &str| fleet.status()["totals"]["counters"][name].as_u64().unwrap());
     // How many packets the hubs forwarded for one more write, and how many went around them.
     let mut write = || {
