@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, Fronts, Https, Node, Placement, SECRETS_FILE, Secrets, Size, Storage};
+use becalm_cluster::{Cluster, Fronts, Https, LOCK_FILE, Node, Placement, SECRETS_FILE, Secrets, Size, Storage};
 use becalm_emit::Source;
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::founding::{Init, Stall, force_recovery, shards};
@@ -167,6 +167,14 @@ fn claim(dir: &Path) -> Result<File> {
     // Its process ids are stale.
     if dir.join(LISTING_FILE).exists() {
         fs::remove_file(dir.join(LISTING_FILE))?;
+    }
+    // The nodes of an `up` that was killed die a little after it.
+    let deadline = Instant::now() + SLOW_START;
+    for folder in dir.join("data").read_dir().into_iter().flatten().flatten() {
+        let is_in_use = || File::open(folder.path().join(LOCK_FILE)).is_ok_and(|lock| lock.try_lock().is_err());
+        while is_in_use() && Instant::now() < deadline {
+            std::thread::sleep(POLL);
+        }
     }
     Ok(lock)
 }

@@ -1,8 +1,10 @@
 //! `becalm` as someone with no checkout has it.
 
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::process::{Command, Output};
+use std::time::Duration;
 
 use tempfile::tempdir;
 
@@ -61,6 +63,21 @@ fn up_listens_where_it_is_told_and_remembers_that() {
     }
     let refused = command(BUILT, dir.path(), "up . --host 0.0.0.0").output().unwrap();
     assert!(String::from_utf8(refused.stderr).unwrap().contains("must be a loopback address"));
+}
+
+#[test]
+fn up_waits_for_the_nodes_of_an_earlier_one_to_die() {
+    let dir = tempdir().unwrap();
+    let nodes = Cluster::up(&example("poll"), dir.path(), &[]).nodes.clone();
+    let folders = nodes.iter().filter_map(|node| node["data"].as_str());
+    let locks = Vec::from_iter(folders.map(|it| File::open(Path::new(it).join(becalm_cluster::LOCK_FILE)).unwrap()));
+    locks.iter().for_each(|lock| lock.lock().unwrap());
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(5));
+        drop(locks);
+    });
+    let cluster = Cluster::up(&example("poll"), dir.path(), &[]);
+    assert_eq!(Client(cluster.address).send("GET /healthz").0, 200);
 }
 
 #[test]
