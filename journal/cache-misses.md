@@ -5,7 +5,7 @@ A request cost about 40 µs, although `node` and `data` need [5 µs with warm ca
 
 ## How it was measured
 Every figure is from 8 cores of an AMD EPYC virtual machine (family 25) that ran nothing else, with `up`'s defaults. Each table is from one host, and tables cannot be compared with each other.
-A *short* run has 300,000 carts, 3 s of warm-up and 7 s. All are single runs, and no history broke a promise. Threads were timed by `/proc` and sampled by `perf`. The branches `speed-lab` and `speed-switches` have the scripts and switches.
+A *short* run has 300,000 carts, 3 s of warm-up and 7 s. All are single runs, and no history broke a promise. Threads were timed by `/proc` and sampled by `perf`.
 
 ## The budget
 The *prototype* is Quillmart written in C++, with three replicas and fsync, and with no failover, checkpoints, repair or flow control. These are short runs, in µs a request.
