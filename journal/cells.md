@@ -29,6 +29,41 @@ They are virtual, with eight cores of an EPYC and a tunnelled network, and every
 The tunnel takes 1.3 to 1.8 of each machine's cores. At any time about one machine in six had 40 to 60% of its time stolen by its host, and which ones changed within minutes.
 That decided most runs. All runs used HTTP/2, and the limits for a slow network. A *trial* is a single run of 14 to 40 s.
 
+## Results
+**The aims were missed:** 250,000/s on three machines, 80% of their rate for each core on twelve, and 2,000,000/s on thirty.
+
+These runs are of `67c5159c`, with the layout that `becalm cluster` chose, and the generator of `007537f5`, routing by key and writing once a millisecond. We started 66 machines and kept the 49 from which least
+was stolen in a test of 24 s. They were of an older EPYC (Zen 3) than those of the later sections (Zen 4). No history broke a promise.
+
+| Machines, carts | Rate | For | Verdict | p99, ms: view, add, stock read, checkout |
+| --- | --- | --- | --- | --- |
+| 3, 40 million | 250,000/s | 60 s | miss: 243,800/s answered | unbounded |
+| | 200,000/s | 60 s | **pass** | 45, 62, 94, 268 |
+| | 180,000/s, three runs | 60 s | miss, miss, **pass** | stock reads 100.4, 104, 72 |
+| 12, 14 million | 800,000/s | given up | miss | stock reads 160 and more |
+| | 650,000/s | 60 s | miss | 58, 78, **107**, 334 |
+| | 550,000/s | 60 s | **pass** | 48, 66, 90, 317 |
+| 30, 100 million | 1,500,000/s | 20 s | miss | **116, 145, 197, 610** |
+| | 1,000,000/s | 14 s | miss | 67, 91, **116**, 352 |
+| | 750,000/s | 300 s | **pass** | 53, 72, 99.3, 346 |
+| | 2,000,000/s | 60 s | miss: 1,964,000/s answered | unbounded; medians 41, 60, 80, 356 |
+
+For each core, twelve machines kept 69% of three machines' best pass, and thirty kept 38%. Without routing, twelve of the newer machines answered 350,000/s, and missed (151, 227, 228, 512). We found no unrouted rate that passes.
+
+**The rate that is answered grows with the machines, and the rate that passes does not.** At 2,000,000/s the nodes spent 50 µs and 0.30 writes on a request, much as on twelve. One of the 13 generators could not keep up, and the
+other twelve got their whole rate. What misses first is the stock read, which makes four round trips in a row, often through the slowest machine. At 1,000,000/s most machines had three cores idle, the tunnel
+took 1.7, and TCP's round trip on the calls to the provider had a median of 6 to 13 ms. We did not measure the network without Becalm.
+
+**The faults** followed the 750,000/s, at the same rate, in a flash sale. The sale alone kept the p99 under 68 ms. A power cut to one machine raised it to 114 ms for a second, and nothing was refused.
+With a zone cut off for 20 s, eight cells went on, and two refused much of their traffic, a tenth of the whole. In one of them, the machine that had lost power was on a small disk, and was found afterwards to be low on space.
+**We do not know why the other refused.** A guess is that one of its two remaining machines was starved, since of two grants the smaller binds. The p99 was under 140 ms within 7 s of the healing.
+
+**A hot key.** Of 500,000 requests a second on twelve machines, 155,000 were reads of the item in the flash sale. Routing put them all on three gateways, and every route collapsed.
+Balancers now send a partition that gets over 500 requests a second to any gateway. With that, the same trial answered everything, with p99s of 47, 65, 182 and 291 ms.
+
+**648 nodes,** on 24 of these machines: a replica that was killed was ready 1.18 to 1.23 s after the command that started it, in three tries. That is over promise 6's second.
+Ready is later than counting, since it waits for the groups too, and we did not time the counting alone.
+
 ## Within a cell
 These are trials on three machines with three replicas and three gateways each, 3 million carts and no routing. CPU and packets are for the quietest machine.
 
@@ -76,7 +111,7 @@ With 32 cells, the 672 nodes were too many for eight cores, and `init` gave up a
 - **"A replica that is short of time is slow."** A flood at one key makes its leader so wherever that is, and would chase it round the shard. Waiting for a core does not follow the load.
 
 ## Not solved
-- **Routing gathers the reads of one key on three gateways.** 155,000 a second of one item, among 500,000, overloaded them, and the carts that they serve with them. Balancers now share out such a key, which has yet to be measured.
+- **A run that starts at its full rate often overloads for its first 5 to 20 s,** and near the limit it may not recover. We suspect cold caches.
 - **A starved machine's gateways still get requests.** The fewest open requests gives them a share, and that share is the p99.
 - **Two starved machines in one cell** leave it no quick majority.
 - **A tier of its own for a small role** was not built. Tiers are fixed at founding, so a cluster could not grow into it.
