@@ -10,7 +10,7 @@ Some had no connection yet. They became retries like the rest, of which there we
 We first suspected the new client for calls. The script had failed in the same way before that was written.
 
 ## Fix
-- The host says whether an attempt is certain to be unsent. If all of a call's attempts were, and its workflow has holds, the next is a first attempt again. That holds for four attempts, after which the service is taken to be down.
+- The host says whether an attempt was still unsent when it was abandoned. If all of a call's attempts were, and its workflow has holds, the next is a first attempt again. That holds for four attempts, after which the service is taken to be down.
   The leader remembers this beside the call's last failure, and brings a suspended workflow back for it.
 - While the last retry at a service has resolved its call, retries have three eighths of the window, and not one.
 
@@ -20,10 +20,13 @@ The call is still in doubt after such an attempt, and still asks the clocks befo
 Two tests in `protocols/admission.rs`: `a_call_that_has_never_been_sent_…` and `retries_have_more_of_a_busy_window_…`.
 
 ## Cost
-A service that takes no connections gets up to four attempts at each call before they count as retries. New calls have five eighths of a window, and not seven, while a backlog of retries is succeeding.
+A service that leaves connections hanging gets up to four attempts at each call before they count as retries. New calls have five eighths of a window, and not seven, while a backlog of retries is succeeding.
 
 ## What was tried
 At first the workflow itself remembered that its call was unsent. The script still failed in 3 of 6 runs.
+
+Then a refused connection counted as unsent too. A refusal comes at once, so every checkout in an outage made four first attempts, and a workflow that queues for one stays in memory. The check's `rush` found a leader of 16 MiB at 95 MiB.
+In the first 13 s of that rush the leader peaked at 71 and 84 MiB, and at 45 and 46 with no attempt counted as unsent. We first suspected the second allocator, but without that it peaked at 96 and 103.
 
 ## What is left
 **The script still fails whenever its provider drops many connections.** On a busier machine, with 2,000 to 9,500 overflows a run, it failed 8 runs of 8.

@@ -370,7 +370,16 @@ mod tests {
         closed.bind(&std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
         let address = closed.local_addr().unwrap().as_socket().unwrap();
         calls.start(2, "key".into(), call_to(format!("http://{address}/")), &[]).unwrap();
-        assert!(matches!(reports.recv(), Ok(Report::Called(2, Err(NoResponse { is_unsent: true, .. })))));
+        assert!(matches!(reports.recv(), Ok(Report::Called(2, Err(NoResponse { is_unsent: false, .. })))));
+    }
+
+    #[test]
+    fn a_call_that_is_abandoned_before_it_has_a_connection_is_unsent() {
+        let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
+        calls.start(1, "key".into(), call_to(format!("https://{}/", listener.local_addr().unwrap())), &[]).unwrap();
+        let _silent = listener.accept().unwrap();
+        calls.abandon(1);
+        assert!(matches!(reports.recv(), Ok(Report::Called(1, Err(NoResponse { is_unsent: true, .. })))));
     }
 
     #[test]

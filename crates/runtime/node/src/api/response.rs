@@ -19,7 +19,7 @@ pub struct CallResponse {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NoResponse {
     pub cause: String,
-    /// Whether it is certain that no byte of the request left this node.
+    /// Whether this node abandoned it before any of the request had left, so that the service has had no chance yet.
     pub is_unsent: bool,
 }
 

@@ -133,7 +133,7 @@ impl Client {
             }
         }
         let news = self.inbox.take_news();
-        news.abandoned.into_iter().for_each(|id| self.fail(id, ABANDONED.into()));
+        news.abandoned.into_iter().for_each(|id| self.abandon(id));
         news.lookups.into_iter().for_each(|lookup| self.handle_lookup(lookup));
         // One begins in each turn. If all began at once, they would exceed the budget for those that have come in part.
         if self.line_can_move() {
@@ -244,9 +244,15 @@ impl Client {
     }
 
     fn fail(&mut self, id: CallId, failure: Failure) {
+        if self.remove(id).is_some() {
+            self.report(id, Err(failure), false);
+        }
+    }
+
+    fn abandon(&mut self, id: CallId) {
         if let Some(is_unsent) = self.attempts.get(&id).map(|attempt| attempt.unsent.is_some()) {
             self.remove(id);
-            self.report(id, Err(failure), is_unsent);
+            self.report(id, Err(ABANDONED.into()), is_unsent);
         }
     }
 
