@@ -2,6 +2,109 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The check of release 0.4.0
+The nodes' data was on a tmpfs, and the machine was shared with builds and tests.
+
+### f7142e12
+`verify/check 62000 16`, beside the CI, which passed. **87 of 89 runs held, and none had a wrong answer.**
+`sick-disks` met [bug 240](bugs/240-slow-commits-fill-a-small-leader.md), and held when it was run again. `rush` failed one of two more runs, with 67 MiB. That was [a fault in the fix of bug 760](bugs/760-unsent-call-queues-as-a-retry.md#what-was-tried).
+
+```
+clocks-leaders         seed 62000    421 s  held         attempts: 178284
+clocks-followers       seed 62001    298 s  held         attempts: 168515
+clocks-groups          seed 62002    341 s  held         attempts: 187402
+hubs                   seed 62003    420 s  held         attempts: 180930
+stuck-payments         seed 62004    437 s  held         attempts: 201942
+deck                   seed 62005    277 s  held         attempts: 124432
+four-shards            seed 62006    253 s  held         attempts: 161950
+five-replicas          seed 62007    257 s  held         attempts: 132788
+fronts                 seed 62008    246 s  held         attempts: 134455
+tls                    seed 62009    244 s  held         attempts: 137924
+courtesy               seed 62010    273 s  held         attempts: 135603
+courtesy-fronts        seed 62011    168 s  held         attempts: 95610
+outages                seed 62012    194 s  held         attempts: 161818
+dead-shards            seed 62013    210 s  held         attempts: 206171
+rush                   seed 62014    160 s  BROKEN       attempts: 88748; 1 troubles, the first: not so: with 300401 checkouts waiting, checkout-1 is near its budget of 16 MiB, with 95; own scheduling delay: worst 0.05 s; slowest fsync beside the nodes: 0.00 s
+sick-disks             seed 62015    175 s  BROKEN       attempts: 91109; 1 troubles, the first: not so: carts are bought after an election on very slow disks: {'confirmed': 7, 503: 3}; own scheduling delay: worst 0.05 s; slowest fsync beside the nodes: 0.02 s
+idle-disks             seed 62016     89 s  held         attempts: 60166
+upgrades               seed 62017    292 s  held         attempts: 121312
+volumes                seed 62018     98 s  held         attempts: 43651
+hostile                seed 62019    156 s  held         attempts: 81473
+overload               seed 62020    184 s  held         attempts: 124790
+busy-gateway           seed 62021     82 s  held         attempts: 36695
+passes                 seed 62022    139 s  held         attempts: 68464
+full-disks             seed 62023    126 s  held         attempts: 59108
+large-carts            seed 62024    139 s  held         attempts: 113688
+large-carts-five       seed 62025    102 s  held         attempts: 91307
+recovery               seed 62026    124 s  held         attempts: 67871
+recovery-groups        seed 62027     93 s  held         attempts: 42466
+recovery-five          seed 62028     98 s  held         attempts: 50827
+stale-checkouts        seed 62029     94 s  held         attempts: 56881
+stale-checkouts-groups seed 62030    109 s  held         attempts: 67529
+stale-survivors        seed 62031    111 s  held         attempts: 71352
+checkpoints            seed 62032    120 s  held         attempts: 57193
+aftermath              seed 62033     81 s  held         attempts: 31603
+new-provider           seed 62034     74 s  held         attempts: 44700
+backups                seed 62035    108 s  held         attempts: 60004
+bare-mounts            seed 62036     48 s  held         attempts: 9748
+throng                 seed 62037     69 s  held         attempts: 23744
+strangers              seed 62038     59 s  held         attempts: 19540
+strangers-tls          seed 62039     71 s  held         attempts: 20036
+pages                  seed 62040     94 s  held         attempts: 29063
+sluices                seed 62041    144 s  held         attempts: 29386
+auction                seed 62042     77 s  held         attempts: 23964
+chat                   seed 62043     71 s  held         attempts: 32547
+ledger                 seed 62044     89 s  held         attempts: 34483
+poll                   seed 62045     81 s  held         attempts: 48410
+reach                  seed 62046     86 s  held         attempts: 47658
+seats                  seed 62047     76 s  held         attempts: 40206
+basket                 seed 62048     75 s  held         attempts: 29612
+roads                  seed 62049     77 s  held         attempts: 37877
+language               seed 62050      1 s  held         attempts: 65
+cut-link               seed 62051     86 s  held         attempts: 40037
+stale-commands         seed 62052    280 s  held         attempts: 270518
+stale-commands-groups  seed 62053    264 s  held         attempts: 275656
+second-payments        seed 62054    198 s  held         attempts: 192004
+second-payments-groups seed 62055    197 s  held         attempts: 190877
+silent-leaders         seed 62056    175 s  held         attempts: 74062
+surges                 seed 62057    141 s  held         attempts: 70302
+backup-payments        seed 62058    148 s  held         attempts: 133212
+backup-payments-groups seed 62059    135 s  held         attempts: 122377
+busy-carts             seed 62060     64 s  held         attempts: 27529
+old-release-up         seed 62061    108 s  held         attempts: 44204
+old-release-file       seed 62062     95 s  held         attempts: 42542
+tiers                  seed 62063    283 s  held         attempts: 165299
+tiers-groups           seed 62064    226 s  held         attempts: 121670
+tiers-fronts           seed 62065    217 s  held         attempts: 132362
+tiers-reconciled       seed 62066     68 s  held         attempts: 38055
+tiers-reconciled-groups seed 62067     64 s  held         attempts: 37417
+reconciled             seed 62068     61 s  held         attempts: 36175
+doubts                 seed 62069    149 s  held         attempts: 74498
+accounts               seed 62070     73 s  held         attempts: 35170
+just-filled            seed 62071     49 s  held         attempts: 26744
+copied-anchors         seed 62072     42 s  held         attempts: 13338
+admin-tls              seed 62073     28 s  held         attempts: 5065
+recuts-before          seed 62074    216 s  held         attempts: 89931
+recuts-after           seed 62075    167 s  held         attempts: 77987
+recuts-separate        seed 62076    250 s  held         attempts: 135323
+recuts-stuck           seed 62077    147 s  held         attempts: 57485
+lifetimes              seed 62078    199 s  held         
+tiers-overload         seed 62079    250 s  held         attempts: 183563
+pads                   seed 62080    169 s  held         attempts: 33595
+pads-recuts            seed 62081    173 s  held         attempts: 51244
+diaries                seed 62082    131 s  held         attempts: 47449
+cells                  seed 62083    189 s  held         attempts: 90178
+edits-and-backups      seed 62084    166 s  held         attempts: 83755
+stale-routes           seed 62085    134 s  held         attempts: 56982
+restores               seed 62086    182 s  held         
+restores-machines      seed 62087    214 s  held         
+drills                 seed 62088    154 s  held         
+```
+
+### 79227f80
+The check with seed 61000 ran at a load of 150 to 200 on 32 cores, and was stopped after 18 runs. Thirteen held, and none had a wrong answer. `deck`, `tls`, `stuck-payments` and `courtesy` had timed findings.
+`outages` was broken, since too few carts were served. In those five the recorder itself was up to 9 s behind.
+
 ## The first runs of cells, restores and erasure
 These ran on the product of 7eaa6b58, beside builds and the CI, at a load of 100 to 330 on 32 cores. [The testers' log](testers.md#backups-restores-cells-and-erasure) has the runs before them.
 
