@@ -5,6 +5,18 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 ## The check of release 0.4.0
 The nodes' data was on a tmpfs, and the machine was shared with builds and tests.
 
+### bdf01ab0
+`verify/check 64000 21` was stopped after 87 runs, before `rush` and `surges`. **Of those, 83 held, and none had a wrong answer.**
+
+| Run | Verdict | Why |
+| --- | --- | --- |
+| `sick-disks` | Broken | All ten checkouts got 503 after the election. That looks like [bug 240](bugs/240-slow-commits-fill-a-small-leader.md), but is more than before, and was not examined. |
+| `stale-routes` | Broken | The starved replica reported 35%, and not 45%. |
+| `courtesy` | Timed | One checkout got 504 in a rolling restart, while the recorder was 3.2 s behind. |
+| `diaries` | Inconclusive | The audit itself failed, when `old_disk` chose a node that the cluster no longer had. |
+
+`rush` was run by itself, and held with seed 62014. With seed 63014, at a load of 140, it kept to its memory, but its payments took over 70 s.
+
 ### f7142e12
 `verify/check 62000 16`, beside the CI, which passed. **87 of 89 runs held, and none had a wrong answer.**
 `sick-disks` met [bug 240](bugs/240-slow-commits-fill-a-small-leader.md), and held when it was run again. `rush` failed one of two more runs, with 67 MiB. That was [a fault in the fix of bug 760](bugs/760-unsent-call-queues-as-a-retry.md#what-was-tried).
