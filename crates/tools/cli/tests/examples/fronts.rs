@@ -22,14 +22,39 @@ fn await_one_group_each(fleet: &Fleet) {
     wait_for(|| (fleet.status()["shards"][0]["leaders"] == json!(["desk-1", "desk-2", "desk-3"])).then_some(()));
 }
 
+/// The term of the last entry in each group's log, at the replica where that is highest.
+type Terms = [Option<u64>; 3];
+
+fn terms(fleet: &Fleet) -> Terms {
+    let status = |machine| serde_json::from_str(fleet.signed_status(machine).split_once("\r\n\r\n").unwrap().1);
+    let statuses: [Value; 3] = MACHINES.map(|machine| status(machine).unwrap());
+    [0, 1, 2].map(|group| statuses.iter().map(|it| it["log_ends"][group][0].as_u64().unwrap()).max())
+}
+
+/// Runs an operator's decision until it succeeds, or none is left to make. But for a call's quiet time, it may fail only if a
+/// lead has moved since `before`.
+#[track_caller]
+fn decide(fleet: &Fleet, before: Terms, mut command: impl FnMut() -> Option<String>) {
+    wait_for(|| {
+        let Some(output) = command().map(|words| fleet.becalm(&words)) else { return Some(()) };
+        if !output.status.success() && !printed(&output).contains("may still be open") {
+            println!("{}", printed(&output));
+            wait_for(|| (terms(fleet) != before).then_some(()));
+        }
+        output.status.success().then_some(())
+    });
+}
+
 #[test]
 fn each_front_leads_a_group_and_takes_any_request() {
     let fleet = running();
     await_one_group_each(&fleet);
-    assert!(fleet.ok("status . --wait 60").contains("desk-1 (group 0), desk-2 (group 1), desk-3 (group 2)"));
+    let leaders = "desk-1 (group 0), desk-2 (group 1), desk-3 (group 2)";
+    wait_for(|| fleet.ok("status . --wait 60").contains(leaders).then_some(()));
     for machine in MACHINES {
-        let (client, metrics) = (fleet.client(machine), fleet.metrics(machine));
-        assert!(metrics.contains("becalm_groups 3\n") && metrics.contains("becalm_groups_led 1\n"), "{metrics}");
+        let metrics = wait_for(|| Some(fleet.metrics(machine)).filter(|it| it.contains("becalm_groups_led 1\n")));
+        assert!(metrics.contains("becalm_groups 3\n"), "{metrics}");
+        let client = fleet.client(machine);
         assert!(client.ok("GET /openapi.json")["paths"].is_object());
         for desk in 0..DESKS {
             client.ok(&format!(r#"PUT /desks/d{desk}/tickets {{"count": 2}}"#));
@@ -58,19 +83,31 @@ fn the_workflows_of_every_group_are_listed_cancelled_and_resolved() {
             scope.spawn(move || client.assert_waits(&request));
         }
     });
-    let list = || -> Vec<Value> {
-        fleet.ok("workflows . --json").lines().map(|line| serde_json::from_str(line).unwrap()).collect()
-    };
     let is_settled = |it: &Value| it["may_be_cancelled"] == true || it["stuck_call"].is_object();
-    let listed = wait_for(|| Some(list()).filter(|all| all.len() == DESKS + DESKS / 4 && all.iter().all(is_settled)));
-    let (calling, waiting): (Vec<_>, Vec<_>) = listed.iter().partition(|it| it["waits_for"] == "call");
-    assert_eq!(BTreeSet::from_iter(waiting.iter().map(|it| it["node"].as_str())).len(), MACHINES.len());
+    // A sync that takes half a second moves a lead for a while, so each front is not always one group's leader.
+    let (before, calling, waiting) = wait_for(|| {
+        let before = terms(&fleet);
+        let all = Some(fleet.workflows()).filter(|all| all.len() == DESKS + DESKS / 4 && all.iter().all(is_settled))?;
+        let (calling, waiting): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it["waits_for"] == "call");
+        let leaders = BTreeSet::from_iter(waiting.iter().map(|it| it["node"].as_str())).len();
+        (leaders == MACHINES.len()).then_some((before, calling, waiting))
+    });
 
-    let numbers: Vec<_> = waiting.iter().map(|it| it["workflow"].to_string()).collect();
-    fleet.ok(&format!("cancel . desk-1 {}", numbers.join(" ")));
+    let mut to_cancel = Some(waiting);
+    decide(&fleet, before, || {
+        let still_waiting =
+            || fleet.workflows().into_iter().filter(|it| calling.iter().all(|call| call["key"] != it["key"])).collect();
+        let numbers =
+            Vec::from_iter(to_cancel.take().unwrap_or_else(still_waiting).iter().map(|it| it["workflow"].to_string()));
+        (!numbers.is_empty()).then(|| format!("cancel . desk-1 {}", numbers.join(" ")))
+    });
     (0..DESKS).for_each(|desk| assert_eq!(fleet.client(2).send(&queue(desk)).1["code"], "cancelled"));
-    for key in calling.iter().map(|it| it["stuck_call"]["idempotency_key"].as_str().unwrap()) {
-        fleet.resolves(&format!(r#"resolve . {key} --status 200 --body {{"id":"by-hand"}}"#));
+    for call in calling {
+        let key = call["stuck_call"]["idempotency_key"].as_str().unwrap();
+        decide(&fleet, before, || {
+            let is_listed = fleet.workflows().iter().any(|it| it["key"] == call["key"]);
+            is_listed.then(|| format!(r#"resolve . {key} --status 200 --body {{"id":"by-hand"}}"#))
+        });
     }
     (0..DESKS / 4).for_each(|guest| assert_eq!(send(&fleet, &invite(guest)), json!({"id": "by-hand"})));
 }

@@ -332,10 +332,7 @@ fn an_operator_can_resolve_a_call_with_a_response_that_fits_a_later_answer() {
     everywhere(&fleet, r#"POST /carts/c/lines {"id": "a", "sku": "pen", "qty": 1}"#);
     let checkout = r#"POST /carts/c/checkouts {"id": "k", "payment_method": "pm"}"#;
     fleet.client(1).assert_waits(checkout);
-    let key = wait_for(|| {
-        let listed: Value = serde_json::from_str(fleet.ok("workflows . --json").lines().next()?).unwrap();
-        listed["stuck_call"]["idempotency_key"].as_str().map(str::to_owned)
-    });
+    let key = wait_for(|| fleet.workflows().first()?["stuck_call"]["idempotency_key"].as_str().map(str::to_owned));
     fleet.resolves(&format!(r#"resolve . {key} --status 200 --body {{"status":"canceled"}}"#));
     assert_eq!(everywhere(&fleet, checkout)["reason"], "payment_declined");
 }

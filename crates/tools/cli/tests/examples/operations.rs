@@ -234,12 +234,9 @@ fn workflows_are_listed_and_only_those_that_made_no_call_can_be_cancelled() {
             scope.spawn(move || client.assert_waits(&request));
         }
     });
-    let list = || {
-        let listed = fleet.ok("workflows . --json");
-        listed.lines().map(|line| serde_json::from_str(line).unwrap()).collect::<Vec<Value>>()
-    };
     let listed = wait_for(|| {
-        Some(list()).filter(|all| all.len() == WAITING + 1 && all.iter().all(|it| it["waits_for"] != "shard"))
+        Some(fleet.workflows())
+            .filter(|all| all.len() == WAITING + 1 && all.iter().all(|it| it["waits_for"] != "shard"))
     });
     let (calling, waiting): (Vec<_>, Vec<_>) = listed.iter().partition(|it| it["waits_for"] == "call");
     assert!(calling.len() == 1 && calling[0]["key"] == "ann" && waiting.iter().all(|it| it["key"] == "front"));
@@ -248,7 +245,7 @@ fn workflows_are_listed_and_only_those_that_made_no_call_can_be_cancelled() {
     let first = &waiting.iter().find(|it| it["identity"] == "08").unwrap()["workflow"];
     let refusal = fleet.becalm(&format!("cancel . desk-1 {first} {}", calling[0]["workflow"]));
     assert!(!refusal.status.success() && printed(&refusal).contains("has made an external call"));
-    assert_eq!(list().len(), WAITING + 1);
+    assert_eq!(fleet.workflows().len(), WAITING + 1);
     fleet.ok(&format!("cancel . desk-1 {first}"));
 
     // The verdict outlasts its leader, and the data that would have ended the wait.
@@ -315,11 +312,8 @@ fn commands_that_run_at_once_do_not_refuse_one_another() {
             scope.spawn(move || fleet.client(1).assert_waits(&format!(r#"POST /desks/d{desk}/queue {{"id": 1}}"#)));
         }
     });
-    let list = || -> Vec<Value> {
-        fleet.ok("workflows . --json").lines().map(|line| serde_json::from_str(line).unwrap()).collect()
-    };
     let are_waiting = |all: &Vec<Value>| all.iter().filter(|it| it["may_be_cancelled"] == true).count() == desks.len();
-    let listed = wait_for(|| Some(list()).filter(are_waiting));
+    let listed = wait_for(|| Some(fleet.workflows()).filter(are_waiting));
     std::thread::scope(|scope| {
         for row in &listed {
             scope.spawn(move || {

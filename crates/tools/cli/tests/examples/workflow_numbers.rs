@@ -18,10 +18,7 @@ fn a_number_that_two_shards_have_is_cancelled_only_with_its_partition_and_a_node
             scope.spawn(move || client.assert_waits(&format!(r#"POST /desks/d{desk}/queue {{"id": 1}}"#)));
         }
     });
-    let list = || -> Vec<Value> {
-        fleet.ok("workflows . --json").lines().map(|line| serde_json::from_str(line).unwrap()).collect()
-    };
-    let all = wait_for(|| Some(list()).filter(|all| all.len() == DESKS));
+    let all = wait_for(|| Some(fleet.workflows()).filter(|all| all.len() == DESKS));
     let twin = |one: &Value| all.iter().find(|it| it["workflow"] == one["workflow"] && it["node"] != one["node"]);
     let (meant, other) = all.iter().find_map(|it| Some((it, twin(it)?))).expect("two shards share a number");
     let at = |row: &Value| format!("cancel . {} {}", row["node"].as_str().unwrap(), meant["workflow"]);
@@ -29,9 +26,9 @@ fn a_number_that_two_shards_have_is_cancelled_only_with_its_partition_and_a_node
 
     assert!(fleet.fails(&at(other)).contains("`--partition`"));
     assert!(fleet.fails(&format!("{} {partition}", at(other))).contains("has no workflow"));
-    assert_eq!(list().len(), DESKS);
+    assert_eq!(fleet.workflows().len(), DESKS);
 
     fleet.ok(&format!("{} {partition}", at(meant)));
-    let left = list();
+    let left = fleet.workflows();
     assert!(left.len() == DESKS - 1 && left.iter().all(|it| it["key"] != meant["key"]), "{left:?}");
 }
