@@ -258,6 +258,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 803 | [A systemd unit could not listen on port 443](803-unit-cannot-bind-its-port.md) | Fixed |
 | 804 | [A final refusal left a cart frozen](804-final-refusal-freezes-a-cart.md) | Fixed |
 | 760 | [A call that never reached its service queued as a retry](760-unsent-call-queues-as-a-retry.md) | **Partly open** |
+| 970 | [A list of workflows failed while a lead moved](970-list-fails-while-a-lead-moves.md) | Fixed |
 | 770 | [`becalm scale` ended before its last step had](770-scale-ends-too-soon.md) | Fixed |
 | 771 | [A plan could leave so little disk that the new replicas would refuse writes](771-plan-leaves-too-little-disk.md) | Fixed |
 | 772 | [A key that a seal was holding could not be read after a split or a merge](772-held-key-unreadable-after-a-recut.md) | Fixed |

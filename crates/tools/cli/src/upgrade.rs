@@ -92,15 +92,11 @@ fn plan(running: &Running, edited: Loaded, old: u64, terms: Terms) -> Result<Vec
 }
 
 fn workflows_in_flight(admin: &Admin) -> Result<BTreeSet<u64>> {
-    let (leaders, mut versions) = (admin.leaders(), BTreeSet::new());
-    if let Some(node) = leaders.leaderless.first() {
+    let listing = admin.listing().context("nothing was changed")?;
+    if let Some(node) = listing.leaderless.first() {
         bail!("a group of `{}` has no leader, so its workflows cannot be listed: see `becalm status`", node.name);
     }
-    for (leader, groups) in &leaders.nodes {
-        let workflows = admin.workflows(leader, groups).context("nothing was changed")?;
-        versions.extend(workflows.values().map(|it| it.version));
-    }
-    Ok(versions)
+    Ok(listing.workflows.iter().map(|(_, it)| it.version).collect())
 }
 
 /// A new role joins the first role's nodes, which would refuse to start if it needed Raft groups and they had none.

@@ -42,32 +42,30 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (cluster, program) = (args.cluster.load()?, args.cluster.program(args.program.as_deref())?);
     let (admin, mut out) = (Admin::new(&cluster, TIMEOUT)?, std::io::stdout().lock());
-    let leaders = admin.leaders();
+    let listing = admin.listing()?;
     if !args.json {
         writeln!(out, "{}", COLUMNS.join("\t"))?;
     }
     let [mut withheld, mut failed] = [const { BTreeMap::<String, usize>::new() }; 2];
-    for (leader, groups) in leaders.nodes {
-        for summary in admin.workflows(leader, &groups)?.into_values() {
-            if let Some(key) = summary.stuck_call.as_ref().and_then(|call| call.lacks.as_ref()) {
-                *withheld.entry(describe_lacked_key(key)).or_default() += 1;
-            }
-            if let Some(call) = &summary.stuck_call
-                && let Some(last) = &call.last_attempt
-            {
-                *failed.entry(format!("`{}` whose last attempt got {last}", call.service)).or_default() += 1;
-            }
-            let mut row = json!(summary);
-            row["node"] = json!(leader.name);
-            row["version"] = json!(format!("{:016x}", summary.version));
-            row["key"] = key::show(program.as_ref(), key::Of::Role(&leader.role), &summary.key);
-            row["in_words"] = json!(effects::describe(&summary, program.as_ref()));
-            if !summary.units.is_empty() {
-                let shown = |(state, hex, units): &(String, String, u64)| json!({ "state": state, "key": key::show(program.as_ref(), key::Of::State(state), hex), "units": units });
-                row["key"] = summary.units.iter().map(shown).collect();
-            }
-            writeln!(out, "{}", printable(&if args.json { row.to_string() } else { line(&row) }))?;
+    for (leader, summary) in listing.workflows {
+        if let Some(key) = summary.stuck_call.as_ref().and_then(|call| call.lacks.as_ref()) {
+            *withheld.entry(describe_lacked_key(key)).or_default() += 1;
         }
+        if let Some(call) = &summary.stuck_call
+            && let Some(last) = &call.last_attempt
+        {
+            *failed.entry(format!("`{}` whose last attempt got {last}", call.service)).or_default() += 1;
+        }
+        let mut row = json!(summary);
+        row["node"] = json!(leader.name);
+        row["version"] = json!(format!("{:016x}", summary.version));
+        row["key"] = key::show(program.as_ref(), key::Of::Role(&leader.role), &summary.key);
+        row["in_words"] = json!(effects::describe(&summary, program.as_ref()));
+        if !summary.units.is_empty() {
+            let shown = |(state, hex, units): &(String, String, u64)| json!({ "state": state, "key": key::show(program.as_ref(), key::Of::State(state), hex), "units": units });
+            row["key"] = summary.units.iter().map(shown).collect();
+        }
+        writeln!(out, "{}", printable(&if args.json { row.to_string() } else { line(&row) }))?;
     }
     withheld.iter().for_each(|(why, calls)| eprintln!("calls withheld: {calls}. For each, {}.", printable(why)));
     failed
@@ -78,7 +76,7 @@ pub fn run(args: Args) -> Result<()> {
         let name = &cluster.nodes[held.replicas[0] as usize].name;
         eprintln!("note: the shard of `{name}` is held until an operator resumes it, and workflows may wait for that");
     }
-    let leaderless: Vec<_> = leaders.leaderless.iter().map(|node| node.name.as_str()).collect();
+    let leaderless: Vec<_> = listing.leaderless.iter().map(|node| node.name.as_str()).collect();
     ensure!(
         leaderless.is_empty(),
         "the list may be short: no leader answers for {}. `becalm status` says why",

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::admin::Admin;
 use crate::effects::describe;
-use crate::workflows::{BETWEEN_LOOKS, ENDING_LIMIT, IF_INTERRUPTED, Leaders, look_twice};
+use crate::workflows::{BETWEEN_LOOKS, ENDING_LIMIT, IF_INTERRUPTED, Listing, look_twice, look_until};
 
 const ADD_THE_PARTITION: &str = "nothing was cancelled. `becalm workflows --json` gives each one's `partition`: add \
                                  `--partition` with that of the one that you mean";
@@ -117,7 +117,9 @@ impl<'a> Admin<'a> {
         let deadline = Instant::now() + ENDING_LIMIT;
         loop {
             let first = || Ok(self.workflows_among(scope, numbers, groups.clone())?.into_values().next());
-            let Some((_, listed)) = look_twice(first).context(IF_INTERRUPTED)? else { return Ok(()) };
+            let Some((_, listed)) = look_until(|| look_twice(first), Result::is_ok).context(IF_INTERRUPTED)? else {
+                return Ok(());
+            };
             ensure!(
                 !listed.may_be_abandoned || listed.effects_digest.as_ref() == named,
                 "workflow {} went on just before your command, and has not been ended.{}",
@@ -131,14 +133,13 @@ impl<'a> Admin<'a> {
 
     /// Each shard numbers its own workflows, so with a node of the wrong shard, a number could name another.
     fn check_unique(&self, listed: &Listed) -> Result<()> {
-        let Leaders { nodes, leaderless } = self.leaders();
+        let Listing { workflows, leaderless } = self.listing().context(ADD_THE_PARTITION)?;
         let mut seen = BTreeMap::new();
-        for (leader, groups) in nodes {
-            let workflows = self.workflows(leader, &groups).context(ADD_THE_PARTITION)?;
-            for (number, _) in workflows.into_keys().filter(|(number, _)| listed.contains_key(number)) {
-                if let Some(first) = seen.insert(number, &leader.name) {
-                    bail!("`{first}` and `{}` both have a workflow {number}, so {ADD_THE_PARTITION}", leader.name);
-                }
+        for (leader, WorkflowSummary { workflow: number, .. }) in workflows {
+            if listed.contains_key(&number)
+                && let Some(first) = seen.insert(number, &leader.name)
+            {
+                bail!("`{first}` and `{}` both have a workflow {number}, so {ADD_THE_PARTITION}", leader.name);
             }
         }
         match leaderless.first() {
@@ -150,7 +151,8 @@ impl<'a> Admin<'a> {
     }
 
     fn find_all(&self, scope: Scope, numbers: &[u64]) -> Result<Listed<'a>> {
-        let listed = self.workflows_among(scope, numbers, (0..MAX_GROUPS as u8).collect())?;
+        let listed =
+            look_until(|| self.workflows_among(scope, numbers, (0..MAX_GROUPS as u8).collect()), Result::is_ok)?;
         match numbers.iter().find(|number| !listed.contains_key(number)) {
             Some(number) => bail!("the shard of `{}` has no workflow {number}", scope.replica.name),
             None => Ok(listed),

@@ -8,10 +8,12 @@ use becalm_cluster::Node;
 use becalm_node::{Partition, ResolveRefusal, Status, WorkflowPage, WorkflowSummary};
 use serde_json::json;
 
-use crate::admin::Admin;
+use crate::admin::{Admin, Answer};
 
 /// How long to wait for a decision to reach every replica, and for a cancelled workflow to release its holds.
 pub(crate) const ENDING_LIMIT: Duration = Duration::from_secs(10);
+/// How long to wait for a group whose lead is moving. A sync that takes half a second is enough to move it.
+const ELECTION_LIMIT: Duration = Duration::from_secs(5);
 pub(crate) const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 pub(crate) const IF_INTERRUPTED: &str = "your decision may not have taken effect. When `becalm status --ready` passes, repeat it for \
                               whatever `becalm workflows` still lists, but ask the service again before a `resolve`. \
@@ -24,9 +26,39 @@ pub struct Leaders<'a> {
     pub leaderless: Vec<&'a Node>,
 }
 
+/// The workflows of every group that has a leader.
+pub struct Listing<'a> {
+    /// Each with its group's leader.
+    pub workflows: Vec<(&'a Node, WorkflowSummary)>,
+    pub leaderless: Vec<&'a Node>,
+}
+
 impl<'a> Admin<'a> {
+    /// Begins again if a lead moves meanwhile.
+    pub fn listing(&self) -> Result<Listing<'a>> {
+        let look = || {
+            let (Leaders { nodes, leaderless }, mut workflows) = (self.leaders(), Vec::new());
+            for (leader, groups) in nodes {
+                workflows.extend(self.workflows(leader, &groups)?.into_values().map(|it| (leader, it)));
+            }
+            Ok(Listing { workflows, leaderless })
+        };
+        look_until(look, Result::is_ok)
+    }
+
+    /// Every node's status, once each shard whose majority answers has its leaders, or has had the time to elect them.
+    fn ask_after_elections(&self) -> Vec<Answer> {
+        let is_electing = |answers: &[Answer], Status { shard, groups, .. }: &Status| {
+            let members = Vec::from_iter(shard.iter().filter_map(|&id| answers.get(id as usize)?.as_ref().ok()));
+            let is_led = |group| members.iter().any(|it| it.leads.contains(&group));
+            2 * members.len() > shard.len() && !(0..*groups).all(is_led)
+        };
+        look_until(|| self.ask_all(), |answers| !answers.iter().flatten().any(|it| is_electing(answers, it)))
+    }
+
     pub fn leaders(&self) -> Leaders<'a> {
-        let (answers, mut leaders) = (self.ask_all(), Leaders { nodes: Vec::new(), leaderless: Vec::new() });
+        let (answers, mut leaders) =
+            (self.ask_after_elections(), Leaders { nodes: Vec::new(), leaderless: Vec::new() });
         let statuses = || answers.iter().flatten();
         for (node, id) in self.cluster.nodes.iter().zip(0..).filter(|(node, _)| node.keeps_data()) {
             if let Ok(Status { leader: true, leads, .. }) = &answers[id as usize] {
@@ -63,38 +95,39 @@ impl<'a> Admin<'a> {
         Ok(workflows)
     }
 
+    /// The workflow of the stuck call that has this idempotency key, after its leader.
+    pub(crate) fn find_call(&self, key: &str) -> Result<(&'a Node, WorkflowSummary)> {
+        // A status names only so many stuck calls, so it is the lists that are searched.
+        self.listing()?.workflows.into_iter().find(|(_, it)| is_stuck_at(it, key)).with_context(|| {
+            format!("no node that answers has a stuck call with the key {key}. It may have ended, or not be stuck yet")
+        })
+    }
+
     /// Gives the stuck call that has this idempotency key the response that its service would have given.
     pub fn resolve(&self, key: &str, status: u16, body: &str) -> Result<&'a Node> {
-        // A status names only so many stuck calls, so it is the lists that are searched.
-        let find = |leader, groups: &[u8]| {
-            let has_key = |it: &WorkflowSummary| it.stuck_call.as_ref().is_some_and(|call| call.idempotency_key == key);
-            anyhow::Ok(self.workflows(leader, groups)?.into_values().find(has_key))
-        };
-        for (leader, groups) in self.leaders().nodes {
-            let Some(WorkflowSummary { workflow, group, partition, .. }) = find(leader, &groups)? else { continue };
-            let command = json!({ "workflow": workflow, "group": group, "partition": partition,
+        let (leader, WorkflowSummary { workflow, group, partition, .. }) = self.find_call(key)?;
+        let find = || Ok(self.workflows(leader, &[group])?.into_values().find(|it| is_stuck_at(it, key)));
+        let command = json!({ "workflow": workflow, "group": group, "partition": partition,
                 "idempotency_key": key, "status": status, "body": body });
-            if let Some(refusal) = self.propose(leader, &command.to_string()).context(IF_INTERRUPTED)? {
-                bail!("{}. If an earlier `resolve` of it was still waiting, that is withdrawn", explain(refusal));
-            }
-            let deadline = Instant::now() + ENDING_LIMIT;
-            while let Some(listed) = look_twice(|| find(leader, &[group])).context(IF_INTERRUPTED)? {
-                ensure!(
-                    listed.decision_waits_for.is_some(),
-                    "the call is still stuck, and your answer is not waiting. Another command may have withdrawn it"
-                );
-                ensure!(Instant::now() < deadline, "{}", self.why_it_has_not_ended(&listed));
-                std::thread::sleep(BETWEEN_LOOKS);
-            }
-            ensure!(
-                self.confirms(leader, &command.to_string()).context(IF_INTERRUPTED)?,
-                "the call has ended, but `{}` does not confirm that it was by your answer. The service's own, or another \
-                 command's, may have come first. Ask the service what became of {key} before you act on your answer",
-                leader.name
-            );
-            return Ok(leader);
+        if let Some(refusal) = self.propose(leader, &command.to_string()).context(IF_INTERRUPTED)? {
+            bail!("{}. If an earlier `resolve` of it was still waiting, that is withdrawn", explain(refusal));
         }
-        bail!("no node that answers has a stuck call with the key {key}. It may have ended, or not be stuck yet")
+        let deadline = Instant::now() + ENDING_LIMIT;
+        while let Some(listed) = look_twice(find).context(IF_INTERRUPTED)? {
+            ensure!(
+                listed.decision_waits_for.is_some(),
+                "the call is still stuck, and your answer is not waiting. Another command may have withdrawn it"
+            );
+            ensure!(Instant::now() < deadline, "{}", self.why_it_has_not_ended(&listed));
+            std::thread::sleep(BETWEEN_LOOKS);
+        }
+        ensure!(
+            self.confirms(leader, &command.to_string()).context(IF_INTERRUPTED)?,
+            "the call has ended, but `{}` does not confirm that it was by your answer. The service's own, or another \
+                 command's, may have come first. Ask the service what became of {key} before you act on your answer",
+            leader.name
+        );
+        Ok(leader)
     }
 
     pub(crate) fn why_it_has_not_ended(
@@ -110,6 +143,22 @@ impl<'a> Admin<'a> {
             "workflow {workflow} is halted, and your decision takes effect once every replica has logged that. It waits \
              for {awaited}. When `becalm status --ready` passes, repeat this command if the workflow is still listed"
         )
+    }
+}
+
+pub(crate) fn is_stuck_at(workflow: &WorkflowSummary, key: &str) -> bool {
+    workflow.stuck_call.as_ref().is_some_and(|call| call.idempotency_key == key)
+}
+
+/// Repeats a look, which changes nothing, until it `is_settled` or a lead has had the time to move.
+pub(crate) fn look_until<T>(look: impl Fn() -> T, is_settled: impl Fn(&T) -> bool) -> T {
+    let deadline = Instant::now() + ELECTION_LIMIT;
+    loop {
+        let seen = look();
+        if is_settled(&seen) || Instant::now() >= deadline {
+            return seen;
+        }
+        std::thread::sleep(BETWEEN_LOOKS);
     }
 }
 

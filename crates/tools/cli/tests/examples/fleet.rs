@@ -175,15 +175,9 @@ impl Fleet {
         printed(&output)
     }
 
-    /// The workflows in flight, once every group has a leader that answers.
     #[track_caller]
     pub fn workflows(&self) -> Vec<Value> {
-        let output = crate::operations::wait_for(|| {
-            let lacks_a_leader = |said: String| said.contains("no leader answers") || said.contains("lost the lead");
-            Some(self.becalm("workflows . --json")).filter(|it| !lacks_a_leader(printed(it)))
-        });
-        assert!(output.status.success() && output.stderr.is_empty(), "{}", printed(&output));
-        printed(&output).lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+        self.ok("workflows . --json").lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
     /// Runs a `resolve` that must succeed, once its call's quiet time is over.

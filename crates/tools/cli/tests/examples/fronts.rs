@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::time::Instant;
 
 use serde_json::{Value, json};
 
@@ -110,6 +111,25 @@ fn the_workflows_of_every_group_are_listed_cancelled_and_resolved() {
         });
     }
     (0..DESKS / 4).for_each(|guest| assert_eq!(send(&fleet, &invite(guest)), json!({"id": "by-hand"})));
+}
+
+#[test]
+fn a_list_of_workflows_waits_five_seconds_for_a_lead_that_is_moving() {
+    let fleet = running();
+    std::thread::scope(|scope| {
+        let restarts = scope.spawn(|| {
+            for machine in MACHINES {
+                fleet.stop(machine);
+                assert!(fleet.start(machine).status.success());
+                await_one_group_each(&fleet);
+            }
+        });
+        while !restarts.is_finished() {
+            let (began, output) = (Instant::now(), fleet.becalm("workflows ."));
+            assert!(output.status.success() || began.elapsed().as_secs() >= 5, "{}", printed(&output));
+        }
+    });
+    assert!(fleet.workflows().is_empty());
 }
 
 #[test]
