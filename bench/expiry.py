@@ -39,10 +39,15 @@ def measure(args: argparse.Namespace) -> dict[str, Any]:
             expired = {kind: sum(shop.total(role, f"expired_{kind}") for role in ROLES) for kind in ("keys", "answers")}
             replayed = replay(shop, history, summary)
     half = len(watch.times) // 2
-    slope, _ = statistics.linear_regression(watch.times[half:], summed(watch.series, "disk_mib")[half:])
+
+    def bytes_per_request(part: str) -> float:
+        slope, _ = statistics.linear_regression(watch.times[half:], summed(watch.series, part)[half:])
+        return round(slope * MIB / int(args.rate), 1)
+
     figures = {
         "violations": report["violations"] + replayed["differences"] + (not replayed["same_digests"]),
-        "disk_bytes_per_request": round(slope * MIB / args.rate, 1),
+        "disk_bytes_per_request": bytes_per_request("disk_mib"),
+        "store_bytes_per_request": bytes_per_request("store_mib"),
         "memory_growth_percent": growth(summed(watch.series, "resident_mib")),
         "expired": expired,
         "replay": replayed,

@@ -49,6 +49,7 @@ class Watch:
             row = {key: status.get(key) for key in (GAUGES + COUNTERS if self.shop.nodes[name]["data"] else ())}
             row["resident_mib"] = round(self.shop.resident(name) / MIB, 1) or None
             row["disk_mib"] = self.shop.disk(name) // MIB
+            row["store_mib"] = self.shop.disk(name, "store") // MIB
             for key, value in row.items():
                 series.setdefault(key, []).append(value)
 
