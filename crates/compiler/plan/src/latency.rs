@@ -10,7 +10,7 @@ use std::ops::Add;
 use becalm_ir::{End, Outcome, Step};
 use serde::Serialize;
 
-use crate::Mechanism::{Fold, Increment, LeaderRead, Settle, Take};
+use crate::Mechanism::{Fold, Increment, LeaderRead, MajorityMerge, MajorityRead, Settle, Take};
 use crate::{Action, Awaited, Block, Commit, Handler, Message, Operation, Plan, Sent};
 
 /// The most hops on any chain of events that each wait for the one before, and the most syncs on any.
@@ -85,11 +85,18 @@ impl Timeline {
         // With several keys, the others may still be written.
         let outcome = outcome.filter(|_| operation.action.place().is_some_and(|place| place.clauses.is_empty()));
         if operation.checks_for_room {
-            self.check_for_room();
+            // One replica that has the key sealed ends a check or a reservation, and the leader may be that replica.
+            let is_own_key = operation.messages.iter().any(|message| message.is_for_own_key);
+            let (check, reservation) = match outcome {
+                Some(Outcome::Sealed) if is_own_key => Default::default(),
+                Some(Outcome::Sealed) => (MajorityRead.round_trip(), MajorityRead.round_trip()),
+                _ => (MajorityRead.round_trip(), MajorityMerge.round_trip()),
+            };
+            self.check_for_room(check);
             let is_in_a_workflow = operation.commit != Commit::Nothing;
             match outcome {
                 Some(Outcome::Full) => return,
-                _ if is_in_a_workflow => self.reserve(outcome),
+                _ if is_in_a_workflow => self.reserve(reservation),
                 Some(Outcome::Sealed) => return,
                 _ => {}
             }
@@ -105,7 +112,7 @@ impl Timeline {
         match operation.action {
             Action::Settle { .. } => self.wait_until(self.outstanding),
             Action::Close { second_read: Some(_), .. } if outcome.is_none() => {
-                self.now = self.now + crate::Mechanism::MajorityRead.round_trip()
+                self.now = self.now + MajorityRead.round_trip()
             }
             _ => {}
         }
@@ -113,19 +120,18 @@ impl Timeline {
     }
 
     /// A check is a read: it needs no commit of its own, but overtakes no message that is waiting for one.
-    fn check_for_room(&mut self) {
+    fn check_for_room(&mut self, round_trip: Latency) {
         if !self.unsent.is_empty() {
             self.commit();
         }
-        self.now = self.now + crate::Mechanism::MajorityRead.round_trip();
+        self.now = self.now + round_trip;
     }
 
     /// A reservation follows the commit of the merge's intent, and is stored like a merge, unless the key is sealed. Its
     /// result is committed too.
-    fn reserve(&mut self, outcome: Option<&Outcome>) {
-        use crate::Mechanism::{MajorityMerge, MajorityRead};
+    fn reserve(&mut self, round_trip: Latency) {
         self.commit();
-        self.now = self.now + if outcome == Some(&Outcome::Sealed) { MajorityRead } else { MajorityMerge }.round_trip();
+        self.now = self.now + round_trip;
     }
 
     fn answer(mut self) -> Latency {

@@ -6,6 +6,8 @@ use becalm_sim::{Builds, ProgramUnderTest, latencies};
 use becalm_sim_tests as programs;
 
 const SEEDS: u64 = 90;
+/// The main line of this request in `erasing.calm` is for a key that has outlived its erasure, so nothing may take it.
+const UNREACHABLE: &str = "forget";
 
 /// One way through a request.
 #[derive(Debug)]
@@ -47,6 +49,10 @@ fn check(under_test: ProgramUnderTest, repeats_a_merge: &[&str]) -> [Vec<Path>; 
     [Builds::Unoptimised, Builds::Optimised].map(|builds| {
         let paths = paths(&under_test, builds);
         for path @ Path { name, planned, counted, is_main_line } in &paths {
+            if name == UNREACHABLE && under_test.source.contains("|> erase ") {
+                assert_eq!(*counted, None, "{builds:?}: {path:?}");
+                continue;
+            }
             let expected =
                 Latency { syncs: planned.syncs - u32::from(repeats_a_merge.contains(&&name[..])), ..*planned };
             assert!(*counted == Some(expected) || counted.is_none() && !is_main_line, "{builds:?}: {path:?}");
@@ -74,12 +80,12 @@ fn auction() {
     check(programs::auction(), &["list, Diverted at line 43"]);
 }
 
-/// No request takes the main line of `forget`, which is for a key that has outlived its erasure.
 #[test]
-fn an_erasure_waits_for_as_much_as_its_plan_says() {
-    let paths = paths(&programs::erasing(), Builds::Optimised);
-    let erased = paths.iter().find(|path| path.name.starts_with("forget, Expired")).unwrap();
-    assert_eq!(erased.counted, Some(erased.planned));
+fn erasing() {
+    for paths in check(programs::erasing(), &[]) {
+        let erased = paths.iter().find(|path| path.name.starts_with("forget, Expired")).unwrap();
+        assert_eq!(erased.counted, Some(erased.planned));
+    }
 }
 
 #[test]
