@@ -32,6 +32,7 @@
 | The Raft log has the journals | Only unapplied entries are in a checkpoint. The rest are in memory and in the node's log. |
 | A crash in a purge | Each step is one that a node takes anyway. The next start finds old tables, and purges. |
 | An edit removes a request whose answers are stored | The sweep takes the answers of an unknown `once` at any role's erasure. |
+| An edit or a rollback takes the `erase` away, or lengthens its time | [The edit is refused, and a rollback goes on erasing](bugs/805-edit-ends-an-erasure.md). |
 | A restore, or a forced recovery, from before the erasure | **The key is back.** The manual says to repeat erasures. |
 
 ## Tests
@@ -40,7 +41,5 @@ The simulator catches five planted bugs within 39 seeds of `erasing.calm`, and e
 The power is cut at each step of a purge. On real processes, an edit adds `erase` to a cluster with data, and a test then searches every file of every machine, one of which was away.
 
 ## What is left
-- The sweep and the purges follow the version that is served, so an edit that removes a role's last `erase` ends both, and nothing refuses it. `becalm fuzz --from 91 --programs 1 --seeds 12` finds an answer that is left so.
-  A fix must keep the duty with the data: a group, and a store, would have to remember `within` until they have met it.
 - A state that becomes erasable later keeps the keys that were erased before, and they cannot be erased again.
 - While all tables are merged, up to 192 checkpoints pile up where 24 may otherwise. A purge of a large store under load has not been measured.

@@ -10,4 +10,4 @@ Such a state takes two edits, like anything else that a live version could not h
 `a_new_state_that_an_old_erase_would_miss_goes_out_in_two_edits`.
 
 ## Cost
-One more rollout. A retired state is still neither erased nor expired, which `check --against` now says.
+One more rollout. A retired state was neither erased nor expired either, which is [806](806-retired-data-never-expires.md).

@@ -3,7 +3,7 @@
 use becalm_ir::{Answer, Op, Program, Request, Service};
 
 use crate::Edition;
-use crate::clauses::{Bound, Topic, subject_of_state};
+use crate::clauses::{Bound, Topic};
 use crate::meaning::Meanings;
 use crate::repeats::same_route;
 
@@ -34,10 +34,6 @@ pub fn changes(old: &Edition, new: &Edition) -> Vec<String> {
 }
 
 fn stored(old: &Edition, new: &Edition) -> Vec<String> {
-    let has_expired = |subject: &str| {
-        let mut states = old.program.states.iter().enumerate();
-        states.any(|(id, state)| state.expiry.span().is_some() && subject_of_state(old.program, id) == subject)
-    };
     let sentences = new.clauses.iter().filter(|it| it.bound != Bound::WhileUsed).filter_map(|clause| {
         let (subject, name) = (&clause.subject, &clause.spelt);
         let is_known = || old.clauses.iter().any(|it| it.subject == *subject);
@@ -46,9 +42,6 @@ fn stored(old: &Edition, new: &Edition) -> Vec<String> {
                 format!("{subject} has room for {} facts under a key, and had for {}", clause.value, was.value)
             }
             (Some(_), _) => return None,
-            (None, Topic::Retired) if has_expired(subject) => {
-                format!("{subject} is retired: what it still has stays on disk, and neither expiry nor `erase` deletes it any more")
-            }
             (None, Topic::Retired) => {
                 format!("{subject} is retired: what it has stored stays on disk, where nothing reads it")
             }

@@ -4,12 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_ir::{EnumId, Op, Program, Request, Span, StateId, StateKind, StepId, Type};
+use becalm_ir::{Duration, EnumId, Op, Program, Request, RoleId, Span, StateId, StateKind, StepId, Type};
 use becalm_plan::{Plan, Uses};
 
 use crate::meaning::{Meanings, node, text};
 use crate::shapes::Growth;
-use crate::{once_on, walk};
+use crate::{expiry, once_on, walk};
 
 #[derive(Clone, Debug)]
 pub struct Clause {
@@ -59,6 +59,10 @@ pub(crate) enum Topic {
     Decider,
     /// The same clause as [`Topic::Decider`], for a state that expires and that nothing seals.
     ExpiryDecider,
+    /// A role has an `erase`. The value rises as its `within` falls.
+    Erasure,
+    /// A role's `erase` covers a state. The subject is the role, so that retiring the state does not end the clause.
+    ErasedState,
     Once,
     Rule,
     Default,
@@ -126,6 +130,20 @@ impl Clauses<'_> {
             self.spelt("its number of replicas".into(), role.replicas.to_string(), Topic::Replicas, role.span);
             self.add("whether it has Raft groups".into(), plan.needs_consensus(id).into(), Topic::Groups, role.span);
             self.value(&format!("{}.(key)", role.name), &role.key, Growth::Nowhere, role.span);
+            self.erasure(id);
+        }
+    }
+
+    /// A replica may hear of an erasure at any later time, and only the program tells it to purge its files, and how soon.
+    fn erasure(&mut self, role: RoleId) {
+        let program = self.program;
+        let own = program.erasures().filter(|it| it.0 == role).map(|(_, it)| (expiry::seconds(program, it)[1], it));
+        let Some((most, within)) = own.min_by_key(|it| it.0) else { return };
+        let clause = self.add("its `erase`".into(), (Duration::MAX_SECONDS - most) as u64, Topic::Erasure, within.span);
+        (clause.bound, clause.spelt) = (Bound::AtLeast, expiry::spell_longest(program, within));
+        for state in program.erased_states(role) {
+            let subject = subject_of_state(program, state);
+            self.add(format!("its erasure of {subject}"), 0, Topic::ErasedState, within.span).spelt = subject.clone();
         }
     }
 

@@ -1,9 +1,12 @@
-//! An expiry that is new or shorter deletes data, and no rollback brings that back.
+//! An expiry that is new or shorter deletes data, and no rollback brings that back. One that is retired would leave data.
 
 use becalm_ir::{Count, Duration, Program, Type};
 use becalm_syntax::Diagnostic;
 
 use crate::Edition;
+use crate::clauses::subject_of_state;
+
+pub const KEEP_THE_STATE: &str = "keep its declaration, with `expires after`; no request needs to use it";
 
 pub fn shortened(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
     let before = lifetimes(old.program);
@@ -25,6 +28,23 @@ pub fn shortened(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
     sooner.collect()
 }
 
+/// Only a state's declaration says when its keys go, and which group decides that.
+pub fn retired(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
+    let expiring = old.program.states.iter().enumerate().filter(|(_, state)| state.expiry.span().is_some());
+    let gone = expiring.filter(|(_, state)| new.program.states.iter().all(|it| it.table != state.table));
+    let errors = gone.map(|(id, _)| {
+        let subject = subject_of_state(old.program, id);
+        Diagnostic::new(
+            format!("the keys of {subject} would never expire"),
+            crate::refusals::span_of(&subject, new),
+            "",
+        )
+        .explain("What a retired state has stays on disk for good.")
+        .hint(KEEP_THE_STATE)
+    });
+    errors.collect()
+}
+
 /// All that could expire: what it is known by in every version, the words for it, and how long it is kept.
 fn lifetimes(program: &Program) -> Vec<((u8, u32), String, Option<Duration>)> {
     let mut all = Vec::new();
@@ -42,7 +62,7 @@ fn lifetimes(program: &Program) -> Vec<((u8, u32), String, Option<Duration>)> {
 }
 
 /// The least, the most and the default.
-fn seconds(program: &Program, duration: Duration) -> [i64; 3] {
+pub fn seconds(program: &Program, duration: Duration) -> [i64; 3] {
     let counts = match duration.count {
         Count::Literal(count) => [count; 3],
         Count::Setting(id) => {
@@ -52,6 +72,11 @@ fn seconds(program: &Program, duration: Duration) -> [i64; 3] {
         }
     };
     counts.map(|count| count * duration.unit.seconds())
+}
+
+pub fn spell_longest(program: &Program, duration: Duration) -> String {
+    let count = Count::Literal(seconds(program, duration)[1] / duration.unit.seconds());
+    spell(program, Duration { count, ..duration })
 }
 
 fn spell(program: &Program, duration: Duration) -> String {

@@ -72,6 +72,7 @@ pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
         errors.extend(mixing::conflicts(old, new, terms.is_at_once));
         errors.extend(repeats::taken_routes(old, new));
         errors.extend(repeats::hazards(old, new).into_iter().filter(|_| !terms.accepts_repeats));
+        errors.extend(expiry::retired(old, new));
         errors.extend(expiry::shortened(old, new).into_iter().filter(|_| !terms.accepts_expiry));
     }
     errors.sort_by_key(|error| error.primary.span);

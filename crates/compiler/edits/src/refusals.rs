@@ -12,6 +12,8 @@ const MISREAD: &str = "Stored values do not carry their types or their names, so
 const NEW_STATE: &str = "put it back, and declare a new state for the new kind of data";
 const RUNS_TWICE: &str =
     "A repeat of an earlier request would look new: it would run, and make its calls, a second time.";
+const STILL_ERASING: &str =
+    "A replica may still have the bytes of a key that was erased, and only this makes it delete them in time.";
 const NEW_REQUEST: &str = "put it back; or declare a new request with another name and path, and retire this one";
 
 pub fn uncovered(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
@@ -72,7 +74,7 @@ fn parts(subject: &str) -> (&str, &str) {
 }
 
 /// Where the new version declares a subject, or else its start.
-fn span_of(subject: &str, new: &Edition) -> Span {
+pub fn span_of(subject: &str, new: &Edition) -> Span {
     let (program, (kind, name)) = (new.program, parts(subject));
     let state = (0..program.states.len()).find(|&id| kind == "state" && program.first_name_of_state(id) == name);
     let declared =
@@ -127,6 +129,12 @@ fn removed(was: &Clause, old: &Edition, new: &Edition) -> Diagnostic {
             let title = format!("a `once` of {subject} was removed, or moved to another role");
             Diagnostic::new(title, newcomer(|it| matches!(it, Topic::Once)), "").explain(RUNS_TWICE).hint(NEW_REQUEST)
         }
+        Topic::Erasure => Diagnostic::new(format!("{subject} has lost its last `erase`"), span, "")
+            .explain(STILL_ERASING)
+            .hint("keep a request that erases, behind a token if nobody is to use it"),
+        Topic::ErasedState => Diagnostic::new(format!("{spelt} would no longer be erased"), span_of(spelt, new), "")
+            .explain(STILL_ERASING)
+            .hint(crate::expiry::KEEP_THE_STATE),
         Topic::ExpiryDecider => Diagnostic::new(format!("{subject} has lost its expiry"), span, "")
             .explain("Its replicas would not know which group to ask about a key that expiry has frozen.")
             .hint("write `expires after 100 years` instead"),
@@ -189,6 +197,9 @@ fn changed(was: &Clause, now: &Clause, new: &Edition) -> Diagnostic {
         (Topic::Decider, _) => error(format!("the seals of {subject} are decided by another group"))
             .explain("Two groups could each seal the same key, with different contents.")
             .hint("give the `once` before this seal the role and the key that it had"),
+        (Topic::Erasure, _) => error(format!("{subject} would take longer to erase a key"))
+            .explain(STILL_ERASING)
+            .hint(format!("write `within {}` or less; a setting counts as the top of its range", was.spelt)),
         (Topic::Once, _) => error(format!("a `once` of {subject} has another key or identity"))
             .explain(RUNS_TWICE)
             .hint(format!("if a parameter has a new name, write `was OLD_NAME` after that; otherwise {NEW_REQUEST}")),

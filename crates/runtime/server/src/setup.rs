@@ -195,10 +195,13 @@ impl NodeSetup {
 
     /// How soon erased bytes must leave this node's files, if it can have any.
     pub fn erased_within(&self) -> Option<std::time::Duration> {
-        let schema = self.program.versions().nth(self.served).expect("it is carried").schema;
+        self.erased_within_under(self.program, &self.settings)
+    }
+
+    fn erased_within_under(&self, program: &Program, settings: &[Vec<String>]) -> Option<std::time::Duration> {
         let (shard, _) = self.layout.shard_and_index(self.id)?;
-        let lifetimes = becalm_node::Lifetimes::new(self.program, Some(schema.version), &self.settings);
-        lifetimes.erased_within(schema, |role| self.layout.hosts(shard, role)).map(std::time::Duration::from_micros)
+        let lifetimes = becalm_node::Lifetimes::new(program, None, settings);
+        lifetimes.erased_within(|role| self.layout.hosts(shard, role)).map(std::time::Duration::from_micros)
     }
 
     pub fn remember_lifetimes(&self, data: &Path) -> Result<()> {
@@ -206,7 +209,17 @@ impl NodeSetup {
         let value = |index: usize| self.settings[self.served][index].parse().expect("settings are checked at start-up");
         let deleting = schema.lifetimes.iter().filter(|it| !matches!(it.of, becalm_node::Expiring::ErasedBytes(_)));
         let settings = deleting.filter_map(|it| it.setting).map(|it| (schema.settings[it].name, value(it)));
-        lifetimes::remember(data, &Vec::from_iter(settings), &std::env::var(lifetimes::VARIABLE).unwrap_or_default())
+        let served = Program { schema, part: self.program.part, earlier: &[] };
+        let purges = self.erased_within().map(|within| lifetimes::Purges {
+            within: within.as_secs(),
+            promised: self.erased_within_under(&served, &self.settings[self.served..]).map(|it| it.as_secs()),
+        });
+        lifetimes::remember(
+            data,
+            &Vec::from_iter(settings),
+            purges,
+            &std::env::var(lifetimes::VARIABLE).unwrap_or_default(),
+        )
     }
 
     /// Only a role that has workflows makes calls.

@@ -190,6 +190,59 @@ fn a_new_state_that_an_old_erase_would_miss_goes_out_in_two_edits() {
     assert!(refusals(&erasing, &used, Terms::default()).contains("take two edits"));
 }
 
+const ERASING: &str = r#"
+setting days: Int(1..30) = 7
+role Desk by id: Text, replicas 3
+role Pad by id: Text, replicas 3
+state used at Desk: Bounded
+state notes at Pad: Set<Int> sealed with Int expires after 1 year at Desk ordered "a race"
+request file(id: Text) = POST "/{id}"
+file |> once id at Desk[id] |> seal notes[id] as all ordered "a race" else sealed, busy, unavailable => reply 0 |> commit all with 1 |> reply 1
+request forget(id: Text) = DELETE "/{id}"
+forget |> once id at Desk[id] for days days |> erase Desk[id] within 20 days ordered "a race" |> reply {}
+"#;
+
+/// The text without the lines that have any of these words.
+fn without(text: &str, words: &[&str]) -> String {
+    text.split_inclusive('\n').filter(|line| !words.iter().any(|word| line.contains(word))).collect()
+}
+
+#[test]
+fn no_flag_lets_an_edit_take_back_what_an_erase_has_promised() {
+    let mut terms = Terms::default();
+    (terms.is_at_once, terms.accepts_repeats, terms.accepts_expiry) = (true, true, true);
+    let retired = without(ERASING, &["notes", "file"]) + "retired state notes retired request file";
+    for (after, said) in [
+        (without(ERASING, &["forget"]) + "retired request forget", "role `Desk` has lost its last `erase`"),
+        (edited(ERASING, ("erase Desk[id] within 20 days ordered \"a race\" |>", "")), "has lost its last `erase`"),
+        (edited(ERASING, ("20 days", "481 hours")), "role `Desk` would take longer to erase a key <481 hours>"),
+        (edited(ERASING, ("20 days", "days days")), "would take longer to erase a key"),
+        (edited(ERASING, ("expires after 1 year at Desk ordered \"a race\"", "")), "`notes` would no longer be erased"),
+        (retired, "state `notes` would no longer be erased <retired state notes> keep its declaration"),
+    ] {
+        let refusals = refusals(ERASING, &after, terms);
+        assert!(refusals.contains(said) && refusals.lines().count() == 1, "`{said}` is not all of: {refusals}");
+    }
+    for edit in [("20 days", "480 hours"), ("20 days", "1 day"), ("20 days;;1..30", "days days;;1..20")] {
+        assert_eq!(refusals(ERASING, &edited(ERASING, edit), Terms::default()), "");
+    }
+    assert_eq!(refusals(ERASING, &(without(ERASING, &["file"]) + "retired request file"), Terms::default()), "");
+}
+
+#[test]
+fn a_state_whose_keys_expire_cannot_be_retired_but_may_be_left_unused() {
+    let idle = without(ERASING, &["forget"]);
+    let sealed = edited(&idle, ("expires after 1 year at Desk ordered \"a race\"", "for 1 year"));
+    let unused = without(&idle, &["file"]) + "retired request file\n";
+    for before in [&idle, &sealed] {
+        let said = refusals(before, &(without(&unused, &["notes"]) + "retired state notes"), Terms::default());
+        assert!(said.contains("the keys of state `notes` would never expire <retired state notes> keep"), "{said}");
+    }
+    assert_eq!(refusals(&idle, &unused, Terms::default()), "");
+    let as_hinted = edited(&unused, ("expires after 1 year", "for 1 year expires after 100 years"));
+    assert_eq!(refusals(&sealed, &as_hinted, Terms { accepts_expiry: true, ..Terms::default() }), "");
+}
+
 #[test]
 fn a_program_with_one_role_can_gain_another_that_its_nodes_can_take() {
     let first = "role A by a: Int, replicas 3 state x at A: Flag";

@@ -1,6 +1,6 @@
 //! How long a program keeps its keys and answers.
 
-use crate::{Micros, Program, RoleId, SECOND, Schema, Settings, StepId, TableId, Version};
+use crate::{Micros, Program, RoleId, SECOND, Settings, StepId, TableId, Version};
 
 /// One duration that the program declares.
 #[derive(Debug)]
@@ -24,23 +24,45 @@ pub enum Expiring {
     ErasedBytes(RoleId),
 }
 
-/// The lifetimes of one version of a program, under its settings.
+/// The lifetimes that are in force on a node.
 #[derive(Clone, Default)]
 pub struct Lifetimes {
     durations: Vec<(&'static Lifetime, Micros)>,
     /// The role of each `once` that this node has in any version.
     onces: Vec<(StepId, RoleId)>,
+    /// Each role that can have erased bytes under any version, with the time within which they must go.
+    purged: Vec<(RoleId, Micros)>,
 }
 
 impl Lifetimes {
     /// Those of the version that is `served`, or else of the newest. `settings` are those of each version.
+    ///
+    /// What the other versions have left to do stays in force: their erasures, and the lifetimes of answers that the served
+    /// one does not give. A program's clauses keep each `erase`, so every build that can use the data carries one.
     pub fn new(program: &Program, served: Option<Version>, settings: &[Vec<String>]) -> Lifetimes {
-        let onces = program.onces().collect();
-        let mut versions = program.versions().zip(settings);
-        let found = versions.find(|(it, _)| served.is_none_or(|version| version == it.schema.version));
-        let (program, settings) = found.expect("the program carries the version that is served");
-        let durations = program.schema.lifetimes.iter().map(|it| (it, (it.seconds)(settings) * SECOND)).collect();
-        Lifetimes { durations, onces }
+        let served = program.versions().find(|it| served.is_none_or(|version| version == it.schema.version));
+        let served = served.expect("the program carries the version that is served");
+        let mut all = Lifetimes { onces: program.onces().collect(), ..Lifetimes::default() };
+        for (version, settings) in program.versions().zip(settings) {
+            for lifetime in version.schema.lifetimes {
+                let duration = (lifetime.seconds)(settings) * SECOND;
+                let outlasts_its_version = match lifetime.of {
+                    Expiring::ErasedBytes(role) => {
+                        all.purged.extend(roles_erased_by(version, role).map(|it| (it, duration)));
+                        true
+                    }
+                    Expiring::Answers(step) => {
+                        let has_it = |it: &&Program| Program { earlier: &[], ..**it }.onces().any(|it| it.0 == step);
+                        !has_it(&served) && program.versions().find(has_it).is_some_and(|it| std::ptr::eq(it, version))
+                    }
+                    Expiring::IdleKeys(_) | Expiring::SealedKeys(_) => false,
+                };
+                if outlasts_its_version || std::ptr::eq(version, served) {
+                    all.durations.push((lifetime, duration));
+                }
+            }
+        }
+        all
     }
 
     /// How long these things are kept, unless that is for ever.
@@ -62,14 +84,17 @@ impl Lifetimes {
     }
 
     /// How soon erased bytes must leave the files of a node that `hosts` some roles, if it can have any.
-    pub fn erased_within(&self, schema: &Schema, hosts: impl Fn(RoleId) -> bool) -> Option<Micros> {
-        let has_a_state_of = |role| {
-            let mut decided = self.iter().map(|it| it.0).filter(|it| it.role == role);
-            decided
-                .any(|it| matches!(it.of, Expiring::IdleKeys(id) if schema.table(id).is_some_and(|it| hosts(it.role))))
-        };
-        self.erasures().filter(|it| hosts(it.0) || has_a_state_of(it.0)).map(|it| it.1).min()
+    pub fn erased_within(&self, hosts: impl Fn(RoleId) -> bool) -> Option<Micros> {
+        self.purged.iter().filter(|it| hosts(it.0)).map(|it| it.1).min()
     }
+}
+
+/// The role of an `erase`, and those of the states that it covers.
+fn roles_erased_by(program: &Program, role: RoleId) -> impl Iterator<Item = RoleId> {
+    let decided = program.schema.lifetimes.iter().filter(move |it| it.role == role);
+    let tables =
+        decided.filter_map(|it| if let Expiring::IdleKeys(id) = it.of { program.schema.table(id) } else { None });
+    tables.map(|table| table.role).chain([role])
 }
 
 impl Expiring {

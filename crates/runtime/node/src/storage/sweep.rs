@@ -22,13 +22,27 @@ pub struct Sweep {
     hashes: Hashes,
     round: Micros,
     next_hash: u64,
+    /// How many more hashes it looks at, unless it goes on for ever.
+    left: Option<u64>,
     pub step_at: Time,
 }
 
 impl Sweep {
     pub fn new(env: &mut Env, space: Space, hashes: Hashes, shortest_lifetime: Micros) -> Sweep {
         let next_hash = hashes.start + env.random() % (hashes.end - hashes.start);
-        Sweep { space, hashes, round: LONGEST_ROUND.min(shortest_lifetime / 2), next_hash, step_at: env.now }
+        Sweep {
+            space,
+            hashes,
+            round: LONGEST_ROUND.min(shortest_lifetime / 2),
+            next_hash,
+            left: None,
+            step_at: env.now,
+        }
+    }
+
+    /// A sweep that ends after one round, at its greatest pace.
+    pub fn one_round(env: &mut Env, space: Space, hashes: Hashes) -> Sweep {
+        Sweep { left: Some(hashes.end - hashes.start), ..Sweep::new(env, space, hashes, 0) }
     }
 
     /// Gives the next keys that may need attention, by their stamps and values. Those may be out of date, so read each again.
@@ -46,6 +60,10 @@ impl Sweep {
         let share = u128::from(self.round) * u128::from(end - from) / u128::from(all);
         self.step_at = now + SHORTEST_PAUSE.max(share as Micros);
         self.next_hash = if end == self.hashes.end { self.hashes.start } else { end };
+        self.left = self.left.map(|left| left.saturating_sub(end - from));
+        if self.left == Some(0) {
+            self.step_at = Time::MAX;
+        }
         keys
     }
 

@@ -5,6 +5,7 @@
 use becalm_node::*;
 
 use crate::cluster::*;
+use crate::program::{role, show};
 use crate::scripts;
 
 const LIFETIME: Micros = 20 * SECOND;
@@ -195,4 +196,76 @@ fn nobody_is_told_that_a_key_is_gone_until_a_majority_has_its_tombstone() {
     sim_hooks::with_planted(sim_hooks::Bug::OneTombstoneSuffices, || {
         assert_eq!(reads_with_and_then_without_the_lone_tombstone(), ["Expired", "open x"])
     });
+}
+
+/// Its one workflow erases its key if the event ends with `!`, and otherwise answers with a secret.
+static ERASING: [Program; 3] = {
+    const SCHEMA: &Schema = &Schema {
+        version: 2,
+        lifetimes: &[lifetime(Expiring::IdleKeys(0), 1), lifetime(Expiring::ErasedBytes(1), 1)],
+        ..*scripts::GATEWAY.schema
+    };
+    fn tell_or_erase(cx: Cx, event: &[u8]) -> Flow {
+        let erases = event.ends_with(b"!");
+        Box::pin(async move {
+            match erases {
+                true => show(cx.perform(1, Op::Erase { role: 1, key: b"k"[..].into(), tables: vec![0] }).await),
+                false => Ok(Reply { status: 200, body: b"secret"[..].into() }),
+            }
+        })
+    }
+    [
+        Program { schema: SCHEMA, ..scripts::ROLES[0] },
+        Program { schema: SCHEMA, ..role(1, &[(0, 1, tell_or_erase)]) },
+        Program { schema: SCHEMA, ..scripts::ROLES[2] },
+    ]
+};
+/// It serves a version with no `erase`, and carries one that has it.
+static ROLLED_BACK: [Program; 3] = [
+    Program { earlier: &[&ERASING[0]], ..scripts::ROLES[0] },
+    Program { earlier: &[&ERASING[1]], ..scripts::ROLES[1] },
+    Program { earlier: &[&ERASING[2]], ..scripts::ROLES[2] },
+];
+
+#[test]
+fn an_erasure_is_finished_after_a_rollback_to_a_version_that_has_none() {
+    let cluster = &mut cluster_of(&ERASING);
+    let keepers = |cluster: &mut Cluster| {
+        checkpoint(cluster);
+        let has_it = |node| cluster.data(node).store.values().any(|it| it.windows(6).any(|word| word == b"secret"));
+        (0..GATE).filter(|&node| has_it(node)).count()
+    };
+    assert_eq!(cluster.ask("run k 1"), "secret");
+    assert_eq!(keepers(cluster), 3);
+    assert_eq!(cluster.ask("run k 2 !"), "Done");
+    deploy(cluster, &ROLLED_BACK);
+    cluster.wait(LIFETIME / 2);
+    assert_eq!((keepers(cluster), &*cluster.ask("run k 1")), (0, "410"));
+}
+
+#[test]
+fn the_nodes_that_can_have_erased_bytes_go_on_purging_after_a_rollback() {
+    let within = |role| Lifetimes::new(&ROLLED_BACK[0], None, &[vec![], vec![]]).erased_within(|it| it == role);
+    assert_eq!([0, 1, 2].map(within), [Some(LIFETIME), Some(LIFETIME), None]);
+}
+
+#[test]
+fn the_answers_of_a_retired_request_go_only_if_they_had_a_lifetime() {
+    const fn retired(earlier: &'static [&'static Program]) -> [Program; 3] {
+        let flows = Program { part: role(1, &[]).part, earlier, ..scripts::ROLES[1] };
+        [Program { ..scripts::ROLES[0] }, flows, Program { ..scripts::ROLES[2] }]
+    }
+    static CARRIED: [Program; 3] = retired(&[&EXPIRING[1]]);
+    static DROPPED: [Program; 3] = retired(&[]);
+    let is_kept = |before, after, time| {
+        let cluster = &mut cluster_of(before);
+        assert_eq!(cluster.ask("run secret 1 i"), ":added");
+        deploy(cluster, after);
+        cluster.wait(time);
+        checkpoint(cluster);
+        (0..GATE).any(|node| stores_a_secret(cluster, node))
+    };
+    assert!(is_kept(&EXPIRING, &CARRIED, LIFETIME * 3 / 4), "a rollback would need the answer");
+    let ends = [(&EXPIRING, &CARRIED, LATEST), (&EXPIRING, &DROPPED, LATEST), (&scripts::ROLES, &DROPPED, LATEST)];
+    assert_eq!(ends.map(|(before, after, time)| is_kept(before, after, time)), [false, false, true]);
 }

@@ -14,9 +14,13 @@ use crate::{Expiring, Micros, StepId, Time};
 pub struct GroupSweep(Option<Sweep>);
 
 impl GroupSweep {
+    /// A group that has lost its last lifetime may still have the answers of a retired request.
     pub fn new(cx: &mut Context, group: &Group) -> GroupSweep {
-        let lifetime = cx.elapsed.shortest_lifetime;
-        GroupSweep(lifetime.map(|it| Sweep::new(cx.env, Space::Group, hashes(&group.partitions), it)))
+        let hashes = hashes(&group.partitions);
+        GroupSweep(match cx.elapsed.shortest_lifetime {
+            Some(lifetime) => Some(Sweep::new(cx.env, Space::Group, hashes, lifetime)),
+            None => cx.elapsed.has_begun().then(|| Sweep::one_round(cx.env, Space::Group, hashes)),
+        })
     }
 
     pub fn next_timer(&self) -> Time {
@@ -75,7 +79,12 @@ fn ageing_of(cx: &Context, now: Micros, key: &[u8], value: &[u8]) -> Ageing {
             }
             Name::ANSWER => {
                 let (step, _) = postcard::take_from_bytes::<StepId>(&name[1..]).ok()?;
-                (lifetimes.of(Expiring::Answers(step))?, Answer::stamp_if_given(value)?)
+                let Some(lifetime) = lifetimes.of(Expiring::Answers(step)) else {
+                    // A stamp shows that it had a lifetime. Nobody can ask for it again once no version has its `once`.
+                    let is_retired = lifetimes.role_of_once(step).is_none();
+                    return (is_retired && Answer::stamp_if_given(value)?.is_some()).then_some(Ageing::Due);
+                };
+                (lifetime, Answer::stamp_if_given(value)?)
             }
             Name::VALUE => {
                 let lifetime = lifetimes.of(Expiring::IdleKeys(table))?;
