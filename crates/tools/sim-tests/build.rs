@@ -8,7 +8,7 @@ use std::{env, fs};
 use becalm_emit::{Passes, Source};
 use becalm_ir::{Op, Program, Step};
 
-const PROGRAMS: [(&str, &str); 19] = [
+const PROGRAMS: [(&str, &str); 20] = [
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
     ("poll", "../../../examples/poll/poll.calm"),
     ("seats", "../../../examples/seats/seats.calm"),
@@ -26,6 +26,7 @@ const PROGRAMS: [(&str, &str); 19] = [
     ("limits", "limits.calm"),
     ("expiring", "expiring.calm"),
     ("erasing", "erasing.calm"),
+    ("going_on", "going_on.calm"),
     ("shop", "shop.calm"),
     ("stateless", "stateless.calm"),
 ];

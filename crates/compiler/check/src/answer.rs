@@ -1,25 +1,56 @@
 //! What a client may be told: a final value, or a lower bound that says it is one.
 
-use becalm_ir::{End, Expr, Span};
+use becalm_ir::{End, Expr, Span, Step};
 use becalm_syntax::Diagnostic;
 
 use crate::Checker;
 use crate::flow::Path;
 use crate::growth::Monotonicity;
+use crate::holds::Fate;
 use crate::misuse::Need;
 
 impl Checker<'_> {
     pub(crate) fn end(&mut self, end: &End, path: &Path) {
-        match end {
-            End::Reply { so_far, body, span, .. } => {
+        self.no_leaks(end.span(), path);
+        self.answer(end, path);
+    }
+
+    /// Every path answers exactly once.
+    fn answer(&mut self, end: &End, path: &Path) {
+        match (end, path.answered) {
+            (End::Reply { so_far, body, span, .. }, None) => {
                 self.reply(body, *so_far);
-                self.no_leaks(*span, path);
                 self.no_false_success(*span, path);
             }
-            End::Error { detail, span, .. } => {
-                self.require_fixed(detail, Need::Answer);
-                self.no_leaks(*span, path);
-            }
+            (End::Error { detail, .. }, None) => self.require_fixed(detail, Need::Answer),
+            (End::Done { .. }, Some(_)) => {}
+            (End::Done { span }, None) => self.errors.push(
+                Diagnostic::new("this path ends without an answer", *span, "the client is still waiting")
+                    .hint("end it with a `reply` or an `error`; `done` ends only a path that has answered `early`"),
+            ),
+            (_, Some(early)) => self.errors.push(
+                Diagnostic::new("this path answers twice", end.span(), "nobody would be told this")
+                    .also(early, "the client has been answered here")
+                    .hint("end the path with `done`; to show how it ended, store that for another request to read"),
+            ),
+        }
+    }
+
+    pub(crate) fn early_answer(&mut self, step: &Step, answer: &End, path: &mut Path) {
+        self.answer(answer, path);
+        path.answered = Some(step.span);
+        if path.stream.may_repeat() {
+            let error = Diagnostic::new("an early answer needs a `once`", step.span, "nothing is logged yet")
+                .explain("The client would stop retrying, and a crash could lose the steps that follow.")
+                .hint("first say what identifies one event: `once id at Role[key] ordered \"…\"`");
+            self.errors.push(error);
+        }
+        if let Some(hold) = path.holds.iter().find(|hold| hold.is_seal && hold.fate == Fate::Held) {
+            let name = self.variable_name(hold.name);
+            let error = Diagnostic::new(format!("an early answer while the seal `{name}` is held"), step.span, "")
+                .explain("The client would have its answer while the key was neither sealed nor open to writers.")
+                .hint(format!("commit or release `{name}` first"));
+            self.errors.push(error);
         }
     }
 

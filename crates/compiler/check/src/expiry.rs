@@ -12,6 +12,7 @@ use crate::marks::ADD_MARK;
 #[derive(Clone, Default)]
 struct Path {
     call: Option<Span>,
+    early_answer: Option<Span>,
     /// The first step since the `once` that may have changed some state.
     change: Option<Span>,
     holds: BTreeSet<VarId>,
@@ -74,6 +75,7 @@ impl Checker<'_> {
         let Some(state) = self.program.expiring_state(&step.op) else { return };
         let (effect, label) = match (path.call, path.change, path.holds.first()) {
             (Some(call), ..) => (call, "by then this call has been made".to_owned()),
+            _ if let Some(answer) = path.early_answer => (answer, "by then the client has been answered".to_owned()),
             (None, Some(change), Some(&hold)) => {
                 (change, format!("this may have taken effect, and `{}` is still held", self.variable_name(hold)))
             }
@@ -105,6 +107,7 @@ impl Path {
     fn go_on_from(&mut self, step: &Step) {
         match &step.op {
             Op::Once { .. } => self.change = None,
+            Op::Early(_) => self.early_answer = Some(step.span),
             Op::Merge(_) | Op::Fold { .. } | Op::Erase { .. } => _ = self.change.get_or_insert(step.span),
             Op::Seal { name, .. } | Op::Take { name, .. } => _ = self.holds.insert(*name),
             Op::Commit { holds } => {

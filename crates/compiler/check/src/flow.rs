@@ -27,6 +27,8 @@ pub struct Path {
     pub refused: Option<Span>,
     /// The first merge on the way.
     pub merged: Option<Span>,
+    /// The early answer on the way.
+    pub answered: Option<Span>,
 }
 
 impl Path {
@@ -55,6 +57,7 @@ impl<'a> Checker<'a> {
             forks: Vec::new(),
             refused: None,
             merged: None,
+            answered: None,
         };
         self.flow(&request.flow, path);
     }
@@ -144,6 +147,10 @@ impl<'a> Checker<'a> {
             }
             Op::Erase { role, key, .. } => {
                 self.erase(step, *role, key, path);
+                Inputs::default()
+            }
+            Op::Early(answer) => {
+                self.early_answer(step, answer, path);
                 Inputs::default()
             }
             Op::Commit { .. } | Op::Release { .. } => {

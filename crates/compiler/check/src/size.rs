@@ -3,7 +3,7 @@
 //! The budget charges each turn of a loop and each call of a function by its size. The code around them is free, and
 //! this is what bounds that.
 
-use becalm_ir::{End, Expr, Flow, Span, StateKind};
+use becalm_ir::{Expr, Flow, Span, StateKind};
 use becalm_syntax::Diagnostic;
 
 use crate::Checker;
@@ -33,8 +33,7 @@ impl Checker<'_> {
             self.size("step", step.span, step.op.expressions());
             step.arms.iter().for_each(|arm| self.sizes_in(&arm.flow));
         }
-        let (End::Reply { body: answer, span, .. } | End::Error { detail: answer, span, .. }) = &flow.end;
-        self.size("answer", *span, [answer]);
+        self.size("answer", flow.end.span(), flow.end.expression());
     }
 
     fn size<'e>(&mut self, what: &str, span: Span, exprs: impl IntoIterator<Item = &'e Expr>) {

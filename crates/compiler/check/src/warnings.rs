@@ -4,9 +4,7 @@
 //! These reject nothing. No program can exclude going over its budget, and one with live data may not be free to move
 //! its steps. Only the author knows when a service looks up its keys.
 
-use becalm_ir::{
-    Answer, BinaryOp, Builtin, Encoding, End, Expr, ExprKind, Flow, Method, Op, Program, Service, Span, Step,
-};
+use becalm_ir::{Answer, BinaryOp, Builtin, Encoding, Expr, ExprKind, Flow, Method, Op, Program, Service, Span, Step};
 use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 /// Gives the warnings of a program that has passed [`check`](crate::check), in the order of the text.
@@ -41,7 +39,7 @@ fn get_with_a_body(service: &Service) -> Option<Diagnostic> {
     })
 }
 
-/// A division is always worth a warning. An overflow is only where it would leave a hold to an operator.
+/// A division is always worth a warning. An overflow is only where it would leave the event to an operator.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Risk {
     None,
@@ -54,6 +52,7 @@ struct Path {
     /// The first step that may have had a lasting effect.
     effect: Option<Span>,
     holds: usize,
+    has_answered: bool,
 }
 
 struct Walk<'a> {
@@ -73,17 +72,18 @@ impl Walk<'_> {
             step.arms.iter().for_each(|arm| self.flow(&arm.flow, in_arms));
             path = after;
         }
-        let (End::Reply { body: answer, .. } | End::Error { detail: answer, .. }) = &flow.end;
-        self.examine(vec![answer], path);
+        self.examine(Vec::from_iter(flow.end.expression()), path);
     }
 
     fn examine(&mut self, expressions: Vec<&Expr>, path: Path) {
         let Some(effect) = path.effect else { return };
-        let least = if path.holds > 0 { Risk::Overflow } else { Risk::Division };
+        let least = if path.holds > 0 || path.has_answered { Risk::Overflow } else { Risk::Division };
         let risks = expressions.into_iter().flat_map(Expr::subexpressions).map(|expr| (self.risk(expr), expr.span));
         let Some((risk, span)) = risks.filter(|(risk, _)| *risk >= least).max() else { return };
         let label = if risk == Risk::Division { "this may divide by zero" } else { "this may overflow" };
-        let explanation = if path.holds > 0 {
+        let explanation = if path.has_answered {
+            "Its client would have an answer, and the rest would wait until an operator abandons it."
+        } else if path.holds > 0 {
             "The event would keep its holds, and have no answer until an operator abandons it."
         } else {
             "What is done would stay, and the rest would never be done."
@@ -125,6 +125,7 @@ impl Path {
             Op::Release { holds } => self.holds - holds.len(),
             _ => self.holds,
         };
-        Path { effect: self.effect.or(has_effect.then_some(step.span)), holds }
+        let has_answered = self.has_answered || matches!(step.op, Op::Early(_));
+        Path { effect: self.effect.or((has_effect || has_answered).then_some(step.span)), holds, has_answered }
     }
 }

@@ -96,6 +96,7 @@ impl<'a> Meanings<'a> {
             }
             Op::If { condition } => (node("if", [self.expr(condition)]), vec![]),
             Op::Erase { key, .. } => (node("erase", [self.expr(&key.value)]), vec![]),
+            Op::Early(_) => (text("early"), vec![]),
             Op::Commit { .. } | Op::Release { .. } => (text("settle"), vec![]),
         };
         let bound = results.into_iter().chain(step.arms.iter().filter_map(|arm| arm.binds));

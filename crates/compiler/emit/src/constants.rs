@@ -113,6 +113,7 @@ fn words(operation: &Operation, program: &Program) -> Option<String> {
         Action::Let { .. } | Action::Narrow { .. } | Action::If { .. } => return None,
         Action::Once { .. } => return Some("once".to_owned()),
         Action::Erase { .. } => return Some("erase".to_owned()),
+        Action::Early(_) => return Some("early answer".to_owned()),
         Action::Call { service, .. } => return Some(format!("call {}", program.services[service].name)),
         Action::Settle { verdict, ref holds } => {
             let verb = if verdict == Verdict::Commit { "commit" } else { "release" };

@@ -25,8 +25,7 @@ impl Emitter<'_> {
             last = self.operation(operation);
         }
         let Some(end) = block.answer else { return (statements, last) };
-        let (End::Reply { span, .. } | End::Error { span, .. }) = end;
-        statements.extend([last, self.comment(*span)]);
+        statements.extend([last, self.comment(end.span())]);
         (statements, self.answer_of(end))
     }
 
@@ -40,6 +39,7 @@ impl Emitter<'_> {
                 let (status, detail) = (number(usize::from(*status)), self.sent(detail));
                 quote!(flow::error(#status, #code, #detail))
             }
+            End::Done { .. } => quote!(flow::done()),
         }
     }
 
@@ -70,6 +70,10 @@ impl Emitter<'_> {
                 self.call_service(operation, service, args, prepaid, name)
             }
             Action::Erase { role, key } => self.erase(operation, role, key),
+            Action::Early(answer) => {
+                let (answer, step) = (self.answer_of(answer), self.constants.step(operation.step));
+                quote!(flow::early(&cx, #step, #answer?).await;)
+            }
             Action::Settle { verdict, ref holds } => self.settle(operation, verdict, holds),
         }
     }

@@ -106,6 +106,7 @@ fn responses(program: &Program, request: &Request) -> Value {
                 add(bodies.entry(*status).or_default(), schema);
             }
             End::Error { status, code, .. } => add(codes.entry(*status).or_default(), code),
+            End::Done { .. } => {}
         }
     }
     let replies = bodies.into_iter().map(|(status, bodies)| {
@@ -205,5 +206,6 @@ fn text(TextRule { length: (min, max), alphabet }: &TextRule) -> Value {
 /// The answer of the main line, and then those of its arms at any depth.
 fn ends(flow: &becalm_ir::Flow) -> Vec<&End> {
     let arms = flow.steps.iter().flat_map(|step| &step.arms);
-    [&flow.end].into_iter().chain(arms.flat_map(|arm| ends(&arm.flow))).collect()
+    let early = flow.steps.iter().filter_map(|step| if let Op::Early(answer) = &step.op { Some(answer) } else { None });
+    early.chain([&flow.end]).chain(arms.flat_map(|arm| ends(&arm.flow))).collect()
 }

@@ -28,6 +28,8 @@ pub enum Action {
     Release(Vec<Held>),
     /// Outcome: `Done`.
     Erase { role: RoleId, key: Value },
+    /// Outcome: `Done`, from when the event's client and its repeats may be told this.
+    Early(Answer),
 }
 
 /// What a hold is on, and the step that made it.

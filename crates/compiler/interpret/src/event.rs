@@ -36,6 +36,8 @@ pub struct Event<'p> {
     changed_before_once: bool,
     /// The answer that the event came to, whatever its client is told.
     own_answer: Option<Answer>,
+    /// The early answer, once it may be told.
+    early_answer: Option<Answer>,
     /// The id of the second read of the `close` that the event is at, once the first has met the manifest.
     second_read: Option<StepId>,
     /// Set at a `once` if what follows it uses more than the budget can hand over.
@@ -50,8 +52,8 @@ pub enum Next {
         action: Action,
     },
     Answer(Answer),
-    /// The event errored after a call, or with a hold after a change. It keeps its holds and gets no answer, since an
-    /// error would pass for a refusal.
+    /// The event errored after a call or an early answer, or with a hold after a change. It keeps its holds and gets no
+    /// further answer, since an error would pass for a refusal.
     Errored(Fault),
 }
 
@@ -100,6 +102,7 @@ impl<'p> Event<'p> {
             has_changed: false,
             changed_before_once: false,
             own_answer: None,
+            early_answer: None,
             second_read: None,
             too_large: None,
             next,
@@ -126,7 +129,12 @@ impl<'p> Event<'p> {
     /// Whether the workflow has done something, or may have, that ending it would not undo. A call counts whatever its
     /// response was.
     pub fn has_effects(&self) -> bool {
-        self.has_called || self.has_changed
+        self.has_called || self.has_changed || self.early_answer.is_some()
+    }
+
+    /// What the event's client and its repeats are told, if the event has gone on past that.
+    pub fn early_answer(&self) -> Option<&Answer> {
+        self.early_answer.as_ref()
     }
 
     /// The answer that its `once` keeps, which repeats are given.
@@ -197,7 +205,7 @@ impl<'p> Event<'p> {
                 }
                 Ok(Turn::Answer(answer)) => return self.tell(answer),
                 Ok(Turn::Stay(_)) => unreachable!("only an outcome can leave an event where it is"),
-                Err(fault) if self.has_called => return Next::Errored(fault),
+                Err(fault) if self.has_called || self.early_answer.is_some() => return Next::Errored(fault),
                 Err(_) if self.has_changed && self.holds.is_empty() => return self.tell(Answer::partly_done()),
                 Err(fault) if self.has_changed => return Next::Errored(fault),
                 Err(fault) if self.holds.is_empty() => return self.tell(fault.into()),
@@ -218,7 +226,7 @@ impl<'p> Event<'p> {
 
     /// Evaluates the next step as far as that can be done without the world.
     fn begin_step(&mut self) -> Result<Turn, Fault> {
-        let Some(step) = self.steps.first() else { return self.answer().map(Turn::Answer) };
+        let Some(step) = self.steps.first() else { return self.answer(self.end).map(Turn::Answer) };
         let scope = &mut self.scope;
         let divert = |leaves| if leaves { Turn::Arm(ir::Outcome::Diverted, None) } else { Turn::Onward };
         Ok(Turn::Ask(match &step.op {
@@ -278,6 +286,7 @@ impl<'p> Event<'p> {
                 Action::Commit(holds.iter().map(|(hold, _)| self.give_up(hold)).zip(notes).collect())
             }
             Op::Erase { role, key, .. } => Action::Erase { role: *role, key: scope.send(&key.value)? },
+            Op::Early(answer) => Action::Early(self.answer(answer)?),
             Op::Release { holds } => Action::Release(holds.iter().map(|hold| self.give_up(hold)).collect()),
         }))
     }
@@ -286,6 +295,10 @@ impl<'p> Event<'p> {
         let step = &self.steps[0];
         let (name, value) = match (&step.op, action, outcome) {
             (Op::Merge(_) | Op::Commit { .. } | Op::Release { .. } | Op::Erase { .. }, _, Outcome::Done) => {
+                return Ok(Turn::Onward);
+            }
+            (_, Action::Early(answer), Outcome::Done) => {
+                self.early_answer = Some(answer);
                 return Ok(Turn::Onward);
             }
             (Op::Once { .. }, _, Outcome::Done) => return self.too_large.map_or(Ok(Turn::Onward), Err),
@@ -386,8 +399,9 @@ impl<'p> Event<'p> {
         self.holds.remove(&hold.name).expect("`check` lets each hold be settled once")
     }
 
-    fn answer(&mut self) -> Result<Answer, Fault> {
-        Ok(match self.end {
+    fn answer(&mut self, end: &'p End) -> Result<Answer, Fault> {
+        Ok(match end {
+            End::Done { .. } => self.early_answer.clone().expect("`check` lets only a path that has answered end so"),
             End::Reply { status, body, .. } => {
                 Answer::new(*status, self.scope.send(body)?.to_json(&body.ty, self.scope.context.program))
             }

@@ -28,6 +28,8 @@ pub enum End {
     Reply { status: u16, so_far: Option<Span>, body: Expr, span: Span },
     /// `error STATUS "code" detail`: a problem document with `status`, `code` and `detail`.
     Error { status: u16, code: String, detail: Expr, span: Span },
+    /// `done`: the end of a path that has given an [early answer](Op::Early), and of no other.
+    Done { span: Span },
 }
 
 #[derive(Clone, Debug)]
@@ -149,6 +151,11 @@ pub enum Op {
     /// identity that is yet to come; and after that the key, in one [erased state](crate::Program::erased_states) after
     /// another. The duration is for a cluster's files, and no event can observe it.
     Erase { role: RoleId, key: Key, within: Duration },
+    /// `early reply …` or `early error …`: the answer of the event and of its repeats, after which it goes on.
+    ///
+    /// It comes after `once`, at most once on a path, and while no seal is held. Counters hear of earlier releases first.
+    /// After it a fault only stops the event, as after a `call`. It is never `Done`.
+    Early(End),
 }
 
 /// A use of the name that a `seal` or `take` bound. `check` reports one that is not a hold.
@@ -197,6 +204,21 @@ pub struct Rule {
     pub name: VarId,
     pub merge: Merge,
     pub span: Span,
+}
+
+impl End {
+    /// The body of a reply, or the detail of an error.
+    pub fn expression(&self) -> Option<&Expr> {
+        match self {
+            End::Reply { body: answer, .. } | End::Error { detail: answer, .. } => Some(answer),
+            End::Done { .. } => None,
+        }
+    }
+
+    pub fn span(&self) -> Span {
+        let (End::Reply { span, .. } | End::Error { span, .. } | End::Done { span }) = *self;
+        span
+    }
 }
 
 impl Step {

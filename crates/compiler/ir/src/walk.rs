@@ -95,6 +95,7 @@ impl Op {
             Op::Call { args, .. } => args.iter().collect(),
             Op::Commit { holds } => holds.iter().filter_map(|(_, note)| note.as_ref()).collect(),
             Op::Release { .. } => vec![],
+            Op::Early(answer) => Vec::from_iter(answer.expression()),
         }
     }
 }
@@ -121,9 +122,8 @@ impl Flow {
 
 /// The outermost expressions of the rest of a flow, those of its arms included.
 pub fn expressions<'a>(steps: &'a [Step], end: &'a End) -> Vec<&'a Expr> {
-    let (End::Reply { body: answer, .. } | End::Error { detail: answer, .. }) = end;
     let in_arms = steps.iter().flat_map(|step| &step.arms).flat_map(|arm| expressions(&arm.flow.steps, &arm.flow.end));
-    steps.iter().flat_map(|step| step.op.expressions()).chain(in_arms).chain([answer]).collect()
+    steps.iter().flat_map(|step| step.op.expressions()).chain(in_arms).chain(end.expression()).collect()
 }
 
 /// The outermost expressions of all that may follow the first of these steps: its own arms, and the rest of the flow.

@@ -48,6 +48,9 @@ impl<'a> Plan<'a> {
         paths: &mut Vec<Path<'a>>,
     ) {
         for operation in &block.operations {
+            if let Action::Early(answer) = operation.action {
+                return paths.push(Path { turns: turns.to_vec(), answer, latency: time.early_answer() });
+            }
             let before = time.clone();
             time.perform(operation, None);
             for arm in &operation.arms {
@@ -140,6 +143,11 @@ impl Timeline {
         }
         self.wait_until(self.outstanding);
         if self.answer_needs_commit { self.now + COMMIT } else { self.now }
+    }
+
+    fn early_answer(mut self) -> Latency {
+        self.commit();
+        self.now.later(self.outstanding)
     }
 
     /// Waits for a commit, and sends what was waiting for it.

@@ -108,6 +108,7 @@ impl<'a> Lowering<'a> {
                 Action::Call { service, args, prepaid: later.into_iter().filter_map(variable).collect(), name }
             }
             Op::Erase { role, ref key, .. } => Action::Erase { role, key },
+            Op::Early(ref answer) => Action::Early(answer),
             Op::Commit { ref holds } => {
                 let holds = holds.iter().map(|(hold, note)| (held(hold), note.as_ref())).collect();
                 Action::Settle { verdict: Verdict::Commit, holds }
@@ -142,7 +143,8 @@ impl<'a> Lowering<'a> {
     /// Gives the action its commit, messages and arms, and adds what it binds to `scope`.
     fn operation(&mut self, step: &'a Step, action: Action<'a>, scope: &mut Scope<'a>) -> Operation<'a> {
         let mut messages = self.messages(step, &action, scope);
-        let is_journalled = scope.once.is_some() && messages.iter().any(|message| message.mechanism.has_effect());
+        let has_effect = matches!(action, Action::Early(_)) || messages.iter().any(|it| it.mechanism.has_effect());
+        let is_journalled = scope.once.is_some() && has_effect;
         if is_journalled {
             messages.iter_mut().for_each(|message| message.sent = Sent::AfterCommit);
         }
@@ -176,7 +178,7 @@ impl<'a> Lowering<'a> {
     fn messages(&self, step: &Step, action: &Action, scope: &Scope) -> Vec<Message> {
         let is_lattice = |state: StateId| self.plan.tables[state].is_lattice();
         let (state, mechanism) = match *action {
-            Action::Let { .. } | Action::Narrow { .. } | Action::If { .. } => return Vec::new(),
+            Action::Let { .. } | Action::Narrow { .. } | Action::If { .. } | Action::Early(_) => return Vec::new(),
             Action::Once { role, .. } => return vec![message(Destination::Role(role), Mechanism::Once)],
             Action::Call { service, .. } => return vec![message(Destination::Service(service), Mechanism::Call)],
             Action::Settle { verdict, ref holds } => {
@@ -254,6 +256,6 @@ fn bound(op: &Op) -> Vec<VarId> {
         | Op::Call { name, .. } => vec![name],
         Op::Fold { before, after, .. } => vec![before, after],
         Op::Narrow { .. } | Op::If { .. } | Op::Merge(_) | Op::Once { .. } => Vec::new(),
-        Op::Commit { .. } | Op::Release { .. } | Op::Erase { .. } => Vec::new(),
+        Op::Commit { .. } | Op::Release { .. } | Op::Erase { .. } | Op::Early(_) => Vec::new(),
     }
 }

@@ -94,6 +94,7 @@ pub enum Action<'a> {
         role: RoleId,
         key: &'a Key,
     },
+    Early(&'a End),
     /// Ends each hold in the same way. The commit of a seal has a note.
     Settle {
         verdict: Verdict,
@@ -203,7 +204,8 @@ impl<'a> Action<'a> {
             Action::Read { read, .. } | Action::Close { read, .. } => Some(read.place),
             Action::Seal { place, .. } | Action::Take { place, .. } | Action::Fold { place, .. } => Some(place),
             Action::Let { .. } | Action::Narrow { .. } | Action::If { .. } => None,
-            Action::Once { .. } | Action::Call { .. } | Action::Settle { .. } | Action::Erase { .. } => None,
+            Action::Once { .. } | Action::Call { .. } | Action::Settle { .. } => None,
+            Action::Erase { .. } | Action::Early(_) => None,
         }
     }
 }

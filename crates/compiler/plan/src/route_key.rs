@@ -94,7 +94,7 @@ impl Search<'_> {
             | Op::Take { state, key, .. }
             | Op::Fold { state, key, .. } => (self.program.states[*state].role, key),
             Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } => return None,
-            Op::Call { .. } | Op::Commit { .. } | Op::Release { .. } | Op::Erase { .. } => return None,
+            Op::Call { .. } | Op::Commit { .. } | Op::Release { .. } | Op::Erase { .. } | Op::Early(_) => return None,
         };
         let parts = self.parts(&key.value)?;
         parts.iter().any(|part| part.segment().is_some()).then_some(RouteKey { role, parts })

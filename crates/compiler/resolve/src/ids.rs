@@ -82,6 +82,7 @@ fn operation(program: &Program, op: &Op) -> String {
         Op::Once { role, .. } => format!("once {}", program.roles[*role].name),
         Op::Call { service, .. } => format!("call {}", program.services[*service].name),
         Op::Erase { role, .. } => format!("erase {}", program.roles[*role].name),
+        Op::Early(_) => "early".to_owned(),
         Op::Commit { .. } => "commit".to_owned(),
         Op::Release { .. } => "release".to_owned(),
     }

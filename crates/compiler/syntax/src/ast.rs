@@ -316,6 +316,9 @@ pub enum Op {
     },
     Commit(Vec<(Name, Option<Expr>)>),
     Release(Vec<Name>),
+    /// The step in it is a `reply` or an `error`.
+    Early(Box<Step>),
+    Done,
     Reply {
         status: Option<Number>,
         so_far: Option<Span>,
@@ -427,7 +430,7 @@ pub enum Clause {
 impl Op {
     /// Whether this is the end of a path.
     pub fn answers(&self) -> bool {
-        matches!(self, Op::Reply { .. } | Op::Error { .. })
+        matches!(self, Op::Reply { .. } | Op::Error { .. } | Op::Done)
     }
 }
 

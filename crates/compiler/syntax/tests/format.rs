@@ -98,6 +98,13 @@ fn texts_and_comments_are_copied_as_they_are() {
 }
 
 #[test]
+fn an_arm_goes_on_past_an_early_answer_and_ends_at_done() {
+    let formatted =
+        "a\n  |> if b =>\n       early reply 202 {}\n       |> merge 1 into c[d]\n       |> done\n  |> reply 1\n";
+    assert_eq!(becalm_syntax::format(&formatted.replace("  ", "")).unwrap(), formatted);
+}
+
+#[test]
 fn the_clauses_of_an_expiry_are_indented_under_their_state() {
     assert_restored(
         r#"state s at R: Set<Int>

@@ -124,6 +124,9 @@ bugs! {
     TombstonesAreNotCopied,
     NewFactKeepsOldStamp,
     OneTombstoneSuffices,
+    EarlyAnswerEndsWorkflow,
+    EarlyAnswerBeforeCommit,
+    EarlyAnswerReplaced,
 }
 
 #[cfg(feature = "sim")]

@@ -142,6 +142,17 @@ fn coordination_is_hinted_at_the_end_of_its_line() {
     editor.quit();
 }
 
+
+#[test]
+fn names_are_known_in_an_early_answer_and_after_it() {
+    let end = "early reply { won } |> let again = won |> done";
+    let (mut editor, errors) = Editor::open(&PROGRAM.replace(r#"reply { cheer: "🎉", won }"#, end));
+    assert_eq!(errors, json!([]));
+    for column in [26, 47] {
+        assert_eq!(editor.hover(6, column), "```calm\nwon: Option<Text>\n```");
+    }
+}
+
 #[test]
 fn formatting_replaces_the_text() {
     let (mut editor, _) = Editor::open(&PROGRAM.replace("  |>", "|>  "));

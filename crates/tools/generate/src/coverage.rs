@@ -94,7 +94,7 @@ impl Uses {
             Op::Erase { key, .. } => self.coordinated("erase", key),
             Op::Fold { key, .. } => self.coordinated("fold", key),
             Op::Call { .. } => self.note("mechanisms", "call"),
-            Op::Read { .. } | Op::Commit { .. } | Op::Release { .. } => {}
+            Op::Read { .. } | Op::Commit { .. } | Op::Release { .. } | Op::Early(_) => {}
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod coverage;
 mod declarations;
+mod early;
 mod edit;
 mod expr;
 mod flow;
@@ -20,6 +21,7 @@ use becalm_ir::{Lattice, RoleId, StateId, Type};
 
 pub use coverage::Coverage;
 pub use declarations::edit_a_declaration;
+pub use early::with_early_answers;
 pub use edit::{Edit, edit};
 pub use lifetimes::{with_an_erasure, with_lifetimes};
 

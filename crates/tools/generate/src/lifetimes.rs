@@ -38,7 +38,7 @@ pub fn with_an_erasure(text: &str, program: &Program, seed: u64, compiles: impl 
     let mut candidates = Vec::new();
     for flow in program.requests.iter().map(|request| &request.flow) {
         let arms = flow.all_steps().into_iter().flat_map(|step| &step.arms);
-        for End::Reply { span, .. } | End::Error { span, .. } in arms.map(|arm| &arm.flow.end).chain([&flow.end]) {
+        for span in arms.map(|arm| &arm.flow.end).chain([&flow.end]).map(End::span) {
             for step in flow.all_steps() {
                 let Op::Once { role, key, .. } = &step.op else { continue };
                 let (role, key) = (&program.roles[*role].name, &text[key.value.span.start..key.value.span.end]);

@@ -1,7 +1,7 @@
 //! One version of one file, and what the compiler knows about it.
 
 use crate::lines::Lines;
-use becalm_ir::{End, Flow, Span, Step};
+use becalm_ir::{Flow, Span, Step};
 use becalm_plan::Passes;
 use becalm_plan::explain::{Explanation, Stream, explain};
 use becalm_resolve::{Analysis, describe};
@@ -145,8 +145,7 @@ fn touches(span: Span, offset: usize) -> bool {
 
 /// An answer counts as the step before it, whose stream it consumes.
 fn step_at(flow: &Flow, offset: usize) -> Option<&Step> {
-    let (End::Reply { span, .. } | End::Error { span, .. }) = flow.end;
-    if touches(span, offset) {
+    if touches(flow.end.span(), offset) {
         return flow.steps.last();
     }
     flow.steps.iter().find_map(|step| match touches(step.span, offset) {

@@ -17,6 +17,7 @@ pub fn describe(summary: &WorkflowSummary, program: Option<&Program>) -> Vec<Str
         LastingEffect::CommittedSeal(keys) => format!("sealed for good {}", list(keys, "")),
         LastingEffect::Call { idempotency_key } => format!("called a service under the key {idempotency_key}"),
         LastingEffect::Erasure => "erased its key".to_owned(),
+        LastingEffect::EarlyAnswer => "answered its client".to_owned(),
         LastingEffect::Forgotten => "may have done more in what a forced recovery forgot".to_owned(),
     });
     let takes =

@@ -4,7 +4,7 @@
 //! nothing else takes any, the external service included. A sync is so much shorter than a hop that the time from
 //! request to answer gives both counts: the hops of the longest causal chain, and the most syncs on any chain that long.
 
-use becalm_ir::{End, Outcome, StepId};
+use becalm_ir::{End, Flow, Outcome, Step, StepId};
 use becalm_node::{Micros, Op, RequestId, Run, Trace};
 
 use crate::history::{Entry, History};
@@ -77,9 +77,13 @@ fn timed_runs(history: &History, disturbed: &[RequestId]) -> Vec<(Run, Micros)> 
 
 /// The request that has this end, and the arm that it is the end of.
 fn path_to(scenario: &Scenario, end: &End) -> Option<(String, Option<(StepId, Outcome)>)> {
+    let has_it = |flow: &Flow| {
+        let is_early = |step: &Step| matches!(&step.op, becalm_ir::Op::Early(it) if std::ptr::eq(it, end));
+        std::ptr::eq(&flow.end, end) || flow.steps.iter().any(is_early)
+    };
     scenario.variant.program.requests.iter().find_map(|request| {
         let mut arms = request.flow.all_steps().into_iter().flat_map(|step| step.arms.iter().map(|arm| (step.id, arm)));
-        let arm = arms.find(|(_, arm)| std::ptr::eq(&arm.flow.end, end)).map(|(step, arm)| (step, arm.outcome.clone()));
-        (arm.is_some() || std::ptr::eq(&request.flow.end, end)).then(|| (request.name.clone(), arm))
+        let arm = arms.find(|(_, arm)| has_it(&arm.flow)).map(|(step, arm)| (step, arm.outcome.clone()));
+        (arm.is_some() || has_it(&request.flow)).then(|| (request.name.clone(), arm))
     })
 }

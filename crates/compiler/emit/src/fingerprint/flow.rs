@@ -29,6 +29,7 @@ impl Digester<'_> {
             End::Error { status, code, detail, span: _ } => {
                 node("error", [(*status).into(), text(code), self.editable(|this| this.expr(detail))])
             }
+            End::Done { span: _ } => text("done"),
         }
     }
 
@@ -121,6 +122,7 @@ impl Digester<'_> {
                     [text(&self.program.roles[*role].name), operands(self, &|it| list([it.key(key), states]))],
                 )
             }
+            Op::Early(answer) => node("early", [self.end(answer)]),
             Op::Release { holds } => node("release", holds.iter().map(|hold| self.hold(hold))),
         }
     }
@@ -173,7 +175,7 @@ fn results(op: &Op) -> Vec<VarId> {
         | Op::Take { name, .. }
         | Op::Call { name, .. } => vec![name],
         Op::Fold { before, after, .. } => vec![before, after],
-        Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } => vec![],
+        Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } | Op::Early(_) => vec![],
         Op::Merge(_) | Op::Once { .. } | Op::Commit { .. } | Op::Release { .. } | Op::Erase { .. } => vec![],
     }
 }

@@ -24,7 +24,7 @@ pub struct World<'p> {
     context: Context<'p>,
     stored_values: BTreeMap<Address, StoredValue>,
     answers: BTreeMap<OnceKey, Kept>,
-    /// The key of each event that is past its `once` and not yet answered, and how long its answer will be kept.
+    /// The key of each event that is past its `once` and has not ended, and how long its answer will be kept.
     running: BTreeMap<u64, (OnceKey, Option<ir::Duration>)>,
     calendar: Calendar,
     /// Each key that is erased at a role, with the `once` of the event that erased it first.
@@ -106,6 +106,11 @@ impl<'p> World<'p> {
             Action::Erase { role, key } if self.erase_a_part(id, *role, key) => return true,
             Action::Erase { .. } => Some(Outcome::Done),
             Action::Call(_) => None,
+            Action::Early(_) if self.give_back(id, schedule) => return true,
+            Action::Early(answer) => {
+                self.answers.insert(self.running[&id].0.clone(), Kept::Answer(answer.clone()));
+                Some(Outcome::Done)
+            }
             _ => return self.advance_by_a_part(id, event, schedule),
         };
         outcome.map(|outcome| resume(event, outcome)).is_some()

@@ -72,7 +72,11 @@ impl<'a> Describer<'a> {
                 self.block(&self.plan.roles[role].workflows[workflow].body, &self.program.roles[role].name, arms, flow);
             }
         }
-        if let Some(End::Reply { so_far: Some(span), .. }) = block.answer {
+        block.answer.into_iter().for_each(|answer| self.answer(answer, flow));
+    }
+
+    fn answer(&mut self, answer: &End, flow: &Flow) {
+        if let End::Reply { so_far: Some(span), .. } = answer {
             self.found.lower_bounds.push(LowerBound { flow: flow.name.clone(), line: self.source.line(*span) });
         }
     }
@@ -90,6 +94,9 @@ impl<'a> Describer<'a> {
         operation.messages.iter().for_each(|message| self.message(message, operation, line, role, flow));
         self.coordination(&flow.name, operation);
         self.rewrites(&flow.name, operation);
+        if let Action::Early(answer) = operation.action {
+            self.answer(answer, flow);
+        }
         let consequence = consequence_of_several_keys(operation, role == GATEWAY);
         self.found.key_by_key.extend(consequence.map(|consequence| KeyByKey { line, operator, consequence }));
     }
@@ -177,12 +184,11 @@ impl<'a> Describer<'a> {
     }
 
     fn path(&mut self, flow: &str, path: &crate::Path) {
-        let (End::Reply { span, .. } | End::Error { span, .. }) = path.answer;
         let arm =
             |&(step, outcome): &(&Step, _)| format!("line {} {}", self.source.line(step.span), arm_name(step, outcome));
         self.found.paths.push(Path {
             flow: flow.to_owned(),
-            line: self.source.line(*span),
+            line: self.source.line(path.answer.span()),
             arms: path.turns.iter().map(arm).collect(),
             latency: path.latency,
             times_out: path.turns.iter().any(|(_, outcome)| **outcome == Outcome::Unavailable),
@@ -297,6 +303,7 @@ impl<'a> Describer<'a> {
                 self.name(name).to_owned()
             }
             Action::Call { service, .. } => self.program.services[service].name.clone(),
+            Action::Early(answer) => self.source.first_word(answer.span()).to_owned(),
             Action::Settle { ref holds, .. } => Vec::from_iter(holds.iter().map(|it| self.name(it.0.name))).join(", "),
             _ => action.place().map(|place| self.place(place.state, place.key)).unwrap_or_default(),
         };

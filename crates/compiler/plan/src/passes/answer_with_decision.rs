@@ -9,8 +9,8 @@
 use crate::{Action, Commit, Operation, Table, any_operation};
 
 pub fn rewrite(operation: &mut Operation, later: &[Operation], _tables: &[Table]) -> bool {
-    let applies =
-        matches!(operation.action, Action::Settle { .. }) && !any_operation(later, &|it| !it.messages.is_empty());
+    let is_impure = |it: &Operation| !it.messages.is_empty() || it.commit != Commit::Nothing;
+    let applies = matches!(operation.action, Action::Settle { .. }) && !any_operation(later, &is_impure);
     if applies {
         operation.commit = Commit::IntentAndAnswer;
     }

@@ -38,7 +38,9 @@ impl Resolver {
                     .explain(
                         "That is a success reply before the data is durable: a crash could lose what was promised.",
                     )
-                    .hint("answer last"),
+                    .hint(
+                        "answer last; or, after `once`, write `early` before the answer and end the path with `done`",
+                    ),
             ),
         };
         Ok(Flow { steps: steps?, end: end? })
@@ -78,7 +80,8 @@ impl Resolver {
                 let detail = self.check(detail, &Type::Text(None))?;
                 Ok(End::Error { status: status?, code: code.text.clone(), detail, span })
             }
-            _ => unreachable!("only a reply or an error answers"),
+            Op::Done => Ok(End::Done { span }),
+            _ => unreachable!("no other step ends a path"),
         }
     }
 }

@@ -135,7 +135,7 @@ impl Resolver {
         let unavailable = Possible::new(Outcome::Unavailable, "most of the key's replicas cannot be reached");
         match op {
             Op::Let { .. } | Op::Once { .. } | Op::Fold { .. } | Op::Commit { .. } | Op::Release { .. } => Vec::new(),
-            Op::Erase { .. } => Vec::new(),
+            Op::Erase { .. } | Op::Early(_) => Vec::new(),
             Op::If { .. } | Op::Narrow { .. } => vec![Possible::new(Outcome::Diverted, "the value is another variant")],
             Op::Merge(merge) => {
                 let limited =

@@ -18,7 +18,7 @@ pub(super) fn names(step: &ast::Step) -> Vec<&Name> {
         Keep { name, .. } | Call { name, .. } | Clause(ast::Clause::Each(name, _)) => vec![name],
         Fold { before, after, .. } | Clause(ast::Clause::EachEntry(before, after, _)) => vec![after, before],
         If(_) | Clause(_) | Merge(_) | Once { .. } | Commit(_) | Release(_) | Erase { .. } => vec![],
-        Reply { .. } | Error { .. } => vec![],
+        Reply { .. } | Error { .. } | Early(_) | Done => vec![],
     }
 }
 
@@ -29,7 +29,8 @@ pub(super) fn bound(op: &Op) -> Vec<VarId> {
         Let { name, .. } | Read { name, .. } | Close { name, .. } | Seal { name, .. } => vec![*name],
         Take { name, .. } | Call { name, .. } | Narrow { pattern: Pattern::Variant(_, Some(name)), .. } => vec![*name],
         Fold { before, after, .. } => vec![*after, *before],
-        Narrow { .. } | If { .. } | Merge(_) | Once { .. } | Commit { .. } | Release { .. } | Erase { .. } => vec![],
+        Narrow { .. } | If { .. } | Merge(_) | Once { .. } | Commit { .. } | Release { .. } => vec![],
+        Erase { .. } | Early(_) => vec![],
     }
 }
 
@@ -92,7 +93,8 @@ impl Resolver {
                 let role = self.lookup(Kind::Role, &place.name)?;
                 Ok(Op::Erase { key: self.key(role, place)?, role, within: within? })
             }
-            ast::Op::Reply { .. } | ast::Op::Error { .. } => unreachable!("an answer ends its flow"),
+            ast::Op::Early(answer) => self.end(answer, true).map(Op::Early),
+            ast::Op::Reply { .. } | ast::Op::Error { .. } | ast::Op::Done => unreachable!("an answer ends its flow"),
         }
     }
 

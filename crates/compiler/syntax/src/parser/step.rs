@@ -7,7 +7,7 @@ use crate::lexer::Kind;
 use becalm_ir::Span;
 
 const STEPS: &str = "the steps are let, if, merge, read, close, once, seal, take, fold, first, last, call, commit, \
-                     release, erase, reply and error; after `watch` they are each, filter, let and merge";
+                     release, erase, reply, error, early and done; after `watch` they are each, filter, let and merge";
 
 impl Parser<'_> {
     /// `|> step |> step …`: the main line of a pipeline. A broken step does not hide errors in those after it.
@@ -101,6 +101,8 @@ impl Parser<'_> {
             "erase" => Self::erase,
             "reply" => Self::reply,
             "error" => Self::error,
+            "early" => Self::early,
+            "done" => |_| Ok(Op::Done),
             _ => {
                 let error = self.unexpected("a step");
                 return self.fail(error.hint(STEPS));
@@ -163,6 +165,13 @@ impl Parser<'_> {
         let service = self.name()?;
         self.attached("(").expect("(")?;
         Ok(Op::Call { service, args: self.until(")", Self::expr)?, name: self.name_after("as")? })
+    }
+
+    fn early(&mut self) -> Parsed<Op> {
+        if !matches!(self.peek().text, "reply" | "error") {
+            return self.expected("`reply` or `error`");
+        }
+        Ok(Op::Early(Box::new(self.step()?)))
     }
 
     fn reply(&mut self) -> Parsed<Op> {

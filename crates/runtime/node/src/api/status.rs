@@ -316,6 +316,8 @@ pub enum LastingEffect {
     },
     /// It has erased its own key.
     Erasure,
+    /// It has answered its client, who relies on the rest being done.
+    EarlyAnswer,
     /// Whatever its request did in what a forced recovery forgot.
     Forgotten,
 }
@@ -350,7 +352,10 @@ impl LastingEffect {
             | LastingEffect::Fold(keys)
             | LastingEffect::CommittedTake(keys)
             | LastingEffect::CommittedSeal(keys) => Some(keys),
-            LastingEffect::Call { .. } | LastingEffect::Erasure | LastingEffect::Forgotten => None,
+            LastingEffect::Call { .. }
+            | LastingEffect::Erasure
+            | LastingEffect::EarlyAnswer
+            | LastingEffect::Forgotten => None,
         }
     }
 }

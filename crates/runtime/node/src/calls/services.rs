@@ -42,7 +42,7 @@ pub struct Services {
 pub enum Urgency {
     /// A first attempt, which may have any place in its window.
     First,
-    /// A retry that a client waits for. All retries together may have half of a window.
+    /// A retry that a client waits for, or a first attempt that none does. With all other retries, these may have half of a window.
     Awaited,
     /// Any other retry. These may have an eighth of a window, so a service that is down is not flooded. While retries
     /// resolve their calls they may have three eighths, since each may be keeping holds.

@@ -7,7 +7,7 @@ use super::packed::{is_packed, pack, unpack};
 use crate::bytes::{put, try_decode};
 use crate::{Fence, Reply, WorkflowNumber};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(try_from = "StoredAnswer")]
 pub enum Answer {
     /// The answer, and the fences of the seals that gave up on the way to it.
@@ -17,9 +17,11 @@ pub enum Answer {
     Withheld(WorkflowNumber, Reply),
     /// Like `Given`, for an answer that expires.
     Stamped(Stamp, Reply, Vec<Fence>),
+    /// Like `Suspended`, for a workflow that has told this early answer. So a repeat need not read its journal.
+    Early(WorkflowNumber, Reply, Vec<Fence>),
 }
 
-/// The variants of [`Answer`], each with its reply as a status and a body, and then its shorter spellings.
+/// The variants of [`Answer`], each with its reply as a status and a body, and its shorter spellings.
 #[derive(Serialize, Deserialize)]
 enum StoredAnswer<'a> {
     Given(u16, #[serde(with = "serde_bytes")] &'a [u8], Vec<Fence>),
@@ -28,6 +30,20 @@ enum StoredAnswer<'a> {
     Stamped(Stamp, u16, #[serde(with = "serde_bytes")] &'a [u8], Vec<Fence>),
     /// Stands for `Given` or `Stamped`, with a body that is [packed](super::packed).
     Packed(Option<Stamp>, u16, #[serde(with = "serde_bytes")] &'a [u8], Vec<Fence>),
+    Early(WorkflowNumber, u16, #[serde(with = "serde_bytes")] &'a [u8], Vec<Fence>),
+}
+
+impl Serialize for Answer {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let stored = match self {
+            Answer::Given(reply, fences) => StoredAnswer::Given(reply.status, &reply.body, fences.clone()),
+            Answer::Suspended(number) => StoredAnswer::Suspended(*number),
+            Answer::Withheld(number, reply) => StoredAnswer::Withheld(*number, reply.status, &reply.body),
+            Answer::Stamped(stamp, it, fences) => StoredAnswer::Stamped(*stamp, it.status, &it.body, fences.clone()),
+            Answer::Early(number, it, fences) => StoredAnswer::Early(*number, it.status, &it.body, fences.clone()),
+        };
+        stored.serialize(serializer)
+    }
 }
 
 impl Answer {
@@ -55,7 +71,7 @@ impl Answer {
             StoredAnswer::Given(..) => Some(None),
             StoredAnswer::Stamped(stamp, ..) => Some(Some(stamp)),
             StoredAnswer::Packed(stamp, ..) => Some(stamp),
-            StoredAnswer::Suspended(_) | StoredAnswer::Withheld(..) => None,
+            StoredAnswer::Suspended(_) | StoredAnswer::Withheld(..) | StoredAnswer::Early(..) => None,
         }
     }
 }
@@ -70,6 +86,7 @@ impl TryFrom<StoredAnswer<'_>> for Answer {
             StoredAnswer::Suspended(number) => Answer::Suspended(number),
             StoredAnswer::Withheld(number, status, body) => Answer::Withheld(number, reply(status, body)),
             StoredAnswer::Stamped(stamp, status, body, fences) => Answer::Stamped(stamp, reply(status, body), fences),
+            StoredAnswer::Early(number, status, body, fences) => Answer::Early(number, reply(status, body), fences),
             StoredAnswer::Packed(stamp, status, packed, fences) => {
                 let reply = Reply { status, body: unpack(packed).ok_or("a body is not packed")?.into() };
                 match stamp {

@@ -36,6 +36,8 @@ pub enum Op {
     Settle { holds: Vec<(StepId, Verdict)> },
     /// Ends the workflow's own key: its answers at this role, and the key in these lattices and ordered states. Gives `Done`.
     Erase { role: RoleId, key: Bytes, tables: Vec<TableId> },
+    /// Makes this the workflow's answer, whatever it goes on to do. Gives `Done`, from when it is told.
+    EarlyAnswer(Reply),
     /// Calls an external service, and retries until a response `resolves` the call. Gives `Response`.
     /// It is never logged or sent to a node. It comes last, since a variant that is not decoded takes no number.
     #[serde(skip_deserializing)]
@@ -58,7 +60,12 @@ impl Op {
             | Op::Seal { table, .. }
             | Op::Take { table, .. }
             | Op::Fold { table, .. } => Some(table),
-            Op::Poll | Op::Once { .. } | Op::Settle { .. } | Op::Erase { .. } | Op::Call { .. } => None,
+            Op::Poll
+            | Op::Once { .. }
+            | Op::Settle { .. }
+            | Op::Erase { .. }
+            | Op::EarlyAnswer(_)
+            | Op::Call { .. } => None,
         }
     }
 

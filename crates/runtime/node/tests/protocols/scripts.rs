@@ -7,7 +7,7 @@ use becalm_node::*;
 use crate::program::{SCHEMA as USUAL, show};
 
 /// `s` seals, `t` takes, `c` calls, `f` folds, `i` increments, `m` merges, and `w` waits at a threshold. `C` commits the
-/// holds and `R` releases them; `E` and `D` do the same, and store the answer with the decision.
+/// holds and `R` releases them; `E` and `D` do the same, and store the answer with the decision. `e` answers early.
 pub const SCRIPTS: [&str; 16] = [
     "f", "ff", "fiwf", "imf", "stcE", "stcD", "stcCf", "stR", "stwD", "swtcC", "stfR", "sfiE", "tfCf", "twRi", "tcE",
     "sRf",
@@ -127,6 +127,7 @@ fn operation(letter: char, key: &str, identity: u8, holds: &[StepId]) -> (Op, &'
             };
             (Op::Call { call: Box::new(call), retry_seconds: 100_000, resolves: |_, _| true }, "called")
         }
+        'e' => (Op::EarlyAnswer(Reply { status: 200, body: b"early"[..].into() }), "answered"),
         'C' | 'E' => (settle(Verdict::Commit { payload: Bytes::default() }), "committed"),
         _ => (settle(Verdict::Release), "released"),
     }

@@ -12,7 +12,7 @@ use std::sync::Mutex;
 use std::thread;
 
 use anyhow::{Result, ensure};
-use becalm_generate::{Coverage, generate, with_an_erasure, with_lifetimes};
+use becalm_generate::{Coverage, generate, with_an_erasure, with_early_answers, with_lifetimes};
 use becalm_launch::Simulated;
 
 use crate::load::{Loaded, load_leniently};
@@ -45,19 +45,17 @@ struct Verdict {
     report: String,
 }
 
-/// Every other program has lifetimes, and every other one of those an `erase`.
+/// Every other program has lifetimes, and every other one of those an `erase`. Every third answers early.
 fn program_with_number(number: u64) -> String {
     let compiles =
         |text: &str| becalm_resolve::resolve(text).is_ok_and(|program| becalm_check::check(&program).is_ok());
-    let text = generate(number);
-    let text = match becalm_resolve::resolve(&text) {
-        Ok(program) if number % 2 == 1 => with_lifetimes(&text, &program, number, compiles),
+    type Addition = fn(&str, &becalm_ir::Program, u64, fn(&str) -> bool) -> String;
+    let additions: &[(bool, Addition)] =
+        &[(number % 3 == 2, with_early_answers), (number % 2 == 1, with_lifetimes), (number % 4 == 3, with_an_erasure)];
+    additions.iter().fold(generate(number), |text, &(is_wanted, add)| match becalm_resolve::resolve(&text) {
+        Ok(program) if is_wanted => add(&text, &program, number, compiles),
         _ => text,
-    };
-    match becalm_resolve::resolve(&text) {
-        Ok(program) if number % 4 == 3 => with_an_erasure(&text, &program, number, compiles),
-        _ => text,
-    }
+    })
 }
 
 pub fn run(args: Args) -> Result<()> {

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use becalm_interpret::{Action, Anomaly, Answer, Context, Event, Next, Resumed, Routed, Schedule, World};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use super::external::External;
@@ -33,34 +33,40 @@ impl Events {
         }
     }
 
-    /// `None` if the event was cut short at the deadline, as it would be at a gateway. Past its `once`, it never is.
-    /// Also `None` if a runtime error has stopped it.
-    pub async fn run(&self, routed: Routed, deadline: Instant) -> Option<Answer> {
+    /// The `client` is told nothing if the event is cut short at the deadline, as it would be at a gateway, or if a runtime
+    /// error stops it. Past its `once`, it is never cut short.
+    pub async fn run(&self, routed: Routed, deadline: Instant, client: oneshot::Sender<Answer>) {
+        let mut client = Some(client);
+        let mut tell = |answer: &Answer| _ = client.take().map(|client| client.send(answer.clone()));
         let id = self.started.fetch_add(1, Ordering::Relaxed);
         let mut event = Event::start(self.context, routed);
         loop {
             let changed = self.changed.notified();
             if self.world().advance(id, &mut event, &mut Chance) {
+                event.early_answer().into_iter().for_each(&mut tell);
                 self.pass_the_turn().await;
                 continue;
             }
             match event.next() {
                 Next::Answer(answer) => {
                     self.changed.notify_waiters();
-                    return Some(answer.clone());
+                    return tell(answer);
+                }
+                Next::Errored(fault) if event.early_answer().is_some() => {
+                    return eprintln!("a request errored after its early answer ({fault:?}), so the rest is not done");
                 }
                 Next::Errored(fault) => {
                     eprintln!(
                         "a request errored after a call or a change ({fault:?}), so it keeps its holds and has no answer"
                     );
-                    return None;
+                    return;
                 }
                 Next::Action { step, action: Action::Call(call) } => {
                     let outcome = self.external.resolve(self.context, call, &format!("{id}-{step}")).await;
                     assert_eq!(event.resume(outcome), Resumed::Moved);
                 }
                 Next::Action { .. } if Instant::now() < deadline => _ = timeout_at(deadline, changed).await,
-                Next::Action { .. } if self.world().cut_short(id) => return None,
+                Next::Action { .. } if self.world().cut_short(id) => return,
                 Next::Action { .. } => changed.await,
             }
         }

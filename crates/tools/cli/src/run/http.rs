@@ -56,9 +56,11 @@ async fn respond(
             let flow = &events.context.program.requests[routed.request].flow;
             let has_once = flow.all_steps().iter().any(|step| matches!(step.op, Op::Once { .. }));
             let time_limit = if has_once { TIMEOUT_WITH_ONCE } else { TIMEOUT };
+            let (client, answer) = tokio::sync::oneshot::channel();
             // As a task of its own, an event that is past its `once` outlives both this wait and the connection.
-            match timeout(time_limit, tokio::spawn(events.run(routed, Instant::now() + time_limit))).await {
-                Ok(Ok(Some(answer))) => answer,
+            tokio::spawn(events.run(routed, Instant::now() + time_limit, client));
+            match timeout(time_limit, answer).await {
+                Ok(Ok(answer)) => answer,
                 _ => Answer::unknown(),
             }
         }

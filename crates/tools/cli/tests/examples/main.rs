@@ -11,6 +11,7 @@ mod cluster;
 mod cut_responses;
 #[cfg(target_os = "linux")]
 mod draining;
+mod early_answers;
 #[cfg(target_os = "linux")]
 mod edits;
 #[cfg(target_os = "linux")]

@@ -83,9 +83,14 @@ impl Scope<'_> {
             }
             scope = after;
         }
-        match &flow.end {
-            End::Reply { body, .. } => drop(scope.expr(body)),
-            End::Error { detail, .. } => scope.is(detail, &TEXT),
+        scope.end(&flow.end);
+    }
+
+    fn end(&self, end: &End) {
+        match end {
+            End::Reply { body, .. } => drop(self.expr(body)),
+            End::Error { detail, .. } => self.is(detail, &TEXT),
+            End::Done { .. } => {}
         }
     }
 
@@ -93,6 +98,7 @@ impl Scope<'_> {
     fn op(&self, op: &Op) -> Self {
         let by_key = |key: &Key, value| Type::Map(Box::new(key.value.ty.clone()), Box::new(value));
         match op {
+            Op::Early(answer) => self.end(answer),
             Op::Let { name, value } => return self.with(*name, &self.expr(value)),
             Op::Narrow { pattern, value } => return self.pattern(pattern, &self.expr(value)),
             Op::Read { state, key, clauses, name, until } => {

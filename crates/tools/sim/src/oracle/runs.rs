@@ -37,7 +37,7 @@ pub struct Workflow<'h> {
     pub admission: Admission<'h>,
     pub admitted: Moment,
     pub steps: Vec<Performed<'h>>,
-    /// When some leader had first seen each of those steps end.
+    /// When some leader had first seen each of those steps end, up to any early answer.
     pub all_ended: Moment,
     /// When the last of its outcomes reached the log.
     pub last_logged: Moment,
@@ -96,6 +96,10 @@ impl<'h> Performed<'h> {
 
     pub fn reads(&self) -> bool {
         matches!(self.op, Op::Read { .. } | Op::LeaderRead { .. })
+    }
+
+    pub fn answers(&self) -> bool {
+        matches!(self.op, Op::EarlyAnswer(_))
     }
 
     /// Whether it is a seal or a take that got what it asked for.
@@ -291,7 +295,9 @@ impl<'h> Workflow<'h> {
         tries.retain(|it| it.step == step && !matches!(it.op, Op::Poll));
         let alike = || tries.iter().filter(|it| it.outcome == Some(outcome));
         let last = *alike().max_by_key(|it| it.ended)?;
-        self.all_ended = self.all_ended.max(alike().map(|it| it.ended).min()?);
+        if !self.steps.iter().any(Performed::answers) {
+            self.all_ended = self.all_ended.max(alike().map(|it| it.ended).min()?);
+        }
         // An earlier try at a write may be the one that took effect.
         let first = tries.iter().find(|it| !last.reads() || it.outcome == Some(outcome))?;
         self.steps.iter().all(|it| it.step != step).then(|| self.steps.push(Performed { began: first.began, ..last }))

@@ -59,6 +59,7 @@ impl Judge<'_> {
                     && wire.encode(key, &wire.0.roles[*role].key) == given_key.0
                     && wire.0.erased_states(*role).eq(tables.iter().map(|&table| self.state(table)))
             }
+            (Action::Early(answer), Op::EarlyAnswer(reply), _) => is_same_answer(answer, reply, true),
             (Action::Take { state, amounts }, Op::Take { table, amounts: given }, _) => {
                 let expected = amounts.iter().map(|(key, amount)| (Bytes(wire.key(*state, key)), *amount as u64));
                 is(state, table) && expected.eq(given.iter().cloned())

@@ -106,6 +106,7 @@ impl Doubts {
                 | Op::Fold { .. }
                 | Op::Call { .. }
                 | Op::Settle { .. }
+                | Op::EarlyAnswer(_)
                 | Op::Erase { .. } = op
                 {
                     self.acted.insert(run);

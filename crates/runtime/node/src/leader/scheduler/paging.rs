@@ -336,7 +336,7 @@ impl Scheduler {
         replayed.claim_locks(&mut self.shared);
         let (workflow, next) = replayed.into_parts();
         self.start(cx, workflow, |workflow, cx, shared| {
-            waiter.into_iter().for_each(|(node, correlation_id)| workflow.add_waiter(cx, node, correlation_id));
+            waiter.into_iter().for_each(|(node, correlation_id)| workflow.add_waiter(cx, shared, node, correlation_id));
             workflow.send_settlements(cx, shared);
             match answer {
                 Some(Answer::Withheld(_, reply)) if !workflow.is_at_a_call() => workflow.go_on_to(cx, shared, reply),

@@ -12,6 +12,10 @@ use crate::{Bytes, Finding, NodeId, Outcome, Reply, TableId, WorkflowId};
 /// An operator is shown this much of an answer.
 const MOST_BYTES_SHOWN: usize = 200;
 
+fn answered(&Reply { status, ref body }: &Reply) -> Finding {
+    Finding::Answered { status, body: String::from_utf8_lossy(&body[..body.len().min(MOST_BYTES_SHOWN)]).into() }
+}
+
 impl Scheduler {
     /// Handles a request that has no workflow and no answer. Its caller may not know of the hold, and so cannot refuse it
     /// any more. It asks again when its lease is over.
@@ -42,17 +46,18 @@ impl Scheduler {
     pub fn bar(&mut self, cx: &mut Context, name: Key) -> Finding {
         let suspended = match cx.stored_answer(&name) {
             Some(
-                Answer::Given(Reply { status, body }, _)
-                | Answer::Withheld(_, Reply { status, body })
-                | Answer::Stamped(_, Reply { status, body }, _),
-            ) => {
-                let body = String::from_utf8_lossy(&body[..body.len().min(MOST_BYTES_SHOWN)]).into();
-                return Finding::Answered { status, body };
-            }
+                Answer::Given(reply, _)
+                | Answer::Withheld(_, reply)
+                | Answer::Stamped(_, reply, _)
+                | Answer::Early(_, reply, _),
+            ) => return answered(&reply),
             Some(Answer::Suspended(number)) => Some(WorkflowId { number, partition: partition_of(&name) }),
             None => None,
         };
         let (id, mut has_called) = (self.by_name.get(&name).copied().or(suspended), false);
+        if let Some(reply) = id.and_then(|id| self.running.get(&id)?.early_answer()) {
+            return answered(reply);
+        }
         id.into_iter().for_each(|id| self.with_any(cx, id, |workflow, _, _| has_called = workflow.has_called()));
         match id {
             Some(id) if has_called => Finding::HasCalled { workflow: id.number.0 },

@@ -175,10 +175,14 @@ impl Workflow {
         let must_probe_before_call = self.must_probe_before_call(shared);
         let State::Calling(step, calling) = &mut self.state else { return };
         let (env, id) = (&mut *cx.env, shared.call_id(self.id, *step));
-        let has_holds = self.obligations.holds().next().is_some();
+        let has_a_client = self.obligations.early_answer.is_none();
+        let has_holds = has_a_client && self.obligations.holds().next().is_some();
         let is_holding_up = has_holds && calling.is_unsent;
         let urgency = match calling.attempt {
             _ if is_holding_up => Urgency::First,
+            // Calls that follow an answer leave at least half of their window's places to other services.
+            Attempt::First { .. } if !has_a_client => Urgency::Awaited,
+            _ if !has_a_client => Urgency::Background,
             Attempt::First { .. } => Urgency::First,
             // A caller that is still waiting asks again before its lease is over.
             _ if env.now < self.asked_at + 3 * WAIT_LEASE => Urgency::Awaited,
@@ -239,6 +243,7 @@ impl Workflow {
         let is_first = |calling: &Calling| calling.is_unsent && calling.attempt == Attempt::Queued;
         matches!(&self.state, State::Calling(_, calling) if is_first(calling))
             && self.obligations.holds().next().is_some()
+            && self.obligations.early_answer.is_none()
     }
 
     pub fn is_queued_at(&self, step: StepId) -> bool {

@@ -31,6 +31,7 @@ pub enum Done {
     },
     Call(StepId),
     Erasure(StepId),
+    EarlyAnswer(StepId),
 }
 
 /// The first keys of a step, each with its amount if it is a counter's.
@@ -83,6 +84,7 @@ impl Done {
                 (LastingEffect::Fold, Keys::new(*table, [(key, None)]))
             }
             Op::Erase { .. } => return Some(Done::Erasure(step)),
+            Op::EarlyAnswer(_) => return Some(Done::EarlyAnswer(step)),
             _ => return None,
         };
         Done::change(kind, step, number, keys)
@@ -92,7 +94,7 @@ impl Done {
     pub fn id(&self) -> (StepId, u64) {
         match *self {
             Done::Change { step, number, .. } => (step, number),
-            Done::Call(step) | Done::Erasure(step) => (step, 0),
+            Done::Call(step) | Done::Erasure(step) | Done::EarlyAnswer(step) => (step, 0),
         }
     }
 }
@@ -109,6 +111,7 @@ impl Workflow {
         let listed = self.obligations.effects.iter().chain(&pending).map(|done| match done {
             Done::Change { kind, keys, .. } => kind(keys.listed(env)),
             Done::Erasure(_) => LastingEffect::Erasure,
+            Done::EarlyAnswer(_) => LastingEffect::EarlyAnswer,
             Done::Call(step) => {
                 let (config, request) = (&env.config, Name::request_of(&self.name));
                 LastingEffect::Call {

@@ -23,7 +23,7 @@ use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::Numbers;
 use crate::leader::proposer::Then;
-use crate::sim_hooks::covered;
+use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::{Key, partition_of};
 use crate::stored::Recoveries;
 use crate::{Fence, FencingToken, Next, Op, OpenTake, Partition, Reply, StepId, Verdict, WorkflowNumber};
@@ -60,7 +60,7 @@ impl SchedulerState {
 impl Workflow {
     /// Whether this operation only ends what the workflow has been authorised to do.
     fn only_settles(&self, op: &Op) -> bool {
-        let Op::Settle { holds } = op else { return false };
+        let Op::Settle { holds } = op else { return matches!(op, Op::EarlyAnswer(_)) && self.has_called() };
         self.has_called() || self.obligations.is_cancelled || holds.iter().all(|hold| hold.1 == Verdict::Release)
     }
 
@@ -130,7 +130,9 @@ impl Workflow {
     /// What the client is told where the body says `reply`. A request that may have paid in what was forgotten is not told
     /// that it has done nothing, unless the program says so, and one that is barred not even then.
     pub(super) fn allowed_answer(&self, cx: &Context, shared: &SchedulerState, reply: Reply) -> Reply {
-        if !self.has_called() && is_barred(cx, shared, &self.name) {
+        if let Some(early) = self.obligations.early_answer.as_deref().filter(|_| !planted(Bug::EarlyAnswerReplaced)) {
+            early.clone()
+        } else if !self.has_called() && is_barred(cx, shared, &self.name) {
             Reply::abandoned()
         } else if self.may_have_forgotten_effects(shared) && reply.denies_effects() && !self.obligations.is_cancelled {
             Reply::partly_done()

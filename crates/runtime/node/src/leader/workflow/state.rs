@@ -76,7 +76,7 @@ pub(super) enum State {
     /// Waiting for a new start time of the pending call to be committed.
     Retiming(StepId, Box<Calling>),
     Calling(StepId, Box<Calling>),
-    /// Waiting for the settlements of a commit or a release that are at least as urgent as `awaited`. From `until` on,
+    /// At a commit, a release or an early answer, waiting for the settlements that are as urgent as `awaited`. From `until` on,
     /// the workflow waits only for those that its next step needs.
     Settling {
         step: StepId,

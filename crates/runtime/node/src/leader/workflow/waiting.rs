@@ -124,6 +124,8 @@ impl Workflow {
     ///
     /// A merge leaves only if memory `is_short`, because one that is begun again needs every replica to say `full`.
     pub fn should_be_suspended(&self, now: Time, suspend_after: Micros, is_short: bool) -> bool {
+        let suspend_after =
+            if self.has_answered_early() && self.is_idle() { suspend_after.min(SECOND) } else { suspend_after };
         let has_waited = now >= self.wait.since + suspend_after && !self.is_merging();
         (is_short && !self.is_holding_up() || has_waited || self.journal.suspended && self.waiters.is_empty())
             && self.may_be_suspended(now)
@@ -192,7 +194,8 @@ impl Workflow {
             shared.suspended.put(cx, reminder, &self.name, StoredJournal { bytes: journal.into(), notes }, claims);
             if !self.is_answered() {
                 let withheld = self.untold_answer().map(|reply| Answer::Withheld(self.id.number, reply));
-                cx.proposer.put(self.name.clone(), &withheld.unwrap_or(Answer::Suspended(self.id.number)));
+                let answer = withheld.or_else(|| self.early_answer_to_store());
+                cx.proposer.put(self.name.clone(), &answer.unwrap_or(Answer::Suspended(self.id.number)));
             }
         }
         shared.suspended.note(self.summary(cx.env, shared, cx.env.now));

@@ -197,11 +197,15 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         );
         self.enter(run, &workflow.steps, false, if answer.is_some() { workflow.last_logged } else { NEVER });
         self.enter(run, &workflow.reads, false, NEVER);
+        let early_answer = event.early_answer().cloned();
+        if early_answer.is_some() && workflow.is_abandoned {
+            self.counts.add("workflow: abandoned after its early answer", 1);
+        }
         if answer.is_none() {
             self.counts.add("workflow: waits for ever at a threshold", 1);
             self.replayed.waiting.push((run, event));
         }
-        Ok(answer)
+        Ok(early_answer.or(answer))
     }
 
     /// A workflow that faults after a call, or with a hold after a change, has no answer but the one that an
@@ -276,6 +280,9 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
                 let detail = format!("@{began} asked for {op:?} at step {step}, and the reference for {expected:?}");
                 return Err(Violation::new("the same operations as the reference", detail));
             };
+            if let Some(ir::Op::Early(answer)) = event.step().map(|step| &step.op) {
+                self.replayed.ends.insert(run, answer);
+            }
             if let Op::Once { version, key, identity, event: bytes, .. } = op {
                 let admission = Admission { step, version: *version, key, identity, event: bytes };
                 if !refused {
@@ -308,7 +315,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         }
         let is_handed_on = steps.iter().any(|it| matches!(it.op, Op::Once { .. }));
         if answer_of(event).is_some_and(|answer| !is_fault(answer)) && !is_handed_on {
-            self.replayed.ends.insert(run, event.end());
+            self.replayed.ends.entry(run).or_insert(event.end());
         }
         Ok(errored)
     }
@@ -427,8 +434,11 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             steps.iter().find_map(settles).unwrap_or((last, answered, is_committed.then(Bytes::default)));
         // Of a workflow that never answered, only a leader that had been deposed can have said that it was over.
         let workflow = self.runs.workflows.get(&run).filter(|_| answered != NEVER);
+        let up_to_answer = steps.split(Performed::answers).next().unwrap_or_default();
+        let ends_it = |it: &Performed| if hold.holds() { settles(it).is_some() } else { it.step == hold.step };
+        let outlasts_answer = up_to_answer.len() < steps.len() && !up_to_answer.iter().any(ends_it);
         // A successor may end a step again after its answer has been told, and that must not excuse anything.
-        let told_at = workflow.map_or(NEVER, |workflow| self.told_at(workflow));
+        let told_at = workflow.filter(|_| !outlasts_answer).map_or(NEVER, |workflow| self.told_at(workflow));
         let ended = ended.min(told_at);
         // A take that fails begins to give back at once, whatever its workflow goes on to.
         let since = if hold.outcome == Some(&Outcome::Done) { ended } else { hold.ended };
