@@ -92,6 +92,8 @@ def seats(own, key, next_key, _turn):
         "book": Request(f"PUT /bookings/{own}", {"seats": {key: 2, next_key: 1}}, fields={"status": "booked"}),
         "cancel": Request(f"DELETE /bookings/{own}", fields={"returned": 3}),
         "vacancies": Request(f"GET /sections/{key}", fields={"free": 4 * TURNS}),
+        "reserve": Request(f"PUT /reservations/{own}", {"seats": {key: 2, next_key: 1}}, 202, {"status": "held"}),
+        "confirm": Request(f"PUT /reservations/{own}/confirmation", fields={"sold": True}),
     }
 
 

@@ -8,7 +8,7 @@ use std::{env, fs};
 use becalm_emit::{Passes, Source};
 use becalm_ir::{Op, Program, Step};
 
-const PROGRAMS: [(&str, &str); 20] = [
+const PROGRAMS: [(&str, &str); 21] = [
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
     ("poll", "../../../examples/poll/poll.calm"),
     ("seats", "../../../examples/seats/seats.calm"),
@@ -27,12 +27,13 @@ const PROGRAMS: [(&str, &str); 20] = [
     ("expiring", "expiring.calm"),
     ("erasing", "erasing.calm"),
     ("going_on", "going_on.calm"),
+    ("deadlines", "deadlines.calm"),
     ("shop", "shop.calm"),
     ("stateless", "stateless.calm"),
 ];
 
 /// Copies of programs that may have changed since seeds were pinned on them.
-const PINNED: [(&str, &str); 8] = [
+const PINNED: [(&str, &str); 9] = [
     ("pinned_auction", "pinned/auction.calm"),
     ("pinned_busy_keys", "pinned/busy_keys.calm"),
     ("pinned_chat", "pinned/chat.calm"),
@@ -41,6 +42,7 @@ const PINNED: [(&str, &str); 8] = [
     ("pinned_poll", "pinned/poll.calm"),
     ("pinned_quillmart", "pinned/quillmart.calm"),
     ("pinned_reach", "pinned/reach.calm"),
+    ("pinned_seats", "pinned/seats.calm"),
 ];
 
 /// The shop's second versions, which between them have every kind of edit that the fingerprint accepts.

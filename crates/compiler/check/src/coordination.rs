@@ -51,6 +51,9 @@ impl Checker<'_> {
                 "an external call's key or fields can differ on a retry",
                 "Nothing ties a retry to the first try, so the service would act on both.",
             ),
+            Op::Read { .. } | Op::Close { .. } => {
+                ("a deadline needs a `once`", "Each retry would begin the wait again, and could end it in another way.")
+            }
             Op::Fold { .. } => ("folding a stream that may hold duplicates", "A retry would be applied a second time."),
             _ => (
                 "a hold is taken by a stream that may hold duplicates",

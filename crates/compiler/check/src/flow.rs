@@ -66,6 +66,9 @@ impl<'a> Checker<'a> {
         for step in &flow.steps {
             self.mark(step, &path.stream);
             self.may_wait(step, &path);
+            if step.op.deadline().is_some() {
+                self.after_once(step, &path.stream);
+            }
             let inputs = self.step(step, &mut path);
             self.values.end_step();
 
@@ -105,10 +108,10 @@ impl<'a> Checker<'a> {
                 self.values.inputs([condition])
             }
             Op::Merge(merge) => self.merge_step(step, merge, path),
-            Op::Read { state, key, clauses, name, until } => {
+            Op::Read { state, key, clauses, name, until, .. } => {
                 self.read(step, *state, key, clauses, *name, until.as_ref())
             }
-            Op::Close { state, key, path: parts, item, identity, manifest, name } => {
+            Op::Close { state, key, path: parts, item, identity, manifest, name, .. } => {
                 self.state_key(*state, key);
                 self.manifest(step, manifest.as_ref(), &path.stream);
                 let inputs = self.close(key, parts, identity, manifest.as_ref());

@@ -84,13 +84,13 @@ impl Checker<'_> {
         self.errors.push(error);
     }
 
-    /// A take never waits for a hold and a seal answers `busy`, so with this rule no holder waits for another.
+    /// A take never waits for a hold and a seal answers `busy`, so with this rule no holder waits for another for ever.
     pub(crate) fn may_wait(&mut self, step: &Step, path: &Path) {
         let mut held = path.holds.iter().filter(|hold| hold.fate == Fate::Held);
         let is_sealable =
             |state: StateId| matches!(self.program.states[state].kind, StateKind::Lattice { seal_note: Some(_), .. });
         let (hold, label, explanation) = match &step.op {
-            op if op.waits_for_data() => (
+            op if op.waits_for_data() && op.deadline().is_none() => (
                 held.next(),
                 "this may wait for ever",
                 "If the data never comes, the hold is never settled and all who need it are stuck.",
@@ -109,6 +109,11 @@ impl Checker<'_> {
                 held.find(|hold| hold.is_seal),
                 "this asks for a second seal",
                 "It could meet this event's own seal, or that of an event which needs this one's.",
+            ),
+            op if op.waits_for_data() => (
+                held.find(|hold| hold.is_seal),
+                "only a take may be held until a deadline",
+                "Every writer of the sealed key would wait as long, and this may be waiting for one of them.",
             ),
             _ => return,
         };

@@ -66,6 +66,9 @@ impl Checker<'_> {
     /// If a step of this kind can depend on order, returns its name and the reason, for use in a diagnostic.
     fn possible_race(&self, op: &Op) -> Option<(&'static str, &'static str)> {
         match op {
+            _ if op.deadline().is_some() => {
+                Some(("a deadline", "Data that comes after the deadline may or may not end the wait first."))
+            }
             Op::Once { .. } => Some(("`once`", "Of different events with one identity, only the first goes on.")),
             Op::Seal { .. } => Some(("`seal`", "A merge that races with the seal lands either inside it or outside.")),
             Op::Close { .. } => Some((
@@ -90,6 +93,9 @@ impl Checker<'_> {
     /// What makes a step of such a kind race on this stream, if anything does.
     fn cause(&mut self, step: &Step, stream: &StreamType) -> Option<Cause> {
         match &step.op {
+            op if let Some(deadline) = op.deadline() => {
+                Some((deadline.count.span, "a delay alone can make the event late"))
+            }
             Op::Once { identity, key, .. } => self.parameter_left_out(identity, key, stream),
             Op::Fold { state, key, .. } => self.disorder(key, stream).or_else(|| self.other_fold(step, *state)),
             Op::Close { item, identity, .. } => (!self.program.is_injective([identity], *item))

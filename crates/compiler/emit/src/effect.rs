@@ -1,8 +1,10 @@
 //! The operations that read state, hold it, hand the event to another role, or call an external service.
 
-use becalm_ir::{Clause, Expr, Key, Lattice, Outcome, PathPart, RoleId, ServiceId, StateId, StateKind, VarId};
+use becalm_ir::{
+    Clause, Deadline, Expr, Key, Lattice, Outcome, PathPart, RoleId, ServiceId, StateId, StateKind, VarId,
+};
 use becalm_plan::{Action, Hold, Operation, Place, Read, Verdict, Workflow};
-use proc_macro2::TokenStream;
+use proc_macro2::{Literal, TokenStream};
 use quote::quote;
 
 use crate::Emitter;
@@ -13,18 +15,36 @@ impl Emitter<'_> {
     pub fn read(&mut self, operation: &Operation, read: Read, name: VarId, until: Option<&Expr>) -> TokenStream {
         let outcome = self.fetch(self.constants.step(operation.step), read);
         let expired = self.expired(operation, read.place.state, quote!(Read::Expired));
-        let cases = vec![self.sealed(operation, read.place.state, name), self.unavailable(operation), expired];
+        let cases = vec![
+            self.sealed(operation, read.place.state, name),
+            self.unavailable(operation),
+            expired,
+            self.late(operation),
+        ];
         let read = self.branch(outcome, quote!(Read::Value), Some(name), cases);
         let Some(threshold) = until else { return read };
-        let (threshold, name, step) =
-            (self.owned(threshold), self.variable(name).tokens, self.constants.step(operation.step));
+        let (threshold, name) = (self.owned(threshold), self.variable(name).tokens);
+        let pause = self.pause(operation, self.constants.step(operation.step));
         quote! {
             let #name = loop {
                 // In a block of its own, so that a value that falls short is not kept through the wait.
                 { #read if #threshold { break #name; } }
-                flow::again(&cx, #step).await;
+                #pause
             };
         }
+    }
+
+    /// The statement that follows a read which has fallen short.
+    fn pause(&mut self, operation: &Operation, step: TokenStream) -> TokenStream {
+        let Some(Deadline { count, unit }) = operation.step.op.deadline() else {
+            return quote!(flow::again(&cx, #step).await;);
+        };
+        let (count, unit) = (self.owned(count), Literal::i64_unsuffixed(unit.seconds()));
+        quote!(flow::again_within(&cx, #step, (#count) * #unit).await;)
+    }
+
+    fn late(&mut self, operation: &Operation) -> Option<TokenStream> {
+        self.case(operation, Outcome::Late, quote!(Read::Late), false)
     }
 
     /// An expression that gives a `Read`.
@@ -78,6 +98,7 @@ impl Emitter<'_> {
         let body = self.block_scope(|this| {
             let (outcome, unavailable) = (this.fetch(quote!(#step), read), this.unavailable(operation));
             let expired = this.expired(operation, read.place.state, quote!(Read::Expired));
+            let late = this.late(operation);
             let (so_far, identified) = (this.temporary("so_far"), this.temporary("identified"));
             let (set, keys) = this.set_at(quote!(#so_far), lattice, path);
             let each = this.block_scope(|this| {
@@ -89,7 +110,7 @@ impl Emitter<'_> {
             let conflict = this.case(operation, Outcome::Conflict, quote!(Closing::Conflict), false);
             let conflict = conflict.unwrap_or(quote!(Closing::Conflict => unreachable!(),));
             quote! {
-                let #so_far = match #outcome { Read::Value(it) => it, #unavailable #expired _ => unreachable!() };
+                let #so_far = match #outcome { Read::Value(it) => it, #unavailable #expired #late _ => unreachable!() };
                 let mut #identified = Vec::new();
                 #keys
                 #each
@@ -101,8 +122,8 @@ impl Emitter<'_> {
                 }
             }
         });
-        let name = self.bind(name, Kind::Place);
-        quote!(let mut #step = #first; let #name = loop { { #body } flow::again(&cx, #step).await; };)
+        let (pause, name) = (self.pause(operation, quote!(#step)), self.bind(name, Kind::Place));
+        quote!(let mut #step = #first; let #name = loop { { #body } #pause };)
     }
 
     /// An iterator over the set at the end of the path, if there is one, and the statements that must come before it.

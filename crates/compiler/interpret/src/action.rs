@@ -59,6 +59,8 @@ pub enum Outcome {
     Unavailable,
     /// Some key of the step is gone, or the answer of its `once`. Any step on something that expires can have this outcome.
     Expired,
+    /// A read that began after the deadline of its wait has fallen short.
+    Late,
     /// The first event's answer.
     Repeat(Answer),
     /// An external service gave the answer of this name.

@@ -10,6 +10,7 @@
 //! An event is deterministic: its request and the outcomes that it is given decide its actions and its answer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use becalm_ir::{self as ir, End, Flow, Op, Step, StepId, VarId};
 
@@ -119,6 +120,13 @@ impl<'p> Event<'p> {
     /// The step whose action is asked for.
     pub fn step(&self) -> Option<&'p Step> {
         self.steps.first().filter(|_| matches!(self.next, Next::Action { .. }))
+    }
+
+    /// How long the event may wait at its step, if that has a deadline.
+    pub fn longest_wait(&self) -> Option<Duration> {
+        let ir::Deadline { count, unit } = self.step()?.op.deadline()?;
+        let count = Scope::new(self.scope.context).eval(count).expect("it is a literal or a setting").int();
+        Some(Duration::from_secs((count * unit.seconds()).try_into().expect("a duration is positive")))
     }
 
     /// The end of the flow that the event is in. Once it has an answer, this tells which path it took.
@@ -344,6 +352,7 @@ impl<'p> Event<'p> {
             (Op::Merge(_) | Op::Seal { .. }, _, Outcome::Sealed) => return Ok(Turn::Arm(ir::Outcome::Sealed, None)),
             (_, _, Outcome::Short(keys)) => return Ok(Turn::Arm(ir::Outcome::Short, Some(Value::Set(keys)))),
             (_, _, Outcome::Full | Outcome::AllFull) => return Ok(Turn::Arm(ir::Outcome::Full, None)),
+            (_, _, Outcome::Late) => return Ok(Turn::Arm(ir::Outcome::Late, None)),
             (_, _, Outcome::Busy) => return Ok(Turn::Arm(ir::Outcome::Busy, None)),
             (_, _, Outcome::Unavailable) => return Ok(Turn::Arm(ir::Outcome::Unavailable, None)),
             _ => return Ok(Turn::Stay(Resumed::Impossible)),

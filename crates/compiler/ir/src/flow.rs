@@ -9,7 +9,7 @@
 //! Nothing is atomic across keys. A step on several keys is one small step for each, in any order, and other events
 //! may run between them. Before its `once`, an event may also stop permanently between any two.
 
-use crate::{Clause, Duration, Expr, Mark, Pattern, RoleId, ServiceId, Span, StateId, VarId};
+use crate::{Clause, Duration, Expr, Mark, Pattern, RoleId, ServiceId, Span, StateId, Unit, VarId};
 
 /// Identifies a step or a rule in the whole program. It is a hash of the step's request, its operator and what that acts
 /// on, and so says nothing about where the step is. It is never `StepId::MAX`, which the runtime keeps for itself.
@@ -68,6 +68,8 @@ pub enum Outcome {
     /// A key that the step uses is gone. Only a step after `once` can have this arm. Without it, this is a fault whose
     /// error is 410 `expired`. It wins over every other outcome of the step's keys but `unavailable`.
     Expired,
+    /// A wait's [`Deadline`] has passed.
+    Late,
     /// An answer of a service, by its name.
     Answer(String),
 }
@@ -99,7 +101,7 @@ pub enum Op {
     /// Each key is read at a time of its own. A lattice shows every merge from before, and any of those made meanwhile.
     /// Arms: `sealed(note)` if the state can be sealed, in which `name` is final (such a state is read one key at a
     /// time); and optionally, if it is marked and after `once`, `unavailable`, without which it waits as long as it takes.
-    Read { state: StateId, key: Key, clauses: Vec<Clause>, name: VarId, until: Option<Expr> },
+    Read { state: StateId, key: Key, clauses: Vec<Clause>, name: VarId, until: Option<Expr>, within: Option<Deadline> },
     /// `close state[key].path by item => identity expecting manifest as name`, on a set that cannot be sealed.
     ///
     /// Waits until the set has an element for each identity in the manifest (a set), and gives those elements.
@@ -114,6 +116,7 @@ pub enum Op {
         identity: Expr,
         manifest: Option<Expr>,
         name: VarId,
+        within: Option<Deadline>,
     },
     /// `once a, b at Role[key]`: of the events with one key and identity only the first goes on. It runs to its end
     /// whatever fails, and its answer is given to all of them, for ever. At most one on a path.
@@ -156,6 +159,17 @@ pub enum Op {
     /// It comes after `once`, at most once on a path, and while no seal is held. Counters hear of earlier releases first.
     /// After it a fault only stops the event, as after a `call`. It is never `Done`.
     Early(End),
+}
+
+/// `within 10 minutes`, after the threshold of an `until` or the name of a `close`, and only after `once`.
+///
+/// The step takes its arm `late` if a read falls short that began at least so long after the step did. That may happen any time
+/// later, and never sooner.
+#[derive(Clone, Debug)]
+pub struct Deadline {
+    /// A literal or a setting, within the range of a [`Duration`].
+    pub count: Expr,
+    pub unit: Unit,
 }
 
 /// A use of the name that a `seal` or `take` bound. `check` reports one that is not a hold.

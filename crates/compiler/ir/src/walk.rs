@@ -1,6 +1,6 @@
 //! The parts of expressions and flows, for the stages that treat most kinds of them alike.
 
-use crate::{Clause, End, Expr, ExprKind, Flow, Lattice, Merge, Op, PathPart, Step, VarId};
+use crate::{Clause, Deadline, End, Expr, ExprKind, Flow, Lattice, Merge, Op, PathPart, Step, VarId};
 
 impl Expr {
     pub fn children(&self) -> Vec<&Expr> {
@@ -59,9 +59,13 @@ impl Clause {
 }
 
 impl Op {
-    /// Whether an event stays here until facts have arrived that may never come.
+    /// Whether an event stays here until facts have arrived that may never come, or until its deadline.
     pub fn waits_for_data(&self) -> bool {
         matches!(self, Op::Read { until: Some(_), .. } | Op::Close { .. })
+    }
+
+    pub fn deadline(&self) -> Option<&Deadline> {
+        if let Op::Read { within, .. } | Op::Close { within, .. } = self { within.as_ref() } else { None }
     }
 
     /// Whether this is a merge, read or take whose key can differ from one round of its clauses to the next.
@@ -77,14 +81,15 @@ impl Op {
 
     /// Returns the outermost expressions that this contains, without those nested in them.
     pub fn expressions(&self) -> Vec<&Expr> {
+        let count = self.deadline().map(|deadline| &deadline.count);
         match self {
             Op::Let { value, .. } | Op::Narrow { value, .. } | Op::If { condition: value } => vec![value],
             Op::Merge(merge) => merge.expressions(),
             Op::Read { key, clauses, until, .. } => {
-                clauses.iter().map(Clause::input).chain(until).chain([&key.value]).collect()
+                clauses.iter().map(Clause::input).chain(until).chain([&key.value]).chain(count).collect()
             }
             Op::Close { key, path, identity, manifest, .. } => {
-                entry_keys(path).chain(manifest).chain([identity, &key.value]).collect()
+                entry_keys(path).chain(manifest).chain([identity, &key.value]).chain(count).collect()
             }
             Op::Once { identity, key, .. } => identity.iter().chain([&key.value]).collect(),
             Op::Seal { key, .. } | Op::Erase { key, .. } => vec![&key.value],

@@ -80,10 +80,10 @@ impl<'a> Lowering<'a> {
             Op::Narrow { ref pattern, ref value } => Action::Narrow { pattern, value },
             Op::If { ref condition } => Action::If { condition },
             Op::Merge(ref merge) => Action::Merge(merge),
-            Op::Read { state, ref key, ref clauses, name, ref until } => {
+            Op::Read { state, ref key, ref clauses, name, ref until, .. } => {
                 Action::Read { read: read(Place { state, key, clauses }), name, until: until.as_ref() }
             }
-            Op::Close { state, ref key, ref path, item, ref identity, ref manifest, name } => {
+            Op::Close { state, ref key, ref path, item, ref identity, ref manifest, name, .. } => {
                 let manifest = manifest.as_ref().expect("`check` asks for a manifest");
                 let second_read = self.plan.program.second_read(step);
                 Action::Close { read: read(at(state, key)), path, item, identity, manifest, second_read, name }

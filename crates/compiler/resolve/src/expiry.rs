@@ -2,7 +2,7 @@
 
 use crate::names::Kind;
 use crate::{Resolved, Resolver};
-use becalm_ir::{Count, Duration, Expiry, IdleExpiry, RoleId, StateKind, Type};
+use becalm_ir::{Count, Deadline, Duration, Expiry, ExprKind, IdleExpiry, RoleId, StateKind, Type};
 use becalm_syntax::Diagnostic;
 use becalm_syntax::ast;
 
@@ -35,6 +35,18 @@ impl Resolver {
             return self.fail(error);
         }
         Ok(IdleExpiry { after: after?, role, ordered: item.ordered.clone(), span: item.span })
+    }
+
+    /// A deadline's count is an expression, so that a workflow keeps the value that its gateway had, as of any setting.
+    pub(crate) fn deadline(&mut self, within: Option<&ast::Duration>) -> Resolved<Option<Deadline>> {
+        let Some(Duration { count, unit, span }) = within.map(|it| self.duration(it)).transpose()? else {
+            return Ok(None);
+        };
+        let kind = match count {
+            Count::Literal(count) => ExprKind::Int(count),
+            Count::Setting(id) => ExprKind::Setting(id),
+        };
+        Ok(Some(Deadline { count: self.finish((kind, Type::Int(None)), span)?, unit }))
     }
 
     /// A setting's range is checked when the setting is given, so no value of it can make a duration of zero.

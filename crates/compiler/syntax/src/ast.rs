@@ -270,6 +270,7 @@ pub enum Op {
         clauses: Vec<Clause>,
         name: Name,
         until: Option<Expr>,
+        within: Option<Duration>,
     },
     Close {
         place: Place,
@@ -277,6 +278,7 @@ pub enum Op {
         identity: Expr,
         manifest: Option<Expr>,
         name: Name,
+        within: Option<Duration>,
     },
     Once {
         identity: Vec<Expr>,

@@ -91,6 +91,13 @@ a //three
     );
 }
 
+
+#[test]
+fn the_mark_and_the_arm_of_a_deadline_are_indented_under_their_step() {
+    let formatted = "a\n  |> read b[c] as d until d within 1 day\n       ordered \"e\"\n       else late => reply 0\n  |> reply 1\n";
+    assert_eq!(becalm_syntax::format(&formatted.replace("  ", "")).unwrap(), formatted);
+}
+
 #[test]
 fn texts_and_comments_are_copied_as_they_are() {
     let source = "fn f() -> Text = \"a  { g( \"//\" ) }\" //  b\n";

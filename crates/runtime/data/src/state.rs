@@ -22,6 +22,7 @@ pub enum Read<V> {
     Sealed(V, Bytes),
     Unavailable,
     Expired,
+    Late,
 }
 
 type ReadEach<K, V> = Result<Read<Map<K, V>>, Fault>;
@@ -239,6 +240,7 @@ fn unread<V>(outcome: Outcome) -> Read<V> {
     match outcome {
         Outcome::Unavailable => Read::Unavailable,
         Outcome::Expired => Read::Expired,
+        Outcome::Late => Read::Late,
         other => unexpected(other),
     }
 }

@@ -127,6 +127,8 @@ bugs! {
     EarlyAnswerEndsWorkflow,
     EarlyAnswerBeforeCommit,
     EarlyAnswerReplaced,
+    LateAtOnce,
+    LateWithoutReading,
 }
 
 #[cfg(feature = "sim")]

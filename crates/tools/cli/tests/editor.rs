@@ -169,6 +169,18 @@ fn a_bad_request_is_refused_and_the_session_goes_on() {
     editor.quit();
 }
 
+
+#[test]
+fn the_setting_of_a_deadline_leads_to_its_definition() {
+    let (mut editor, errors) = Editor::open(
+        "setting grace: Int(1..30)\nrole Desk by pad: Text, replicas 3\nstate open at Desk: Flag\n\
+         request wait(pad: Text) = POST \"/{pad}\"\nwait |> once pad at Desk[pad]\n\
+         |> read open[pad] as now until now within grace days ordered \"a race\" else late => reply 0\n|> reply 1",
+    );
+    assert_eq!(errors, json!([]));
+    assert!(editor.hover(5, 44).contains("setting grace: Int(1..30)"));
+}
+
 #[test]
 fn the_setting_and_the_role_of_an_expiry_lead_to_their_definitions() {
     let (mut editor, errors) = Editor::open(include_str!("examples/expiry.calm"));

@@ -5,6 +5,7 @@
 //! hard on a code generator and with so few keys and values that requests collide.
 
 mod coverage;
+mod deadlines;
 mod declarations;
 mod early;
 mod edit;
@@ -20,6 +21,7 @@ mod types;
 use becalm_ir::{Lattice, RoleId, StateId, Type};
 
 pub use coverage::Coverage;
+pub use deadlines::with_deadlines;
 pub use declarations::edit_a_declaration;
 pub use early::with_early_answers;
 pub use edit::{Edit, edit};

@@ -67,6 +67,8 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             Bug::CondemnationForgotten | Bug::OneTombstoneSuffices => continue,
             // These show only in a program that answers early, which has tests of its own.
             Bug::EarlyAnswerEndsWorkflow | Bug::EarlyAnswerBeforeCommit | Bug::EarlyAnswerReplaced => continue,
+            // These show only in a program with deadlines, which has tests of its own.
+            Bug::LateAtOnce | Bug::LateWithoutReading => continue,
             // These show only in backups, which have tests of their own.
             Bug::BackupOfOneReplica | Bug::CutAtLastCheckpoint | Bug::CutIsNotLogged => continue,
             Bug::CutTellsClients | Bug::GatewayDropsCut => continue,

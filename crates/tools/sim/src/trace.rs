@@ -56,6 +56,9 @@ fn describe(under_test: &ProgramUnderTest, entry: &Entry) -> String {
                 Trace::Admitted { run, key, identity, .. } => (run, format!("admitted for {key:?} {identity:?}")),
                 Trace::Errored { run } => (run, "has errored after a lasting effect".to_owned()),
                 Trace::MergeIntended { run, step } => (run, format!("has logged its merge at step {step}")),
+                Trace::DeadlineSet { run, step } => {
+                    (run, format!("line {}: logged its deadline", under_test.line_of(*step)))
+                }
                 Trace::MergeGranted { run, step } => (run, format!("had room for its merge at step {step}")),
                 Trace::CommittedByOperator { run, take } => (run, format!("has its take of step {take} committed")),
                 Trace::Cancelled { run, .. } => (run, "is cancelled".to_owned()),

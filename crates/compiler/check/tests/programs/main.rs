@@ -1,6 +1,7 @@
 //! Small programs, each snapshotted beside what the checker says of it. They all share `prelude.calm`.
 
 mod accepted;
+mod deadlines;
 mod early;
 mod examples;
 mod expiry;

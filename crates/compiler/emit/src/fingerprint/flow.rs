@@ -1,6 +1,6 @@
 //! The digest of a flow. Its steps are always covered, and so are their expressions until a `once` has been passed.
 
-use becalm_ir::{Arm, End, Expr, Flow, Hold, Key, Mark, Merge, Op, Outcome, PathPart, Pattern, Step, VarId};
+use becalm_ir::{Arm, Deadline, End, Expr, Flow, Hold, Key, Mark, Merge, Op, Outcome, PathPart, Pattern, Step, VarId};
 
 use super::{Cover, Digester, list, node, text, variant};
 
@@ -76,17 +76,17 @@ impl Digester<'_> {
             Op::If { condition } => node("if", [operands(self, &|this| this.expr(condition))]),
             Op::Merge(merge) if merge.identity.is_some() => self.merge(merge),
             Op::Merge(merge) => node("merge", [self.state_name(merge.state), operands(self, &|it| it.merge(merge))]),
-            Op::Read { state, key, clauses, name, until } => {
+            Op::Read { state, key, clauses, name, until, within } => {
                 let read = [self.state_name(*state), self.bind(*name), until.is_some().into()];
                 let rest = operands(self, &|it| list([it.clauses(clauses), it.key(key), it.optional(until.as_ref())]));
-                node("read", [list(read), rest])
+                node("read", [list(read), rest].into_iter().chain(self.deadline(within)))
             }
-            Op::Close { state, key, path, item, identity, manifest, name } => {
+            Op::Close { state, key, path, item, identity, manifest, name, within } => {
                 let close = [self.state_name(*state), self.bind(*name), self.bind(*item)];
                 let rest = operands(self, &|this| {
                     list([this.key(key), this.path(path), this.expr(identity), this.optional(manifest.as_ref())])
                 });
-                node("close", [list(close), rest])
+                node("close", [list(close), rest].into_iter().chain(self.deadline(within)))
             }
             Op::Once { identity, role, key, kept_for: _ } => {
                 node("once", [text(&self.program.roles[*role].name), self.key(key), self.exprs(identity)])
@@ -125,6 +125,11 @@ impl Digester<'_> {
             Op::Early(answer) => node("early", [self.end(answer)]),
             Op::Release { holds } => node("release", holds.iter().map(|hold| self.hold(hold))),
         }
+    }
+
+    fn deadline(&mut self, within: &Option<Deadline>) -> Option<u64> {
+        let Deadline { count, unit } = within.as_ref()?;
+        Some(self.editable(|this| node(unit.name(), [this.expr(count)])))
     }
 
     /// The digest of a value that does not depend on where its step is, so that a `let` may move.

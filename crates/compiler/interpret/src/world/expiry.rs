@@ -1,6 +1,6 @@
 //! The world's clock, and the keys and answers that go once their time has passed.
 //!
-//! No event can read the clock. All that one can learn is that something is gone, and so that its duration has passed.
+//! No event can read the clock. All that one can learn is that something is gone or late, and so that its duration has passed.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +21,7 @@ enum Expiring {
 /// The time, and the earliest time at which each thing that can expire may go.
 #[derive(Clone, Debug, Default)]
 pub struct Calendar {
-    now: Duration,
+    pub now: Duration,
     due: BTreeMap<Expiring, Duration>,
     /// The same entries, soonest first.
     queue: BTreeSet<(Duration, Expiring)>,

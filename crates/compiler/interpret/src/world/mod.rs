@@ -10,6 +10,7 @@ mod parts;
 mod stored_value;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use becalm_ir::{self as ir, StateId, StateKind, StepId};
 
@@ -41,6 +42,8 @@ pub struct World<'p> {
     /// Events that read too little to go on, with the count of changes at which they began to. Only another change
     /// makes it worth reading again.
     waiting: BTreeMap<u64, u64>,
+    /// The deadline of each event's wait, or `None` once it has begun a read after that.
+    deadlines: BTreeMap<u64, Option<Duration>>,
 }
 
 /// One key of one state.
@@ -74,6 +77,7 @@ impl<'p> World<'p> {
             over_budget,
             changes,
             waiting,
+            deadlines: BTreeMap::new(),
         }
     }
 
@@ -148,6 +152,9 @@ impl<'p> World<'p> {
 
     fn advance_by_a_part(&mut self, id: u64, event: &mut Event<'p>, schedule: &mut dyn Schedule) -> bool {
         let Next::Action { action, .. } = event.next() else { unreachable!("the event is at a step") };
+        if let Some(duration) = event.longest_wait().filter(|_| matches!(action, Action::Read { .. })) {
+            self.note_deadline(id, duration);
+        }
         if self.waiting.get(&id) == Some(&self.changes) {
             return false;
         }
@@ -168,9 +175,28 @@ impl<'p> World<'p> {
             step.outcome = Outcome::AllFull;
         }
         if resume(event, step.outcome) == Resumed::NotYet {
-            self.waiting.insert(id, step.since);
+            if self.deadlines.get(&id) != Some(&None) {
+                self.waiting.insert(id, step.since);
+                return true;
+            }
+            let _ = resume(event, Outcome::Late);
         }
+        self.deadlines.remove(&id);
         true
+    }
+
+    /// Begins the time of an event's wait, or lets it begin its last read once that has passed.
+    fn note_deadline(&mut self, id: u64, duration: Duration) {
+        let now = self.calendar.now;
+        let deadline = self.deadlines.entry(id).or_insert(Some(now + duration));
+        if !self.in_flight.contains_key(&id) && deadline.take_if(|deadline| now >= *deadline).is_some() {
+            self.waiting.remove(&id);
+        }
+    }
+
+    /// The time from which this event can use a turn even if nothing changes, if it waits with a deadline.
+    pub fn deadline_of(&self, id: u64) -> Option<Duration> {
+        *self.deadlines.get(&id)?
     }
 
     fn once(&mut self, id: u64, event: &Event, role: ir::RoleId, once_key: OnceKey) -> Option<Outcome> {

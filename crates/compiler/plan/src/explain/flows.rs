@@ -191,7 +191,7 @@ impl<'a> Describer<'a> {
             line: self.source.line(path.answer.span()),
             arms: path.turns.iter().map(arm).collect(),
             latency: path.latency,
-            times_out: path.turns.iter().any(|(_, outcome)| **outcome == Outcome::Unavailable),
+            times_out: path.turns.iter().any(|(_, outcome)| matches!(outcome, Outcome::Unavailable | Outcome::Late)),
         });
     }
 

@@ -37,6 +37,7 @@ impl Possible {
             Outcome::Unavailable => "unavailable",
             Outcome::Conflict => "conflict",
             Outcome::Expired => "expired",
+            Outcome::Late => "late",
             Outcome::Answer(name) => name,
         })
     }
@@ -126,7 +127,8 @@ impl Resolver {
         let expired = self.program.expiring_state(op).filter(|_| after_once);
         let expired =
             expired.map(|_| Possible { required: false, ..Possible::new(Outcome::Expired, "the key is gone") });
-        self.outcomes_of_live_keys(op, after_once).into_iter().chain(expired).collect()
+        let late = op.deadline().map(|_| Possible::new(Outcome::Late, "the data has not come by the deadline"));
+        self.outcomes_of_live_keys(op, after_once).into_iter().chain(expired).chain(late).collect()
     }
 
     fn outcomes_of_live_keys(&self, op: &Op, after_once: bool) -> Vec<Possible> {
@@ -207,6 +209,9 @@ fn impossible_arm(step: &ast::Step, &Case { arm, word }: &Case, possible: &[Poss
         (op, Some("expired")) if !matches!(op, ast::Op::Call { .. }) => error.explain(
             "Only a step after `once`, on a state that expires, can have this arm. Elsewhere, what is gone gives 410.",
         ),
+        (ast::Op::Read { .. } | ast::Op::Close { .. }, Some("late")) => {
+            error.hint("give the wait a deadline, such as `within 10 minutes`")
+        }
         (ast::Op::Read { .. }, Some("unavailable")) => error
             .explain("Before `once` nothing is held, so a read that cannot be served fails and the client retries."),
         (ast::Op::Read { .. } | ast::Op::Merge(_), Some("sealed")) => {
@@ -216,7 +221,7 @@ fn impossible_arm(step: &ast::Step, &Case { arm, word }: &Case, possible: &[Poss
         (ast::Op::Seal { .. } | ast::Op::Take { .. }, Some("_")) => {
             error.hint("name each outcome; several can share an arm: `else busy, unavailable => …`")
         }
-        (ast::Op::Read { until: Some(threshold), .. }, _) => threshold_with_else(arm, threshold),
+        (ast::Op::Read { until: Some(threshold), within: None, .. }, _) => threshold_with_else(arm, threshold),
         (ast::Op::Release(_) | ast::Op::Commit(_), _) => error
             .also(step.span, "it is read as an arm of this step")
             .hint("if it belongs to an earlier step, end the arm before it with a `reply` or an `error`"),

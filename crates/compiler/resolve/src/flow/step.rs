@@ -54,9 +54,11 @@ impl Resolver {
             ast::Op::If(condition) => Ok(Op::If { condition: self.check(condition, &Type::Bool)? }),
             ast::Op::Clause(clause) => self.fail(clause_in_request(step, clause)),
             ast::Op::Merge(merge) => self.merge(merge).map(Op::Merge),
-            ast::Op::Read { place, clauses, name, until } => self.read(place, clauses, name, until.as_ref()),
-            ast::Op::Close { place, item, identity, manifest, name } => {
-                self.close(place, item, identity, manifest.as_ref(), name)
+            ast::Op::Read { place, clauses, name, until, within } => {
+                self.read(place, clauses, name, until.as_ref(), within.as_ref())
+            }
+            ast::Op::Close { place, item, identity, manifest, name, within } => {
+                self.close(place, item, identity, manifest.as_ref(), name, within.as_ref())
             }
             ast::Op::Once { identity, place, kept_for } => {
                 let identity = self.all(identity, Self::infer);
@@ -106,7 +108,14 @@ impl Resolver {
         }
     }
 
-    fn read(&mut self, place: &Place, clauses: &[ast::Clause], name: &Name, until: Option<&ast::Expr>) -> Resolved<Op> {
+    fn read(
+        &mut self,
+        place: &Place,
+        clauses: &[ast::Clause],
+        name: &Name,
+        until: Option<&ast::Expr>,
+        within: Option<&ast::Duration>,
+    ) -> Resolved<Op> {
         let clauses = self.clauses(clauses);
         let ((state, key), clauses) = (self.whole_key(place)?, clauses?);
         let mut ty = self.value_type(state);
@@ -124,7 +133,7 @@ impl Resolver {
         }
         let name = self.bind(name, Ok(ty))?;
         let until = until.map(|until| self.check(until, &Type::Bool)).transpose()?;
-        Ok(Op::Read { state, key, clauses, name, until })
+        Ok(Op::Read { state, key, clauses, name, until, within: self.deadline(within)? })
     }
 
     fn close(
@@ -134,6 +143,7 @@ impl Resolver {
         identity: &ast::Expr,
         manifest: Option<&ast::Expr>,
         name: &Name,
+        within: Option<&ast::Duration>,
     ) -> Resolved<Op> {
         let (state, key) = self.state_and_key(place)?;
         let StateKind::Lattice { lattice, seal_note: None, .. } = &self.program.states[state].kind else {
@@ -148,7 +158,7 @@ impl Resolver {
         let identities = Type::Set(Box::new(identity.ty.clone()));
         let manifest = manifest.map(|manifest| self.check(manifest, &identities)).transpose()?;
         let name = self.variable(name, lattice.value_type().erased())?;
-        Ok(Op::Close { state, key, path, item, identity, manifest, name })
+        Ok(Op::Close { state, key, path, item, identity, manifest, name, within: self.deadline(within)? })
     }
 
     fn seal(&mut self, place: &Place, name: &Name) -> Resolved<Op> {

@@ -126,14 +126,21 @@ impl Parser<'_> {
 
     fn read(&mut self) -> Parsed<Op> {
         let (place, clauses) = (self.place()?, self.clauses()?);
-        Ok(Op::Read { place, clauses, name: self.name_after("as")?, until: self.after("until", Self::expr)? })
+        let (name, until) = (self.name_after("as")?, self.after("until", Self::expr)?);
+        if until.is_none() && self.at("within") {
+            let error =
+                Diagnostic::new("only a wait can have a deadline", self.peek().span, "this read waits for nothing");
+            return self.fail(error.hint("say what it waits for: `until condition within 10 minutes`"));
+        }
+        Ok(Op::Read { place, clauses, name, until, within: self.after("within", Self::duration)? })
     }
 
     fn close(&mut self) -> Parsed<Op> {
         let (place, item) = (self.place()?, self.name_after("by")?);
         self.expect("=>")?;
         let (identity, manifest) = (self.expr()?, self.after("expecting", Self::expr)?);
-        Ok(Op::Close { place, item, identity, manifest, name: self.name_after("as")? })
+        let name = self.name_after("as")?;
+        Ok(Op::Close { place, item, identity, manifest, name, within: self.after("within", Self::duration)? })
     }
 
     fn once(&mut self) -> Parsed<Op> {

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use crate::{Bytes, Facts, Flow, LastRead, Op, Outcome, Reply, Seen, Settings, StepId};
+use crate::{Bytes, Facts, Flow, LastRead, Micros, Op, Outcome, Reply, SECOND, Seen, Settings, StepId};
 
 /// What the optimiser has proved that a workflow need not wait for at one operation. It changes when journal entries are
 /// written and awaited, and never what they say. The default waits for everything.
@@ -47,6 +47,7 @@ struct Mailbox {
     op: Cell<Option<(StepId, Op)>>,
     outcome: Cell<Option<Outcome>>,
     schedule: Cell<Schedule>,
+    longest_wait: Cell<Option<u32>>,
     other_calls: Cell<OtherCalls>,
     reducer: RefCell<Option<Reducer>>,
     abridger: Cell<Option<Abridger>>,
@@ -65,6 +66,7 @@ impl Cx {
             op,
             outcome,
             schedule,
+            longest_wait: Cell::new(None),
             other_calls,
             reducer,
             abridger,
@@ -94,6 +96,11 @@ impl Cx {
     /// Says this of the next operation, which is a call, and of no other.
     pub fn has_other_calls(&self, other_calls: OtherCalls) {
         self.0.other_calls.set(other_calls);
+    }
+
+    /// Gives each `Poll` from now on a deadline, so many seconds after the first at its step; or gives it none.
+    pub fn waits_at_most(&self, seconds: Option<u32>) {
+        self.0.longest_wait.set(seconds);
     }
 
     /// Sets the reducer of the next operation, which reads several keys, and of no other.
@@ -150,6 +157,11 @@ impl Coroutine {
     /// The schedule of the operation that the flow is waiting for.
     pub fn schedule(&self) -> Schedule {
         self.cx.0.schedule.get()
+    }
+
+    /// How long the wait may last at whose `Poll` the flow is, if it has a deadline.
+    pub(crate) fn longest_wait(&self) -> Option<Micros> {
+        self.cx.0.longest_wait.get().map(|seconds| Micros::from(seconds) * SECOND)
     }
 
     /// What the flow has said of the call that it is waiting for.

@@ -28,6 +28,7 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                 JournalEntry::Began(step, Intent::Op { op: Op::Merge { .. }, .. }) => {
                     env.trace(|| Trace::MergeIntended { run, step })
                 }
+                JournalEntry::Deadline(step, _) => env.trace(|| Trace::DeadlineSet { run, step }),
                 JournalEntry::Began(..)
                 | JournalEntry::TimerRestarted(_)
                 | JournalEntry::Halted

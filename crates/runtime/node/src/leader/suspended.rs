@@ -20,7 +20,7 @@ use crate::sim_hooks::covered;
 use crate::storage::key::{Key, hash_of, hashes, partition_of};
 use crate::stored::suspended::DirectoryEntry;
 pub use crate::stored::suspended::{Notes, Reminder};
-use crate::{Bytes, Partition, TableId, Term, WaitsFor, WorkflowId, WorkflowNumber, WorkflowSummary};
+use crate::{Bytes, Micros, Partition, SECOND, TableId, Term, WaitsFor, WorkflowId, WorkflowNumber, WorkflowSummary};
 
 /// A status names at most this many workflows.
 pub const MAX_REPORTED: usize = 1000;
@@ -147,8 +147,14 @@ impl SuspendedSet {
                 };
                 covered("reminder written again after a forced recovery");
                 let (journal_bytes, is_calling) = (journal.bytes.len(), ends_at_a_call(&journal.bytes));
-                let reminder =
-                    Reminder { workflow: workflow.number, journal_bytes, work: entry.work, is_calling, waited: 0 };
+                let reminder = Reminder {
+                    workflow: workflow.number,
+                    journal_bytes,
+                    work: entry.work,
+                    is_calling,
+                    waited: 0,
+                    deadline: last_deadline(&journal.bytes),
+                };
                 self.remind(cx, reminder, workflow.partition, true);
                 cx.run_queue.charge(cx.env, journal_bytes);
             }
@@ -165,13 +171,20 @@ impl SuspendedSet {
         let by_age = reminder.waited.saturating_mul(weight) / 30;
         // A pause of one second leaves no room for jitter.
         let least = if must_shuffle { 2 } else { 1 };
-        let longest = LONGEST_PAUSE.max(self.weight.saturating_mul(cx.env.groups as u64) / MANY_LOOKS);
+        let whole_round = self.weight.saturating_mul(cx.env.groups as u64) / MANY_LOOKS;
+        let longest = LONGEST_PAUSE.max(whole_round);
         let pause = by_age.min(self.len.saturating_mul(weight) / FEW_LOOKS).clamp(least, longest);
         let pause = if reminder.is_calling { pause.max(reminder.waited / 30).clamp(2, 60) } else { pause };
+        // Looks that fell behind would make every deadline late, so those before one keep to a fraction of what can be done.
+        let left = reminder.deadline.map(|it| cx.elapsed.time_until(cx.env, it).div_ceil(SECOND)).filter(|&it| it > 0);
+        let pause = if left.is_some() { pause.max(2 * whole_round) } else { pause };
         // Jitter changes the order of the looks, so that the same workflows do not get a service's places every time.
-        let pause = pause - cx.env.random() % (pause / 2 + 1);
+        let pause = (pause - cx.env.random() % (pause / 2 + 1)).min(left.unwrap_or(u64::MAX));
         reminder.waited = reminder.waited.saturating_add(pause);
-        self.calendar.push(cx, pause, &(reminder, partition));
+        match reminder.deadline {
+            Some(deadline) => self.calendar.push(cx, pause, &(reminder, partition, deadline)),
+            None => self.calendar.push(cx, pause, &(reminder, partition)),
+        }
     }
 
     /// Lists a workflow that is leaving memory in `troubled`, if an operator should hear of it.
@@ -283,6 +296,11 @@ pub fn scan_partition(cx: &Context, partition: Partition, from: u64, bytes: usiz
 pub fn ends_at_a_call(journal: &[u8]) -> bool {
     let last = decode_all(journal).filter(|entry| !matches!(entry, JournalEntry::Halted)).last();
     matches!(last, Some(JournalEntry::Began(_, Intent::Call { .. }) | JournalEntry::TimerRestarted(_)))
+}
+
+/// The deadline of the wait at which a journal ends, if it has one.
+fn last_deadline(journal: &[u8]) -> Option<Micros> {
+    if let JournalEntry::Deadline(_, deadline) = decode_all(journal).last()? { Some(deadline) } else { None }
 }
 
 /// How many ordinary looks a look of this much work counts as.

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{ClockReadings, OperationId};
-use crate::{Bytes, Op, Outcome, StepId, Version};
+use crate::{Bytes, Micros, Op, Outcome, StepId, Version};
 
 #[derive(Serialize, Deserialize)]
 pub enum JournalEntry {
@@ -34,6 +34,8 @@ pub enum JournalEntry {
         granted: Vec<(Bytes, u64)>,
         refused: Vec<Bytes>,
     },
+    /// The wait at this step may be late once the group's elapsed time has reached this. It replaces any earlier deadline.
+    Deadline(StepId, Micros),
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.

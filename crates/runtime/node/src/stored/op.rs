@@ -212,6 +212,8 @@ pub enum Outcome {
     Watermark(Box<(Senders, Watermark)>),
     /// A key of the operation is gone. A merge has still reached its other keys.
     Expired,
+    /// The read is not made, because its wait is over: the last one fell short, and had begun after the deadline.
+    Late,
 }
 
 /// What has become of the reservation in one key.

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::try_decode;
-use crate::{Partition, WorkflowNumber};
+use crate::{Micros, Partition, WorkflowNumber};
 
-/// Says that it is time to look at a suspended workflow again. An entry of the calendar is this, and then the workflow's
-/// partition.
+/// Says that it is time to look at a suspended workflow again. An entry of the calendar is this, then the workflow's
+/// partition, and then its `deadline` if it has one.
 #[derive(Serialize, Deserialize)]
 pub struct Reminder {
     pub workflow: WorkflowNumber,
@@ -19,13 +19,21 @@ pub struct Reminder {
     pub is_calling: bool,
     /// The seconds for which the workflow has made no progress.
     pub waited: u64,
+    /// The deadline of the workflow's wait, in the group's elapsed time.
+    #[serde(skip)]
+    pub deadline: Option<Micros>,
 }
 
 impl Reminder {
     /// Decodes an entry of the calendar, which has no partition if format 18 or 19 wrote it.
     pub fn try_decode(entry: &[u8]) -> Option<(Reminder, Option<Partition>)> {
         let (reminder, rest) = postcard::take_from_bytes(entry).ok()?;
-        Some((reminder, if rest.is_empty() { None } else { Some(try_decode(rest)?) }))
+        if rest.is_empty() {
+            return Some((reminder, None));
+        }
+        let (partition, rest) = postcard::take_from_bytes(rest).ok()?;
+        let deadline = if rest.is_empty() { None } else { Some(try_decode(rest)?) };
+        Some((Reminder { deadline, ..reminder }, Some(partition)))
     }
 }
 

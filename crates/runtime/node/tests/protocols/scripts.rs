@@ -7,7 +7,8 @@ use becalm_node::*;
 use crate::program::{SCHEMA as USUAL, show};
 
 /// `s` seals, `t` takes, `c` calls, `f` folds, `i` increments, `m` merges, and `w` waits at a threshold. `C` commits the
-/// holds and `R` releases them; `E` and `D` do the same, and store the answer with the decision. `e` answers early.
+/// holds and `R` releases them; `E` and `D` do the same, and store the answer with the decision. `e` answers early, and
+/// `d` is like `w`, with a deadline of ten minutes.
 pub const SCRIPTS: [&str; 16] = [
     "f", "ff", "fiwf", "imf", "stcE", "stcD", "stcCf", "stR", "stwD", "swtcC", "stfR", "sfiE", "tfCf", "twRi", "tcE",
     "sRf",
@@ -86,6 +87,7 @@ fn follow(cx: Cx, event: &[u8]) -> Flow {
             let (op, done) = operation(letter, key, identity.parse().unwrap(), &holds);
             let answer_with_decision = matches!(letter, 'E' | 'D');
             cx.schedule(Schedule { fence_at_once: letter == 's', answer_with_decision, ..Schedule::default() });
+            cx.waits_at_most((letter == 'd').then_some(600));
             let mut outcome = cx.perform(step, op.clone()).await;
             while matches!(&outcome, Outcome::Facts(facts) if facts[0].is_empty()) {
                 cx.perform(step, Op::Poll).await;
@@ -114,7 +116,7 @@ fn operation(letter: char, key: &str, identity: u8, holds: &[StepId]) -> (Op, &'
         'f' => (Op::Fold { table: 2, key: own, event: mark }, ""),
         'i' => (increment(b"v", &mark, 1 << identity), "added"),
         'm' => (Op::Merge { table: 0, writes: vec![(beside("m"), Facts::one(&mark, b""))] }, "merged"),
-        'w' => (Op::Read { table: 0, keys: vec![beside("go")], may_give_up: false }, "went on"),
+        'w' | 'd' => (Op::Read { table: 0, keys: vec![beside("go")], may_give_up: false }, "went on"),
         'c' => {
             let call = Call {
                 service: "bank",

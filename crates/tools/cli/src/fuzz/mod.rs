@@ -12,7 +12,7 @@ use std::sync::Mutex;
 use std::thread;
 
 use anyhow::{Result, ensure};
-use becalm_generate::{Coverage, generate, with_an_erasure, with_early_answers, with_lifetimes};
+use becalm_generate::{Coverage, generate, with_an_erasure, with_deadlines, with_early_answers, with_lifetimes};
 use becalm_launch::Simulated;
 
 use crate::load::{Loaded, load_leniently};
@@ -45,13 +45,18 @@ struct Verdict {
     report: String,
 }
 
-/// Every other program has lifetimes, and every other one of those an `erase`. Every third answers early.
+/// Every other program has lifetimes, and every other one of those an `erase`. One in three answers early, and
+/// two in three have deadlines.
 fn program_with_number(number: u64) -> String {
     let compiles =
         |text: &str| becalm_resolve::resolve(text).is_ok_and(|program| becalm_check::check(&program).is_ok());
     type Addition = fn(&str, &becalm_ir::Program, u64, fn(&str) -> bool) -> String;
-    let additions: &[(bool, Addition)] =
-        &[(number % 3 == 2, with_early_answers), (number % 2 == 1, with_lifetimes), (number % 4 == 3, with_an_erasure)];
+    let additions: &[(bool, Addition)] = &[
+        (number % 3 == 2, with_early_answers),
+        (number % 3 != 1, with_deadlines),
+        (number % 2 == 1, with_lifetimes),
+        (number % 4 == 3, with_an_erasure),
+    ];
     additions.iter().fold(generate(number), |text, &(is_wanted, add)| match becalm_resolve::resolve(&text) {
         Ok(program) if is_wanted => add(&text, &program, number, compiles),
         _ => text,

@@ -47,6 +47,7 @@ impl Events {
                 self.pass_the_turn().await;
                 continue;
             }
+            let late_at = self.world().deadline_of(id);
             match event.next() {
                 Next::Answer(answer) => {
                     self.changed.notify_waiters();
@@ -65,6 +66,7 @@ impl Events {
                     let outcome = self.external.resolve(self.context, call, &format!("{id}-{step}")).await;
                     assert_eq!(event.resume(outcome), Resumed::Moved);
                 }
+                Next::Action { .. } if let Some(at) = late_at => _ = timeout_at(self.began + at, changed).await,
                 Next::Action { .. } if Instant::now() < deadline => _ = timeout_at(deadline, changed).await,
                 Next::Action { .. } if self.world().cut_short(id) => return,
                 Next::Action { .. } => changed.await,

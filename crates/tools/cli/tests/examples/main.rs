@@ -9,6 +9,7 @@ mod chat;
 mod client;
 mod cluster;
 mod cut_responses;
+mod deadlines;
 #[cfg(target_os = "linux")]
 mod draining;
 mod early_answers;

@@ -96,18 +96,19 @@ impl Scope<'_> {
 
     /// Gives the scope of the next step.
     fn op(&self, op: &Op) -> Self {
+        op.deadline().iter().for_each(|deadline| self.is(&deadline.count, &INT));
         let by_key = |key: &Key, value| Type::Map(Box::new(key.value.ty.clone()), Box::new(value));
         match op {
             Op::Early(answer) => self.end(answer),
             Op::Let { name, value } => return self.with(*name, &self.expr(value)),
             Op::Narrow { pattern, value } => return self.pattern(pattern, &self.expr(value)),
-            Op::Read { state, key, clauses, name, until } => {
+            Op::Read { state, key, clauses, name, until, .. } => {
                 let value = self.clauses(clauses).at(*state, key);
                 let after = self.with(*name, &if clauses.is_empty() { value } else { by_key(key, value) });
                 until.iter().for_each(|until| after.is(until, &Type::Bool));
                 return after;
             }
-            Op::Close { state, key, path, item, identity, manifest, name } => {
+            Op::Close { state, key, path, item, identity, manifest, name, .. } => {
                 let Lattice::Set(element) = self.leaf(*state, key, path) else { panic!("only a set is closed") };
                 let identities = Type::Set(Box::new(self.with(*item, &element).expr(identity)));
                 manifest.iter().for_each(|manifest| self.is(manifest, &identities));

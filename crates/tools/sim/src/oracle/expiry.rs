@@ -19,7 +19,7 @@ pub const FOR_GOOD: &str = "what has expired never returns";
 /// What the oracle needs of a history to judge ages.
 pub struct Timeline {
     /// The true time of each moment.
-    times: Vec<Micros>,
+    pub times: Vec<Micros>,
     /// When anyone first began to seal each key, even a leader whose log was lost.
     first_fences: BTreeMap<(becalm_node::TableId, becalm_node::Bytes), Moment>,
 }

@@ -12,6 +12,7 @@ mod bounds;
 mod calls;
 mod counters;
 mod coverage;
+mod deadlines;
 mod expiry;
 mod folds;
 mod lattices;

@@ -203,6 +203,7 @@ impl<'h> Runs<'h> {
                 Entry::LivenessPhase => runs.liveness_requests.start = moment,
                 Entry::TargetedScenario => runs.liveness_requests.end = moment,
                 Entry::Traced(_, Trace::Errored { .. } | Trace::MergeIntended { .. } | Trace::FencedToExpire(_))
+                | Entry::Traced(_, Trace::DeadlineSet { .. })
                 | Entry::Served { .. }
                 | Entry::Remark(_) => {}
             }

@@ -126,6 +126,7 @@ impl Judge<'_> {
             (_, Outcome::Done) => reference::Outcome::Done,
             (_, Outcome::Sealed) => reference::Outcome::Sealed,
             (_, Outcome::Full) => reference::Outcome::Full,
+            (_, Outcome::Late) => reference::Outcome::Late,
             (_, Outcome::Busy) => reference::Outcome::Busy,
             (_, Outcome::Expired) => reference::Outcome::Expired,
             (_, Outcome::Unavailable) => reference::Outcome::Unavailable,

@@ -102,8 +102,9 @@ impl<'s> Scenario<'s> {
         let variant = &variants[if options.calm { 0 } else { random.below(variants.len()) }];
         let shape = Shape::draw(seed, &variant.program.roles, options).with_room_for_new_roles(variant);
         let (layout, http_nodes) = layout(random, shape, variant, options);
+        let usual = Tuning { longest_deadline: LONGEST_DEADLINE, ..Tuning::default() };
         let (tuning, profile) =
-            if options.calm { (Tuning::default(), FaultProfile::CALM) } else { (tuning(random), profile(random)) };
+            if options.calm { (usual, FaultProfile::CALM) } else { (tuning(random), profile(random)) };
         let lasts = if options.calm { 2 * SECOND } else { random.span(400 * MILLISECOND, 12 * SECOND) };
         let (requests, liveness_requests) =
             traffic::generate(random, under_test, lasts, options.requests, Names::First);
@@ -257,9 +258,13 @@ fn profile(random: &mut Random) -> FaultProfile {
     }
 }
 
+/// A run is too short for a realistic deadline, so each is cut to this.
+pub const LONGEST_DEADLINE: Micros = 2 * SECOND;
+
 fn tuning(random: &mut Random) -> Tuning {
     // The quiet time must outlast any attempt, and the manual's five minutes would only be spent idle.
-    let usual = Tuning { quiet_time: crate::world::LATEST_ARRIVAL, ..Tuning::default() };
+    let usual =
+        Tuning { quiet_time: crate::world::LATEST_ARRIVAL, longest_deadline: LONGEST_DEADLINE, ..Tuning::default() };
     let drawn = Tuning {
         cache_bytes: random.pick(&[0, 600, 6000, usual.cache_bytes]),
         log_bytes: random.pick(&[200, 3000, usual.log_bytes]),

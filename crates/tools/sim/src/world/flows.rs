@@ -13,6 +13,8 @@ use super::limits::Limits;
 pub struct Flows {
     /// Runs that have been told to read again at this step, and have not got past it.
     waiting: BTreeMap<Run, StepId>,
+    /// The waits for which workflows have logged deadlines.
+    deadlines: BTreeSet<(Run, StepId)>,
     /// Attempts that were handed to a workflow.
     handed_on: BTreeSet<RequestId>,
     admitted: BTreeSet<(Run, StepId, [Bytes; 3])>,
@@ -58,6 +60,7 @@ impl Flows {
             Trace::Ended { .. } | Trace::Errored { .. } | Trace::Finished { .. } => {}
             Trace::MergeGranted { .. } | Trace::CommittedByOperator { .. } => {}
             Trace::MergeIntended { .. } | Trace::FencedToExpire(_) => return false,
+            Trace::DeadlineSet { run, step } => return self.deadlines.insert((*run, *step)),
             Trace::Cancelled { run, .. } if !self.cancelled.insert(*run) => return false,
             Trace::Cancelled { run, .. } => {
                 self.waiting.remove(run);
@@ -134,6 +137,11 @@ impl Flows {
 
     pub fn waiting(&self) -> impl Iterator<Item = Run> {
         self.waiting.keys().copied()
+    }
+
+    /// A workflow that is at a threshold, and must go on whether or not its data comes.
+    pub fn awaiting_a_deadline(&self) -> Option<Run> {
+        self.deadlines.iter().find(|(run, step)| self.waiting.get(run) == Some(step)).map(|it| it.0)
     }
 
     pub fn workflows(&self) -> Vec<Run> {

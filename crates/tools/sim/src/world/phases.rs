@@ -194,7 +194,13 @@ impl World<'_> {
     pub(super) fn converge(&mut self, promise: &'static str) -> Result<(), Violation> {
         let lacking = |world: &World| {
             let not_quiescent = || world.layout.shards().find_map(|shard| world.not_quiescent(shard));
-            world.unfinished_recut().or_else(not_quiescent).or_else(|| world.unready(world.scenario.gateways()))
+            let not_late =
+                || world.flows.awaiting_a_deadline().map(|run| format!("{run:?} has outlasted its deadline"));
+            world
+                .unfinished_recut()
+                .or_else(not_quiescent)
+                .or_else(not_late)
+                .or_else(|| world.unready(world.scenario.gateways()))
         };
         self.wait(promise, LIVENESS_TIMEOUT, lacking)?;
         // Shards never say that they are quiescent while a workflow is at a threshold, so they are given time instead.

@@ -1,4 +1,4 @@
-//! A group's *elapsed time*, by which its answers and ordered values age: the sum of what its leaders have surely counted.
+//! A group's *elapsed time*, by which its answers and ordered values age and its waits end: the sum of what its leaders have surely counted.
 //!
 //! Each leader goes on from the last value in the log. It leaves out as much as its own count may have from before its term, so
 //! no span is counted twice. What it has not logged is lost, which only makes things younger.
@@ -17,8 +17,10 @@ pub struct Elapsed {
     inherited: Micros,
     counts_from: Micros,
     logged: Micros,
-    /// The shortest lifetime in which the group has a part. Without one, its time stands still.
+    /// The shortest lifetime in which the group has a part. Without one or a deadline, its time is not logged.
     pub shortest_lifetime: Option<Micros>,
+    /// The last deadline that this leader knows some workflow to wait for.
+    awaited: Micros,
 }
 
 impl Elapsed {
@@ -26,7 +28,7 @@ impl Elapsed {
         let own = env.lifetimes.iter().filter(|(lifetime, _)| env.config.layout.hosts(shard, lifetime.role));
         let shortest_lifetime = own.map(|(_, duration)| duration).min();
         let counts_from = env.clocks.sure.passed() + MOST_OVERCOUNTED;
-        let mut elapsed = Elapsed { inherited: logged, counts_from, logged, shortest_lifetime };
+        let mut elapsed = Elapsed { inherited: logged, counts_from, logged, shortest_lifetime, awaited: 0 };
         if shortest_lifetime.is_some() {
             elapsed.begin(proposer);
         }
@@ -52,9 +54,24 @@ impl Elapsed {
 
     pub fn save(&mut self, env: &Env, proposer: &mut Proposer) {
         let interval = self.shortest_lifetime.map(|it| (it / SAVES_PER_LIFETIME).clamp(SECOND, 60 * SECOND));
+        let interval = if self.logged < self.awaited { Some(SECOND) } else { interval };
         if interval.is_some_and(|interval| self.now(env) >= self.logged + interval) {
+            self.log(env, proposer);
+        }
+    }
+
+    /// Logs the present time, so that no later leader begins with less.
+    pub fn log(&mut self, env: &Env, proposer: &mut Proposer) {
+        self.begin(proposer);
+        if self.now(env) > self.logged {
             self.logged = self.now(env);
             proposer.change(&Change::Elapsed(self.logged));
         }
+    }
+
+    /// What is left until a deadline. The time is logged once a second until then, so that a change of leader loses little.
+    pub fn time_until(&mut self, env: &Env, deadline: Micros) -> Micros {
+        self.awaited = self.awaited.max(deadline);
+        deadline.saturating_sub(self.now(env))
     }
 }

@@ -68,10 +68,11 @@ pub(super) enum State {
         key: Bytes,
         give_up_at: Time,
     },
-    /// Waiting for a value to change that has not reached its threshold.
+    /// Waiting for a value to change that has not reached its threshold, or `until` its deadline may have passed.
     Watching {
         step: StepId,
         rpc: RpcId,
+        until: Time,
     },
     /// Waiting for a new start time of the pending call to be committed.
     Retiming(StepId, Box<Calling>),

@@ -183,6 +183,7 @@ impl Workflow {
                 journal_bytes: journal.len(),
                 work: self.work_estimate(),
                 is_calling: self.is_at_a_call(),
+                deadline: if let State::Watching { step, .. } = self.state { self.deadline_at(step) } else { None },
                 // A clock that has leapt would say days, and the long pause that follows could outlast a call's retries.
                 waited: cx.env.now.since(self.wait.since).min(cx.env.config.tuning.suspend_after) / SECOND,
             };

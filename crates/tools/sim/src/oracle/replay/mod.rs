@@ -354,6 +354,15 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             let alike = self.judge.responses.iter().filter(|it| call.outcome(judge.context, it.0, &it.1) == translated);
             self.replayed.ledger.originals.insert((run, body.clone()), alike.map(|it| it.1.clone()).collect());
         }
+        if let (Outcome::Late, Some(workflow)) = (outcome, self.runs.workflows.get(&run)) {
+            crate::oracle::deadlines::check(
+                &self.judge.under(event.scope().context),
+                workflow,
+                event,
+                action,
+                performed,
+            )?;
+        }
         let label = match &translated {
             Some(reference::Outcome::Answered { name, .. }) => name.clone(),
             _ => variant_name(outcome).to_owned(),
@@ -480,7 +489,8 @@ impl<'s> Replayed<'s> {
                     }
                 }
             }
-            let waits = event.resume(reference::Outcome::Values(values)) == Resumed::NotYet;
+            let waits =
+                event.longest_wait().is_none() && event.resume(reference::Outcome::Values(values)) == Resumed::NotYet;
             require!(waits, "workflows finish", "{} is stuck at {next:?}", name(*run));
         }
         Ok(())
@@ -515,6 +525,7 @@ fn variant_name(outcome: &Outcome) -> &'static str {
         Outcome::Sealed | Outcome::Final { .. } => "sealed",
         Outcome::Full => "full",
         Outcome::Busy => "busy",
+        Outcome::Late => "late",
         Outcome::Expired => "expired",
         Outcome::Unavailable => "unavailable",
         Outcome::Short(_) => "short",

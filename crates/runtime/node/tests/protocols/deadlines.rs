@@ -1,0 +1,76 @@
+//! Takes that are held through a wait of ten minutes.
+
+use becalm_node::*;
+
+use crate::cluster::{Cluster, FLOWS, SETS};
+use crate::early_answers::{restart, scripted};
+use crate::scripts::STOCK;
+
+fn held(cluster: &mut Cluster) -> u64 {
+    cluster.history.clear();
+    STOCK - cluster.ask("count u").parse::<u64>().unwrap()
+}
+
+fn reserved() -> Cluster {
+    let mut cluster = scripted(|_| {});
+    // A new leader's first seconds are not counted.
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.ask("run k 0 tedC"), "early");
+    cluster
+}
+
+#[test]
+fn a_take_is_released_within_seconds_of_its_deadline_and_never_before() {
+    let mut cluster = reserved();
+    cluster.wait(600 * SECOND);
+    assert_eq!(held(&mut cluster), 1);
+    cluster.wait(7 * SECOND);
+    assert_eq!(held(&mut cluster), 0);
+}
+
+#[test]
+fn a_deadline_outlasts_restarts_and_a_clock_that_leaps() {
+    let mut cluster = reserved();
+    let began = cluster.now;
+    for _ in 0..3 {
+        cluster.wait(150 * SECOND);
+        let leader = restart(&mut cluster);
+        *cluster.fast.entry(leader).or_default() += 3600 * SECOND;
+    }
+    cluster.wait(began + 600 * SECOND - cluster.now);
+    assert_eq!(held(&mut cluster), 1);
+    cluster.wait(40 * SECOND);
+    assert_eq!(held(&mut cluster), 0);
+}
+
+#[test]
+fn data_that_came_before_the_deadline_counts_though_its_shard_is_cut_off_until_long_after() {
+    let mut cluster = reserved();
+    cluster.wait(590 * SECOND);
+    cluster.disconnect(&SETS, &FLOWS);
+    cluster.ask("add gok yes");
+    cluster.wait(300 * SECOND);
+    cluster.cut_links.clear();
+    cluster.wait(60 * SECOND);
+    assert_eq!((held(&mut cluster), cluster.workflows(cluster.leader(FLOWS)).len()), (1, 0));
+}
+
+#[test]
+fn twenty_thousand_waits_leave_memory_and_end_within_seconds_of_their_deadlines() {
+    const WAITS: u64 = 20_000;
+    let mut cluster = scripted(|tuning| *tuning = Tuning { bucket_bits: 4, ..Tuning::default() });
+    let began = cluster.now;
+    for key in 0..WAITS {
+        assert_eq!(cluster.ask(&format!("run k{key} 0 tedC")), "early");
+        cluster.wait(MILLISECOND / 2);
+        cluster.history.clear();
+    }
+    let arrivals = cluster.now - began;
+    while cluster.now < began + 590 * SECOND {
+        cluster.wait(10 * SECOND);
+        assert_eq!(held(&mut cluster), WAITS);
+    }
+    assert_eq!(cluster.figure(cluster.leader(FLOWS), "workflows_suspended"), WAITS);
+    cluster.wait(began + 607 * SECOND + arrivals - cluster.now);
+    assert_eq!(held(&mut cluster), 0);
+}
