@@ -4,10 +4,14 @@ An example's routes are loaded one after another, in this order, so each answer 
 names of one request, and returns that request for every route.
 """
 
+import runpy
+from pathlib import Path
 from typing import NamedTuple
 
 # Each route gets this many requests for each key.
 TURNS = 10
+ISSUER = runpy.run_path(str(Path(__file__).resolve().parents[1] / "examples/chat/issuer.py"))
+USER_KEYS = ISSUER["key_set"](b"bench" * 7)
 
 
 class Names(NamedTuple):
@@ -23,6 +27,7 @@ class Request(NamedTuple):
     status: int = 200
     # The answer's fields that are checked, each against a value or a function.
     fields: dict = {}
+    user: str | None = None  # It is sent with this user's signed token.
 
 
 def count(wanted):
@@ -41,9 +46,9 @@ def auction(own, key, _next_key, _turn):
 def chat(own, key, _next_key, turn):
     message = {"author": "ada", "id": own, "text": "Shall we meet at the usual place, at about six?"}
     return {
-        "post": Request(f"POST /rooms/{key}/messages", message, 201, {"number": lambda it: 1 <= it <= TURNS}),
-        "messages": Request(f"GET /rooms/{key}/messages", fields={"total": TURNS, "recent": count(TURNS)}),
-        "mark_read": Request(f"PUT /rooms/{key}/receipts/reader-{turn}", {"number": TURNS}),
+        "post": Request(f"POST /rooms/{key}/messages", message, 201, {"number": lambda it: 1 <= it <= TURNS}, "ada"),
+        "messages": Request(f"GET /rooms/{key}/messages", fields={"total": TURNS, "recent": count(TURNS)}, user="ada"),
+        "mark_read": Request(f"PUT /rooms/{key}/receipts", {"number": TURNS}, user=f"reader-{turn}"),
     }
 
 
@@ -102,13 +107,13 @@ TOKEN = "bench"
 
 class Example(NamedTuple):
     requests: object
-    secrets: tuple = ()  # Each has the value TOKEN.
+    secrets: tuple = ()  # Each but USER_KEYS has the value TOKEN.
     service_url: str | None = None  # The setting that names its external service.
 
 
 EXAMPLES = {
     "auction": Example(auction, ("ADMIN_TOKEN", "PAY_KEY"), "pay_url"),
-    "chat": Example(chat),
+    "chat": Example(chat, ("USER_KEYS",)),
     "ledger": Example(ledger, ("TELLER_TOKEN",)),
     "poll": Example(poll),
     "quillmart": Example(quillmart, ("ADMIN_TOKEN", "PAYMENTS_KEY"), "payments_url"),

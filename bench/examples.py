@@ -27,7 +27,7 @@ from collections import defaultdict
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from example_routes import EXAMPLES, TOKEN, TURNS, Names
+from example_routes import EXAMPLES, ISSUER, TOKEN, TURNS, USER_KEYS, Names
 from quiet import cpu_seconds
 from services import ROOT, TARGET, becalm_of, free_port, secret_options
 from trial import running, wait_until_healthy
@@ -83,7 +83,8 @@ def stub_service(listener):
 async def exchange(address, idle, request):
     """Sends a request until its answer is final. Returns the milliseconds taken, and the answer if it is wrong."""
     body = "" if request.body is None else json.dumps(request.body)
-    head = f"{request.line} HTTP/1.1\r\nHost: bench\r\nAuthorization: Bearer {TOKEN}\r\nContent-Length: {len(body)}"
+    token = ISSUER["token"](USER_KEYS, request.user) if request.user else TOKEN
+    head = f"{request.line} HTTP/1.1\r\nHost: bench\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}"
     reader, writer = idle.pop() if idle else await asyncio.open_connection(*address)
     began = time.perf_counter()
     while True:
@@ -130,7 +131,8 @@ def cluster(example, build, stub_port, args):
     """Runs `becalm up`, and gives the nodes of its cluster.json."""
     name, checkout, *options = build
     checkout, address = Path(checkout).resolve(), f"127.0.0.1:{free_port()}"
-    secrets, service_url = dict.fromkeys(EXAMPLES[example].secrets, TOKEN), EXAMPLES[example].service_url
+    secrets = {name: USER_KEYS if name == "USER_KEYS" else TOKEN for name in EXAMPLES[example].secrets}
+    service_url = EXAMPLES[example].service_url
     options += secret_options(becalm_of(checkout), secrets)
     options += [f"--set={service_url}=http://127.0.0.1:{stub_port}"] if service_url else []
     cache = Path(os.environ.get("BECALM_CACHE") or TARGET / "caches") / name

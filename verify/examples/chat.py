@@ -1,5 +1,6 @@
 """Each room has one order of messages, with no gaps, and its receipts only move forward."""
 
+import runpy
 import sys
 import time
 
@@ -7,14 +8,19 @@ from program import EXAMPLES, Program
 from record import table
 
 KEPT = 12  # Characters of a text that stay in the record. They tell it from every other.
+ISSUER = runpy.run_path(str(EXAMPLES / "chat/issuer.py"))
 
 
 class Chat(Program):
     source = EXAMPLES / "chat/chat.calm"
     routes = {"post": ("POST /rooms/{room}/messages", 201), "messages": ("GET /rooms/{room}/messages", 200),
-              "mark_read": ("PUT /rooms/{room}/receipts/{reader}", 200, 409), "receipts": ("GET /rooms/{room}/receipts", 200)}
+              "mark_read": ("PUT /rooms/{room}/receipts", 200, 409), "receipts": ("GET /rooms/{room}/receipts", 200)}
     writes = ("post", "mark_read")
     lies = {"messages": "total", "post": "number"}
+    secrets = {"user_keys": ISSUER["key_set"](b"audit" * 7)}
+
+    def token(self, args):
+        return ISSUER["token"](self.secrets["user_keys"], args.get("author") or args.get("reader") or "viewer")
 
     def request(self):
         between, room = self.rng.randint, self.recent("r", 6, 8)

@@ -20,7 +20,8 @@ class Clients:
     def encode(self, op, args):
         method, path = self.program.routes[op][0].split()
         body = "" if method in ("GET", "DELETE") else json.dumps(args)
-        return (f"{method} {path.format(**args)} HTTP/1.1\r\nHost: audit\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\n"
+        token = self.program.token(args) or ADMIN_TOKEN
+        return (f"{method} {path.format(**args)} HTTP/1.1\r\nHost: audit\r\nAuthorization: Bearer {token}\r\n"
                 f"Content-Length: {len(body)}\r\n\r\n{body}").encode()
 
     async def attempt(self, op, args, patience=13, is_last=False):

@@ -13,6 +13,7 @@ class Program:
     writes: tuple[str, ...] = ()  # The kinds that are retried and replayed. Pretending that the first was refused must cause a finding.
     lies = {}  # For some kinds of request, a field of the reply. Changing it must cause a finding.
     waits = ()  # The kinds that may wait for as long as the gateway lets them, so clients soon hang up.
+    secrets: dict[str, str] = {}  # Each secret that is not the administrator's token.
     rests = 0  # Seconds without requests, before the last ones.
 
     def __init__(self, rng):
@@ -21,6 +22,9 @@ class Program:
     def request(self):
         """The kind and the arguments of a new request."""
         raise NotImplementedError
+
+    def token(self, args: dict[str, Any]) -> str | None:
+        """The bearer token of a request, if that is not the administrator's."""
 
     def other_body(self, op, args):
         """Another request under the same identity."""

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_ir::{Expr, Key, Mark, Op, RoleId, StateId, StateKind, Step};
+use becalm_ir::{Expr, Key, Mark, Op, Request, RoleId, StateId, StateKind, Step};
 use becalm_syntax::Diagnostic;
 
 use crate::flow::Path;
@@ -28,6 +28,24 @@ impl Checker<'_> {
         let used: BTreeSet<_> = identity.iter().flat_map(Expr::variables).collect();
         if used.into_iter().all(|variable| self.program.is_injective([&key.value], variable)) {
             path.stream.order = Order::ByKey(stream_key);
+        }
+    }
+
+    /// Under a signed token, no two users may come to one `once` with the same key and identity.
+    pub(crate) fn answers_are_private(&mut self, request: &Request) {
+        let user = request.claims.iter().find(|(_, claim)| claim == "sub").map(|it| it.0);
+        for step in request.flow.all_steps().into_iter().filter(|_| request.token.is_some()) {
+            let Op::Once { identity, key, .. } = &step.op else { continue };
+            let fields = identity.iter().chain([&key.value]).map(|field| self.values.definition(field));
+            let hint = match user {
+                Some(user) if self.program.is_injective(fields, user) => continue,
+                Some(user) => format!("put all of `{0}` in the identity: `once {0}, …`", self.variable_name(user)),
+                None => "give the request a parameter `user: Text from \"sub\"`, and put that in the identity".into(),
+            };
+            let error = Diagnostic::new("one user could be given another's answer", step.span, "this lacks the user")
+                .also(request.span, "each user has a token for this")
+                .explain("Whoever sends the same key and identity is given the stored answer.");
+            self.errors.push(error.hint(hint));
         }
     }
 

@@ -60,6 +60,7 @@ impl<'a> Checker<'a> {
             answered: None,
         };
         self.flow(&request.flow, path);
+        self.answers_are_private(request);
     }
 
     fn flow(&mut self, flow: &'a Flow, mut path: Path) {

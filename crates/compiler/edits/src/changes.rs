@@ -72,7 +72,12 @@ fn of_request((old, before): (&Edition, &Request), (new, after): (&Edition, &Req
             request.params.iter().map(|&id| (program.variables[id].name.clone(), program.variables[id].ty.clone())),
         )
     };
-    let token = |program: &Program, request: &Request| request.bearer.map(|id| program.settings[id].name.clone());
+    let token = |program: &Program, request: &Request| {
+        let (signed, mut meanings) = (request.token.map(|id| &program.tokens[id]), Meanings::new(program));
+        let secret = request.bearer.or(signed.map(|it| it.keys)).map(|id| program.settings[id].name.clone());
+        let claims = request.claims.iter().map(|(id, claim)| format!("{} {claim}", program.first_name_of_param(*id)));
+        (secret, signed.map(|it| [&it.issuer, &it.audience].map(|it| meanings.expr(it))), Vec::from_iter(claims))
+    };
     let mut onces = after.flow.all_steps().into_iter().filter(|it| matches!(it.op, Op::Once { .. }));
     let is_edited = onces.any(|once| old.workflows.get(&once.id).is_some_and(|it| *it != new.workflows[&once.id]));
     let changes = [

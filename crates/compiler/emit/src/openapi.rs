@@ -41,7 +41,9 @@ fn path<'a>(request: &Request, name: impl Fn(VarId) -> &'a str) -> String {
 
 fn schemes(program: &Program) -> Value {
     let tokens = program.requests.iter().filter_map(|request| request.bearer);
-    tokens.map(|setting| (&program.settings[setting].name, json!({ "type": "http", "scheme": "bearer" }))).collect()
+    let plain = tokens.map(|setting| (&program.settings[setting].name, json!({ "type": "http", "scheme": "bearer" })));
+    let signed = json!({ "type": "http", "scheme": "bearer", "bearerFormat": "JWT" });
+    plain.chain(program.tokens.iter().map(|token| (&token.name, signed.clone()))).collect()
 }
 
 /// `spelled` are the parameters after which those of the path are named.
@@ -61,10 +63,14 @@ fn operation(program: &Program, request: &Request, spelled: &[VarId]) -> Value {
         operation["requestBody"] = json!({ "required": true, "content": content });
     }
     operation["parameters"] = params.into();
-    if let Some(setting) = request.bearer {
-        operation["security"] = json!([{ &program.settings[setting].name: [] }]);
+    if let Some(scheme) = scheme_of(program, request) {
+        operation["security"] = json!([{ scheme: [] }]);
     }
     operation
+}
+
+fn scheme_of<'a>(program: &'a Program, request: &Request) -> Option<&'a String> {
+    request.bearer.map(|id| &program.settings[id].name).or(request.token.map(|id| &program.tokens[id].name))
 }
 
 fn responses(program: &Program, request: &Request) -> Value {
@@ -78,7 +84,7 @@ fn responses(program: &Program, request: &Request) -> Value {
         (504, "unknown"),
     ];
     let mut codes: BTreeMap<u16, Vec<&str>> = always.into_iter().map(|(status, code)| (status, vec![code])).collect();
-    codes.extend(request.bearer.map(|_| (401, vec!["unauthorized"])));
+    codes.extend(scheme_of(program, request).map(|_| (401, vec!["unauthorized"])));
     let has = |is_it: fn(&Op) -> bool| request.flow.all_steps().iter().any(|step| is_it(&step.op));
     // Any workflow may have to be abandoned after a forced recovery.
     if has(|op| matches!(op, Op::Once { .. })) {

@@ -1,6 +1,6 @@
 //! The functions that the plan gives the gateway and each role, and the `PROGRAM` in which the runtime finds them.
 
-use becalm_ir::{Request, RoleId, Segment, Span, VarId};
+use becalm_ir::{Expr, ExprKind, Request, RoleId, Segment, Span, Token, TokenId, VarId};
 use becalm_plan::{Action, Block, Handler, Update, Workflow, any_operation};
 use proc_macro2::{Ident, TokenStream};
 use quote::quote;
@@ -10,11 +10,12 @@ use crate::names::Case;
 use crate::print::{number, option};
 use crate::scope::{Input, Kind};
 
-/// A request's parameters: those of its path in the path's order, and the others.
+/// A request's parameters: those of its path in the path's order, and the others that are no claims.
 pub fn parameters(request: &Request) -> (Vec<VarId>, Vec<VarId>) {
     let param = |segment: &Segment| if let Segment::Param(id) = segment { Some(*id) } else { None };
     let in_path: Vec<VarId> = request.path.iter().filter_map(param).collect();
-    let others = request.params.iter().copied().filter(|id| !in_path.contains(id)).collect();
+    let others =
+        request.params.iter().copied().filter(|&id| !in_path.contains(&id) && request.claim_of(id).is_none()).collect();
     (in_path, others)
 }
 
@@ -114,11 +115,13 @@ impl Emitter<'_> {
     /// The request's route, and its flow.
     fn handler(&mut self, Handler { request, body }: &Handler) -> (TokenStream, TokenStream) {
         let (in_path, others) = parameters(request);
-        let params: Vec<_> = in_path.iter().chain(&others).copied().map(Input::Variable).collect();
+        let claims = request.claims.iter().map(|(param, _)| param);
+        let params: Vec<_> = claims.chain(&in_path).chain(&others).copied().map(Input::Variable).collect();
         let (function, flow) = self.function_scope(Some(quote!(cx.settings())), |this| {
             this.flow_function(&request.name, request.span, &params, body)
         });
         let budget = self.budget();
+        let token = option(request.token.map(|token| self.signed_token(token, request)));
         let mut checked = |id: &VarId| {
             let (name, shape) = (&self.program.variables[*id].name, self.types.shape(&self.program.variables[*id].ty));
             quote!((#name, #shape))
@@ -139,11 +142,31 @@ impl Emitter<'_> {
                 path: &[#(#path),*],
                 fields: &[#(#fields),*],
                 bearer: #bearer,
+                token: #token,
                 durable: #durable,
                 start: |cx, input| flow::start(#budget, self::#function(cx.clone(), #(#args),*)),
             }
         };
         (route, flow)
+    }
+
+    fn signed_token(&mut self, token: TokenId, request: &Request) -> TokenStream {
+        let Token { keys, issuer, audience, .. } = &self.program.tokens[token];
+        let setting = |id| {
+            let id = self.constants.setting(id);
+            quote!(settings[#id].as_str())
+        };
+        let party = |party: &Expr| match &party.kind {
+            ExprKind::Setting(id) => setting(*id),
+            ExprKind::Text(text) => quote!(#text),
+            _ => unreachable!("it is a literal or a setting"),
+        };
+        let terms = [setting(*keys), party(issuer), party(audience)];
+        let claims = request.claims.iter().map(|(id, claim)| {
+            let shape = self.types.shape(&self.program.variables[*id].ty);
+            quote!((#claim, #shape))
+        });
+        quote!(&becalm_data::SignedToken { terms: |settings| [#(#terms),*], claims: &[#(#claims),*] })
     }
 
     /// An expression for the budget of a flow or an update.

@@ -82,19 +82,25 @@ impl<'a> Emitter<'a> {
     fn declared_setting(&mut self, id: SettingId, of_rules: &BTreeSet<SettingId>) -> TokenStream {
         let Setting { name, ty, default, .. } = &self.program.settings[id];
         let shape = if *ty == Type::Secret { quote!(Shape::SECRET) } else { self.types.shape(ty) };
+        let is_a_key_set = self.program.tokens.iter().any(|token| token.keys == id);
+        let check = if is_a_key_set {
+            quote!(becalm_data::SignedToken::check_keys)
+        } else {
+            quote!(|value| #shape.check_word(value))
+        };
         let default = option(default.as_ref());
         let reader = if of_rules.contains(&id) {
             quote!(Rule)
         } else if self.program.services.iter().any(|service| service.bearer == Some(id)) {
             quote!(Call)
-        } else if *ty == Type::Secret {
+        } else if *ty == Type::Secret && !is_a_key_set {
             quote!(Route)
         } else {
             quote!(Gateway)
         };
         quote!(Setting {
             name: #name,
-            check: |value| #shape.check_word(value),
+            check: #check,
             default: #default,
             reader: becalm_node::Reader::#reader,
         })

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{Request, Segment, VarId};
+use becalm_ir::{Expr, ExprKind, Request, Segment, Token, TokenId, VarId};
 use percent_encoding::percent_decode_str;
 use serde_json::json;
 
@@ -36,9 +36,30 @@ pub struct Routed {
     pub args: Vec<Value>,
 }
 
-impl Context<'_> {
-    /// Gives an answer instead if the request never becomes an event: 404, 401, 413 or 400, tested in that order.
+impl<'p> Context<'p> {
+    /// The set of keys, the issuer and the audience of a kind of signed token.
+    pub fn terms_of(&self, token: TokenId) -> [&'p str; 3] {
+        let Token { keys, issuer, audience, .. } = &self.program.tokens[token];
+        let text = |party: &'p Expr| match &party.kind {
+            ExprKind::Setting(id) => self.settings[*id].text(),
+            ExprKind::Text(text) => text.as_str(),
+            _ => unreachable!("it is a literal or a setting"),
+        };
+        [self.settings[*keys].text(), text(issuer), text(audience)]
+    }
+
+    /// Like [`Context::route_with`], for a request that has no valid signed token.
     pub fn route(&self, http: HttpRequest) -> Result<Routed, Answer> {
+        self.route_with(http, |_| Err("This route needs a signed token.".into()))
+    }
+
+    /// Gives an answer instead if the request never becomes an event: 404, 401, 413 or 400, tested in that order.
+    /// `verify` gives the JSON of the claims if the request has a valid token of some kind, and otherwise says what is wrong.
+    pub fn route_with(
+        &self,
+        http: HttpRequest,
+        verify: impl FnOnce(TokenId) -> Result<String, String>,
+    ) -> Result<Routed, Answer> {
         let (path, query) = http.target.split_once('?').unwrap_or((http.target, ""));
         if http.gets("/healthz") {
             return Err(Answer::new(200, json!({})));
@@ -52,18 +73,34 @@ impl Context<'_> {
         if request.bearer.is_some_and(|secret| !admits(self.settings[secret].text(), http.authorization)) {
             return Err(Answer::problem(401, "unauthorized", "Send the right token as `Authorization: Bearer TOKEN`."));
         }
+        let claims = request.token.map(|token| self.claims(request, &verify(token)?)).transpose();
+        let claims = claims.map_err(|detail| Answer::problem(401, "unauthorized", &detail))?.unwrap_or_default();
         if http.body.len() > MAX_BODY_BYTES {
             return Err(Answer::problem(413, "too_large", "The body is over 64 KiB."));
         }
-        match self.arguments(request, &in_path, query, http.body) {
+        match self.arguments(request, &claims, &in_path, query, http.body) {
             Ok(args) => Ok(Routed { request: index, args }),
             Err(invalid) => Err(Answer::problem(400, "invalid", &invalid.0)),
         }
     }
 
+    fn claims(&self, request: &Request, json: &str) -> Result<BTreeMap<VarId, Value>, String> {
+        let claim = |(param, name): &(VarId, String)| {
+            Ok((
+                *param,
+                JsonText::parse(json.as_bytes())?
+                    .object()?
+                    .field(name, &self.program.variables[*param].ty, self.program)
+                    .map_err(|invalid| invalid.within(name))?,
+            ))
+        };
+        request.claims.iter().map(claim).collect::<Result<_, Invalid>>().map_err(|it| format!("In the token, {it}"))
+    }
+
     fn arguments(
         &self,
         request: &Request,
+        claims: &BTreeMap<VarId, Value>,
         in_path: &BTreeMap<VarId, &str>,
         query: &str,
         body: &[u8],
@@ -76,7 +113,9 @@ impl Context<'_> {
                 Ok(text) => Value::from_text(&text, ty, self.program),
                 Err(_) => Err(Invalid("expected UTF-8".into())),
             };
-            let value = if let Some(segment) = in_path.get(param) {
+            let value = if let Some(claim) = claims.get(param) {
+                Ok(claim.clone())
+            } else if let Some(segment) = in_path.get(param) {
                 from_url(segment)
             } else if !request.method.has_body() {
                 let mut given = query.iter().filter(|(key, _)| percent_decode_str(key).eq(name.bytes()));

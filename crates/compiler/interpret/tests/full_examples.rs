@@ -49,8 +49,11 @@ fn poll() {
 #[test]
 fn chat() {
     let mut chat = Machine::new(load(include_str!("../../../../examples/chat/chat.calm")));
-    fill(&mut chat, |reader| format!(r#"PUT /rooms/r/receipts/{reader} {{"number": 1}}"#));
-    assert_eq!(write(&mut chat, &format!(r#"PUT /rooms/r/receipts/{:064} {{"number": 2}}"#, 0)), "200 {}");
+    fill(&mut chat, |reader| format!(r#"{{"sub": "{reader}"}} sends PUT /rooms/r/receipts {{"number": 1}}"#));
+    assert_eq!(
+        write(&mut chat, &format!(r#"{{"sub": "{:064}"}} sends PUT /rooms/r/receipts {{"number": 2}}"#, 0)),
+        "200 {}"
+    );
     assert_eq!(read(&mut chat, "GET /rooms/r/receipts")["receipts"].as_object().unwrap().len(), MOST);
 }
 

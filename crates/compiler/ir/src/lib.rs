@@ -29,6 +29,7 @@ pub type StateId = usize;
 pub type TableId = u16;
 pub type FunctionId = usize;
 pub type ServiceId = usize;
+pub type TokenId = usize;
 /// An index into [`Program::variables`]. Every binding in the program has its own, so nothing is ever shadowed.
 pub type VarId = usize;
 
@@ -49,6 +50,7 @@ pub struct Program {
     pub states: Vec<State>,
     /// None is recursive, and each calls only those before it.
     pub functions: Vec<Function>,
+    pub tokens: Vec<Token>,
     pub services: Vec<Service>,
     pub requests: Vec<Request>,
     pub rules: Vec<Rule>,
@@ -165,7 +167,21 @@ impl Method {
     }
 }
 
-/// `request name(params) = METHOD "/path/{param}" [bearer setting]`, with the one flow that consumes it.
+/// `token Name signed by keys from issuer for audience`: a kind of JSON Web Token.
+///
+/// One is valid if it is signed by a key of the set, has this `iss` and `aud`, and has an `exp` that has not passed.
+#[derive(Clone, Debug)]
+pub struct Token {
+    pub name: String,
+    /// A `Secret` that holds a JSON Web Key Set, and that nothing else uses.
+    pub keys: SettingId,
+    /// This and `audience` are each a literal or a setting, of the type `Text`.
+    pub issuer: Expr,
+    pub audience: Expr,
+    pub span: Span,
+}
+
+/// `request name(params) = METHOD "/path/{param}" [bearer name]`, with the one flow that consumes it.
 ///
 /// A parameter that the path does not name is a field of the JSON body, or of the query string for `GET` and
 /// `DELETE`. Unknown fields are ignored. An `Option` may be missing or `null`.
@@ -176,8 +192,18 @@ pub struct Request {
     pub method: Method,
     pub path: Vec<Segment>,
     pub bearer: Option<SettingId>,
+    /// The signed token that it needs in place of a secret.
+    pub token: Option<TokenId>,
+    /// The parameters that come from that token alone, each with the name of its claim. One for `sub` is a `Text`.
+    pub claims: Vec<(VarId, String)>,
     pub flow: Flow,
     pub span: Span,
+}
+
+impl Request {
+    pub fn claim_of(&self, param: VarId) -> Option<&str> {
+        self.claims.iter().find(|it| it.0 == param).map(|it| it.1.as_str())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -73,6 +73,11 @@ impl Resolver {
             let error = Diagnostic::new("a bearer token must be a `Secret`", name.span, "could leak into a reply");
             return self.fail(error.also(setting.span, "make this a `Secret`"));
         }
+        if let Some(token) = self.program.tokens.iter().find(|token| token.keys == id) {
+            let error =
+                Diagnostic::new("this secret has the keys of a token", name.span, "whoever saw it could forge one");
+            return self.fail(error.also(token.span, "for a route, name this token instead"));
+        }
         Ok(Some(id))
     }
 

@@ -18,6 +18,7 @@ mod items;
 mod names;
 mod order;
 mod routes;
+mod tokens;
 mod types;
 
 pub use describe::describe;
@@ -59,6 +60,7 @@ pub fn analyse(source: &str) -> Analysis {
     // Each kind of item refers only to its own kind and those before it.
     resolver.types(&module.types);
     resolver.settings(&module.settings);
+    resolver.tokens(&module.tokens);
     resolver.roles(&module.roles);
     resolver.functions(&module.functions);
     resolver.states(&module.states);

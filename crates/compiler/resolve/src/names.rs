@@ -16,6 +16,7 @@ pub(crate) enum Kind {
     State,
     /// A request, or a named stream.
     Stream,
+    Token,
     Type,
 }
 
@@ -38,6 +39,7 @@ impl Kind {
             Kind::Setting => "setting",
             Kind::State => "state",
             Kind::Stream => "request or stream",
+            Kind::Token => "token",
             Kind::Type => "type",
         }
     }

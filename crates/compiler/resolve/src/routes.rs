@@ -30,10 +30,12 @@ impl Resolver {
                 let first_names = first_names.filter_map(|(&id, param)| Some((id, param.was.as_ref()?.text.clone())));
                 resolver.program.history.params.extend(first_names);
                 let path = params.clone().and_then(|params| resolver.route(endpoint, &params, &mut routes));
-                let bearer = resolver.bearer(bearer.as_ref());
+                let credential = resolver.credential(bearer.as_ref());
                 let flow = resolver.flow(&line?)?;
                 let (name, method) = (endpoint.name.text.clone(), endpoint.method);
-                Resolved::Ok(Request { name, params: params?, method, path: path?, bearer: bearer?, flow, span: *span })
+                let (params, path, (bearer, token)) = (params?, path?, credential?);
+                let claims = resolver.claims(&endpoint.params, &params, &path, token)?;
+                Resolved::Ok(Request { name, params, method, path, bearer, token, claims, flow, span: *span })
             });
             self.program.requests.extend(request);
         }

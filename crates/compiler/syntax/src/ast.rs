@@ -12,6 +12,7 @@ pub struct Module {
     pub roles: Vec<Role>,
     pub states: Vec<State>,
     pub functions: Vec<Function>,
+    pub tokens: Vec<Token>,
     pub services: Vec<Service>,
     pub requests: Vec<Request>,
     pub pipelines: Vec<Pipeline>,
@@ -39,13 +40,23 @@ pub struct Number {
     pub span: Span,
 }
 
-/// `name[?] [was first]: Type`: a parameter, or a field of a record type.
+/// `name[?] [was first]: Type [from "claim"]`: a parameter, or a field of a record type.
 #[derive(Clone, Debug)]
 pub struct Typed {
     pub name: Name,
     pub is_optional: bool,
     pub was: Option<Name>,
     pub ty: Type,
+    pub claim: Option<Name>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Token {
+    pub name: Name,
+    pub keys: Name,
+    pub issuer: Expr,
+    pub audience: Expr,
+    pub span: Span,
 }
 
 #[derive(Clone, Debug)]

@@ -91,7 +91,6 @@ a //three
     );
 }
 
-
 #[test]
 fn the_mark_and_the_arm_of_a_deadline_are_indented_under_their_step() {
     let formatted = "a\n  |> read b[c] as d until d within 1 day\n       ordered \"e\"\n       else late => reply 0\n  |> reply 1\n";
@@ -130,4 +129,10 @@ a
 #[test]
 fn a_pipeline_called_expires_may_follow_a_state() {
     assert_eq!(format("state s at R: Flag expires |> reply 1").unwrap(), "state s at R: Flag\nexpires |> reply 1\n");
+}
+
+#[test]
+fn a_token_and_a_claim_are_spaced_like_the_rest() {
+    let formatted = "token A signed by b from c for \"d\"\nrequest e(f: Text from \"g\") = GET \"/\" bearer A\n";
+    assert_eq!(becalm_syntax::format(&formatted.replace(' ', "  ")).unwrap(), formatted);
 }

@@ -22,6 +22,7 @@ mod service;
 mod shape;
 mod state;
 mod text;
+mod token;
 
 pub use collections::{Collection, List, Map, Set, is_in};
 pub use encoding::{Decoder, Encoder, Value};
@@ -39,3 +40,4 @@ pub use service::{Answer, Form, Headers, NewerAnswers, Service, parse_response, 
 pub use shape::Shape;
 pub use state::{Bounded, Lattice, Merged, Ordered, Read, Sealing, Taking};
 pub use text::{Show, Text};
+pub use token::SignedToken;

@@ -12,7 +12,7 @@ use crate::flow::problem;
 use crate::parse::transcode;
 use crate::scan::split_before;
 use crate::shape::Fields;
-use crate::{Decoder, Shape, Value};
+use crate::{Decoder, Shape, SignedToken, Value};
 
 /// One `request` of a program.
 pub struct Route {
@@ -23,9 +23,10 @@ pub struct Route {
     pub fields: Fields,
     /// The index of the setting that holds the token.
     pub bearer: Option<usize>,
+    pub token: Option<&'static SignedToken>,
     /// Whether some path of the flow has a `once`.
     pub durable: bool,
-    /// Is given the path's parameters and then the fields.
+    /// Is given the token's claims, the path's parameters and then the fields.
     pub start: fn(Cx, &mut Decoder) -> Flow,
 }
 
@@ -44,10 +45,14 @@ pub fn route(routes: &[Route], cx: Cx, request: &Request) -> Result<Routed, Repl
     if route.bearer.is_some_and(|setting| !authorized(request.authorization, &cx.settings()[setting])) {
         return Err(problem(401, "unauthorized", b"This route needs the right token in `Authorization: Bearer`."));
     }
+    let mut params = Vec::with_capacity(request.target.len() + request.body.map_or(0, <[u8]>::len) + 16);
+    if let Some(Err(detail)) = route.token.map(|token| token.admit(&cx, request.authorization, &mut params)) {
+        return Err(problem(401, "unauthorized", detail.as_bytes()));
+    }
     let Some(body) = request.body else {
         return Err(problem(413, "too_large", format!("The body must be at most {MAX_BODY} bytes.").as_bytes()));
     };
-    let mut params = Vec::with_capacity(request.target.len() + body.len() + 16);
+
     route.parse(path, query, body, &mut params).map_err(|detail| problem(400, "invalid", detail.as_bytes()))?;
     Ok(Routed {
         name: route.name,

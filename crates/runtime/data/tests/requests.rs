@@ -21,8 +21,16 @@ fn echo<T: Value + 'static>(_: Cx, input: &mut Decoder) -> Flow {
     flow::start(becalm_data::budget::EVENT, async move { flow::reply(200, &params) })
 }
 
-const OPEN: Route =
-    Route { name: "", method: "POST", path: &[], fields: &[], bearer: None, durable: false, start: echo::<bool> };
+const OPEN: Route = Route {
+    name: "",
+    method: "POST",
+    path: &[],
+    fields: &[],
+    bearer: None,
+    token: None,
+    durable: false,
+    start: echo::<bool>,
+};
 
 static ROUTES: &[Route] = &[
     Route {

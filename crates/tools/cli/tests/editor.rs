@@ -142,7 +142,6 @@ fn coordination_is_hinted_at_the_end_of_its_line() {
     editor.quit();
 }
 
-
 #[test]
 fn names_are_known_in_an_early_answer_and_after_it() {
     let end = "early reply { won } |> let again = won |> done";
@@ -168,7 +167,6 @@ fn a_bad_request_is_refused_and_the_session_goes_on() {
     assert!(editor.request("textDocument/hover", json!({ "position": "here" })).error.is_some());
     editor.quit();
 }
-
 
 #[test]
 fn the_setting_of_a_deadline_leads_to_its_definition() {
@@ -198,4 +196,16 @@ fn the_setting_and_the_role_of_an_erasure_lead_to_their_definitions() {
     assert_eq!(errors, json!([]));
     assert!(editor.hover(4, 10).contains("role Desk by pad"));
     assert!(editor.hover(4, 28).contains("setting grace: Int(1..30)"));
+}
+
+#[test]
+fn a_token_and_its_keys_lead_to_their_definitions() {
+    let (mut editor, errors) = Editor::open(
+        "setting keys: Secret\ntoken User signed by keys from \"them\" for \"us\"\n\
+         request me(user: Text from \"sub\") = GET \"/\" bearer User\nme |> reply { user }",
+    );
+    assert_eq!(errors, json!([]));
+    for (usage, definition) in [(at(1, 22), at(0, 8)), (at(2, 52), at(1, 6)), (at(3, 15), at(2, 11))] {
+        assert_eq!(editor.ask("definition", json!({ "position": usage }))["range"]["start"], definition);
+    }
 }

@@ -16,6 +16,7 @@ mod items;
 mod lifetimes;
 mod names;
 mod ordered;
+mod tokens;
 mod types;
 
 use becalm_ir::{Lattice, RoleId, StateId, Type};
@@ -26,6 +27,7 @@ pub use declarations::edit_a_declaration;
 pub use early::with_early_answers;
 pub use edit::{Edit, edit};
 pub use lifetimes::{with_an_erasure, with_lifetimes};
+pub use tokens::with_tokens;
 
 /// The same seed always gives the same program. Every setting but a secret has a default.
 pub fn generate(seed: u64) -> String {

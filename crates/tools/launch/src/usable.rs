@@ -19,6 +19,8 @@ pub fn usable(program: &Program, values: &Values) -> Result<Values> {
         let refuse = |problem| anyhow!("setting `{}` {problem}", setting.name);
         if program.services.iter().any(|service| service.bearer == Some(id)) {
             becalm_cluster::Secret::parse(text).map_err(refuse)?;
+        } else if program.tokens.iter().any(|token| token.keys == id) {
+            becalm_token::Keys::parse(text).map_err(refuse)?;
         } else if setting.ty == Type::Secret {
             *text = token(text).map_err(refuse)?;
         } else {

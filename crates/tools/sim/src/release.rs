@@ -48,7 +48,7 @@ pub fn settings(program: &ir::Program, first: &ir::Program) -> [(Vec<String>, Ve
         shared.map_or((program, id), |id| (first, id))
     };
     let all = || program.settings.iter().enumerate().map(declared);
-    let unchanged = all().map(|(program, id)| setting(&program.settings[id])).collect();
+    let unchanged = all().map(|(program, id)| setting(program, id)).collect();
     let changed = all().map(|(program, id)| changed_setting(program, id)).collect();
     [unchanged, changed].map(|texts: Vec<String>| {
         let names = program.settings.iter().map(|setting| setting.name.clone());
@@ -57,8 +57,9 @@ pub fn settings(program: &ir::Program, first: &ir::Program) -> [(Vec<String>, Ve
     })
 }
 
-fn setting(setting: &ir::Setting) -> String {
-    setting.default.clone().unwrap_or_else(|| match setting.ty {
+fn setting(program: &ir::Program, id: ir::SettingId) -> String {
+    let setting = &program.settings[id];
+    setting.default.clone().or(crate::tokens::key_set(program, id)).unwrap_or_else(|| match setting.ty {
         Type::Int(range) => range.map_or(3, |(least, most)| 3.clamp(least, most)).to_string(),
         Type::Bool => "true".to_owned(),
         Type::Text(Some(ref rule)) => nth_text(0, Some(rule)),
@@ -71,7 +72,7 @@ fn setting(setting: &ir::Setting) -> String {
 fn changed_setting(program: &ir::Program, id: ir::SettingId) -> String {
     let answers: Vec<_> = program.services.iter().map(|service| &service.answers).collect();
     let outside_events = format!("{:?}", (&program.rules, &program.states, &program.functions, answers));
-    let first = setting(&program.settings[id]);
+    let first = setting(program, id);
     match &program.settings[id].ty {
         _ if outside_events.contains(&format!("{:?}", ir::ExprKind::Setting(id))) => first,
         _ if program.lifetimes().any(|it| matches!(it.count, ir::Count::Setting(used) if used == id)) => first,

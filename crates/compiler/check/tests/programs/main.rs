@@ -10,6 +10,7 @@ mod rejected_disguises;
 mod rejected_growth;
 mod settings;
 mod stream_types;
+mod tokens;
 mod warnings;
 
 use becalm_check::Checked;

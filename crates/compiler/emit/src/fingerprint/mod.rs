@@ -26,7 +26,7 @@ use std::collections::BTreeMap;
 use becalm_check::Checked;
 use becalm_ir::{
     Answer, BodyTest, Enum, Evidence, Function, Lattice, Limit, Program, Request, Role, Rule, Segment, Service,
-    Setting, SettingId, State, StateId, StateKind, StepId, TextRule, Type, VarId, Variable,
+    Setting, SettingId, State, StateId, StateKind, StepId, TextRule, Token, Type, VarId, Variable,
 };
 use becalm_plan::Uses;
 use xxhash_rust::xxh3::xxh3_64;
@@ -94,6 +94,7 @@ impl<'a> Digester<'a> {
             roles,
             states,
             functions,
+            tokens: _,
             services,
             requests,
             rules,
@@ -206,14 +207,24 @@ impl<'a> Digester<'a> {
         list(test.map(|BodyTest { body, condition }| list([self.bind(*body), self.optional(condition.as_ref())])))
     }
 
-    fn request(&mut self, Request { name, params, method, path, bearer, flow, span: _ }: &Request) -> u64 {
+    fn token(&mut self, Token { name: _, keys, issuer, audience, span: _ }: &Token, claims: &[(VarId, String)]) -> u64 {
+        let claims = list(claims.iter().map(|(id, claim)| node(claim, [self.variables[*id]])));
+        list([self.bearer(Some(*keys)), self.expr(issuer), self.expr(audience), claims])
+    }
+
+    fn request(
+        &mut self,
+        Request { name, params, method, path, bearer, token, claims, flow, span: _ }: &Request,
+    ) -> u64 {
         (self.steps, self.binding) = (1, (1, 0));
         let params = list(params.iter().map(|&id| node(&self.program.variables[id].name, [self.bind(id)])));
         let path = list(path.iter().map(|segment| match segment {
             Segment::Literal(literal) => text(literal),
             Segment::Param(id) => self.variables[*id],
         }));
-        node(name, [params, text(method.name()), path, self.bearer(*bearer), self.flow(flow, false)])
+        let program = self.program;
+        let credential = token.map(|id| self.token(&program.tokens[id], claims)).unwrap_or(self.bearer(*bearer));
+        node(name, [params, text(method.name()), path, credential, self.flow(flow, false)])
     }
 
     fn rule(&mut self, Rule { id: _, state, key, name, merge, span: _ }: &Rule) -> u64 {

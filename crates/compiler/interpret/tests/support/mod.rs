@@ -36,14 +36,15 @@ impl Machine {
         Machine { context, world: World::new(context), events: Vec::new() }
     }
 
-    /// Starts an event from `METHOD TARGET [BODY]` and gives its number. It takes no step yet.
+    /// Starts an event from `[CLAIMS sends] METHOD TARGET [BODY]` and gives its number. It takes no step yet.
     pub fn start(&mut self, request: &str) -> Result<usize, Answer> {
+        let (claims, request) = request.split_once(" sends ").unwrap_or(("{}", request));
         let mut words = request.splitn(3, ' ');
         let mut word = || words.next().unwrap_or_default();
         let bearer = format!("Bearer {TOKEN}");
         let http =
             HttpRequest { method: word(), target: word(), authorization: Some(&bearer), body: word().as_bytes() };
-        self.events.push(Event::start(self.context, self.context.route(http)?));
+        self.events.push(Event::start(self.context, self.context.route_with(http, |_| Ok(claims.into()))?));
         Ok(self.events.len() - 1)
     }
 

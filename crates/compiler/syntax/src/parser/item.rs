@@ -6,14 +6,15 @@ use crate::ast::*;
 use crate::lexer::Kind;
 use becalm_ir::{Encoding, ItemKind, Method};
 
-const ITEMS: &str = "a program is made of setting, type, enum, role, state, request, service, fn, stream and watch \
-                     items, and of pipelines such as `name |> reply {}`";
+const ITEMS: &str = "a program is made of setting, token, type, enum, role, state, request, service, fn, stream and \
+    watch items, and of pipelines such as `name |> reply {}`";
 
 impl Parser<'_> {
     pub(super) fn item(&mut self, module: &mut Module) -> Parsed<()> {
         let start = self.start();
         match () {
             () if self.eat("setting") => module.settings.push(self.setting(start)?),
+            () if self.ahead(1).text != "|>" && self.eat("token") => module.tokens.push(self.token(start)?),
             () if self.eat("type") => module.types.push(self.alias(start)?),
             () if self.eat("enum") => module.types.push(self.enumeration(start)?),
             () if self.eat("role") => module.roles.push(self.role(start)?),
@@ -61,6 +62,15 @@ impl Parser<'_> {
             ordered: self.mark("ordered")?,
             span: self.since(start),
         })
+    }
+
+    fn token(&mut self, start: usize) -> Parsed<Token> {
+        let name = self.name()?;
+        self.expect("signed")?;
+        let keys = self.name_after("by")?;
+        let issuer = self.expect("from").and_then(|()| self.expr())?;
+        let audience = self.expect("for").and_then(|()| self.expr())?;
+        Ok(Token { name, keys, issuer, audience, span: self.since(start) })
     }
 
     fn alias(&mut self, start: usize) -> Parsed<TypeItem> {
@@ -116,15 +126,18 @@ impl Parser<'_> {
     }
 
     fn request(&mut self, start: usize) -> Parsed<Request> {
-        Ok(Request { endpoint: self.endpoint()?, bearer: self.after("bearer", Self::name)?, span: self.since(start) })
+        let endpoint = self.endpoint(|parser| parser.after("from", |parser| parser.plain_text("a claim in quotes")))?;
+        Ok(Request { endpoint, bearer: self.after("bearer", Self::name)?, span: self.since(start) })
     }
 
-    fn endpoint(&mut self) -> Parsed<Endpoint> {
+    /// `claim` parses what may follow the type of a parameter.
+    fn endpoint(&mut self, claim: fn(&mut Self) -> Parsed<Option<Name>>) -> Parsed<Endpoint> {
         let (name, was) = (self.name()?, self.was()?);
         self.attached("(").expect("(")?;
         let params = self.until(")", |parser| {
             let (name, was) = (parser.name()?, parser.was()?);
-            Ok(Typed { was, ..parser.typed(name)? })
+            let typed = parser.typed(name)?;
+            Ok(Typed { was, claim: claim(parser)?, ..typed })
         })?;
         self.expect("=")?;
         let Some(method) = Method::ALL.into_iter().find(|method| method.name() == self.peek().text) else {
@@ -135,7 +148,7 @@ impl Parser<'_> {
     }
 
     fn service(&mut self, start: usize) -> Parsed<Service> {
-        let endpoint = self.endpoint()?;
+        let endpoint = self.endpoint(|_| Ok(None))?;
         self.expect("{")?;
         let (mut bearer, mut body, mut retry_seconds, mut answers) = (None, None, None, Vec::new());
         let mut headers = Vec::new();
@@ -228,7 +241,7 @@ impl Parser<'_> {
             return self.fail(error.hint(format!("write `{}: Option<…>`", name.text)));
         }
         self.expect(":")?;
-        Ok(Typed { name, is_optional: false, was: None, ty: self.ty()? })
+        Ok(Typed { name, is_optional: false, was: None, ty: self.ty()?, claim: None })
     }
 
     fn declared_field(&mut self) -> Parsed<Typed> {

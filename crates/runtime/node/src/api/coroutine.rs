@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use crate::{Bytes, Facts, Flow, LastRead, Micros, Op, Outcome, Reply, SECOND, Seen, Settings, StepId};
+use crate::{Bytes, Facts, Flow, LastRead, Micros, Op, Outcome, Reply, SECOND, Seen, Settings, StepId, Time};
 
 /// What the optimiser has proved that a workflow need not wait for at one operation. It changes when journal entries are
 /// written and awaited, and never what they say. The default waits for everything.
@@ -44,6 +44,7 @@ pub struct Cx(Rc<Mailbox>);
 
 struct Mailbox {
     settings: Rc<Settings>,
+    arrived: Time,
     op: Cell<Option<(StepId, Op)>>,
     outcome: Cell<Option<Outcome>>,
     schedule: Cell<Schedule>,
@@ -60,9 +61,14 @@ struct Mailbox {
 
 impl Cx {
     pub fn new(settings: Rc<Settings>) -> Cx {
+        Cx::of_request(settings, Time::MAX)
+    }
+
+    pub fn of_request(settings: Rc<Settings>, arrived: Time) -> Cx {
         let (op, outcome, schedule, other_calls, reducer, abridger, provisos, given, gained) = Default::default();
         Cx(Rc::new(Mailbox {
             settings,
+            arrived,
             op,
             outcome,
             schedule,
@@ -74,6 +80,11 @@ impl Cx {
             given,
             gained,
         }))
+    }
+
+    /// When the flow's request came, by its gateway's clock. It is only for judging a signed token, before the flow begins.
+    pub fn arrived(&self) -> Time {
+        self.0.arrived
     }
 
     pub fn starts_with(&self, bytes: usize) {

@@ -12,7 +12,9 @@ use std::sync::Mutex;
 use std::thread;
 
 use anyhow::{Result, ensure};
-use becalm_generate::{Coverage, generate, with_an_erasure, with_deadlines, with_early_answers, with_lifetimes};
+use becalm_generate::{
+    Coverage, generate, with_an_erasure, with_deadlines, with_early_answers, with_lifetimes, with_tokens,
+};
 use becalm_launch::Simulated;
 
 use crate::load::{Loaded, load_leniently};
@@ -46,7 +48,7 @@ struct Verdict {
 }
 
 /// Every other program has lifetimes, and every other one of those an `erase`. One in three answers early, and
-/// two in three have deadlines.
+/// two in three have deadlines. One in five needs signed tokens.
 fn program_with_number(number: u64) -> String {
     let compiles =
         |text: &str| becalm_resolve::resolve(text).is_ok_and(|program| becalm_check::check(&program).is_ok());
@@ -56,6 +58,7 @@ fn program_with_number(number: u64) -> String {
         (number % 3 != 1, with_deadlines),
         (number % 2 == 1, with_lifetimes),
         (number % 4 == 3, with_an_erasure),
+        (number % 5 == 2, with_tokens),
     ];
     additions.iter().fold(generate(number), |text, &(is_wanted, add)| match becalm_resolve::resolve(&text) {
         Ok(program) if is_wanted => add(&text, &program, number, compiles),

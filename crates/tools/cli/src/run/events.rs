@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
-use becalm_interpret::{Action, Anomaly, Answer, Context, Event, Next, Resumed, Routed, Schedule, World};
+use becalm_interpret::{Action, Anomaly, Answer, Context, Event, HttpRequest, Next, Resumed, Routed, Schedule, World};
+use becalm_token::{Keys, Verifier};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
 
@@ -18,11 +19,17 @@ pub struct Events {
     changed: Notify,
     started: AtomicU64,
     external: External,
+    /// One for each `token` of the program.
+    verifiers: Mutex<Vec<Verifier>>,
 }
 
 impl Events {
     pub fn new(context: Context<'static>) -> Events {
         let world = Mutex::new(World::new(context));
+        let verifier = |token| {
+            let [keys, issuer, audience] = context.terms_of(token);
+            Verifier::new(Keys::parse(keys).expect("the settings are usable"), issuer, audience)
+        };
         Events {
             context,
             world,
@@ -30,7 +37,17 @@ impl Events {
             changed: Notify::new(),
             started: AtomicU64::new(0),
             external: External::new(),
+            verifiers: Mutex::new((0..context.program.tokens.len()).map(verifier).collect()),
         }
+    }
+
+    pub fn route(&self, http: HttpRequest) -> Result<Routed, Answer> {
+        self.context.route_with(http, |token| {
+            let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            let mut verifiers = self.verifiers.lock().expect("a verifier does not panic");
+            let claims = verifiers[token].claims(http.authorization.map(str::as_bytes), now);
+            claims.map(String::from).map_err(|refusal| refusal.to_string())
+        })
     }
 
     /// The `client` is told nothing if the event is cut short at the deadline, as it would be at a gateway, or if a runtime

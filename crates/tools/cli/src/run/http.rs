@@ -46,7 +46,7 @@ async fn respond(
         authorization: head.headers.get("authorization").and_then(|value| str::from_utf8(value.as_bytes()).ok()),
         body: &read_body(body).await?,
     };
-    let answer = match events.context.route(http) {
+    let answer = match events.route(http) {
         _ if !is_unambiguous(&head) => {
             Answer::problem(400, "invalid", "Send one valid Host header, and at most one Authorization.")
         }

@@ -1,30 +1,100 @@
-//! `examples/chat`: one order of messages for everyone, and receipts that only move forward.
+//! `examples/chat`: one order of messages for everyone, receipts that only move forward, and users who are known by their tokens.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::client::Client;
+use crate::cluster::{Cluster, up_command};
+use crate::service::example;
+
+const SECRET: &str = "abcabcabcabcabcabcabcabcabcabcabc";
+
+/// The set of keys has several lines, as one from a provider does.
+pub fn settings() -> [String; 1] {
+    [format!("user_keys={:#}", json!({ "keys": [{ "kty": "oct", "k": "YWJj".repeat(11) }] }))]
+}
+
+/// The header that a request of this user begins with.
+fn signed(secret: &str, user: Value, expires: u64) -> String {
+    use base64::Engine;
+    let encode = |bytes: &[u8]| base64::engine::general_purpose::URL_SAFE_NO_PAD.encode(bytes);
+    let claims = json!({ "iss": "https://id.example", "aud": "chat", "sub": user, "exp": expires });
+    let message = [json!({ "alg": "HS256" }), claims].map(|part| encode(part.to_string().as_bytes())).join(".");
+    let signature =
+        ring::hmac::sign(&ring::hmac::Key::new(ring::hmac::HMAC_SHA256, secret.as_bytes()), message.as_bytes());
+    format!("Bearer {message}.{}\n", encode(signature.as_ref()))
+}
+
+fn now() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
+fn by(user: &str, request: &str) -> String {
+    signed(SECRET, user.into(), now() + 600) + request
+}
 
 pub fn scenario(client: &Client) {
-    let post = |room: &str, id: usize, text: &str| {
-        format!("POST /rooms/{room}/messages {}", json!({"author": "ann", "id": id.to_string(), "text": text}))
+    let post = |user: &str, room: &str, id: usize, text: &str| {
+        by(
+            user,
+            &format!("POST /rooms/{room}/messages {}", json!({"author": "eve", "id": id.to_string(), "text": text})),
+        )
     };
-    assert_eq!(client.ok("GET /rooms/lobby/messages"), json!({"total": 0, "recent": []}));
+    let (soon, ann) = (now() + 600, || json!("ann"));
+    for token in [
+        String::new(),
+        signed("another", ann(), soon),
+        signed(SECRET, ann(), now()),
+        signed(SECRET, json!("no id"), soon),
+        signed(SECRET, Value::Null, soon),
+    ] {
+        let (status, body) = client.send(&(token + r#"POST /rooms/lobby/messages {"id": "0", "text": "forged"}"#));
+        assert_eq!((status, &body["code"]), (401, &json!("unauthorized")));
+    }
+    let lobby = by("bob", "GET /rooms/lobby/messages");
+    assert_eq!(client.ok(&lobby), json!({"total": 0, "recent": []}));
 
     // Each of ten messages is sent twice at once. It appears once, where both senders were told that it is.
-    let answers = client.together((0..20).map(|n| post("lobby", n / 2, &format!("message {}", n / 2))));
-    let history = client.ok("GET /rooms/lobby/messages");
+    let answers = client.together((0..20).map(|n| post("ann", "lobby", n / 2, &format!("message {}", n / 2))));
+    let history = client.ok(&lobby);
     assert_eq!((&history["total"], history["recent"].as_array().unwrap().len()), (&json!(10), 10));
     for (n, answer) in answers.iter().enumerate() {
         let number = answer["number"].as_u64().unwrap();
         let message = json!({"number": number, "author": "ann", "text": format!("message {}", n / 2)});
         assert_eq!(history["recent"][number as usize - 1], message);
     }
-    assert_eq!(client.send(&post("lobby", 0, "second thoughts")), (201, answers[0].clone()));
-    assert_eq!(client.ok(&post("attic", 0, "another room")), json!({"number": 1}));
-    assert_eq!(client.ok("GET /rooms/lobby/messages"), history);
 
-    let mark = |reader: &str, number: u32| format!("PUT /rooms/lobby/receipts/{reader} {}", json!({"number": number}));
+    assert_eq!(client.send(&post("ann", "lobby", 0, "second thoughts")), (201, answers[0].clone()));
+    assert_eq!(client.ok(&post("ann", "attic", 0, "another room")), json!({"number": 1}));
+    assert_eq!(client.ok(&post("bob", "attic", 0, "another user")), json!({"number": 2}));
+    assert_eq!(client.ok(&lobby), history);
+
+    let mark =
+        |reader: &str, number: u32| by(reader, &format!("PUT /rooms/lobby/receipts {}", json!({"number": number})));
     client.together([mark("ann", 3), mark("ann", 10), mark("bob", 2), mark("ann", 7)]);
     client.ok(&mark("bob", 1));
-    assert_eq!(client.ok("GET /rooms/lobby/receipts"), json!({"receipts": {"ann": 10, "bob": 2}}));
+    assert_eq!(client.ok(&by("ann", "GET /rooms/lobby/receipts")), json!({"receipts": {"ann": 10, "bob": 2}}));
+
+    let document = client.ok("GET /openapi.json");
+    let operation = &document["paths"]["/rooms/{room}/messages"]["post"];
+    assert_eq!(document["components"]["securitySchemes"]["User"]["bearerFormat"], "JWT");
+    assert_eq!(operation["security"], json!([{ "User": [] }]));
+    assert_eq!(operation["requestBody"]["content"]["application/json"]["schema"]["required"], json!(["id", "text"]));
+    assert!(operation["responses"]["401"].is_object());
+}
+
+#[test]
+fn a_token_can_be_added_to_a_cluster_with_data_and_each_user_keeps_their_answers() {
+    let dir = tempfile::tempdir().unwrap();
+    let (program, folder) = (dir.path().join("chat.calm"), dir.path().join("cluster"));
+    let post = r#"POST /rooms/lobby/messages {"author": "ann", "id": "0", "text": "Hello"}"#;
+    std::fs::write(&program, include_str!("../../../sim-tests/pinned/limited_chat.calm")).unwrap();
+    assert_eq!(Client(Cluster::up(&program, &folder, &[]).address).ok(post), json!({"number": 1}));
+
+    std::fs::copy(example("chat").join("chat.calm"), &program).unwrap();
+    let refusal = up_command(&program, &folder, &[format!("user_keys={SECRET}")]).output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("`user_keys` must be a JSON Web Key Set"));
+    let cluster = Cluster::up(&program, &folder, &settings());
+    let client = Client(cluster.address);
+    assert_eq!(client.send(post).0, 401);
+    assert_eq!(["bob", "ann"].map(|user| client.ok(&by(user, post))["number"].clone()), [2, 1]);
 }

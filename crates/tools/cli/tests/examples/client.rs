@@ -14,7 +14,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Client(pub SocketAddr);
 
 impl Client {
-    /// One attempt at `METHOD TARGET [BODY]`. A dropped connection means the same as 504.
+    /// One attempt at `METHOD TARGET [BODY]`, which may follow a line `Bearer TOKEN`. A dropped connection means the same as 504.
     pub fn attempt(&self, request: &str) -> (u16, Value) {
         let response = self.exchange(request).unwrap_or_default();
         if let Some((head, _)) = response.split_once("\r\n\r\n") {
@@ -72,11 +72,13 @@ impl Client {
     }
 
     pub fn exchange(&self, request: &str) -> io::Result<String> {
+        let (token, request) =
+            request.strip_prefix("Bearer ").and_then(|rest| rest.split_once('\n')).unwrap_or((TOKEN, request));
         let mut words = request.splitn(3, ' ');
         let [method, target, body] = [(); 3].map(|()| words.next().unwrap_or_default());
         let mut stream = TcpStream::connect(self.0)?;
         stream.set_read_timeout(Some(TIMEOUT))?;
-        let headers = format!("Host: test\r\nConnection: close\r\nAuthorization: Bearer {TOKEN}");
+        let headers = format!("Host: test\r\nConnection: close\r\nAuthorization: Bearer {token}");
         let request =
             format!("{method} {target} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
         stream.write_all(request.as_bytes())?;

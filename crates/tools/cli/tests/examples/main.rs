@@ -110,7 +110,7 @@ mod interpreted {
 
     #[test]
     fn chat() {
-        play(chat::scenario, Service::run("chat", &[]));
+        play(chat::scenario, Service::run("chat", &chat::settings()));
     }
 
     #[test]
@@ -154,7 +154,7 @@ mod on_a_cluster {
 
     #[test]
     fn chat() {
-        play(chat::scenario, Service::up("chat", &[]));
+        play(chat::scenario, Service::up("chat", &chat::settings()));
     }
 
     #[test]

@@ -21,7 +21,7 @@ impl Replay<'_, '_, '_> {
     pub(super) fn attempts_under_the_other_version(mut self) -> Result<(), Violation> {
         for (id, Attempt { http, release, steps, .. }) in &self.runs.attempts {
             let context = self.judge.variant.context(Release { serves_edited: !release.serves_edited, ..*release });
-            let Ok(routed) = context.route(request(http)) else {
+            let Ok(routed) = crate::tokens::route(context, request(http)) else {
                 require!(steps.is_empty(), EITHER_VERSION, "{} is valid for only one", name(Run::Request(*id)));
                 continue;
             };
@@ -45,7 +45,9 @@ impl Replay<'_, '_, '_> {
                 variant.versions().enumerate().filter(|(number, _)| number.abs_diff(release.served()) == 1)
             {
                 let [own, context] = [variant.context(*release), other.context(Release::FIRST)];
-                let (Ok(first), Ok(routed)) = (own.route(request(http)), context.route(request(http))) else {
+                let (Ok(first), Ok(routed)) =
+                    (crate::tokens::route(own, request(http)), crate::tokens::route(context, request(http)))
+                else {
                     continue;
                 };
                 let has_same_merges =
@@ -84,7 +86,9 @@ impl Replay<'_, '_, '_> {
         }
         let [served, newest] = [false, true].map(|serves_edited| {
             let context = self.judge.variant.context(Release { serves_edited, ..*release });
-            context.route(request(http)).map(|routed| values_found(context, &routed)).map_err(|answer| answer.status)
+            crate::tokens::route(context, request(http))
+                .map(|routed| values_found(context, &routed))
+                .map_err(|answer| answer.status)
         });
         let is_turned_away = steps.is_empty() && reply.is_none_or(is_refusal);
         // The reference reads no further than a wrong token.

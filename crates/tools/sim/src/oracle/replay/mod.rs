@@ -113,7 +113,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         if self.is_for_a_newer_version(attempt)? {
             return Ok(());
         }
-        let routed = match context.route(request(http)) {
+        let routed = match crate::tokens::route(context, request(http)) {
             Ok(routed) => routed,
             Err(answer) => {
                 self.counts.add("answer: not a valid request", 1);

@@ -263,6 +263,12 @@ fn http(random: &mut Random, domains: &Domains, version: &Variant, request: &ir:
         (param, value(random, domains, program, name, ty))
     };
     let mut arguments: BTreeMap<_, _> = request.params.iter().map(argument).collect();
+    let claim = |(param, name): &(ir::VarId, String)| {
+        let argument = arguments.remove(param).expect("a claim has one parameter");
+        (name.clone(), argument.to_json(&program.variables[*param].ty, program))
+    };
+    let claims = request.claims.iter().map(claim).collect();
+    let signed = request.token.map(|token| crate::tokens::draw(random, version.context(Release::FIRST), token, claims));
     let segment = |segment: &Segment| match segment {
         Segment::Literal(literal) => literal.clone(),
         Segment::Param(param) => {
@@ -288,7 +294,7 @@ fn http(random: &mut Random, domains: &Domains, version: &Variant, request: &ir:
         target = format!("{target}?{}", query.finish());
     }
     let authorization = request.bearer.map(|secret| format!("Bearer {}", version.settings(Release::FIRST)[secret]));
-    Http { method: request.method.name(), target, authorization, body }
+    Http { method: request.method.name(), target, authorization: authorization.or(signed), body }
 }
 
 /// Makes a request invalid, most likely. Whether it is, is for the reference to say.

@@ -1,0 +1,123 @@
+//! Verifies JSON Web Tokens (RFC 7519) against a JSON Web Key Set (RFC 7517).
+//!
+//! The key decides the algorithm, and nothing in a token can add a key. The time is an argument, so that a simulated run can be repeated.
+
+mod keys;
+mod signatures;
+
+use std::collections::HashMap;
+use std::fmt;
+
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::{Validation, decode, decode_header};
+use ring::digest::{SHA256, digest};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+pub use keys::Keys;
+
+const LONGEST_TOKEN: usize = 8 << 10;
+/// How many seconds ahead an issuer's clock may be. A token gets no such allowance after its end.
+const CLOCK_SKEW: f64 = 60.0;
+/// What one generation of the cache may hold, and what an entry takes beside its claims.
+const GENERATION_BYTES: usize = 4 << 20;
+const ENTRY_BYTES: usize = 128;
+
+/// Verifies the tokens of one issuer for one audience. It remembers the latest that were sound, since a signature can cost more than a request.
+pub struct Verifier {
+    keys: Keys,
+    validation: Validation,
+    /// The tokens of this generation and of the one before, by their digests.
+    generations: [HashMap<[u8; 32], Verified>; 2],
+    bytes: usize,
+}
+
+struct Verified {
+    claims: Box<RawValue>,
+    times: Times,
+}
+
+#[derive(Deserialize)]
+struct Times {
+    exp: f64,
+    nbf: Option<f64>,
+}
+
+/// Why a request gets 401.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    Missing,
+    Malformed,
+    Forged,
+    Misaddressed,
+    Expired,
+    NotYetValid,
+}
+
+impl Verifier {
+    pub fn new(keys: Keys, issuer: &str, audience: &str) -> Verifier {
+        signatures::install();
+        let mut validation = Validation { validate_exp: false, ..Validation::default() };
+        validation.set_required_spec_claims(&["iss", "aud"]);
+        validation.set_issuer(&[issuer]);
+        validation.set_audience(&[audience]);
+        Verifier { keys, validation, generations: Default::default(), bytes: 0 }
+    }
+
+    /// The JSON of the claims of the token in an `Authorization` header, if that is valid so many seconds after 1970.
+    pub fn claims(&mut self, authorization: Option<&[u8]>, now: u64) -> Result<&str, Refusal> {
+        let parts = authorization.and_then(|header| header.split_at_checked("Bearer ".len()));
+        let (_, token) = parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"Bearer ")).ok_or(Refusal::Missing)?;
+        let Verified { claims, times } = self.verified(token.trim_ascii_start())?;
+        match now as f64 {
+            now if now >= times.exp => Err(Refusal::Expired),
+            now if times.nbf.is_some_and(|start| now + CLOCK_SKEW < start) => Err(Refusal::NotYetValid),
+            _ => Ok(claims.get()),
+        }
+    }
+
+    fn verified(&mut self, token: &[u8]) -> Result<&Verified, Refusal> {
+        if token.len() > LONGEST_TOKEN {
+            return Err(Refusal::Malformed);
+        }
+        let name: [u8; 32] = digest(&SHA256, token).as_ref().try_into().expect("a SHA-256 has 32 bytes");
+        if !self.generations[0].contains_key(&name) {
+            let verified = self.generations[1].remove(&name).map_or_else(|| self.verify(token), Ok)?;
+            if self.bytes > GENERATION_BYTES {
+                (self.generations[1], self.bytes) = (std::mem::take(&mut self.generations[0]), 0);
+            }
+            self.bytes += ENTRY_BYTES + verified.claims.get().len();
+            self.generations[0].insert(name, verified);
+        }
+        Ok(&self.generations[0][&name])
+    }
+
+    fn verify(&mut self, token: &[u8]) -> Result<Verified, Refusal> {
+        let header = decode_header(token).map_err(|_| Refusal::Malformed)?;
+        self.validation.algorithms = vec![header.alg];
+        for key in self.keys.that_may_have_signed(&header) {
+            let claims: Box<RawValue> = match decode(token, key, &self.validation).map_err(|it| it.into_kind()) {
+                Ok(token) => token.claims,
+                Err(ErrorKind::InvalidSignature) => continue,
+                Err(ErrorKind::InvalidIssuer | ErrorKind::InvalidAudience) => return Err(Refusal::Misaddressed),
+                Err(_) => return Err(Refusal::Malformed),
+            };
+            let times = serde_json::from_str(claims.get()).ok().filter(|_| claims.get().starts_with('{'));
+            return Ok(Verified { times: times.ok_or(Refusal::Malformed)?, claims });
+        }
+        Err(Refusal::Forged)
+    }
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Refusal::Missing => "This route needs a signed token in `Authorization: Bearer`.",
+            Refusal::Malformed => "The token must be a signed JWT of at most 8 KiB, with `iss`, `aud` and `exp`.",
+            Refusal::Forged => "The token is not signed by a known key.",
+            Refusal::Misaddressed => "The token is from another issuer, or for another audience.",
+            Refusal::Expired => "The token has expired.",
+            Refusal::NotYetValid => "The token is not valid yet.",
+        })
+    }
+}
