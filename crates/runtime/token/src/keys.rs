@@ -23,6 +23,7 @@ struct KeySet {
 impl Keys {
     /// Keys that cannot be used are left out, as RFC 7517 asks. An error ends a sentence about the setting, and quotes none of it.
     pub fn parse(text: &str) -> Result<Keys, String> {
+        let text = text.trim_start_matches('\u{feff}');
         let KeySet { keys } = serde_json::from_str(text).map_err(|_| r#"must be a JSON Web Key Set: {"keys": […]}"#)?;
         let keys = Vec::from_iter(keys.into_iter().filter_map(|key| Key::of(Jwk::deserialize(key).ok()?)));
         let kinds = "RSA of 2,048 bits or more, P-256, P-384, Ed25519, or a secret of 32 bytes or more";
@@ -37,7 +38,13 @@ impl Keys {
 
 impl Key {
     fn of(jwk: Jwk) -> Option<Key> {
-        let key = DecodingKey::from_jwk(&jwk).ok()?;
+        let mut key = DecodingKey::from_jwk(&jwk).ok()?;
+        // Some providers write a modulus with a sign byte, which RFC 7518 warns of in section 6.3.1.1.
+        if let DecodingKeyKind::RsaModulusExponent { n, e } = key.kind()
+            && let [0, modulus @ ..] = &n[..]
+        {
+            key = DecodingKey::from_rsa_raw_components(modulus, e);
+        }
         let mut algorithms = match (&jwk.algorithm, key.kind()) {
             (AlgorithmParameters::OctetKey(_), DecodingKeyKind::SecretOrDer(secret))
                 if secret.len() >= SHORTEST_SECRET =>

@@ -66,3 +66,13 @@ fn a_setting_is_refused_unless_it_is_a_set_with_a_strong_key_for_signatures() {
         assert!(Keys::parse(&text).is_err_and(|problem| !problem.contains(&long)), "{text}");
     }
 }
+
+#[test]
+fn a_modulus_may_begin_with_a_sign_byte() {
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+    let (_, mut vectors) = vectors();
+    let modulus = &mut vectors["keys"][0]["n"];
+    *modulus = BASE64.encode([vec![0], BASE64.decode(modulus.as_str().unwrap()).unwrap()].concat()).into();
+    let mut verifier = Verifier::new(Keys::parse(&vectors.to_string()).unwrap(), "issuer", "audience");
+    assert_eq!(subject(&mut verifier, &vectors["sound"]["RS256"], 1500), Ok("ann".into()));
+}
