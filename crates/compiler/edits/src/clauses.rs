@@ -64,6 +64,7 @@ pub(crate) enum Topic {
     /// A role's `erase` covers a state. The subject is the role, so that retiring the state does not end the clause.
     ErasedState,
     Once,
+    Users,
     Rule,
     Default,
     Retired,
@@ -190,6 +191,9 @@ impl Clauses<'_> {
                 );
                 for (part, number) in identity.iter().zip(1..) {
                     self.value(&format!("({once}).(identity {number})"), &part.ty, Growth::Nowhere, part.span);
+                }
+                if let Some(users) = crate::tokens::users(program, request) {
+                    self.spelt("the signed token that names its users".into(), users, Topic::Users, request.span);
                 }
                 self.enums_of_workflow(request, workflows[&step.id], step.span);
             }

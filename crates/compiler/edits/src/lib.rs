@@ -13,6 +13,7 @@ mod mixing;
 mod refusals;
 mod repeats;
 mod shapes;
+mod tokens;
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,7 @@ use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 pub use changes::changes;
 pub use clauses::{Bound, Clause};
+pub use tokens::opened_routes;
 
 /// One version of a program.
 pub struct Edition<'a> {
@@ -57,6 +59,8 @@ impl<'a> Edition<'a> {
 pub struct Terms {
     /// Every node stops before any starts, so nothing of the old version runs again but its workflows.
     pub is_at_once: bool,
+    /// The old version is not the one that is served, so its routes are gone already.
+    pub is_bygone: bool,
     /// A request that is repeated across the edit may take effect twice, or be refused after it has taken effect.
     pub accepts_repeats: bool,
     /// Keys or answers may expire sooner than the old version says.
@@ -71,6 +75,7 @@ pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
         errors.extend(refusals::new_roles(old, new));
         errors.extend(mixing::conflicts(old, new, terms.is_at_once));
         errors.extend(repeats::taken_routes(old, new));
+        errors.extend(opened_routes(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(repeats::hazards(old, new).into_iter().filter(|_| !terms.accepts_repeats));
         errors.extend(expiry::retired(old, new));
         errors.extend(expiry::shortened(old, new).into_iter().filter(|_| !terms.accepts_expiry));

@@ -7,6 +7,7 @@ use becalm_syntax::Diagnostic;
 
 use crate::Edition;
 use crate::clauses::{Bound, Clause, Topic};
+use crate::tokens::IMPERSONATION;
 
 const MISREAD: &str = "Stored values do not carry their types or their names, so this version would misread them.";
 const NEW_STATE: &str = "put it back, and declare a new state for the new kind of data";
@@ -135,6 +136,9 @@ fn removed(was: &Clause, old: &Edition, new: &Edition) -> Diagnostic {
         Topic::ErasedState => Diagnostic::new(format!("{spelt} would no longer be erased"), span_of(spelt, new), "")
             .explain(STILL_ERASING)
             .hint(crate::expiry::KEEP_THE_STATE),
+        Topic::Users => Diagnostic::new(format!("{subject} no longer takes its user from a signed token"), span, "")
+            .explain(IMPERSONATION)
+            .hint(NEW_REQUEST),
         Topic::ExpiryDecider => Diagnostic::new(format!("{subject} has lost its expiry"), span, "")
             .explain("Its replicas would not know which group to ask about a key that expiry has frozen.")
             .hint("write `expires after 100 years` instead"),
@@ -203,6 +207,9 @@ fn changed(was: &Clause, now: &Clause, new: &Edition) -> Diagnostic {
         (Topic::Once, _) => error(format!("a `once` of {subject} has another key or identity"))
             .explain(RUNS_TWICE)
             .hint(format!("if a parameter has a new name, write `was OLD_NAME` after that; otherwise {NEW_REQUEST}")),
+        (Topic::Users, _) => error(format!("{subject} has another issuer, or takes another parameter from `sub`"))
+            .explain("One user could be given the answers that are stored for another.")
+            .hint(format!("if only the issuer's name is new, make it a setting whose default is the old one; otherwise {NEW_REQUEST}")),
         (Topic::Default, _) => error(format!("{subject}, which a rule reads, has another default"))
             .explain("Stored facts follow from its value.")
             .hint("put it back; or derive a new state, with a new setting"),

@@ -27,12 +27,17 @@ pub struct Consent {
 
 impl Consent {
     pub fn terms(self) -> Terms {
-        Terms { is_at_once: false, accepts_repeats: self.accept_repeats, accepts_expiry: self.accept_expiry }
+        Terms {
+            is_at_once: false,
+            is_bygone: false,
+            accepts_repeats: self.accept_repeats,
+            accepts_expiry: self.accept_expiry,
+        }
     }
 }
 
 /// For a version of which only workflows are left.
-pub const BYGONE: Terms = Terms { is_at_once: true, accepts_repeats: true, accepts_expiry: true };
+pub const BYGONE: Terms = Terms { is_at_once: true, is_bygone: true, accepts_repeats: true, accepts_expiry: true };
 
 /// Returns the earlier versions: those that were `named`, the one that the data in `dir` was last used with, and the last few
 /// that were built there. It refuses an edit that may not follow the first two kinds, and otherwise records it for later builds.

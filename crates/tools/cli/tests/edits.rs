@@ -267,7 +267,7 @@ fn a_field_gets_no_values_while_a_live_fold_builds_its_record_without_it() {
 
 #[test]
 fn an_operator_can_accept_repeats_and_expiry_but_no_misreading() {
-    let terms = Terms { accepts_repeats: true, accepts_expiry: true, is_at_once: true };
+    let terms = Terms { accepts_repeats: true, accepts_expiry: true, is_at_once: true, ..Terms::default() };
     let accepted = edited(PROGRAM, ("merge 1 into;;Desk[id] ordered", "merge 2 into;;Desk[id] for 90 days ordered"));
     assert_eq!(refusals(PROGRAM, &accepted, terms), "");
     assert_ne!(refusals(PROGRAM, &edited(PROGRAM, ("once attempt", "once cents")), terms), "");
@@ -313,4 +313,55 @@ fn todays_quillmart_can_follow_that_of_the_first_release() {
     let first = include_str!("../../../compiler/emit-tests/tests/frozen/6791b508/quillmart.calm");
     let today = include_str!("../../../../examples/quillmart/quillmart.calm");
     assert_eq!(refusals(first, today, Terms { accepts_expiry: true, ..Terms::default() }), "");
+}
+
+const WITH_TOKENS: &str = r#"
+setting keys: Secret
+setting admin: Secret
+token User signed by keys from "them" for "us"
+role Desk by id: Text, replicas 3
+request buy(user: Text from "sub", friend: Text) = POST "/orders" bearer User
+buy |> once user, friend at Desk[user] |> reply user
+request look(me: Text from "sub", rank: Int from "rank") = GET "/me" bearer User
+look |> reply me
+"#;
+
+#[test]
+fn no_edit_lets_one_user_speak_for_another_whatever_is_accepted() {
+    let terms = Terms { accepts_repeats: true, accepts_expiry: true, is_at_once: true, ..Terms::default() };
+    for (old, new, refusal) in [
+        (r#"user: Text from "sub";;"/orders" bearer User"#, r#"user: Text;;"/orders""#, "no longer takes its user"),
+        (r#"user: Text from "sub", friend: Text"#, r#"user: Text, friend: Text from "sub""#, "another parameter"),
+        (r#""them""#, r#""others""#, "another issuer"),
+        (r#""them";;setting admin"#, r#"who;;setting who: Text = "others" setting admin"#, "another issuer"),
+        (r#"me: Text from "sub""#, "me: Text", "no longer takes `me` from the claim `sub`"),
+        (r#"me: Text from "sub";;reply me"#, "you: Text;;reply you", "no longer takes `me` from the claim `sub`"),
+        (r#" from "rank""#, "", "no longer takes `rank`"),
+        (
+            r#" from "sub", rank: Int from "rank") = GET "/me" bearer User"#,
+            r#") = GET "/me" bearer admin"#,
+            "no longer needs",
+        ),
+        (
+            r#" from "sub", rank: Int from "rank") = GET "/me" bearer User;;look"#,
+            r#") = GET "/me";;peek"#,
+            "no longer needs",
+        ),
+    ] {
+        let refusals = refusals(WITH_TOKENS, &edited(WITH_TOKENS, (old, new)), terms);
+        assert!(refusals.contains(refusal), "{new}: {refusals}");
+    }
+}
+
+#[test]
+fn a_token_can_change_in_ways_that_keep_its_users() {
+    for edit in [
+        ("User;;keys", "Member;;member_keys"),
+        (r#""us""#, r#""shop""#),
+        (r#""them";;setting admin"#, r#"who;;setting who: Text = "them" setting admin"#),
+        (r#", rank: Int from "rank""#, ""),
+        ("me: Text;;reply me", "you: Text;;reply you"),
+    ] {
+        assert_eq!(refusals(WITH_TOKENS, &edited(WITH_TOKENS, edit), Terms::default()), "", "{edit:?}");
+    }
 }

@@ -97,4 +97,37 @@ fn a_token_can_be_added_to_a_cluster_with_data_and_each_user_keeps_their_answers
     let client = Client(cluster.address);
     assert_eq!(client.send(post).0, 401);
     assert_eq!(["bob", "ann"].map(|user| client.ok(&by(user, post))["number"].clone()), [2, 1]);
+
+    drop(cluster);
+    std::fs::write(&program, include_str!("../../../sim-tests/pinned/limited_chat.calm")).unwrap();
+    let refusal = up_command(&program, &folder, &[]).output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("no longer takes its user from a signed token"));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_token_can_be_rolled_out_but_not_back() {
+    use crate::fleet::{Fleet, MACHINES};
+    use crate::live_edits::{edited, roll};
+
+    let fleet = &Fleet::plan_named("open_diaries");
+    fleet.launch();
+    let token =
+        r#""/diary" bearer User setting keys: Secret token User signed by keys from "https://id.example" for "chat""#;
+    let edits = [("write(user: Text", r#"write(user: Text from "sub""#), (r#""/diary""#, token)];
+    std::fs::write(fleet.path("edited"), edited(include_str!("open_diaries.calm"), &edits)).unwrap();
+    // As an editor on Windows would save it.
+    let keys = settings()[0].replace("user_keys=", "\u{feff}").replace('\n', "\r\n");
+    std::fs::write(fleet.path("keys.json"), keys).unwrap();
+    let file = std::fs::read_to_string(fleet.path("cluster.toml")).unwrap();
+    std::fs::write(fleet.path("cluster.toml"), file + "\n[settings.keys]\nfile = \"keys.json\"\n").unwrap();
+    let (is_done, said) = roll(fleet, "upgrade . edited", "");
+    assert!(is_done, "{said}");
+    assert_eq!(fleet.client(1).ok(&by("ann", r#"POST /diary {"text": "private"}"#)), "private");
+
+    let (is_done, said) = roll(fleet, "rollback .", "");
+    for machine in MACHINES {
+        assert_eq!(fleet.client(machine).send(r#"POST /diary {"user": "ann", "text": ""}"#).1["code"], "unauthorized");
+    }
+    assert!(!is_done && said.contains("request `write` no longer needs a signed token"), "{said}");
 }
