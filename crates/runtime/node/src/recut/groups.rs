@@ -15,7 +15,7 @@ use crate::stored::record::{GroupRecord, UndoState};
 use crate::stored::{
     CalendarState, Change, DedupRecord, DedupTable, Entries, Meta, Name, OperationId, Recoveries, Resident, TakeRecords,
 };
-use crate::{Bytes, Partition, Recut, Shard, Term};
+use crate::{Bytes, Micros, Partition, Recut, Shard, Term};
 
 /// One group of a source, as it stood at the vote.
 pub struct SourceGroup<'a> {
@@ -24,18 +24,33 @@ pub struct SourceGroup<'a> {
     resident: Resident,
     undo: UndoState,
     /// The recut and the group's shard, if the heirs have their replicas in another order.
-    pub reordering: Option<(&'a Recut, Shard)>,
+    reordering: Option<(&'a Recut, Shard)>,
 }
 
 impl SourceGroup<'_> {
-    /// One of the group's journals, with its readings of clocks in the heirs' order.
-    pub fn for_heirs(&self, journal: &[u8]) -> Bytes {
-        let Some((recut, shard)) = self.reordering else { return journal.into() };
+    /// Whether the group's journals may differ at an heir that begins with this elapsed time.
+    pub fn must_rewrite_journals(&self, elapsed: Micros) -> bool {
+        self.reordering.is_some() || self.resident.elapsed > elapsed
+    }
+
+    /// One of the group's journals, with its readings of clocks in the heir's order, and its deadlines in the heir's time.
+    pub fn for_heir(&self, journal: &[u8], elapsed: Micros) -> Bytes {
+        if !self.must_rewrite_journals(elapsed) {
+            return journal.into();
+        }
         let mut bytes = Vec::new();
         for mut entry in decode_all(journal) {
-            if let JournalEntry::Began(_, Intent::Call { since }) | JournalEntry::TimerRestarted(since) = &mut entry {
-                covered("a call's start reordered by a merge");
-                *since = lineage::readings_for_heirs(recut, shard, *since);
+            match &mut entry {
+                JournalEntry::Began(_, Intent::Call { since }) | JournalEntry::TimerRestarted(since)
+                    if let Some((recut, shard)) = self.reordering =>
+                {
+                    covered("a call's start reordered by a merge");
+                    *since = lineage::readings_for_heirs(recut, shard, *since);
+                }
+                JournalEntry::Deadline(_, deadline) => {
+                    *deadline = deadline.saturating_sub(self.resident.elapsed.saturating_sub(elapsed))
+                }
+                _ => {}
             }
             put(&mut bytes, &entry);
         }
@@ -58,7 +73,9 @@ pub fn build(estate: &Estate, writer: &mut Writer) -> Entries {
     voters.sort_unstable();
     let entries = layout.groups(estate.heir).map(|(group, partitions)| {
         let sources = Vec::from_iter(sources.iter().filter(|it| lineage::overlap(&it.partitions, &partitions)));
-        let resident = resident(&mut Home::new(estate.keys, partitions, writer), &sources).encode().into();
+        // By the least count, nothing seems older than it is. A group that has not begun to count has no stamps.
+        let elapsed = sources.iter().map(|it| it.resident.elapsed).filter(|&it| it > 0).min().unwrap_or(0);
+        let resident = resident(&mut Home::new(estate.keys, partitions, elapsed, writer), &sources).encode().into();
         let snapshot = GroupRecord::SnapshotMeta(SnapshotMeta { index: 1, term, voters: voters.clone(), resident });
         let records = [snapshot, GroupRecord::Undo(UndoState { generation, ..UndoState::default() })];
         Meta::Group(group.index).entry(&Vec::from(records.map(|record| Bytes(encode(&record)))))
@@ -112,14 +129,13 @@ fn resident(home: &mut Home, sources: &[&SourceGroup]) -> Resident {
             elapsed: _,
         } = &source.resident;
         let journals = journals.sorted().into_iter().filter(|(id, _)| home.partitions.contains(&id.partition));
-        journals.for_each(|(id, journal)| heir.journals.append(id, &source.for_heirs(journal)));
+        journals.for_each(|(id, journal)| heir.journals.append(id, &source.for_heir(journal, home.elapsed)));
         heir.forced_journals.extend(forced_journals.iter().filter(|id| home.partitions.contains(&id.partition)));
         heir.forced_in = heir.forced_in.max(*forced_in);
         heir.forced_from_old_data_in = heir.forced_from_old_data_in.max(*forced_from_old_data_in);
         tables.push(dedup_records.as_changes());
     }
-    // By the least count, nothing seems older than it is. A group that has not begun to count has no stamps.
-    heir.elapsed = sources.iter().map(|it| it.resident.elapsed).filter(|&it| it > 0).min().unwrap_or(0);
+    heir.elapsed = home.elapsed;
     heir.forced_runs = forced_runs(&home.partitions, sources);
     heir.dedup_records = dedup_table(home, &tables);
     (heir.suspended, heir.suspended_weight) = (home.suspended, home.suspended_weight);

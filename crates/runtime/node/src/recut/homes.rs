@@ -97,6 +97,8 @@ pub struct Home<'a, 'store> {
     pub partitions: Range<Partition>,
     writer: &'a mut Writer<'store>,
     /// The size of the directory so far, and its weight.
+    /// The elapsed time that the group begins with.
+    pub elapsed: crate::Micros,
     pub suspended: u64,
     pub suspended_weight: u64,
 }
@@ -108,8 +110,13 @@ impl AsRef<Keys> for Home<'_, '_> {
 }
 
 impl<'a, 'store> Home<'a, 'store> {
-    pub fn new(keys: Keys, partitions: Range<Partition>, writer: &'a mut Writer<'store>) -> Self {
-        Home { keys, partitions, writer, suspended: 0, suspended_weight: 0 }
+    pub fn new(
+        keys: Keys,
+        partitions: Range<Partition>,
+        elapsed: crate::Micros,
+        writer: &'a mut Writer<'store>,
+    ) -> Self {
+        Home { keys, partitions, elapsed, writer, suspended: 0, suspended_weight: 0 }
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
@@ -162,10 +169,10 @@ impl<'a, 'store> Home<'a, 'store> {
         let key = Name::Suspended(self.partitions.start, number).key(self, 0);
         self.writer.put(&key, [self.writer.get(&key), encode(&entry)].concat());
         (self.suspended, self.suspended_weight) = (self.suspended + 1, self.suspended_weight + weight_of(entry.work));
-        if source.reordering.is_some()
+        if source.must_rewrite_journals(self.elapsed)
             && let Some(journal) = self.get::<Bytes>(&Name::Journal(entry.partition, number))
         {
-            self.put(Name::Journal(entry.partition, number), 0, &source.for_heirs(&journal));
+            self.put(Name::Journal(entry.partition, number), 0, &source.for_heir(&journal, self.elapsed));
         }
         let journal = Some(Name::Journal(entry.partition, number)).filter(|_| !folds.is_empty());
         let Some(key) = journal.and_then(|name| awaited_fold(&self.get::<Bytes>(&name)?)) else { return };

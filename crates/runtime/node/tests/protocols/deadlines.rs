@@ -74,3 +74,26 @@ fn twenty_thousand_waits_leave_memory_and_end_within_seconds_of_their_deadlines(
     cluster.wait(began + 607 * SECOND + arrivals - cluster.now);
     assert_eq!(held(&mut cluster), 0);
 }
+
+#[test]
+fn a_deadline_stays_when_its_group_merges_with_one_that_has_counted_less() {
+    for wait in [0, 400 * SECOND] {
+        let mut cluster = scripted(|_| {});
+        cluster.recut_into(1, 2, 1);
+        let keys = [0, 1].map(|half| {
+            let mut keys = (0..).map(|number| format!("k{number}"));
+            keys.find(|key| usize::from(cluster.layout().partition(key.as_bytes())) / 8192 == half).unwrap()
+        });
+        // The first group stops logging its time once its only deadline has passed.
+        cluster.ask(&format!("run {} 0 tedC", keys[0]));
+        cluster.wait(900 * SECOND);
+        cluster.ask(&format!("run {} 0 tedC", keys[1]));
+        let began = cluster.now;
+        cluster.wait(wait + SECOND / 10);
+        cluster.recut_into(1, 1, 1);
+        cluster.wait(began + 600 * SECOND - cluster.now);
+        assert_eq!(held(&mut cluster), 1);
+        cluster.wait(15 * SECOND);
+        assert_eq!(held(&mut cluster), 0);
+    }
+}

@@ -54,7 +54,7 @@ impl Workflow {
         let duration = duration.min(cx.env.config.tuning.longest_deadline) + MOST_OVERCOUNTED;
         cx.elapsed.begin(cx.proposer);
         let latest = cx.elapsed.now(cx.env) + if planted(Bug::LateAtOnce) { 0 } else { duration };
-        // A merge of shards can set the group's time back by any amount.
+        // A forced recovery can set the group's time back by any amount.
         if self.deadline_at(step).is_none_or(|deadline| deadline > latest) {
             covered(if self.deadline_at(step).is_some() { "deadline set again" } else { "deadline set" });
             cx.elapsed.log(cx.env, cx.proposer);
