@@ -6,3 +6,4 @@ pub mod failures;
 pub mod quiet;
 pub mod secret;
 pub mod services;
+mod slow_start;

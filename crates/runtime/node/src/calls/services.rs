@@ -14,6 +14,7 @@ use hashbrown::HashMap;
 use super::congestion::Congestion;
 use super::failures::Failures;
 use super::quiet::QuietTimes;
+use super::slow_start::SlowStart;
 use crate::flow_control::Queue;
 use crate::sim_hooks::covered;
 use crate::{
@@ -119,6 +120,8 @@ struct Window {
     usual: Micros,
     /// Whether the last retry to end has resolved its call.
     resolves_retries: bool,
+    /// The further limit on background retries, once a call to the service has followed an early answer.
+    slow_start: Option<SlowStart>,
     queue: Queue<Ticket>,
     congestion: Congestion,
 }
@@ -292,8 +295,17 @@ impl Services {
 
     pub fn note_outcome(&mut self, ticket: Ticket, is_resolved: bool) {
         if ticket.urgency != Urgency::First {
-            self.windows.entry(ticket.service).or_default().resolves_retries = is_resolved;
+            let window = self.windows.entry(ticket.service).or_default();
+            window.resolves_retries = is_resolved;
+            if let Some(slow_start) = window.slow_start.as_mut().filter(|_| ticket.urgency == Urgency::Background) {
+                slow_start.note_retry(is_resolved);
+            }
         }
+    }
+
+    /// Notes that a call to this service follows an early answer.
+    pub fn start_slowly(&mut self, service: &'static str) {
+        self.windows.entry(service).or_default().slow_start.get_or_insert_default();
     }
 
     pub fn in_flight(&self) -> usize {
@@ -354,7 +366,9 @@ impl Window {
         let [first, awaited, background] = self.taken;
         let all = first + awaited + background;
         let size = self.size(free);
-        let fits = [true, 2 * (awaited + background) < size, 8 * background < self.eighths_for_retries() * size];
+        let may_retry = 8 * background < self.eighths_for_retries() * size
+            && self.slow_start.as_ref().is_none_or(|it| background < it.places());
+        let fits = [true, 2 * (awaited + background) < size, may_retry];
         all < 4 * free && fits[..=class].iter().all(|&fits| fits)
     }
 }

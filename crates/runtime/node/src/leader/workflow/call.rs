@@ -208,6 +208,9 @@ impl Workflow {
             let first_call = (!self.obligations.has_failed_before_calling).then(|| self.obligations.calls[0]);
             shared.called_with_holds.insert((self.step, first_call, service));
         }
+        if !has_a_client {
+            env.services.start_slowly(service);
+        }
         let needs_no_round = calling.needs_no_round(env);
         if env.services.is_in_flight(id) {
             // It was sent before the workflow was suspended.
