@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use becalm_node::*;
 
 use crate::cluster::{Cluster, FLOWS, GATE};
+use crate::reconciling::{bar, recover_and_hold, resume};
 use crate::scripts;
 
 /// A cluster that runs scripts, and has stock.
@@ -98,4 +99,56 @@ fn a_workflow_that_has_answered_cannot_be_cancelled_and_keeps_its_answer_if_it_i
     cluster.wait(5 * SECOND);
     assert_eq!(cluster.workflows(leader).len(), 0);
     assert_eq!([cluster.ask("count u"), cluster.ask("run k 0 tewC")], [scripts::STOCK.to_string(), "early".into()]);
+}
+
+#[test]
+fn a_workflow_that_has_answered_and_is_barred_after_a_forced_recovery_makes_no_call() {
+    for wait in [0, 5 * SECOND] {
+        let mut cluster = scripted(|_| {});
+        assert_eq!([cluster.ask("run k 0 ewc"), cluster.ask("run k 1 ewc")], ["early"; 2]);
+        cluster.wait(wait);
+        recover_and_hold(&mut cluster, &[FLOWS]);
+        assert_eq!(bar(&mut cluster, 0, "k", "0"), Finding::Done);
+        resume(&mut cluster);
+        cluster.ask("add gok yes");
+        cluster.wait(10 * SECOND);
+        assert_eq!((cluster.calls.len(), cluster.ask("run k 0 ewc")), (1, "early".into()));
+        let [barred] = &cluster.workflows(cluster.leader(FLOWS))[..] else { panic!("one workflow is left") };
+        assert_eq!((barred.waits_for, barred.may_be_abandoned), (WaitsFor::Operator, true));
+    }
+}
+
+#[test]
+fn a_suspended_workflow_that_has_answered_goes_on_as_soon_as_its_data_comes() {
+    let mut cluster = scripted(|_| {});
+    (0..10).for_each(|key| assert_eq!(cluster.ask(&format!("run k{key} 0 ewc")), "early"));
+    cluster.wait(3 * SECOND);
+    for key in 0..10 {
+        if key == 5 {
+            restart(&mut cluster);
+        }
+        cluster.wait(330 * MILLISECOND);
+        cluster.ask(&format!("add gok{key} yes"));
+        cluster.wait(20 * MILLISECOND);
+        assert_eq!(cluster.calls.len(), key + 1);
+    }
+}
+
+#[test]
+fn a_receiver_that_comes_back_slow_gets_few_calls_at_once_and_more_as_it_answers() {
+    let mut cluster = scripted(|tuning| *tuning = Tuning { bucket_bits: 4, ..Tuning::default() });
+    (cluster.stuck, cluster.hangs) = (Some(""), true);
+    for key in 0..1000 {
+        assert_eq!(cluster.ask(&format!("run k{key} 0 ec")), "early");
+        cluster.history.clear();
+    }
+    cluster.wait(SECOND);
+    cluster.time_out_calls();
+    let rounds = [(); 3].map(|()| {
+        let before = cluster.calls.len();
+        cluster.answer_calls();
+        cluster.wait(4 * SECOND);
+        cluster.calls.len() - before
+    });
+    assert!(rounds[0] <= 64 && rounds[0] < rounds[1] && rounds[1] < rounds[2] && rounds[2] < 128, "{rounds:?}");
 }

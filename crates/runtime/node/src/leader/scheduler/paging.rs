@@ -353,6 +353,9 @@ impl Scheduler {
         self.by_name.remove(&workflow.name);
         self.timers.remove(&(workflow.wake_at(), id));
         self.looks.forget(id);
+        if workflow.early_answer().is_some() {
+            self.watches.wake_at_once();
+        }
         workflow.watched().into_iter().for_each(|read| self.watches.add(cx, &mut self.shared.numbers, id, read));
         self.thaws.awaiting_operator.retain(|it| !matches!(it.1, Owner::Settlement { workflow, .. } if workflow == id));
         self.paging.update(cx.env, workflow.footprint(), Footprint::default());

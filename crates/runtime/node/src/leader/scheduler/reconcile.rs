@@ -45,21 +45,21 @@ impl Scheduler {
     /// Bars a request. If it has a workflow that has made no call, that goes no further than its present step.
     pub fn bar(&mut self, cx: &mut Context, name: Key) -> Finding {
         let suspended = match cx.stored_answer(&name) {
-            Some(
-                Answer::Given(reply, _)
-                | Answer::Withheld(_, reply)
-                | Answer::Stamped(_, reply, _)
-                | Answer::Early(_, reply, _),
-            ) => return answered(&reply),
-            Some(Answer::Suspended(number)) => Some(WorkflowId { number, partition: partition_of(&name) }),
+            Some(Answer::Given(reply, _) | Answer::Withheld(_, reply) | Answer::Stamped(_, reply, _)) => {
+                return answered(&reply);
+            }
+            Some(Answer::Suspended(number) | Answer::Early(number, ..)) => {
+                Some(WorkflowId { number, partition: partition_of(&name) })
+            }
             None => None,
         };
-        let (id, mut has_called) = (self.by_name.get(&name).copied().or(suspended), false);
-        if let Some(reply) = id.and_then(|id| self.running.get(&id)?.early_answer()) {
-            return answered(reply);
+        let (id, mut has_called, mut early) = (self.by_name.get(&name).copied().or(suspended), false, None);
+        if let Some(id) = id {
+            self.with_any(cx, id, |it, _, _| (has_called, early) = (it.has_called(), it.early_answer().map(answered)));
         }
-        id.into_iter().for_each(|id| self.with_any(cx, id, |workflow, _, _| has_called = workflow.has_called()));
         match id {
+            // An early answer alone does not show that a call is remembered, since it may have come first.
+            _ if has_called && let Some(answered) = early => answered,
             Some(id) if has_called => Finding::HasCalled { workflow: id.number.0 },
             _ if !self.shared.was_ever_recovered() => Finding::NothingForgotten,
             _ if is_barred(cx, &self.shared, &name) => Finding::AlreadyDone,

@@ -36,6 +36,8 @@ pub struct Watches {
     /// The workflows whose subscriptions have fired since those were last added to `woken`, and when they next are.
     notified: BTreeSet<WorkflowId>,
     notified_until: Time,
+    /// The workflows that have been woken at once since then. It is `None` until [`Watches::wake_at_once`].
+    hastened: Option<BTreeSet<WorkflowId>>,
     bytes: usize,
 }
 
@@ -76,8 +78,20 @@ impl Watches {
         number
     }
 
+    /// From now on, the first notice of a workflow in each second wakes it at once. This is for a group whose workflows answer
+    /// early: they leave memory within a second, and no client asks for them.
+    pub fn wake_at_once(&mut self) {
+        self.hastened.get_or_insert_default();
+    }
+
     pub fn note_wake(&mut self, env: &Env, id: WorkflowId) {
-        if !self.has(id) && (self.notified.len() + self.woken.len()) * WOKEN_BYTES < room(env) {
+        let noted = self.notified.len() + self.woken.len() + self.hastened.as_ref().map_or(0, BTreeSet::len);
+        if noted * WOKEN_BYTES >= room(env) {
+            return;
+        }
+        if self.hastened.as_mut().is_some_and(|hastened| hastened.insert(id)) {
+            self.woken.push_back(id);
+        } else if !self.has(id) {
             self.notified.insert(id);
         }
     }
@@ -88,6 +102,14 @@ impl Watches {
         if now >= self.notified_until {
             self.notified_until = now + SECOND;
             self.woken.extend(std::mem::take(&mut self.notified));
+            self.hastened.iter_mut().for_each(BTreeSet::clear);
+        }
+    }
+
+    /// Drops the notices of a workflow that has gone on, which other replicas send of the same change.
+    pub fn forget_notices(&mut self, id: WorkflowId) {
+        if self.hastened.is_some() {
+            self.notified.remove(&id);
         }
     }
 
