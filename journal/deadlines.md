@@ -15,8 +15,8 @@ workflow that cron began. A first draft of that lost 2 of 10 units, and passed t
 2. **A wait is late only if a read that began after the deadline falls short.** So whatever was acknowledged in time wins, and a shard that is down makes nobody late.
 3. **`late` is an outcome of the read**, and is logged like any other. Reads that fall short still leave no trace, and a replay needs no clock.
 4. **The group logs its elapsed time once a second** until the last deadline that its leader knows of. So a change of leader costs at most about 4.5 s, and the time without one.
-   A new leader learns of a suspended wait's deadline at its next look. If it is deposed before it has looked at any, its whole term may be lost too.
-5. **A deadline that is further off than its duration is set again.** Only a merge of shards brings that about, since the heir takes the least of its sources' counts.
+   A new leader learns of suspended waits' deadlines from the survey that it begins at once.
+5. **An heir's deadlines are moved into its own time**, since it takes the least of its sources' counts. One that is still further off than its duration, as after a forced recovery, is set again.
 6. **A suspended wait's reminder is due no later than its deadline.** Before then it is looked at only as often as leaves the calendar time to keep up, however many wait.
 
 ## Attacks on paper
@@ -26,7 +26,7 @@ workflow that cron began. A first draft of that lost 2 of 10 units, and passed t
 | A confirmation is acknowledged just before the deadline, and its wake-up is lost | The seats go to another. | Rule 2. |
 | Leaders change every few minutes | Each begins the ten minutes again. | Rules 1 and 4. |
 | A deposed leader finds the wait late | It releases what its successor commits. | A release is sent only once the journal before it is committed. |
-| A shard that is a year old merges with a new one | The hold lasts a year. | Rule 5. It lasts at most one duration longer. |
+| A shard that is a year old merges with a new one | The hold lasts a year. | Rule 5. |
 | A forced recovery makes the calendar leap | Every deadline is due. | The calendar only says when to look. The journal has the deadline. |
 | A recovery forgets `late` and the release, and then the data arrives | It commits units that have been sold. | A take that has had a step since is confirmed with its counter first, and a lost one waits for an operator. |
 | A restore, a week later | Every hold lapses before clients can reach the cluster. | Time without a leader is not counted. The time for which a shard is held is, though no step is taken in it. |
@@ -48,8 +48,8 @@ All were still held at 155 s. They were then released as fast as they had come, 
 | `reserve` | 6.3, 18 | 16, 44 |
 | `confirm` | 404, 1,000 | 645, 1,034 |
 
-**`confirm` is slow, because nothing wakes a suspended wait.** It waits for its reservation's next look, which is up to a thirtieth of the reservation's age away. Its merge counts from when it is acknowledged.
-The cure is an index, in the awaited key's shard, of those who wait for it. That is not built.
+`confirm` was slow because [wake-ups were gathered for a second](bugs/903-early-workflow-wakes-late.md).
 
 ## Wrong guesses
 - That a wait ends within 7 s of its deadline whenever it began. One that begins in a leader's first seconds is later by those, since they are not counted.
+- That nothing woke a suspended wait, and an index of waiters had to be built. Replicas had one already.

@@ -28,9 +28,9 @@ The design also had `retry for ever`. It was left out: `retry for 365 days` says
 | The answer's lifetime passes while the receiver is down | A marker takes its place, the workflow stores it again, and it returns after a 410. | The sweep takes only answers that are stored as given. So the lifetime counts from `done`, and anything may go late. |
 | The key is erased meanwhile | A repeat is shown erased data for as long as the receiver is down. | A repeat looks for the erasure first, and gets 410. The workflow runs to its end, as any that is past its `once` does. |
 | A shard is split or merged | The duty is lost. | It is a journal, which moves with its partition, as its answer's name does. |
-| A forced recovery commits a deposed leader's intent | It is told, although the real leader told another. | The same holds of a stored answer in such an entry. `reconcile` reports both as answered. |
+| A forced recovery commits a deposed leader's intent | It is told, although the real leader told another. | The same holds of a stored answer in such an entry. |
 | A held shard has a workflow just before its early answer | It answers before the operator could bar it. | The step waits for `resume`, unless the workflow has made a call, which is the rule for any answer. |
-| A recovery or a restore forgets the delivery | The call is made again. | It has the same key and body. After a restore it is halted for the operator, like every call. |
+| A recovery or a restore forgets the delivery | The call is made again. | It has the same key and body. After a restore it is halted for the operator, like every call. An operator can [bar it](bugs/901-early-answer-cannot-be-barred.md). |
 | A recovery or a restore forgets the whole workflow | The order was confirmed, and is never delivered. | Nothing prevents this, as nothing keeps its order. The client's repeat runs it again, under the same key. |
 | A key that a later step needs has expired | The workflow stops for an operator. | The checker demands an `expired` arm, as it does after a call. |
 | A seal is held past the answer | The client is told of an order while its cart is frozen, for as long as the receiver is down. | The checker rejects it. |
@@ -42,4 +42,4 @@ These are single runs, on a machine whose load from other work was from 50 to 30
 One shard of three nodes, with 512 MiB each, took 225,157 orders in 15 s while their receiver refused connections. Every answer was 202, at a median of 30 ms over 512 connections.
 The receiver came up 18 s later. Within 18 s more it had each order, exactly once. The largest node had 470 MiB with the backlog, and 538 MiB as it delivered.
 
-**A receiver that comes back meets every leader's retries at once.** With four shards, they used up the stand-in's 20,000 descriptors. A window has no slow start, and that is not mended.
+With four shards, a receiver that came back met every leader's retries at once, which used up its 20,000 descriptors. [They now begin slowly](bugs/904-receiver-meets-all-retries.md).

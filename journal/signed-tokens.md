@@ -35,7 +35,7 @@ A program could not know who was asking. A balancer could check a token, but the
 | A token expires between a try and its retry | The retry gets 401, which says only that this attempt stored nothing. With a new token it gets the stored answer. |
 | A recovery, a restore, a recut, expiry or `erase` | None sees a token. |
 
-Three things are left to the author and the operator. An edit or a rollback that takes a token away opens the route again. Another issuer may use one `sub` for another person.
+[No edit or rollback takes a token away](bugs/900-edit-takes-a-token-away.md). Three things are left to the operator. Setting `serve` to an older version by hand opens the route again. Another value of an issuer's setting may use one `sub` for another person.
 And a forged token costs a gateway one check of a signature for each key that it might be under, so the balancer must limit each client's rate.
 
 ## Tests
