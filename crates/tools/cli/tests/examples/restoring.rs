@@ -21,6 +21,8 @@ use crate::runbook::checkout;
 const MANUAL: &str = include_str!("../../../../../docs/operations/backups.md");
 const UNITS: usize = 100_000;
 const SHOPPERS: usize = 24;
+/// The provider decides this cart's payment and never says how, so its call is in flight at any cut.
+const UNANSWERED: &str = "99-0";
 const PAID: (u16, &str) = (200, r#"{"id": "pi_1", "status": "succeeded"}"#);
 const DECLINED: (u16, &str) = (402, r#"{"error": {"type": "card_error"}}"#);
 
@@ -44,12 +46,15 @@ fn charge(stream: TcpStream, ledger: &Ledger) -> Option<()> {
     let mut body = String::new();
     reader.take(header("content-length: ")?.parse().ok()?).read_to_string(&mut body).ok()?;
     let request = body.split('&').find_map(|field| field.strip_prefix("description="))?.replace("%2F", ",");
-    let is_slow = request.starts_with('2');
+    let (is_slow, is_unanswered) = (request.starts_with('2'), request.starts_with(UNANSWERED));
     let (status, answer) = {
         let mut ledger = ledger.lock().unwrap();
         let pays = !ledger.len().is_multiple_of(4);
         if ledger.entry(header("idempotency-key: ")?).or_insert((request, pays)).1 { PAID } else { DECLINED }
     };
+    if is_unanswered {
+        return (&stream).read_to_end(&mut Vec::new()).ok().map(drop);
+    }
     std::thread::sleep(Duration::from_millis(if is_slow { 400 } else { 0 }));
     let headers = format!("Idempotent-Replayed: true\r\nConnection: close\r\nContent-Length: {}", answer.len());
     write!(&stream, "HTTP/1.1 {status} Status\r\n{headers}\r\n\r\n{answer}").ok()
@@ -218,6 +223,12 @@ fn follow_the_manual(options: &str, down: Option<usize>, machines: usize) {
     let (acknowledged, all) = while_shopping(&fleet, |after| {
         after(50);
         down.into_iter().for_each(|machine| fleet.stop(machine));
+        fleet.client(1).ok(&format!(r#"POST /carts/{UNANSWERED}/lines {{"id": "a", "sku": "vase", "qty": 1}}"#));
+        let mut attempts = (0..).map(|id| checkout(UNANSWERED, &format!("try-{id}")));
+        wait_for(|| {
+            fleet.client(1).attempt(&attempts.next()?);
+            ledger.lock().unwrap().values().any(|it| it.0.starts_with(UNANSWERED)).then_some(())
+        });
         let (acknowledged, said) = (after(100), terminal.run(back_up));
         assert!(down.is_none() || said.contains("warning: it has no image of"), "{said}");
         after(150);
@@ -249,7 +260,7 @@ fn follow_the_manual(options: &str, down: Option<usize>, machines: usize) {
     let [list_calls, answer, abandon, bar, list, count, lower] = blocks("Reconciling");
     terminal.run(list_calls);
     let (paid, listed) = (payments(&ledger), fs::read_to_string(terminal.dir.join("calls.csv")).unwrap());
-    assert!(listed.lines().count() > 1, "no call was in flight");
+    assert!(listed.contains(&format!("description={UNANSWERED}")), "a call that was in flight is not in {listed}");
     let fill_in = |line: &str| {
         let is_paid = paid.iter().any(|it| line.contains(&format!("description={}&", it.replace(',', "%2F"))));
         let (status, body) = if is_paid { PAID } else { DECLINED };
