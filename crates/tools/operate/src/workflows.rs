@@ -150,12 +150,12 @@ pub(crate) fn is_stuck_at(workflow: &WorkflowSummary, key: &str) -> bool {
     workflow.stuck_call.as_ref().is_some_and(|call| call.idempotency_key == key)
 }
 
-/// Repeats a look, which changes nothing, until it `is_settled` or a lead has had the time to move.
+/// Repeats a look, which must be harmless to repeat, until it `is_settled` or a lead has had the time to move.
 pub(crate) fn look_until<T>(look: impl Fn() -> T, is_settled: impl Fn(&T) -> bool) -> T {
-    let deadline = Instant::now() + ELECTION_LIMIT;
+    let mut unsettled_since = None;
     loop {
         let seen = look();
-        if is_settled(&seen) || Instant::now() >= deadline {
+        if is_settled(&seen) || unsettled_since.get_or_insert_with(Instant::now).elapsed() >= ELECTION_LIMIT {
             return seen;
         }
         std::thread::sleep(BETWEEN_LOOKS);

@@ -23,6 +23,7 @@ const UNITS: usize = 100_000;
 const SHOPPERS: usize = 24;
 /// The provider decides this cart's payment and never says how, so its call is in flight at any cut.
 const UNANSWERED: &str = "99-0";
+const LEAD_MOVED: [&str; 3] = ["has just lost the lead", "does not lead that", "\ttoo_early\t"];
 const PAID: (u16, &str) = (200, r#"{"id": "pi_1", "status": "succeeded"}"#);
 const DECLINED: (u16, &str) = (402, r#"{"error": {"type": "card_error"}}"#);
 
@@ -267,8 +268,23 @@ fn follow_the_manual(options: &str, down: Option<usize>, machines: usize) {
         line.strip_suffix(',').map_or(line.into(), |line| format!("{line}{status},\"{}\"", body.replace('"', "\"\"")))
             + "\r\n"
     };
-    write("calls.csv", listed.lines().map(fill_in).collect());
-    assert_eq!(terminal.run(answer).matches("\tresolved\t").count(), listed.lines().count() - 1);
+    // A lead can move at any moment, as when a blank replica has caught up. The command then asks to be repeated.
+    let answer_calls = || {
+        wait_for(|| {
+            terminal.run(list_calls);
+            let listed = fs::read_to_string(terminal.dir.join("calls.csv")).unwrap();
+            write("calls.csv", listed.lines().map(fill_in).collect());
+            let output = terminal.command(answer).output().unwrap();
+            let said = printed(&output);
+            if output.status.success() {
+                assert_eq!(said.matches("\tresolved\t").count(), listed.lines().count() - 1, "{said}");
+            } else {
+                assert!(LEAD_MOVED.iter().any(|words| said.contains(words)), "{said}");
+            }
+            output.status.success().then_some(())
+        })
+    };
+    answer_calls();
     assert!(!terminal.run(answer).contains("\tresolved\t"));
     println!("{} calls. {}", listed.lines().count() - 1, terminal.run(abandon));
     write("payments.csv", format!("cart,id\n{}", paid.join("\n")));
@@ -282,9 +298,8 @@ fn follow_the_manual(options: &str, down: Option<usize>, machines: usize) {
     assert_eq!(ledger.lock().unwrap().len(), calls, "a held cluster has called the provider");
     terminal.run(&resume);
     wait_for(|| {
-        terminal.run(list_calls);
-        write("calls.csv", fs::read_to_string(terminal.dir.join("calls.csv")).unwrap().lines().map(fill_in).collect());
-        println!("{}", terminal.run(&format!("{answer}\n{abandon}")));
+        answer_calls();
+        println!("{}", terminal.run(abandon));
         (terminal.run("becalm workflows .").lines().count() == 1).then_some(())
     });
     terminal.run("becalm status cluster.toml --wait 60");

@@ -1,6 +1,7 @@
 //! Ends, in bulk, the workflows that were in flight when a backup was taken. A busy cluster has thousands.
 
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +14,7 @@ use serde_json::json;
 
 use super::TIME_LIMIT;
 use crate::admin::Admin;
+use crate::workflows::look_until;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 /// A key is listed as in doubt only once a workflow has tried to release it.
@@ -121,9 +123,12 @@ impl Admin<'_> {
         }
     }
 
+    /// Begins again if a lead moves meanwhile, which is harmless since each command names the effects that it is about.
     fn abandon_those_listed(&self) -> Result<Vec<WorkflowSummary>> {
-        self.at_each_leader(|leader, groups| {
+        let all = Mutex::new(BTreeMap::new());
+        let abandon = |leader: &Node, groups: &[u8]| {
             let mut ended = BTreeMap::new();
+            let outcome =
             self.repeat_while_listed(leader, groups, |it| {
                 let is_a_key = it.identity.is_empty() && it.units.is_empty() && it.waits_for == WaitsFor::Operator;
                 let is_untouched = it.effects == [LastingEffect::Forgotten] && it.waits_for != WaitsFor::Data;
@@ -138,18 +143,24 @@ impl Admin<'_> {
                     self.tell(leader, "/cancel", &command.to_string())?;
                 }
                 Ok(ended.contains_key(&(it.workflow, it.partition)))
-            })?;
-            Ok(ended.into_values().collect())
-        })
+            });
+            all.lock()
+                .expect("no thread panics")
+                .extend(ended.into_iter().map(|(id, it)| ((leader.role.clone(), id), it)));
+            outcome.map(|()| Vec::<()>::new())
+        };
+        look_until(|| self.at_each_leader(abandon), Result::is_ok)?;
+        Ok(all.into_inner().expect("no thread panics").into_values().collect())
     }
 
     /// Does the work at every leader at once. It fails unless every group has one, which has looked at all of its workflows.
     fn at_each_leader<T: Send>(&self, work: impl Fn(&Node, &[u8]) -> Result<Vec<T>> + Sync) -> Result<Vec<T>> {
-        let leaders = self.leaders();
-        ensure!(
-            leaders.leaderless.is_empty() && !self.ask_all().iter().flatten().any(|it| it.workflows_unexamined),
-            "every group must have a leader that has examined its workflows: see `becalm status`"
-        );
+        let are_examined = || !self.ask_all().iter().flatten().any(|it| it.workflows_unexamined);
+        let leaders = look_until(
+            || Some(self.leaders()).filter(|it| it.leaderless.is_empty() && are_examined()),
+            Option::is_some,
+        )
+        .context("every group must have a leader that has examined its workflows: see `becalm status`")?;
         let groups = BTreeMap::from_iter(leaders.nodes.iter().map(|(leader, groups)| (&leader.name, groups)));
         let done = self.with_each(|node| groups.get(&node.name).map_or(Ok(Vec::new()), |groups| work(node, groups)));
         Ok(done.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())

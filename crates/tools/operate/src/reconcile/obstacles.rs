@@ -172,13 +172,14 @@ impl Admin<'_> {
 
     /// A held shard gives no new take, so these only grow fewer.
     fn open_takes(&self, held: &[HeldShard]) -> Result<Vec<Obstacle>> {
-        let (leaders, mut takers) = (self.leaders(), BTreeMap::new());
-        ensure!(leaders.leaderless.is_empty(), "{}", Obstacle::NotReady);
+        let mut takers = BTreeMap::new();
         // A list misses a workflow that is suspended between two of its pages.
-        for (leader, groups) in leaders.nodes.iter().chain(&leaders.nodes) {
-            let is_leader = |&id: &NodeId| self.cluster.nodes[id as usize].name == leader.name;
-            let is_held = held.iter().any(|shard| shard.replicas.iter().any(is_leader));
-            for it in self.workflows(leader, groups)?.into_values().filter(|it| !it.open_takes.is_empty()) {
+        for _ in 0..2 {
+            let listing = self.listing()?;
+            ensure!(listing.leaderless.is_empty(), "{}", Obstacle::NotReady);
+            for (leader, it) in listing.workflows.into_iter().filter(|(_, it)| !it.open_takes.is_empty()) {
+                let is_leader = |&id: &NodeId| self.cluster.nodes[id as usize].name == leader.name;
+                let is_held = held.iter().any(|shard| shard.replicas.iter().any(is_leader));
                 // A held shard commits only what a call has paid for.
                 let may_commit = it.waits_for != WaitsFor::Operator && !(is_held && it.calls.is_empty());
                 takers.insert((&leader.name, it.workflow), (it.waits_for, may_commit, it.open_takes));
