@@ -11,6 +11,12 @@ On loopback a packet is cheap, so we took three questions to real machines:
 2. Do twelve machines keep 80% of three machines' rate for each core, and how much of that needs routing by key?
 3. Do thirty carry 2,000,000 requests a second, and a flash sale, with every role in one tier?
 
+We went back with three more:
+
+4. How much of the stock read's p99 goes if it reaches its leader through the follower on the gateway's machine?
+5. Why does a cell that has lost a machine collapse at a rate that two machines can carry, and why does a cold one at its start?
+6. What do 3, 12 and 30 machines pass after that?
+
 ## The rules
 1. **The layout follows from the machines alone.** Each has a replica and a gateway for every two cores, and a hub. All roles share one tier, with a group for each replica.
    `becalm cluster` and `becalm scale` call the same function, so a cluster that has grown has the shape of one that was founded so.

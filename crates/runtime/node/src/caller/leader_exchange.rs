@@ -6,7 +6,7 @@ use crate::bytes::encode;
 use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::wire::{CorrelationId, Forwarded, LeaderRequest, Message, ToLeader};
-use crate::{GroupId, NodeId, Term};
+use crate::{GroupId, NodeId, Op, Term};
 
 pub struct LeaderExchange {
     group: GroupId,
@@ -18,6 +18,10 @@ pub struct LeaderExchange {
     term: Term,
     /// The number of sends in a row that no leader has acknowledged.
     unanswered_attempts: u32,
+    /// Whether the request is a read that has yet to be sent. Only its first send may go through a follower.
+    is_new_read: bool,
+    /// The follower through which the last send went, if it did.
+    follower: Option<NodeId>,
 }
 
 impl LeaderExchange {
@@ -29,6 +33,8 @@ impl LeaderExchange {
             asked: None,
             term: Term::default(),
             unanswered_attempts: 0,
+            is_new_read: may_forward && matches!(request, LeaderRequest::Perform { op: Op::LeaderRead { .. }, .. }),
+            follower: None,
         }
     }
 
@@ -44,8 +50,9 @@ impl LeaderExchange {
         self.group
     }
 
-    pub fn asked(&self) -> Option<NodeId> {
-        self.asked
+    /// Whether the last send can be answered only with this node's help.
+    pub fn depends_on(&self, node: NodeId) -> bool {
+        self.asked == Some(node) || self.follower == Some(node)
     }
 
     /// Sends the request to the leader. After a send that went unanswered, that leader must have been heard from lately.
@@ -55,11 +62,22 @@ impl LeaderExchange {
         let is_news = self.unanswered_attempts == 0 || self.term != peers.term(self.group);
         self.unanswered_attempts = if is_news || live.is_some() { 1 } else { self.unanswered_attempts + 1 };
         self.term = peers.term(self.group);
+        if let Some(follower) = self.follower.take().filter(|_| !is_news) {
+            peers.lagged(env, follower);
+        }
+        let is_new_read = std::mem::take(&mut self.is_new_read);
         match peers.relay(self.group).filter(|&relay| self.may_forward && (is_news || peers.is_working(env, relay))) {
             Some(relay) => {
                 covered("request sent through a relay");
                 peers.ping_leader(env, self.group);
                 self.send_to(env, correlation_id, Some(relay), true);
+            }
+            None if let Some(leader) = known.filter(|_| is_new_read)
+                && let Some(follower) = peers.follower_for_read(env, self.group.shard, leader) =>
+            {
+                (self.asked, self.follower) = (known, Some(follower));
+                let read = Forwarded::Read(ToLeader { group: self.group.index, request: &self.request });
+                env.outbox.send(follower, &Message::Forward(correlation_id, read));
             }
             None => {
                 let is_forwarded = self.may_forward && self.unanswered_attempts > 2;
@@ -89,6 +107,7 @@ impl LeaderExchange {
     /// already. Otherwise there may be an election, which is short, so the request does not back off.
     pub fn handle_not_leader(&self, peers: &Peers, from: NodeId) -> SubRequestStatus {
         match peers.leader(self.group) {
+            _ if self.follower == Some(from) => SubRequestStatus::Woken,
             Some(leader) if leader != from => SubRequestStatus::Waiting,
             _ => SubRequestStatus::RetryIn(RESEND_DELAY),
         }

@@ -7,7 +7,7 @@ use crate::incarnation::Lifecycle;
 use crate::leader::{Leader, NodeParts, Numbers};
 use crate::storage::Disk;
 use crate::wire::{GroupMessage, Message, PeerMessage};
-use crate::{Program, Term, Time, contain};
+use crate::{Incarnation, Program, Term, Time, contain};
 
 pub struct Member {
     pub group: Group,
@@ -55,7 +55,7 @@ impl Member {
                 let confirmed = PeerMessage::Group(group.id.index, GroupMessage::Confirmed { term, round });
                 env.outbox.send(from.node, &Message::from(confirmed));
             }
-            GroupMessage::Confirm { .. } => {}
+            GroupMessage::Confirm { .. } | GroupMessage::Read { .. } => {}
             GroupMessage::Confirmed { term, round } => {
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
                     leader.handle_confirmed(lifecycle, group, sender, round, from.header.clock);
@@ -70,6 +70,12 @@ impl Member {
                 group.pump(env, disk);
             }
         }
+    }
+
+    /// Whether this replica leads in `term`, and makes a majority of the group's voters with `follower`.
+    pub fn is_confirmed_by(&self, lifecycle: &Lifecycle, follower: Incarnation, term: Term) -> bool {
+        let agreeing = self.group.voters().filter(|&voter| voter == follower || voter == lifecycle.own()).count();
+        self.leader.as_ref().is_some_and(|leader| leader.term == term) && agreeing > self.group.voters().len() / 2
     }
 
     /// Begins or drops the leader state, as Raft has decided.

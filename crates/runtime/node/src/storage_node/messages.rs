@@ -98,6 +98,12 @@ impl StorageNode {
             Message::ToLeader(_, ToLeader { group, request }) if self.leads(*group) => {
                 keys_read_by(&self.disk, &postcard::from_bytes(request).ok()?)
             }
+            Message::Peer(message)
+                if let PeerMessage::Group(group, GroupMessage::Read { request, .. }) = **message
+                    && self.leads(group) =>
+            {
+                keys_read_by(&self.disk, &postcard::from_bytes(request).ok()?)
+            }
             _ => return None,
         };
         let lacking: Vec<Bytes> =
@@ -164,6 +170,9 @@ impl StorageNode {
                     caller.begin(env, Owner::Coordinator(node, correlation_id), Work::forwarded(env, group, &request));
                 }
             }
+            Message::Forward(correlation_id, Forwarded::Read(read)) => {
+                self.pass_read_on(env, caller, node, correlation_id, read)
+            }
             Message::ToLeader(correlation_id, request)
             | Message::Forward(correlation_id, Forwarded::Leader(request)) => {
                 self.handle_leader_request(env, caller, node, correlation_id, request)
@@ -188,14 +197,14 @@ impl StorageNode {
             }
             Message::Peer(message) => {
                 if let Some((_, replica_index)) = peer {
-                    self.handle_peer(env, &Responder { node, replica_index, header }, *message);
+                    self.handle_peer(env, caller, &Responder { node, replica_index, header }, *message);
                 }
             }
             _ => {}
         }
     }
 
-    fn handle_leader_request(
+    pub(super) fn handle_leader_request(
         &mut self,
         env: &mut Env,
         caller: &mut Caller,
@@ -230,7 +239,7 @@ impl StorageNode {
         self.members[usize::from(index)].handle_message(env, &mut self.disk, &self.lifecycle, from, message);
     }
 
-    fn handle_peer(&mut self, env: &mut Env, from: &Responder, message: PeerMessage) {
+    fn handle_peer(&mut self, env: &mut Env, caller: &mut Caller, from: &Responder, message: PeerMessage) {
         let StorageNode { disk, lifecycle, replica, catch_up, .. } = self;
         let their_incarnation = from.header.incarnations[from.replica_index];
         match message {
@@ -273,6 +282,10 @@ impl StorageNode {
             }
             PeerMessage::Repair { number, entries } => replica.handle_repair(env, disk, from.node, number, &entries),
             PeerMessage::Repaired { number } => replica.repair.handle_receipt(env, from.replica_index, number),
+            PeerMessage::Group(group, GroupMessage::Read { term, caller: reader, correlation_id, request }) => {
+                let read = ToLeader { group, request };
+                self.handle_passed_read(env, caller, (their_incarnation, term), (reader, correlation_id), read)
+            }
             PeerMessage::Group(index, message) => self.handle_group_message(env, from, index, message),
             _ => {}
         }

@@ -88,6 +88,15 @@ pub enum GroupMessage<'a> {
     },
     /// A follower suspects that its leader has died. A leader answers with Raft's heartbeats.
     Probe,
+    /// A follower passes on a caller's read, and says that this was still its term once the read had begun.
+    Read {
+        term: Term,
+        caller: crate::NodeId,
+        correlation_id: super::CorrelationId,
+        /// An encoded [`LeaderRequest`](super::LeaderRequest).
+        #[serde(with = "serde_bytes")]
+        request: &'a [u8],
+    },
 }
 
 /// The fingerprints of a bucket's stored values, one for each, in ascending order.

@@ -4,7 +4,7 @@ use becalm_node::{Distance, MILLISECOND, Near, Node, NodeId, SECOND};
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS};
 
-fn tell(cluster: &mut Cluster, id: NodeId, news: impl FnOnce(&mut Node)) {
+pub fn tell(cluster: &mut Cluster, id: NodeId, news: impl FnOnce(&mut Node)) {
     let mut node = cluster.swap(id, None).unwrap();
     news(&mut node);
     cluster.swap(id, Some(node));
