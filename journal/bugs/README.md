@@ -272,6 +272,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 834 | [An old version's `erase` left a new state as it was](834-old-erase-misses-a-new-state.md) | Fixed |
 | 835 | [Edits that changed no repeat were refused](835-safe-edits-refused.md) | Fixed |
 | 850 | [`restore folder` wrote over a program that was in its folder](850-restore-writes-over-a-program.md) | Fixed |
+| 860 | [A starved replica went on leading when its cell had lost a machine](860-starved-replica-leads-when-a-zone-is-lost.md) | Fixed |
 | 900 | [An edit or a rollback could give one user another's answers](900-edit-takes-a-token-away.md) | Fixed |
 | 901 | [A workflow that had answered early could not be barred](901-early-answer-cannot-be-barred.md) | Fixed |
 | 902 | [A merge of shards began a deadline again](902-merge-begins-a-deadline-again.md) | Fixed |

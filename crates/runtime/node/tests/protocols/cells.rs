@@ -1,8 +1,10 @@
 //! Machines that differ: in how far they are from a caller, and in how much CPU they give their nodes.
 
+use std::collections::BTreeMap;
+
 use becalm_node::{Distance, MILLISECOND, Near, Node, NodeId, SECOND};
 
-use crate::cluster::{Cluster, FLOWS, GATE, SETS};
+use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 
 pub fn tell(cluster: &mut Cluster, id: NodeId, news: impl FnOnce(&mut Node)) {
     let mut node = cluster.swap(id, None).unwrap();
@@ -52,6 +54,14 @@ fn one_replica_is_not_left_with_the_groups_of_two_that_are_starved() {
     let mut cluster = spread();
     assert_eq!(after_waiting(&mut cluster, 6, [5, 80, 5])[1], 0);
     assert_eq!(after_waiting(&mut cluster, 6, [80, 80, 5]), [1; 3]);
+}
+
+#[test]
+fn a_starved_replica_gives_up_its_groups_although_a_peer_that_is_cut_off_was_starved_too() {
+    let mut cluster = spread();
+    assert_eq!(after_waiting(&mut cluster, 6, [80, 80, 5]), [1; 3]);
+    cluster.cut_off.insert(FLOWS[0]);
+    assert_eq!(after_waiting(&mut cluster, 8, [5, 80, 5]), [0, 0, 3]);
 }
 
 #[test]
@@ -128,4 +138,33 @@ fn one_of_three_leaders_holds_back_its_shards_merges_only_once_it_has_been_short
     };
     assert_eq!(queued_in_a_burst(0), 0);
     assert!(queued_in_a_burst(SECOND) > 50);
+}
+
+#[test]
+fn a_group_asks_only_some_of_many_senders_for_their_watermarks_each_second_and_comes_to_them_all() {
+    const SHARDS: NodeId = 10;
+    const GROUPS: usize = 8;
+    let further = (0..SHARDS - 1).map(|shard| Vec::from_iter((1..=3).map(|index| GATE + 3 * shard + index)));
+    let flows = [FLOWS.into()].into_iter().chain(further).collect();
+    let mut cluster = Cluster::with_shards(GROUPS, vec![vec![SETS.into()], flows, vec![UNITS.into()]]);
+    let layout = cluster.layout();
+    let keys = (0..5000).map(|number| format!("k{number}"));
+    let key_of_each_sender = BTreeMap::from_iter(keys.map(|key| (layout.group_of(1, key.as_bytes()), key)));
+    assert_eq!(key_of_each_sender.len(), 80);
+    for key in key_of_each_sender.values() {
+        assert_eq!(cluster.ask(&format!("increment u {key}")), "Done");
+    }
+
+    // No record can go while its workflow waits for its call.
+    (cluster.stuck, cluster.hangs) = (Some("k"), true);
+    key_of_each_sender.values().for_each(|key| _ = cluster.send(&format!("buy {key}")));
+    cluster.run_until(|cluster| cluster.hanging.len() == 80);
+    cluster.answer_calls();
+    let mut records = Vec::new();
+    for _ in 0..12 {
+        records.push(cluster.figure(UNITS[0], "dedup_records"));
+        cluster.wait(SECOND / 4);
+    }
+    records.dedup();
+    assert_eq!(records, [80, 16, 0]);
 }
