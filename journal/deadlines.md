@@ -50,6 +50,24 @@ All were still held at 155 s. They were then released as fast as they had come, 
 
 `confirm` was slow because [wake-ups were gathered for a second](bugs/903-early-workflow-wakes-late.md).
 
+With that mended, these are the medians of three runs of `bench/examples.py --example seats --seconds 1.2`, on 8 cores of an idle machine. The worst p99 is in brackets.
+
+| Median and p99 in ms | 1,000 a second | 20,000 a second |
+| --- | --- | --- |
+| `book` | 9.4, 13 (14) | 24, 33 (33) |
+| `reserve` | 6.3, 9.9 (10) | 14, 34 (37) |
+| `confirm` | 25, 27 (27) | 33, 85 (86) |
+
+One program had a token, an early answer, a hold of 20 s and then a call, on two shards. Its receiver was down until every hold had ended, and then took 200 ms for a call.
+In both runs each payment made in time counted, no hold ended early, repeats got their own answers, the counters matched the sales, and each sale was delivered under one key.
+
+| Single runs, on a busy machine | No faults | 9 kills (6 at once) and 2 pauses of 6 s, in 50 s |
+| --- | --- | --- |
+| Reservations | 12,000 | 9,000 |
+| How late a hold ended: least, median, most | 3.5, 4.3, 5.5 s | 3.8, 13, 30 s |
+| Backlog, and the time to deliver it | 8,751 in 6.5 s | 7,065 in 8.1 s |
+| Most calls in flight | 619 | 542 |
+
 ## Wrong guesses
 - That a wait ends within 7 s of its deadline whenever it began. One that begins in a leader's first seconds is later by those, since they are not counted.
 - That nothing woke a suspended wait, and an index of waiters had to be built. Replicas had one already.

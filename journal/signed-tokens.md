@@ -49,3 +49,14 @@ The simulator's reference verifies nothing as a gateway does: it takes a token o
 | `post` | 7.6, 14 | 20, 144 |
 | `messages` | 0.7, 3.1 | 1.4, 5.8 |
 | `mark_read` | 2.1, 8.3 | 4.0, 8.2 |
+
+### What a token costs
+Chat ran with and without tokens in turn, three times each, under one compiler, on 8 cores of an idle machine: `bench/examples.py --example chat --rate 20000 --seconds 1.2`. No answer was wrong.
+
+| At 20,000 a second | CPU µs without | With | p99 ms without | With |
+| --- | --- | --- | --- | --- |
+| `post` | 136, 138, 205 | 139, 144, 145 | 32, 35, 869 | 30, 35, 41 |
+| `messages` | 94, 94, 101 | 98, 99, 106 | 2.6, 2.6, 2.6 | 2.6, 2.7, 2.8 |
+| `mark_read` | 118, 120, 120 | 123, 123, 132 | 6.2, 6.2, 6.3 | 6.5, 6.7, 7.7 |
+
+So the medians differ by 3 to 6 µs a request. At 1,000 a second, median latencies differed by at most 0.2 ms. There were few users, so nearly every token was in the cache. A first check, which costs most with RSA or a curve, is not measured.
