@@ -128,6 +128,30 @@ No deduplication record was left. About 30 markers of condemned keys were, proba
 
 None is built. Looking did find that [deletions could wait for ever](bugs/790-expired-data-keeps-its-space.md) to free their space.
 
+## What the soak's bytes are
+A third run of 40 minutes had the first one's traffic, and two shards for each role. It had no violation in 27.7 million attempts, and no difference in a replay of 113,440 writes. Memory grew by 3.9%.
+On a busy machine, it missed three limits of latency by about a tenth. The line through its second half gave **23.5** bytes a request: 19.2 for the stores, and 4.3 for the rest, which is the logs.
+
+We copied all 18 stores three times, and merged each copy's tables.
+
+| MB | Minute 20 | Minute 30 | Minute 40 |
+| --- | --- | --- | --- |
+| The stores | 784 | 714 | 1,052 |
+| The same, merged | 438 | 506 | 558 |
+| So, old values and deletions | 346 | 208 | 494 |
+
+| Part | Bytes a request | Does it end? |
+| --- | --- | --- |
+| 3.10 million tombstones of carts | 5.6 | No |
+| 2.22 million markers of answers and seals | 4.2 | No |
+| The identities of restocks, which have no lifetime | 0.2 | No |
+| Old values and deletions | 9.3 | They swing with compaction, by more than twice what 20 minutes add for good. So this is mostly where the swings fell. |
+| Log files, which are kept to be used again | 4.3 | Yes. A log keeps at most 16 spare files, and at this rate is slow to reach its full size. |
+
+**So 9.9 bytes a request stay, and the target of 9 is missed.** This traffic leaves 0.443 entries a request over three replicas, at 22 bytes each, and the target allows 19.9.
+An entry's 96 bits of hash and digest would come to 5.3 bytes a request. The rest is its tags, its value, the store's lengths and sequence number, and its filter.
+Only [the ways above](#the-soak-at-its-full-length) would trim that, and each costs every read or a guarantee, or changes a released format. We changed nothing.
+
 ## What expiry costs
 `sim-tests/tests/allocations/expiry.rs` counts what lifetimes add to Quillmart on ten nodes. It leaves out HTTP, and the store with its sweeps and compaction.
 
@@ -140,6 +164,6 @@ None is built. Looking did find that [deletions could wait for ever](bugs/790-ex
 We also ran the three programs side by side on real processes. All were starved of CPU, so those figures say nothing.
 
 ## What is left
-1. The passing rates with and without expiry, for which `bench/compare.py` has `--program`; and the soak on a quiet machine with real disks.
+1. The passing rates with and without expiry, for which `bench/compare.py` has `--program`; their CPU on a quiet machine, which `bench/expiry_cost.py` compares; and the soak on a quiet machine with real disks.
 2. The names in an operator's bars outlive their answers, unless their key is [erased](erasure.md).
 3. Tombstones stay for good. Keys with a date of birth could free them.
