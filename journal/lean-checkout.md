@@ -118,3 +118,19 @@ A node with less than 512 MiB now takes blocks of over 4 KiB from the system's a
 ### What did not help
 - **Six entries in flight, and not two.** At 18,000/s the median was 77 ms, against 68.
 - **Sending what a sync releases before reading any packet.** The host disturbed both runs, so nothing was learnt. It was not kept.
+
+## A profile of real processes
+`perf record` sampled `--traffic checkouts` twice, on a busy machine, so no rate is claimed. **It found no large term, and nothing was changed for it.**
+
+At 10,000/s over HTTP/1.1, the storage threads had 41% of the samples, the gateways 35%, the logs 19% and the calls 2%.
+Of the storage threads' own program, the largest function was `handle_packet`, with 5%, and the allocator's came to about 9%.
+
+This is the storage threads' time in an overload of 22,000/s over HTTP/2, with data in memory. The provider ran out of files, so many checkouts waited for it.
+
+| Kernel | Leader | Allocating | Encoding and decoding | Raft and resident state | Copying | Cache | Packets | Caller | Program | The rest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 35% | 11% | 7% | 7% | 6% | 6% | 5% | 3% | 3% | 2% | 15% |
+
+`DedupTable::raise` alone had 3.6% there, and did not show in the first profile. Once a second it searches the list of live operations for every record, which costs most when a provider is slow.
+
+We guessed that a checkout writes keys which die before a checkpoint. By the code, its journal, locks and deduplication records are resident, and reach the store only if it is suspended.

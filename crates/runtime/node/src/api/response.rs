@@ -19,7 +19,8 @@ pub struct CallResponse {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NoResponse {
     pub cause: String,
-    /// Whether this node abandoned it before any of the request had left, so that the service has had no chance yet.
+    /// Whether this node stopped waiting for the service to take a connection, or any of the request. A refusal does not
+    /// count. The request may still have arrived, so this decides only the order of calls.
     pub is_unsent: bool,
 }
 

@@ -213,6 +213,8 @@ pub struct LackedKey {
 
 /// How long an attempt at a call may take. The host ends it then.
 pub const ATTEMPT_LIMIT: Micros = 30 * SECOND;
+/// How long the host waits for a service to take a connection, and then for it to take some of the request.
+pub const CONNECT_LIMIT: Micros = 3 * SECOND;
 
 /// Why a leader has not taken an operator's response to a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

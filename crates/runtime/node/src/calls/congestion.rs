@@ -3,12 +3,15 @@
 //! These are served in order, and ahead of all but a few retries. While any has lately had to queue, the service is
 //! *congested*, and a workflow that will call it is admitted only on the *promise* of a place. The rest wait where they
 //! have begun nothing.
+//!
+//! A place is worth nothing without a connection. While such an attempt has lately waited in vain for one, the service is
+//! *backlogged*: the connections that it has must be kept, and those that it takes must go to the calls that wait already.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use super::services::Ticket;
-use crate::{Micros, Partition, SECOND, Time, WorkflowId};
+use crate::{CONNECT_LIMIT, Micros, Partition, SECOND, Time, WorkflowId};
 
 const CONGESTED_FOR: Micros = 10 * SECOND;
 /// A workflow that has not come to its call in this time is waiting for something else.
@@ -17,11 +20,14 @@ const PROMISED_FOR: Micros = 5 * SECOND;
 const BRISK: Micros = SECOND;
 /// Once the queue's oldest has waited this long, even calls that are no slower than usual must make way.
 const LONGEST_WAIT: Micros = 5 * SECOND;
+/// This is longer than the host waits for a connection, so a backlog that lasts is reported again in time.
+const BACKLOGGED_FOR: Micros = CONNECT_LIMIT + SECOND;
 
 #[derive(Default)]
 pub struct Congestion {
     queue: VecDeque<(Time, Ticket)>,
     until: Option<Time>,
+    backlogged_until: Option<Time>,
     /// When each promise lapses.
     promises: BTreeMap<WorkflowId, Time>,
     /// How many brisk calls ended in the last period of `BRISK`, and have so far in the present one.
@@ -53,6 +59,21 @@ impl Congestion {
 
     pub fn is_congested(&self, now: Time) -> bool {
         !self.queue.is_empty() || self.until.is_some_and(|until| now < until)
+    }
+
+    pub fn note_unsent(&mut self, now: Time) {
+        (self.until, self.backlogged_until) = (Some(now + CONGESTED_FOR), Some(now + BACKLOGGED_FOR));
+    }
+
+    pub fn is_backlogged(&self, now: Time) -> bool {
+        self.backlogged_until.is_some_and(|until| now < until)
+    }
+
+    /// Whether the service is backlogged, and these `attempts` are more than it ends briskly in a second. So a few dead
+    /// connections do not slow a service that keeps up.
+    pub fn must_catch_up(&mut self, now: Time, attempts: usize) -> bool {
+        self.turn_period(now);
+        self.is_backlogged(now) && attempts > self.brisk[0]
     }
 
     /// Whether one more workflow may be admitted. It may if `has_room` says that there are places for this many attempts

@@ -185,7 +185,7 @@ impl Services {
     /// service that has become slow is given the time to answer some, and to show how long it takes now.
     pub fn poll_abandoned(&mut self, now: Time) -> Option<CallId> {
         let free = self.places.saturating_sub(self.taken);
-        self.windows.values_mut().find_map(|window| {
+        self.windows.values_mut().filter(|window| !window.congestion.is_backlogged(now)).find_map(|window| {
             let waiting = window.queue.len_of(Urgency::First as usize) + window.congestion.queued();
             let &(sent_at, id) =
                 (waiting > window.abandoned).then(|| window.abandonable.iter().nth(window.spared(free)))??;
@@ -204,12 +204,18 @@ impl Services {
     }
 
     /// Whether a workflow that will call this service, with holds, may be admitted. Attempts that are overdue count as
-    /// room, so calls that hang cannot close admission.
+    /// room, so calls that hang cannot close admission. But a backlogged service is left to catch up, until first attempts
+    /// have only an eighth of its window.
     pub fn admits(&mut self, now: Time, service: &str) -> bool {
         let free = self.places.saturating_sub(self.taken);
         let Some(window) = self.windows.get_mut(service).filter(|it| it.congestion.is_congested(now)) else {
             return true;
         };
+        let excess = window.taken[Urgency::First as usize].saturating_sub(window.spared(free));
+        if window.congestion.must_catch_up(now, excess) {
+            covered("held back for a backlogged service");
+            return false;
+        }
         let (room, overdue_after) = (window.room(free), window.overdue_after());
         let mut abandonable = window.abandonable.iter().skip(window.spared(free));
         let is_overdue = |&(sent_at, _): &(Time, CallId)| now >= sent_at + overdue_after;
@@ -306,6 +312,10 @@ impl Services {
     /// Notes that a call to this service follows an early answer.
     pub fn start_slowly(&mut self, service: &'static str) {
         self.windows.entry(service).or_default().slow_start.get_or_insert_default();
+    }
+
+    pub fn note_unsent(&mut self, now: Time, ticket: Ticket) {
+        self.windows.entry(ticket.service).or_default().congestion.note_unsent(now);
     }
 
     pub fn in_flight(&self) -> usize {

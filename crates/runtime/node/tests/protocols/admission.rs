@@ -30,7 +30,7 @@ fn a_key_is_not_frozen_for_long_before_its_call_is_made() {
 }
 
 /// With 32 places for the service, at which calls hang if their keys begin with `k`.
-fn with_few_places(units: usize) -> Cluster {
+pub fn with_few_places(units: usize) -> Cluster {
     let mut cluster = stocked(units);
     cluster.tune = Some(|tuning| tuning.max_calls = 40);
     run(&mut cluster, None);

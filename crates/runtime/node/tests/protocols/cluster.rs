@@ -115,9 +115,10 @@ pub struct Cluster {
     /// How long each request is said to have waited at the gateway's door.
     pub queueing: Micros,
     pub stuck: Option<&'static str>,
-    /// Stuck calls stay in flight permanently, where otherwise they fail at once.
+    /// Stuck calls stay in flight, and do not fail at once. If `connected` is set, any other that is abandoned is unsent.
     pub hangs: bool,
     pub hanging: BTreeSet<(NodeId, CallId)>,
+    pub connected: Option<BTreeSet<CallId>>,
     /// The most work that any node has done in one iteration, or for one page of a listing.
     pub most_work: usize,
     work_so_far: usize,
@@ -558,14 +559,15 @@ impl Cluster {
                 }
                 Effect::Abandon(id) => {
                     self.hanging.remove(&(node, id));
-                    abandoned.push(id);
+                    let is_unsent = self.connected.as_mut().is_some_and(|it| !it.remove(&id));
+                    abandoned.push((id, Err(becalm_node::NoResponse { is_unsent, .."late".into() })));
                 }
                 Effect::Fetch { from, packet, .. } => self.input(node, Input::Fetched { from, bytes: &packet }),
                 Effect::Notice(text) => self.notices.push((node, text)),
                 Effect::Trace(_) => {}
             }
         }
-        abandoned.into_iter().for_each(|id| self.input(node, Input::Called { id, response: Err("late".into()) }));
+        abandoned.into_iter().for_each(|(id, response)| self.input(node, Input::Called { id, response }));
     }
 
     fn sync(&mut self, node: NodeId, anchor: Anchor, batch: Vec<u8>) {

@@ -3,6 +3,8 @@
 //! A call is written to one connection, once. Whatever goes wrong after that is reported as no response, and only the
 //! node tries again, so the node knows of every attempt that a service may have received.
 
+#[cfg(all(test, target_os = "linux"))]
+mod backlog_tests;
 mod pool;
 #[cfg(test)]
 mod tests;
@@ -23,7 +25,8 @@ use super::request::{Origin, Request};
 use super::response::Reader;
 use super::{ABANDONED, Failure, Settings, TIME_LIMIT};
 use crate::mailbox::Report;
-use pool::{Connection, Pool, Usage};
+use crate::os::tcp::unacknowledged;
+use pool::{CONNECT_LIMIT, Connection, Pool, Usage};
 
 /// The most calls that are begun before responses are looked for again.
 const BEGUN_IN_A_TURN: usize = 128;
@@ -64,6 +67,8 @@ struct Attempt {
     deadline: Instant,
     pool: usize,
     unsent: Option<(Request, Uri)>,
+    /// When the service must have acknowledged some of the request, and the request's length. It is checked only once.
+    awaits_receipt: Option<(Instant, usize)>,
     /// The connection that is being made for it. It takes another, if that is free sooner.
     dialed: Option<usize>,
     carrier: Option<usize>,
@@ -76,6 +81,18 @@ struct Attempt {
 impl Attempt {
     fn is_in_line(&self) -> bool {
         self.reader.is_long() && !self.has_had_turn
+    }
+
+    /// A service whose queue of connections is full may drop the end of a handshake, and then all that follows it.
+    fn is_unsent(&self, connections: &Slab<Connection>) -> bool {
+        match self.carrier.zip(self.awaits_receipt) {
+            Some((index, (_, length))) => unacknowledged(&connections[index].stream.socket.stream) >= length,
+            None => self.unsent.is_some(),
+        }
+    }
+
+    fn next_limit(&self) -> Instant {
+        self.awaits_receipt.map_or(self.deadline, |(by, _)| by.min(self.deadline))
     }
 }
 
@@ -161,7 +178,7 @@ impl Client {
                 assert!(self.attempts.insert(id, attempt).is_none(), "two calls have one id");
                 self.find_connection(id).unwrap_or_else(|failure| self.fail(id, failure));
             }
-            Err(failure) => self.report(id, Err(failure), true),
+            Err(failure) => self.report(id, Err(failure), false),
         }
         true
     }
@@ -175,6 +192,7 @@ impl Client {
             pool: self.pool_for(Origin::of(&uri)?),
             reader: Reader::new(request.wanted),
             unsent: Some((request, uri)),
+            awaits_receipt: None,
             dialed: None,
             carrier: None,
             has_had_turn: false,
@@ -193,6 +211,8 @@ impl Client {
         }
         request.encode(&uri, &mut self.write_buffer);
         let sent = connection.stream.send(&self.write_buffer);
+        attempt.awaits_receipt = Some((self.now + CONNECT_LIMIT, self.write_buffer.len()));
+        self.sweep_by(self.now + CONNECT_LIMIT);
         self.write_buffer.clear();
         self.write_buffer.shrink_to(LONG_READ);
         sent.unwrap_or_else(|error| self.fail(id, error.into()));
@@ -249,10 +269,21 @@ impl Client {
         }
     }
 
+    /// The node abandons the oldest calls first, and those have connections. So one that is stuck without any ends too, which
+    /// tells the node of the backlog before it has thrown the connections away.
     fn abandon(&mut self, id: CallId) {
-        if let Some(is_unsent) = self.attempts.get(&id).map(|attempt| attempt.unsent.is_some()) {
+        let Some(pool) = self.attempts.get(&id).map(|attempt| attempt.pool) else { return };
+        self.give_up(id, ABANDONED.into());
+        if let Some(stuck) = self.pools[pool].stuck_call(self.now) {
+            self.give_up(stuck, ABANDONED.into());
+        }
+    }
+
+    /// Ends a call that the service has neither answered nor refused.
+    fn give_up(&mut self, id: CallId, failure: Failure) {
+        if let Some(is_unsent) = self.attempts.get(&id).map(|attempt| attempt.is_unsent(&self.connections)) {
             self.remove(id);
-            self.report(id, Err(ABANDONED.into()), is_unsent);
+            self.report(id, Err(failure), is_unsent);
         }
     }
 
@@ -261,7 +292,7 @@ impl Client {
         let mut attempt = self.attempts.remove(&id)?;
         self.budget.hold(attempt.service, &mut attempt.counted, 0);
         self.line.remove(&(attempt.deadline, id));
-        self.pools[attempt.pool].forget(id);
+        self.pools[attempt.pool].forget(attempt.deadline, id);
         attempt.dialed.filter(|_| attempt.unsent.is_some()).into_iter().for_each(|index| self.demote_address(index));
         attempt.dialed.into_iter().chain(attempt.carrier).for_each(|index| _ = self.close(index));
         Some(attempt.reader)
@@ -274,14 +305,22 @@ impl Client {
     /// Ends whatever has reached its time limit.
     pub fn sweep(&mut self, now: Instant) {
         let late = Vec::from_iter(self.attempts.iter().filter(|(_, it)| it.deadline <= now).map(|(&id, _)| id));
-        late.into_iter().for_each(|id| self.fail(id, TOO_LATE.into()));
+        late.into_iter().for_each(|id| self.give_up(id, TOO_LATE.into()));
+        let mut unheard = Vec::new();
+        for (&id, attempt) in self.attempts.iter_mut().filter(|(_, it)| it.next_limit() <= now) {
+            match attempt.is_unsent(&self.connections) {
+                true => unheard.push(id),
+                false => attempt.awaits_receipt = None,
+            }
+        }
+        unheard.into_iter().for_each(|id| self.give_up(id, "the service has taken none of the request".into()));
         for index in 0..self.connections.capacity() {
             if self.connections.get(index).and_then(Connection::deadline).is_some_and(|deadline| deadline <= now) {
-                self.discard(index, "connecting has taken too long".into());
+                self.time_out(index);
             }
         }
         let of_connections = self.connections.iter().filter_map(|(_, connection)| connection.deadline());
-        let first = self.attempts.values().map(|attempt| attempt.deadline).chain(of_connections).min();
+        let first = self.attempts.values().map(|attempt| attempt.next_limit()).chain(of_connections).min();
         self.next_sweep = first.map(|first| first.max(now + SWEEP_INTERVAL));
     }
 

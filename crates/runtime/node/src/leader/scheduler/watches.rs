@@ -31,7 +31,7 @@ pub struct Watches {
     numbers: BTreeMap<Sight, Number>,
     watches: BTreeMap<Number, Watch>,
     by_workflow: BTreeMap<WorkflowId, Vec<Number>>,
-    /// The workflows whose keys have changed, and which have yet to be looked at, in that order.
+    /// The workflows whose keys have changed or whose calls went unsent, and which have yet to be looked at, in that order.
     pub woken: VecDeque<WorkflowId>,
     /// The workflows whose subscriptions have fired since those were last added to `woken`, and when they next are.
     notified: BTreeSet<WorkflowId>,

@@ -307,6 +307,9 @@ impl Workflow {
             self.back_off(cx.env, shared);
             if let Some((status, body)) = response {
                 self.end_step(cx, shared, Outcome::Response { status, body: body.into() });
+            } else if cx.env.services.has_never_sent(shared.call_id(self.id, step)) {
+                // Its wait for a connection was its pause. In another, new workflows would be admitted for its place.
+                self.attempt_call(cx, shared);
             }
         }
     }

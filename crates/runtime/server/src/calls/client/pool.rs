@@ -11,13 +11,15 @@ use mio::Token;
 use rustls::ClientConnection;
 
 use super::Client;
-use crate::calls::Failure;
 use crate::calls::request::Origin;
 use crate::calls::resolver::{self, Lookup};
 use crate::calls::stream::Stream;
+use crate::calls::{Failure, TIME_LIMIT};
 
 /// A host's addresses share this time equally, but each has at least a sixth of it.
-const CONNECT_LIMIT: Duration = Duration::from_secs(3);
+pub const CONNECT_LIMIT: Duration = Duration::from_micros(becalm_node::CONNECT_LIMIT);
+/// A call that has waited this long for a connection is *stuck*.
+const STUCK_AFTER: Duration = Duration::from_millis(500);
 const IDLE_LIMIT: Duration = Duration::from_secs(30);
 
 /// The connections to one origin, and the calls that want one.
@@ -25,7 +27,10 @@ pub struct Pool {
     origin: Origin,
     /// By when they became idle. The newest is used first, so that those which are not needed reach their limit.
     idle: BTreeSet<(Instant, usize)>,
-    waiting: BTreeSet<CallId>,
+    /// By their deadlines, so that a connection goes to the call that has waited longest.
+    waiting: BTreeSet<(Instant, CallId)>,
+    /// When a stuck call was last chosen.
+    chosen_at: Option<Instant>,
     is_looking_up: bool,
     /// Whether the last connection was made by IPv6. A host's addresses of the other family may be out of reach.
     was_ipv6: Option<bool>,
@@ -55,6 +60,7 @@ pub struct Dial {
     limit_for_each: Duration,
     /// This is the one to log, since a bad certificate says more than that the next address refused.
     handshake_failure: Option<Failure>,
+    has_timed_out: bool,
 }
 
 impl Dial {
@@ -64,13 +70,24 @@ impl Dial {
             limit_for_each: CONNECT_LIMIT / addresses.len().clamp(1, 6) as u32,
             untried: addresses.into_iter(),
             handshake_failure: None,
+            has_timed_out: false,
         }
     }
 }
 
 impl Pool {
-    pub fn forget(&mut self, id: CallId) {
-        self.waiting.remove(&id);
+    pub fn forget(&mut self, deadline: Instant, id: CallId) {
+        self.waiting.remove(&(deadline, id));
+    }
+
+    /// Chooses the oldest stuck call, but seldom, so that calls still get through where connecting is always slow.
+    pub fn stuck_call(&mut self, now: Instant) -> Option<CallId> {
+        let &(deadline, id) = self.waiting.first()?;
+        let is_due = self.chosen_at.is_none_or(|at| now >= at + 2 * STUCK_AFTER);
+        (is_due && now + TIME_LIMIT >= deadline + STUCK_AFTER).then(|| {
+            self.chosen_at = Some(now);
+            id
+        })
     }
 
     /// The order in which to try the host's addresses.
@@ -98,7 +115,15 @@ impl Client {
         self.pools.iter().position(is_it).unwrap_or_else(|| {
             let (origin, idle, waiting) =
                 (Origin { has_tls, host: host.into(), port }, BTreeSet::new(), BTreeSet::new());
-            self.pools.push(Pool { origin, idle, waiting, is_looking_up: false, was_ipv6: None, failed: Vec::new() });
+            self.pools.push(Pool {
+                origin,
+                idle,
+                waiting,
+                chosen_at: None,
+                is_looking_up: false,
+                was_ipv6: None,
+                failed: Vec::new(),
+            });
             self.pools.len() - 1
         })
     }
@@ -113,7 +138,7 @@ impl Client {
             }
         }
         let pool = &mut self.pools[number];
-        pool.waiting.insert(id);
+        pool.waiting.insert((self.attempts[&id].deadline, id));
         if let Ok(ip) = pool.origin.host.parse() {
             let address = SocketAddr::new(ip, pool.origin.port);
             self.dial(Dial::new(id, vec![address]), None);
@@ -139,7 +164,7 @@ impl Client {
         let pool = &mut self.pools[pool];
         pool.is_looking_up = false;
         let addresses = addresses.map(|addresses| pool.order(addresses));
-        for id in Vec::from_iter(pool.waiting.iter().copied().filter(|id| self.attempts[id].dialed.is_none())) {
+        for id in Vec::from_iter(pool.waiting.iter().map(|it| it.1).filter(|id| self.attempts[id].dialed.is_none())) {
             match &addresses {
                 Ok(addresses) => self.dial(Dial::new(id, addresses.clone()), None),
                 Err(error) => self.fail(id, error.to_string().into()),
@@ -167,7 +192,8 @@ impl Client {
                 Err(error) => failure = Some(error.into()),
             }
         }
-        self.fail(dial.call, dial.handshake_failure.or(failure).unwrap_or_else(|| "the host has no address".into()));
+        let failure = dial.handshake_failure.or(failure).unwrap_or_else(|| "the host has no address".into());
+        if dial.has_timed_out { self.give_up(dial.call, failure) } else { self.fail(dial.call, failure) }
     }
 
     /// The node limits its calls to the files that it can spare, but idle connections have files too, and those to one
@@ -204,8 +230,9 @@ impl Client {
         if let (&mut Usage::Handshaking(Dial { call: id, .. }), false) = (usage, stream.is_handshaking()) {
             pool.was_ipv6 = Some(address.is_ipv6());
             pool.failed.retain(|failed| failed != address);
-            self.attempts.get_mut(&id).expect("a handshake ends with its call").dialed = None;
-            if pool.waiting.remove(&id) { self.send(id, index) } else { self.release(index) }
+            let attempt = self.attempts.get_mut(&id).expect("a handshake ends with its call");
+            attempt.dialed = None;
+            if pool.waiting.remove(&(attempt.deadline, id)) { self.send(id, index) } else { self.release(index) }
         }
         Ok(())
     }
@@ -220,13 +247,20 @@ impl Client {
             self.ready.extend(connection.stream.socket.is_readable().then_some(index));
             self.sweep_by(self.now + IDLE_LIMIT);
         } else if self.keep_if_open(index) {
-            let id = self.pools[number].waiting.pop_first().expect("one is waiting");
+            let (_, id) = self.pools[number].waiting.pop_first().expect("one is waiting");
             self.send(id, index);
         }
     }
 
+    pub(super) fn time_out(&mut self, index: usize) {
+        if let Usage::Connecting { dial, .. } = &mut self.connections[index].usage {
+            dial.has_timed_out = true;
+        }
+        self.discard(index, "connecting has taken too long".into());
+    }
+
     /// Closes a connection that carries no call. A call that was waiting for it tries the next address, or ends.
-    pub(super) fn discard(&mut self, index: usize, failure: Failure) {
+    fn discard(&mut self, index: usize, failure: Failure) {
         self.demote_address(index);
         let (dial, failure) = match self.close(index) {
             Usage::Connecting { dial, .. } => (dial, Some(failure)),

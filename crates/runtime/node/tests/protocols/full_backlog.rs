@@ -1,0 +1,106 @@
+//! A service whose queue of connections is full. It keeps the connections that it has, but takes few new ones, or none.
+
+use std::collections::BTreeMap;
+
+use becalm_node::{CONNECT_LIMIT, CallId, CallResponse, Input, MILLISECOND, Micros, NoResponse, SECOND};
+
+use crate::admission::with_few_places;
+use crate::cluster::{Cluster, FLOWS};
+use crate::edits::run;
+
+const TICK: Micros = 10 * MILLISECOND;
+const TIME_TO_ANSWER: Micros = 4 * SECOND;
+const UNSENT: NoResponse = NoResponse { cause: String::new(), is_unsent: true };
+
+/// The service, and the host's pool of connections to it.
+#[derive(Default)]
+struct Service {
+    idle_connections: usize,
+    /// When each call was first tried, and how long after that it reached the service.
+    began: BTreeMap<CallId, Micros>,
+    heard_after: BTreeMap<CallId, Micros>,
+    /// When each attempt in flight is answered, or gives up connecting.
+    ends: BTreeMap<CallId, Micros>,
+}
+
+impl Service {
+    fn tick(&mut self, cluster: &mut Cluster) {
+        cluster.wait(TICK);
+        let now = cluster.now;
+        self.ends.retain(|id, _| cluster.hanging.iter().any(|it| it.1 == *id));
+        let mut attempts = Vec::from_iter(cluster.hanging.iter().copied());
+        attempts.sort_by_cached_key(|it| self.ends.get(&it.1).copied().unwrap_or(Micros::MAX));
+        for (node, id) in attempts {
+            let began = *self.began.entry(id).or_insert(now);
+            let (end, connected) =
+                (self.ends.entry(id).or_insert(now + CONNECT_LIMIT), cluster.connected.get_or_insert_default());
+            if self.idle_connections > 0 && connected.insert(id) {
+                self.idle_connections -= 1;
+                self.heard_after.entry(id).or_insert(now - began);
+                *end = now + TIME_TO_ANSWER;
+            } else if now >= *end {
+                let is_answered = connected.remove(&id);
+                self.idle_connections += usize::from(is_answered);
+                self.ends.remove(&id);
+                cluster.hanging.remove(&(node, id));
+                let response = is_answered.then(|| CallResponse::without_headers(200, [])).ok_or(UNSENT);
+                cluster.input(node, Input::Called { id, response });
+            }
+        }
+    }
+}
+
+#[test]
+fn a_slow_service_that_takes_few_connections_hears_of_each_call_within_ten_seconds() {
+    for connection_every in [100, 200, 300].map(|it| it * MILLISECOND) {
+        let (mut cluster, mut service) = (with_few_places(2000), Service::default());
+        for tick in 0..4000 {
+            if tick < 2000 {
+                cluster.send(&format!("buy k{tick} 1"));
+            }
+            let before = cluster.now;
+            service.tick(&mut cluster);
+            service.idle_connections += (cluster.now / connection_every - before / connection_every) as usize;
+        }
+        assert_eq!(service.heard_after.len(), service.began.len());
+        assert!(service.began.len() > 100, "only {} workflows were admitted", service.began.len());
+        let longest = service.heard_after.into_values().max().unwrap();
+        assert!(longest < 10 * SECOND, "a call took {longest} µs to reach the service");
+    }
+}
+
+#[test]
+fn a_service_that_takes_no_connections_keeps_a_leader_within_its_memory_and_is_called_when_it_is_back() {
+    const BUDGET: usize = 300_000;
+    let (mut cluster, mut service) = (with_few_places(9000), Service::default());
+    cluster.tune = Some(|tuning| (tuning.flow_bytes, tuning.max_calls) = (BUDGET, 40));
+    run(&mut cluster, None);
+    let leader = cluster.leader(FLOWS);
+    for tick in 0..3000 {
+        cluster.send(&format!("buy k{tick} 1"));
+        service.tick(&mut cluster);
+        let held = cluster.figure(leader, "flow_bytes");
+        assert!(held <= BUDGET as u64, "workflows take {held} bytes");
+    }
+    assert!(service.began.len() < 5 * 32, "{} keys are frozen for a window of 32", service.began.len());
+    service.idle_connections = 1000;
+    (0..6000).for_each(|_| service.tick(&mut cluster));
+    assert_eq!(service.heard_after.len(), service.began.len());
+    assert_eq!(cluster.ask("buy j 1"), "sealed ");
+}
+
+#[test]
+fn a_few_dead_connections_do_not_slow_a_service_that_answers_briskly() {
+    let mut cluster = with_few_places(1000);
+    for round in 0..20 {
+        (0..20).for_each(|n| _ = cluster.send(&format!("buy k{round}_{n} 1")));
+        cluster.wait(100 * MILLISECOND);
+        assert_eq!(cluster.hanging.len(), 20);
+        if round >= 10 {
+            let (node, id) = cluster.hanging.pop_first().unwrap();
+            cluster.input(node, Input::Called { id, response: Err(UNSENT) });
+        }
+        cluster.wait(100 * MILLISECOND);
+        cluster.answer_calls();
+    }
+}
