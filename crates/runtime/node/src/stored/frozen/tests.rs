@@ -39,3 +39,16 @@ fn the_digests_of_secrets_never_change() {
 fn the_digests_that_stand_for_expired_names_never_change() {
     assert_eq!(hex(&name_digest(SEED, 2154, b"c1\0")[..10]), "f69b21e387532cc7376e");
 }
+
+/// This is what format 21 stores. No fixture has these.
+#[test]
+fn the_bytes_of_early_answers_and_deadlines_never_change() {
+    use crate::bytes::encode;
+    use crate::stored::{Answer, journal::JournalEntry};
+    use crate::{Op, Outcome, Reply, WorkflowNumber};
+    let reply = Reply { status: 202, body: b"{}"[..].into() };
+    assert_eq!(encode(&JournalEntry::Deadline(7, 300)), [10, 7, 0xac, 2]);
+    assert_eq!(encode(&JournalEntry::Ended(7, Outcome::Late)), [2, 7, 24]);
+    assert_eq!(encode(&Op::EarlyAnswer(reply.clone())), *b"\x0b\xca\x01\x02{}");
+    assert_eq!(encode(&Answer::Early(WorkflowNumber(9), reply, Vec::new())), *b"\x05\x09\xca\x01\x02{}\x00");
+}
