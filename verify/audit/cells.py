@@ -9,7 +9,7 @@ import os
 import re
 import subprocess
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import suppress
 from math import inf
 from pathlib import Path
@@ -33,6 +33,11 @@ def main_thread_of(node: Node) -> int:
     return int(Path(f"/proc/self/fdinfo/{node.process}").read_text().split("Pid:")[1].split()[0])
 
 
+def seconds_queued(thread: int) -> float:
+    """How long the thread has waited for a core, by the kernel's account."""
+    return int(Path(f"/proc/{thread}/schedstat").read_text().split()[1]) / 1e9
+
+
 def lines_of(contents: dict[str, Any]) -> list[dict[str, Any]]:
     return [line | {"removed": line["id"] in contents["removed"]} for line in contents["lines"]]
 
@@ -53,15 +58,15 @@ class Cells(Lifetimes):
     def starved_machine(self) -> None:
         """A machine's replicas share one core with busy processes. Shoppers may only be delayed."""
         c, cores = self.cluster, os.sched_getaffinity(0)
-        most: dict[str, float] = {}
+        scraped: dict[str, list[float]] = defaultdict(list)
 
         def leaders() -> set[str]:
             return {name for shard in c.status()["shards"] for name in shard["leaders"] if name}
 
         def waited(name: str) -> float:
             with suppress(OSError):  # A starved node may miss every scrape.
-                most[name] = max(most.get(name, 0), c.nodes[name].metric("becalm_core_wait_percent "))
-            return most.get(name, 0)
+                scraped[name].append(c.nodes[name].metric("becalm_core_wait_percent "))
+            return max(scraped[name], default=0)
 
         starved = set(self.nodes_at(c.nodes[self.rng.choice(sorted(leaders()))].address)) & set(c.of(*ROLES))
         threads, core = [main_thread_of(c.nodes[name]) for name in starved], self.rng.choice(sorted(cores))
@@ -71,8 +76,10 @@ class Cells(Lifetimes):
             with c.change("a machine starved of CPU", only_a_delay=True):
                 for thread in threads:
                     os.sched_setaffinity(thread, {core})
+            began, queued = time.monotonic(), sum(map(seconds_queued, threads))
             self.soon(lambda: max(map(waited, starved)) >= 45, "a starved replica says so")
-            print(f"the most that they have waited for a core, in percent: {most}", flush=True)
+            share = (sum(map(seconds_queued, threads)) - queued) / len(threads) / (time.monotonic() - began)
+            print(f"they waited for a core {share:.0%} of the time, and said {dict(scraped)}", flush=True)
             self.soon(lambda: (now := leaders()) and not now & starved, "leaders leave a starved machine", 30)
             time.sleep(3)
         finally:

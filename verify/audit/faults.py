@@ -63,7 +63,14 @@ class Faults:
         self.cluster, self.rng = cluster, random.Random(f"{seed}/faults")
         self.noise = random.Random(f"{seed}/disks")  # Apart, since how often it is drawn on depends on the files.
         # Corruption can lie unseen, so only one column ever has it, and is the first to be replaced.
-        self.bad_disks = self.columns()[0]
+        self.bad_column = self.columns()[0]
+
+    @property
+    def bad_disks(self) -> list[str]:
+        """One replica of every shard. A shard that a split or a merge has made gets one of its own."""
+        kept = [name for name in self.bad_column if name in self.cluster.nodes]
+        self.bad_column = kept + [self.rng.choice(shard) for shard in self.shards_of() if not set(shard) & set(kept)]
+        return self.bad_column
 
     def shards_of(self, roles=None):
         return list(dict.fromkeys(shard for role in roles or self.cluster.shards for shard in self.cluster.shards[role]))
