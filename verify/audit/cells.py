@@ -64,8 +64,12 @@ class Cells(Lifetimes):
             return {name for shard in c.status()["shards"] for name in shard["leaders"] if name}
 
         def waited(name: str) -> float:
-            with suppress(OSError):  # A starved node may miss every scrape.
+            """A node that gets no core cannot answer, so it has one for just the scrape. The gauge is of the second before."""
+            time.sleep(1)
+            os.sched_setaffinity(thread := main_thread_of(c.nodes[name]), cores - {core})
+            with suppress(OSError):
                 scraped[name].append(c.nodes[name].metric("becalm_core_wait_percent "))
+            os.sched_setaffinity(thread, {core})
             return max(scraped[name], default=0)
 
         starved = set(self.nodes_at(c.nodes[self.rng.choice(sorted(leaders()))].address)) & set(c.of(*ROLES))
