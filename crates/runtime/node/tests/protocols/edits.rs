@@ -176,3 +176,16 @@ fn an_operator_cancels_a_workflow_awaiting_its_version_unless_it_has_called() {
         assert_eq!(["buy k 1", "count u", "add k a"].map(|request| cluster.ask(request)), after);
     }
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the workflow keeps its holds")]
+fn a_workflow_that_has_called_can_be_abandoned_while_its_version_is_missing() {
+    let mut cluster = at_its_call();
+    run(&mut cluster, Some(&GREEDY));
+    let leader = cluster.leader(FLOWS);
+    let workflow = cluster.workflows(leader)[0].workflow;
+    cluster.end(leader, workflow);
+    cluster.wait(30 * SECOND);
+    assert_eq!(cluster.ask("count u"), "Units([5])", "the workflow keeps its holds");
+}

@@ -36,6 +36,18 @@ fn a_split_and_a_merge_keep_every_answer_and_hold_up_no_request_for_half_a_secon
     assert_eq!((free(&mut cluster, "u"), std::collections::BTreeSet::from_iter(&cluster.calls).len()), (28, 72));
 }
 
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the request waits for an agent")]
+fn a_request_is_served_although_most_agents_fail_before_they_start_the_heirs() {
+    let mut cluster = stocked(1);
+    let recut = cluster.prepare(0, 2, 1);
+    cluster.commit(&recut);
+    cluster.switch(&recut, 0);
+    cluster.wait(30 * SECOND);
+    assert_eq!(cluster.ask("add k a"), "Done", "the request waits for an agent");
+}
+
 #[test]
 fn a_shard_that_lacks_a_replica_opens_again_by_itself() {
     let mut cluster = stocked(1);

@@ -306,3 +306,18 @@ fn a_group_that_has_known_no_pair_sends_no_bare_key_to_the_address_of_another() 
     cluster.ask("one");
     assert!(!cluster.keys_sent.contains(&"old second".into()), "another provider has got the key");
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a workflow whose call is withheld has taken its holds")]
+fn a_new_leader_that_lacks_a_calls_key_lets_no_workflow_take_its_holds() {
+    let mut cluster = crate::stocked(9);
+    (cluster.edited, cluster.edited_gateway) = (Some(&HOLDING), Some(&GATEWAY));
+    restart(&mut cluster, &ALL, "old", "first");
+    assert_eq!(pay(&mut cluster, "before"), ["old first"]);
+    cluster.bare_addresses.insert("bank".into(), vec!["old".into()]);
+    restart(&mut cluster, &FLOWS, "old", "second");
+    cluster.ask("one");
+    let holders = cluster.workflows(cluster.leader(FLOWS)).iter().filter(|it| it.holds > 0).count();
+    assert_eq!(holders, 0, "a workflow whose call is withheld has taken its holds");
+}
