@@ -7,6 +7,7 @@ import asyncio
 import json
 import os
 import re
+import signal
 import subprocess
 import time
 from collections import Counter, defaultdict
@@ -174,6 +175,30 @@ class Cells(Lifetimes):
             self.move_to(count)
         c.kill_agents(c.agents)
 
+    def reordered_merge(self) -> None:
+        """Shards that were founded in different orders are merged. A zone's replicas are killed once that is committed."""
+        c = self.cluster
+        c.start_agents(set(c.machines) - set(c.agents))
+        self.provider.withhold(0.05, 20)
+        with c.change("rescaled", 5), open(c.folder / "scale.log", "a+") as log:
+            words = [c.becalm, "scale", "cluster.toml", "--shards=1"]
+            command = subprocess.Popen(words, cwd=c.folder, stdout=log, stderr=log)
+            deadline = time.monotonic() + PATIENCE
+            while command.poll() is None and not c.placement().get("recuts") and time.monotonic() < deadline:
+                time.sleep(0.002)
+            for name in set(self.columns()[0]) & set(c.of(*ROLES)):
+                c.nodes[name].signal(signal.SIGKILL)
+            self.expect(not command.wait(PATIENCE), "`scale` merges the shards")
+            time.sleep(2)
+            c.find_nodes()
+            c.wait_until_healthy()
+            c.find_nodes()
+            c.shards = {role: c.find_shards(role) for role in ROLES}
+        self.provider.release()
+        self.expect(any(it.get("orders") for it in c.placement()["recuts"]), "a merge has reordered its sources")
+        c.kill_agents(c.agents)
+        self.relay_of_kills()
+
     def roll_out(self, *words: object, restarts: float = inf, **marks: bool) -> None:
         """Runs `upgrade` or `rollback`, and kills it once it has asked for so many restarts."""
         c, request = self.cluster, self.cluster.folder / "restart"
@@ -217,4 +242,4 @@ class Cells(Lifetimes):
         with c.change("the first edition served again", 8, only_a_delay=True, serves_first=True):
             self.provider.release()
 
-    ALL: list[Any] = [*Lifetimes.ALL, starved_machine, seals_exported, stale_routes, live_edit]
+    ALL: list[Any] = [*Lifetimes.ALL, starved_machine, seals_exported, stale_routes, reordered_merge, live_edit]
