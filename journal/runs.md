@@ -5,6 +5,23 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 ## The check of release 0.4.0
 The nodes' data was on a tmpfs, and the machine was shared with builds and tests.
 
+### 9249a400
+Single runs, to follow up the check below. **None had a wrong answer.**
+
+| Run | Seeds | Verdict |
+| --- | --- | --- |
+| `slow_disks`, of `sick-disks` | 70001 to 70003 | One **broken**, and on 6791b508 two. So [bug 240](bugs/240-slow-commits-fill-a-small-leader.md#it-has-not-got-worse) is no worse. |
+| `diaries`, with the audit mended | 64082 | Held, in 45,368 attempts |
+| `stale-routes` | 64085 | **Broken** by the gauge, in 71,831 attempts. Three adds took 1.8 s. |
+| `starved_machine` alone | Fifteen, from 70011 | Six **broken** by the gauge, which was [the test's fault](test-changes.md#the-gauge-of-a-starved-replica). One **timed**, for an add of 1.8 s. |
+| The same, mended | 70021 to 70024 | Held. Two of these seeds had failed. |
+| `reordered-merge` | 70061 to 70063 | Held, in 69,902 attempts |
+| `parcels` and `parcels-recuts`, on a build from just before 2cecc4b4 | 70089, 70090 | Held, in 56,771 and 89,380 attempts. With 20,000 calls waiting, no node of 16 MiB had over 48. |
+| `verify/upgrade/edit`, from data of 6791b508 | | Passed |
+| The contract's conformance cases | | 43 of 43 passed |
+
+The slow adds were to two of the largest carts, beside a starved replica. That fits [bug 37](bugs/37-full-key-gets-504.md), but was not traced.
+
 ### bdf01ab0
 `verify/check 64000 21` was stopped after 87 runs, before `rush` and `surges`. **Of those, 83 held, and none had a wrong answer.**
 

@@ -1013,3 +1013,32 @@ The same checker read two later changes.
 | --- | --- |
 | `hubs_carry_the_traffic_…` gives each gateway a machine of its own | Yes. No assertion differs, and nodes of one cell now talk directly. |
 | `an_edit_gives_old_keys_a_lifetime_…` counts from the writes, and not from the first restart | Yes, as to the promise, since the manual lets a key age from its last change. The writes now follow the build, so the bound stays tight. As before, it sees nothing early if the rollout takes over 20 s. |
+
+## A review from 437b62f3 to 2cecc4b4
+A checker who wrote none of these changes read them, and planted no bug to try them. Not read: `under_test.rs`, the new `oracle/versions.rs`, part of `scenario/traffic`, and the unit tests of `orders.rs`, `sizing.rs`, `cores.rs` and `place.rs`, which changed with their code.
+
+| Change | Is it as strict? |
+| --- | --- |
+| The oracle judges each event under its own version | Yes. With one version every rule is as it was. It gains three: a fold drops no field, no request is served in part, and a repeat under another version takes effect once. |
+| `oracle/expiry.rs` takes the shortest lifetime of any version, and `lattices.rs` the first limit | Yes, for every run that there was. **The new runs have gaps:** after an edit has lengthened a lifetime or raised a limit, a node that kept the old one would pass. Nothing in a state that is later retired is judged. |
+| `oracle/overload.rs` | Stricter. A late answer and excess memory fail even without `--strict`, and a missed target no longer hides them. |
+| `world/recuts.rs`, `lineage.rs`, `inject.rs` and `service.rs` | Yes. Faults follow a machine through a merge in another order, and a response must suit each version that has sent the call. |
+| `protocols/cells.rs`: peers wait 40% of the time, and not 30% | **It follows a changed rule,** and is again exactly at the threshold. A peer at 30 to 39% now takes groups. |
+| `heir_tests.rs` loses the refusal of another replica's index | Yes. That is now allowed, and `no_heir_is_begun_from_the_replica_of_another_machine` has the new rule. |
+| `dedup/tests.rs`, `faults/machines.rs`, the pinned seeds of `expiry.rs` and `overload.rs` | Yes. The same sets are compared, the same steps have become functions, and the seeds run on pinned programs. Today's `seats` and `chat` have left that list of overloads. |
+| Allocations, bytes, the room that a plan needs, `backups.rs` | Stricter. |
+| `restoring.rs` exports after `resume`, and lets the operator repeat steps | Yes as to the data, and it now also forbids a call after `resume`. It no longer shows an export while the cluster is held, or that one pass of the steps is enough. |
+| `live_edits.rs` fills the shop without judging headers | Yes. Only the filling is unjudged, and its orders are checked at the end. |
+| The audit's `unnoticed.py` and `lifetimes.py` | Stricter. An excuse for held views is gone, and `status` must pass after a recut. |
+| A refused connection is no longer `is_unsent` | Yes. The word's meaning changed, both values have a test, and the change is to the cautious side. |
+| `fronts.rs` waits for a lead that is moving | Yes as to outcomes. A decision is repeated only if a term has changed. **It is looser in one way:** the terms are read once, so one move excuses every later failure, though each command must still take effect. |
+| `latency.rs` counts every path of `erasing.calm` | Stricter. That restores what the last review found looser. |
+| The oracle's early answers, deadlines and tokens | Yes. Each exemption needs an early answer in that workflow. One with a deadline may not be left waiting. |
+| The tests of `chat` sign their requests | Stricter. Every old assertion stays. |
+
+## The gauge of a starved replica
+The checker changed `starved_machine`, so this needs another reader. It asks that a replica's gauge reach 45% within 20 s, and failed in 7 of 16 runs.
+The first guess was that the fault was too weak. But in those runs the kernel had the replicas waiting for 75 to 97% of the time. They answered at most one scrape, from before the gauge had risen.
+A replica now has another core for just the scrape, a second or more after the last. The 45%, the 20 s, the rivals and every later rule are unchanged. It no longer asks that a node with no CPU answer a scrape, which nothing promises.
+
+`bad_disks` was mended too. It crashed after a merge, and now picks a replica of each new shard. Without a recut it draws nothing more, so no seed moves.

@@ -164,3 +164,14 @@ It also found [731](bugs/731-no-quiet-time-without-calls.md), [732](bugs/732-aba
 - A replica that wakes from a pause of 5 s can report `clock_is_slow` for 3 s.
 
 **Not tried:** S3; backups with fronts, five replicas, wrong clocks, full disks or large data; a restore of a program with rules; HAProxy; an old agent beside a restored cluster. No fault was aimed at the few milliseconds of a cut.
+
+## Packed answers, headers, the heap and the map
+Someone who wrote none of these tried them on real processes, at 9249a400, and found nothing.
+
+| What was tried | Result |
+| --- | --- |
+| 2,000 random answers on nodes of 16 MiB, which use both allocators. They had near-UUIDs, words of 62 to 65 letters, escapes, extreme numbers and over 64 names. | Each was byte for byte the answer of a route with no `once`, also after every node had been killed. |
+| Sixteen values in a call's header | CR, LF, tab, NUL, DEL, `é` and 8,000 bytes got 422, and nothing was sent. The others arrived. |
+| A merge of shards in different orders, under load, with payments open. A zone's replicas were killed at its commit. | Held in three runs. It is now `reordered-merge`. |
+| `stale_routes`, in which a gateway's agent is dead across recuts, so that nodes hand it the map | No wrong answer. No new attack was made on the handover. |
+| Reading `heap.rs` | No flaw. A block of the system's is always over 4 KiB, since `realloc` moves one that shrinks below that. It relies on `mi_is_in_heap_region` being exact, which was not tried under a limit on address space. |

@@ -278,3 +278,4 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 902 | [A merge of shards began a deadline again](902-merge-begins-a-deadline-again.md) | Fixed |
 | 903 | [A workflow that had answered early woke up to a second late](903-early-workflow-wakes-late.md) | Fixed |
 | 904 | [A receiver that came back met every retry at once](904-receiver-meets-all-retries.md) | Fixed |
+| 940 | [A shard's requests wait if most agents fail in the middle of its split or merge](940-recut-waits-for-agents.md) | **Open** |

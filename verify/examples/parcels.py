@@ -119,7 +119,7 @@ class Parcels(Program):
         record.findings += valid.findings
 
     def check_valid(self, record: Record) -> None:
-        calls = defaultdict(list)
+        calls: dict[tuple[str, str, str], list[Any]] = defaultdict(list)
         for bodies in record.charges.values():
             record.need(len(bodies) == 1, "one idempotency key had two bodies", bodies)
             calls["mail" if bodies[0]["card"] == "mail" else "order", bodies[0]["lot"], bodies[0]["user"]] += bodies[:1]
