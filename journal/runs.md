@@ -5,6 +5,20 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 ## The check of release 0.4.0
 The nodes' data was on a tmpfs, and the machine was shared with builds and tests.
 
+### 2cecc4b4
+`verify/check 71000 8`, with only the runs that were new or had changed, and some of their neighbours.
+
+```
+volumes                seed 71018    104 s  held         attempts: 44185
+backups                seed 71035    122 s  held         attempts: 54556
+chat                   seed 71043     85 s  held         attempts: 32463
+seats                  seed 71047     81 s  held         attempts: 40408
+stale-routes           seed 71085    107 s  held         attempts: 45576
+parcels                seed 71089    120 s  held         attempts: 60209
+parcels-recuts         seed 71090    161 s  held         attempts: 83943
+reordered-merge        seed 71091     55 s  held         attempts: 23627
+```
+
 ### 9249a400
 Single runs, to follow up the check below. **None had a wrong answer.**
 

@@ -1014,7 +1014,7 @@ The same checker read two later changes.
 | `hubs_carry_the_traffic_…` gives each gateway a machine of its own | Yes. No assertion differs, and nodes of one cell now talk directly. |
 | `an_edit_gives_old_keys_a_lifetime_…` counts from the writes, and not from the first restart | Yes, as to the promise, since the manual lets a key age from its last change. The writes now follow the build, so the bound stays tight. As before, it sees nothing early if the rollout takes over 20 s. |
 
-## A review from 437b62f3 to 2cecc4b4
+## A review from 437b62f3 to 3f2d2971
 A checker who wrote none of these changes read them, and planted no bug to try them. Not read: `under_test.rs`, the new `oracle/versions.rs`, part of `scenario/traffic`, and the unit tests of `orders.rs`, `sizing.rs`, `cores.rs` and `place.rs`, which changed with their code.
 
 | Change | Is it as strict? |
@@ -1035,6 +1035,7 @@ A checker who wrote none of these changes read them, and planted no bug to try t
 | `latency.rs` counts every path of `erasing.calm` | Stricter. That restores what the last review found looser. |
 | The oracle's early answers, deadlines and tokens | Yes. Each exemption needs an early answer in that workflow. One with a deadline may not be left waiting. |
 | The tests of `chat` sign their requests | Stricter. Every old assertion stays. |
+| `restoring.rs` keeps one call unanswered, and repeats `reconcile` if a lead has moved | Yes. That very call must now be listed, and a pass that succeeds must resolve every row. The command's word is taken that a lead has moved. |
 
 ## The gauge of a starved replica
 The checker changed `starved_machine`, so this needs another reader. It asks that a replica's gauge reach 45% within 20 s, and failed in 7 of 16 runs.
