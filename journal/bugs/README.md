@@ -260,6 +260,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 805 | [An edit or a rollback ended an erasure before its bytes had gone](805-edit-ends-an-erasure.md) | Fixed |
 | 806 | [What was retired never expired](806-retired-data-never-expires.md) | Fixed |
 | 807 | [The plan counted four hops too many for a merge into a workflow's own sealed key](807-plan-overcounts-an-own-sealed-key.md) | Fixed |
+| 820 | [Two compactions of one store could deadlock](820-two-compactions-deadlock.md) | Fixed |
 | 760 | [A call that never reached its service queued as a retry](760-unsent-call-queues-as-a-retry.md) | Fixed |
 | 970 | [A list of workflows failed while a lead moved](970-list-fails-while-a-lead-moves.md) | Fixed |
 | 770 | [`becalm scale` ended before its last step had](770-scale-ends-too-soon.md) | Fixed |
