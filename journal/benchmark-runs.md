@@ -153,3 +153,99 @@ The earlier `6b66502` had one run on a busier 32-core EPYC virtual machine, with
 It answered 249,666 a second at 53 µs each, which is 13.3 cores, and its 99 million attempts broke no promise. But a view's p99 was 2.0 s, against a median of 4.8 ms,
 a checkout's was 2.5 s, and over 0.1% of requests got no final answer. The p99 was over 20 ms in 104 of the 300 seconds. The three worst stalls after the warm-up came about 110 s
 apart, which suggests periodic work in the nodes, though we have not confirmed that. The virtual CPUs waited for the host's for 4% as long as they ran.
+
+## The figures of 0.1.0
+These were the manual's figures for 0.1.0, whose roles had nodes of their own, and whose adds took one round trip. None has been measured on the present design, apart from those that
+[the benchmarks](../bench/README.md) give anew. Each result file names its commit and its command. No run broke a promise. Unless it says otherwise, a run was on a 32-core AMD EPYC virtual machine.
+
+### Quiet, and over HTTP/2
+An idle node used 0.01% to 0.24% of a core, and a lone add took 0.79 ms, or 1.14 at p99 (`quiet.py`). With `--http2 16 --threads 8`, [200,000/s passed two runs of three](http2.md#the-rate-on-8-cores), at 34 to 35 µs a request.
+
+### Other traffic, beside PostgreSQL
+[Single runs](../bench/results/other-traffic-full.json) of `compare.py --items 50000 --rate RATE -- --traffic TRAFFIC`, at guessed rates, which are not either system's highest. Becalm's are of full length. PostgreSQL's were stopped once they could not pass.
+
+| traffic | Becalm passes | CPU µs a request | PostgreSQL misses | CPU µs a request |
+| --- | --- | --- | --- | --- |
+| `big` | 12,000 | 405 | 1,500 (a 10 s run): add p99 52 ms | 1,278 |
+| `shared` | 120,000 | 50 | 30,000: add p99 26 ms | 215 |
+| `checkout-heavy` | 18,000 | 278 | 8,000: cannot sustain the rate | 1,042 |
+
+In short runs Becalm missed `big` at 16,000/s and `checkout-heavy` at 25,000/s, both by checkouts' p99. An add to a cart of 500
+lines costs 137 µs and one to a small cart 123, at 20,000/s.
+
+With `cold` traffic at half its size, 60,000/s [passed one short run of three](cold.md#before-and-after-with-cores-to-itself).
+
+### 250,000 a second on one machine
+```sh
+bench/compare.py --system becalm --cores 16 --rate 250000 --seconds 300 --carts 40000000 --items 2000000 --up=--nodes=cart=6
+```
+
+[One run passed](../bench/results/forty-million-becalm.json), with a worst p99 of 16.5 ms, 86 ms for checkouts, and 44 µs of CPU a request. It stalled for 65 to 90 ms every 120 s, for a reason that is not known.
+[Runs on busier hosts missed](#250000s-for-five-minutes-results), so the rate is not claimed.
+
+### The worst moments
+These are [single runs on 12 one-core machines](../bench/results/resilience-machines-after.json), with a `RATE` of 12,000/s. Eleven of fourteen passed ([all of them](worst-moments.md#after-on-twelve-machines)).
+
+| scenario | result |
+| --- | --- |
+| A leader killed | A new one within 0.1 s |
+| A leader paused, cut off, or on a slow disk | Checkouts resumed after 1.0 s, 1.48 s and 0.6 s at worst |
+| A rolling restart | No attempt failed |
+| `surge`, and `flood` with and without HAProxy | **Missed.** Without HAProxy, answers were late. In [later runs on one machine](bugs/costs.md#a-surge) none was, but latency [can stay high for over 3 s](../docs/known-issues.md#overload) |
+
+With a disk capped at 50 operations a second, on a node of each role in turn, adds and views were no slower (`results/machines-12-slow-disk-*.json`).
+Under [kills and pauses at full load](#faults-overload-and-other-traffic-on-one-machine) on one machine, adds and views kept their p99.9, but missed their p99 in three runs of four.
+
+### Failures that only appear at scale
+These runs were shorter than the workload's, and other work shared the machine and its one disk.
+
+| command | what it showed |
+| --- | --- |
+| `narrow.py scaling` | Four times the nodes and cores: **2.5 times** the checkouts (target 3.2); 1.4 times if `global` |
+| `narrow.py cut` | One group paused for 6 s: its carts wait, and the slowest other checkout takes 89 ms |
+| `soak.py` | [102 million requests](../bench/results/soak.json): deduplication records and logs level off and a replay changes nothing, but memory grows **7%** in the second half (target 5%) |
+| `capacity.py` | [40 million carts](../bench/results/capacity.json): 3.2 GiB over all nodes, 213 bytes of disk a cart and replica, a restart in 1.3 s |
+| `capacity.py --carts 7000000 --memory 128` | [With data 11 times a budget of 128 MiB](../bench/results/capacity-small.json), no node is over 118 MiB |
+| `deltas.py` | In `examples/reach`, a new fact under a key with 100,000 elements costs [at most 2.4 times](../bench/results/deltas.json) the CPU or the bytes of one under a key with 100 |
+| `hot.py sell-out` | Exactly sold out, with declines, a restock and the item's leader killed |
+| `hot.py designs` | Escrow shares would save 10 to 15 ms and up to a tenth of the CPU. The counter's one owner is not the bottleneck |
+| `hot.py flash` | [Both the flash sale](../bench/results/hot-flash.json) and the standard traffic pass at 100,000/s on 8 cores, the highest rate tried; most other runs were disturbed |
+| `hot.py rate --cores 12 --shards 5 --cart-shards 1 --rate 60000` | **27,000 checkouts a second pass**, in runs of 10 s. The target of 60,000 is [sustained](../bench/results/hot-rate-12-cores.json), but with a p99 of 424 ms |
+
+### A siege
+[The table](../bench/results/siege.json) is of attacks beside 90,000/s, on 8 cores of an AMD EPYC virtual machine, with a budget of
+1 GiB for each node. These are single runs of full length. No attack changed a leader.
+
+| part | delivered | verdict | worst p99, ms | checkout p99, ms | largest node, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `costly` | 2,169 requests over their budget, 20 a second; all got 422 | pass | 8.4 | 43 | 609 |
+| `unpaid` | 546 full carts, each declined once and then stuck | pass | 8.0 | 46 | 741 |
+| `waiters+hogs` | 2,176 waiters of 65 KB, all woken; 64,400 stalled uploads | pass | 8.3 | 43 | 730 |
+| `amplify` | 20,719 checkouts of 1,024 unknown items | pass | 12.2 | 88 | 615 |
+| `impostor`, beside a second cluster | 22,194 each of forged commands, forged peers and bare LFs; all refused | pass | 15.5 | 99.8 | 607 |
+| `stuck` | 100,000 checkouts get stuck in 91 s | pass, but **over the budget** | 12.7 | 58 | 1,033 |
+| | all are stuck | the same | 8.0 | 40 | 1,035 |
+| | the leader is killed in the warm-up; then the provider answers | pass | 8.3 | 43 | 819 |
+
+An attack that is sent fast enough is an overload, and limits for each client are the balancer's to set. On a machine that two clusters shared, [most attacks missed, and so did the control](#hostile-clients).
+**`silent`, a provider that hangs, has never passed in full**, for [a reason that is not known](suspended-workflows.md#a-provider-that-hangs).
+
+### One-core machines
+One-core virtual machines with tunnelled networking, mutual TLS, single runs, judged by the limits for a slow network
+(p99 of 100 ms, and 400 ms for checkouts). [The journal](real-machines.md) has the settings for each size, and [machines/](../bench/machines/README.md) the commands.
+
+| machines | carts | rate | verdict | p99, ms: add, stock read, checkout | violations |
+| --- | --- | --- | --- | --- | --- |
+| 12 | 600,000 | [23,000/s](../bench/results/machines-12-at-23k.json) for 60 s | pass; [26,000/s](../bench/results/machines-12-at-26k.json) misses | 60, 70, 236 | 0 |
+| 60 | 2.4 million | [80,000/s](../bench/results/machines-60-at-80k.json) for 60 s | pass | 68, 97, 246 | 0 |
+| 150 | 6 million | [160,000/s](../bench/results/machines-150-hubs-at-160k.json) for 60 s | pass; [170,000/s](../bench/results/machines-150-hubs-at-170k.json) misses | 82, 67, 324 | 0 |
+| 600 | 40 million | [250,000/s](../bench/results/machines-600.json) for 300 s, then a flash sale with faults | **pass** | 68, 51, 281 | 0 |
+| 600 | | [375,000/s](../bench/results/machines-600-at-375k.json) for 60 s | miss | 139, 133, 381 | 0 |
+| 600 | | [400,000/s](../bench/results/machines-600-at-400k.json) for 60 s | miss | 100.4, 81, 360 | 0 |
+| 600 | | [425,000/s](../bench/results/machines-600-at-425k.json) for 60 s | miss: removals, 100.4 | 99.8, 81, 332 | 0 |
+| 600 | | [450,000/s](../bench/results/machines-600-at-450k.json) for 60 s | miss | 116, 148, 485 | 0 |
+
+[A power cut to all of 12 machines](../bench/results/machines-12-power-cut.json) lost nothing that was acknowledged, and they served again after 5 s.
+The passing rate for each node is 70% of twelve's at 60 machines, 56% at 150 and 22% at 600. The aim was 80%.
+
+![600 machines: the peak, then a flash sale with faults](../bench/results/machines-600.png)

@@ -1,7 +1,7 @@
 # The checker and the plan
 
-**The problem.** The split program is right only if everything that is not marked is monotone. The brief lists a dozen
-mistakes to reject, and says that they are samples. Quillmart showed at once that a list would not do. Its `view`
+**The problem.** The split program is right only if everything that is not marked is monotone. We began with a dozen
+mistakes to reject, which were only samples. Quillmart showed at once that a list would not do. Its `view`
 replies with `[{ …, removed: line.id in so_far.removed } for line in so_far.lines]`: a list that gains items while a
 field of each item changes. That must pass with no mark. Its `item` replies with `current.price_cents`, the second field
 of a `Max`, which looks just as innocent and must not.
