@@ -52,13 +52,16 @@ pub fn settings(program: &Program, given: &[(String, String)]) -> Result<Vec<Val
     if let Some((name, _)) = given.iter().find(|(name, _)| program.settings.iter().all(|known| known.name != *name)) {
         return Err(Invalid(format!("the program has no setting `{name}`")));
     }
-    let value_of = |setting: &becalm_ir::Setting| {
-        let name = &setting.name;
-        let text = given.iter().rfind(|(given, _)| given == name).map(|(_, text)| text).or(setting.default.as_ref());
-        let how = if setting.ty == becalm_ir::Type::Secret { ("--set-file", "PATH") } else { ("--set", "VALUE") };
-        let text =
-            text.ok_or_else(|| Invalid(format!("the setting `{name}` needs a value: {} {name}={}", how.0, how.1)))?;
-        Value::from_text(text, &setting.ty, program).map_err(|invalid| invalid.within(name))
-    };
-    program.settings.iter().map(value_of).collect()
+    let (mut values, mut options) = (Vec::new(), Vec::new());
+    for becalm_ir::Setting { name, ty, default, .. } in &program.settings {
+        match given.iter().rfind(|(given, _)| given == name).map(|(_, text)| text).or(default.as_ref()) {
+            Some(text) => values.push(Value::from_text(text, ty, program).map_err(|invalid| invalid.within(name))?),
+            None if *ty == becalm_ir::Type::Secret => options.push(format!("--set-file {name}=PATH")),
+            None => options.push(format!("--set {name}=VALUE")),
+        }
+    }
+    match options.is_empty() {
+        true => Ok(values),
+        false => Err(Invalid(format!("each setting with no default needs a value: {}", options.join(" ")))),
+    }
 }

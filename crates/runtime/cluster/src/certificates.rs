@@ -12,7 +12,7 @@ use crate::{Cluster, certificate_name, machine_certificate};
 
 impl Cluster {
     /// Makes whatever `folder` lacks: the authority (`ca.pem` and `ca.key`), and `NODE.pem` and `NODE.key` for each
-    /// node, and `MACHINE.machine.pem` and `.key` for each machine. Returns how many nodes got a certificate. A machine
+    /// node, and `MACHINE.machine.pem` and `.key` for each machine. Returns how many of those two kinds it made. A machine
     /// needs only `ca.pem`, its own files and those of its nodes.
     ///
     /// They do not expire. To revoke one, make them all again in an empty folder.
@@ -26,15 +26,15 @@ impl Cluster {
         crate::own_folder(folder)?;
         let issuer = self.authority(folder)?;
         let mut made = 0;
-        let of_nodes = self.nodes.iter().filter(|it| it.generation.is_of_the_file()).map(|it| (it.name.clone(), true));
-        let names = of_nodes.chain(self.machines.iter().map(|machine| (machine_certificate(&machine.name), false)));
-        for (name, is_node) in names.filter(|(name, _)| !folder.join(format!("{name}.pem")).exists()) {
+        let of_nodes = self.nodes.iter().filter(|it| it.generation.is_of_the_file()).map(|it| it.name.clone());
+        let names = of_nodes.chain(self.machines.iter().map(|machine| machine_certificate(&machine.name)));
+        for name in names.filter(|name| !folder.join(format!("{name}.pem")).exists()) {
             let mut params = CertificateParams::new([certificate_name(&name)]).map_err(io::Error::other)?;
             params.distinguished_name.push(DnType::CommonName, &name);
             params.extended_key_usages = vec![ServerAuth, ClientAuth];
             let key = new_key()?;
             save(folder, &name, &key, &params.signed_by(&key, &issuer).map_err(io::Error::other)?.pem())?;
-            made += usize::from(is_node);
+            made += 1;
         }
         Ok(made)
     }

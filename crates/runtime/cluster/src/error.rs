@@ -8,8 +8,8 @@ use crate::Https;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("cannot read {}: {source}", path.display())]
-    Read { path: PathBuf, source: std::io::Error },
+    #[error("cannot read {}: {cause}", path.display())]
+    Read { path: PathBuf, cause: std::io::Error },
     #[error("line {line} of the cluster file: {message}")]
     Syntax { line: usize, message: String },
     #[error("{} must give `hash_seed`, and a `peer_key` and an `admin_key` of 32 characters or more", .0.display())]

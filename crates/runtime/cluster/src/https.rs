@@ -41,5 +41,5 @@ impl Https {
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, Error> {
-    crate::read_text(path).map(Vec::from).map_err(|source| Error::Read { path: path.into(), source })
+    crate::read_text(path).map(Vec::from).map_err(|cause| Error::Read { path: path.into(), cause })
 }

@@ -263,7 +263,7 @@ impl Cluster {
 
     /// Reads and validates a file. Relative paths in it are taken from its folder.
     pub fn load_file(path: &Path) -> Result<Cluster, Error> {
-        let text = read_text(path).map_err(|source| Error::Read { path: path.into(), source })?;
+        let text = read_text(path).map_err(|cause| Error::Read { path: path.into(), cause })?;
         let mut cluster = Cluster::parse(&text)?;
         let folder = path.parent().unwrap_or(Path::new(""));
         cluster.secrets = Some(folder.join(cluster.secrets_file()));

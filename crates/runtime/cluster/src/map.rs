@@ -167,7 +167,7 @@ impl Map {
     pub fn load(path: &Path) -> Result<Option<Map>, Error> {
         match fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            read => read.map(Some).map_err(|source| Error::Read { path: path.into(), source }),
+            read => read.map(Some).map_err(|cause| Error::Read { path: path.into(), cause }),
         }
     }
 

@@ -62,7 +62,7 @@ impl Cluster {
 
     pub fn load_secrets(&self) -> Result<Secrets, Error> {
         let path = self.secrets_file();
-        let text = crate::read_text(&path).map_err(|source| Error::Read { path: path.clone(), source })?;
+        let text = crate::read_text(&path).map_err(|cause| Error::Read { path: path.clone(), cause })?;
         let strong = |it: &Secrets| [&it.peer_key, &it.admin_key].iter().all(|key| key.0.len() >= SHORTEST_KEY);
         // The parser's own message would quote a secret.
         toml::from_str(&text).ok().filter(strong).ok_or(Error::Secrets(path))

@@ -41,7 +41,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (cluster_file, dir, bin) = (absolute(args.cluster.file())?, absolute(&args.dir)?, absolute(&args.bin)?);
+    let (cluster_file, dir, bin) = (absolute(args.cluster.file()?)?, absolute(&args.dir)?, absolute(&args.bin)?);
     let (cluster, map_file) = (Cluster::load_file(&cluster_file)?, dir.join(MAP_FILE));
     for binary in cluster.nodes.iter().map(Node::binary) {
         ensure!(bin.join(&binary).is_file(), "{} has no binary `{binary}`, and any machine may need it", bin.display());

@@ -59,7 +59,7 @@ impl Source for Existing {
     }
 
     fn without_secrets(&self, program: &Program) -> Result<(Cluster, Option<String>)> {
-        let (mut file, mut secrets) = (Cluster::parse(&becalm_cluster::read_text(self.file())?)?, BTreeSet::new());
+        let (mut file, mut secrets) = (Cluster::parse(&becalm_cluster::read_text(self.file()?)?)?, BTreeSet::new());
         let mut declared = BTreeSet::new();
         for (_, text) in &program.versions {
             let version = becalm_resolve::resolve(text).ok().context("this release cannot read the nodes' program")?;
@@ -73,7 +73,7 @@ impl Source for Existing {
                 *value = SettingValue::File { file: name.into() };
             }
         }
-        let of_up = becalm_launch::restored::memory_of(&self.file().with_file_name(""), &secrets, &mut file)?;
+        let of_up = becalm_launch::restored::memory_of(&self.file()?.with_file_name(""), &secrets, &mut file)?;
         Ok((file, of_up))
     }
 }

@@ -41,6 +41,8 @@ pub struct Args {
     #[arg(long, requires = "abandon")]
     reopen: bool,
     /// Give back the units of takes that a forced recovery has forgotten, which your own records show were not sold
+    // This puts those units on sale with no recount. It is off because they may have been sold, and would be sold
+    // again. There is no gain to measure. See `journal/bugs/430-cancel-releases-a-forgotten-take.md`.
     #[arg(long, conflicts_with = "abandon")]
     unsold: bool,
     /// The program, to show keys as values [default: the one in CLUSTER, if that is a folder]

@@ -49,14 +49,27 @@ pub struct Args {
     trust_network: bool,
     #[command(flatten)]
     https: https::Args,
-    /// Each node takes two ports, counting up from this one on each machine
-    #[arg(long, default_value_t = 7000)]
-    first_port: u16,
-    /// Where a machine's first gateway or front serves clients
-    #[arg(long, default_value_t = 8080)]
-    http_port: u16,
+    #[command(flatten)]
+    ports: PortArgs,
+    /// The cluster file to write
     #[arg(long, value_name = "FILE", default_value = CLUSTER_FILE)]
     out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct PortArgs {
+    /// Each node takes two ports, counting up from this one on each machine
+    #[arg(long, value_name = "PORT", default_value_t = 7000)]
+    first_port: u16,
+    /// Where a machine's first gateway or front serves clients
+    #[arg(long, value_name = "PORT", default_value_t = 8080)]
+    http_port: u16,
+}
+
+impl PortArgs {
+    pub fn chosen(&self) -> Ports {
+        Ports { first: self.first_port, http: self.http_port }
+    }
 }
 
 /// How other commands name a cluster.
@@ -68,14 +81,26 @@ pub struct Existing {
 }
 
 impl Existing {
-    pub fn file(&self) -> PathBuf {
+    pub fn file(&self) -> Result<PathBuf> {
+        let given = self.given.display();
+        ensure!(
+            self.given.extension().is_none_or(|it| it != "calm") || self.given.is_dir(),
+            "{given} is a program: give its cluster file, or its folder after `becalm up`"
+        );
         let within = [self.given.join(CLUSTER_FILE), self.given.join(".becalm").join(CLUSTER_FILE)];
-        within.into_iter().find(|file| file.exists()).unwrap_or(self.given.clone())
+        // A folder that may not be searched is left to the reader of the file, which says so.
+        let file = within.into_iter().find(|file| file.try_exists().unwrap_or(true));
+        match self.given.is_dir() {
+            true => file.with_context(|| {
+                format!("there is no cluster in {given}: run `becalm up` first, or give its --dir or a cluster file")
+            }),
+            false => Ok(self.given.clone()),
+        }
     }
 
     /// If there is a map beside the file, the agents are asked for a later one.
     pub fn load(&self) -> Result<Cluster> {
-        let cluster = Cluster::load(&self.file())?;
+        let cluster = Cluster::load(&self.file()?)?;
         let may_be_stale = cluster.map.as_ref().is_some_and(|map| !map.is_on_one_host);
         let latest = may_be_stale.then(|| becalm_agent::Agents::new(&cluster).ok()?.latest(&cluster)).flatten();
         Ok(latest.map_or(Ok(cluster.clone()), |map| cluster.following(map.into()))?)
@@ -84,7 +109,7 @@ impl Existing {
     /// The cluster as the nodes that keep their data in `dir` will find it.
     pub fn load_for(&self, dir: &Path) -> Result<Cluster> {
         let own = Some(dir.join(becalm_cluster::MAP_FILE)).filter(|map| map.exists());
-        Ok(Cluster::load_with_map(&self.file(), &own.unwrap_or(Cluster::map_beside(&self.file())))?)
+        Ok(Cluster::load_with_map(&self.file()?, &own.unwrap_or(Cluster::map_beside(&self.file()?)))?)
     }
 
     /// The one at `path`; or without that, the one in the cluster's folder, if there is one.
@@ -132,14 +157,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let tiers = args.shape.placement().unwrap_or(usual).tiers(&roles, &sized)?;
     cluster.groups.get_or_insert(default_groups(&tiers));
-    place(
-        &mut cluster,
-        &roles,
-        &tiers,
-        &args.nodes,
-        args.shape.fronts.as_ref(),
-        Ports { first: args.first_port, http: args.http_port },
-    )?;
+    place(&mut cluster, &roles, &tiers, &args.nodes, args.shape.fronts.as_ref(), args.ports.chosen())?;
     Secrets::create(&secrets).with_context(|| format!("cannot write {}", secrets.display()))?;
     // Unlike `exists`, this also sees a link that someone has left there.
     let written = File::create_new(&args.out).and_then(|mut file| file.write_all(cluster.to_toml().as_bytes()));

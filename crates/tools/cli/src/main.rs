@@ -15,6 +15,7 @@ mod certs;
 mod check;
 mod cluster;
 mod deploy;
+mod deployed;
 mod explain;
 mod export;
 mod fmt;

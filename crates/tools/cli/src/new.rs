@@ -30,12 +30,17 @@ pub fn run(Args { name: folder, example }: Args) -> anyhow::Result<()> {
     }
     let name = example.as_deref().unwrap_or(name);
     fs::write(folder.join(".gitignore"), ".becalm/\ntarget/\n")?;
+    // Only `up` takes settings from an example's `becalm.toml`.
+    let settings = crate::load::load(&folder)?.program.settings;
+    let run = match settings.iter().all(|setting| setting.default.is_some()) {
+        true => format!("\n  becalm run {shown}        serve it from one process"),
+        false => String::new(),
+    };
     println!(
         "Made {shown}/{name}.calm. Next:
 
   becalm check {shown}      find its errors
-  becalm explain {shown}    see what runs where, and what is coordinated
-  becalm run {shown}        serve it from one process
+  becalm explain {shown}    see what runs where, and what is coordinated{run}
   becalm sim {shown}        try the split program against simulated faults
   becalm up {shown}         run the split program on this machine"
     );

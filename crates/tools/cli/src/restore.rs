@@ -11,7 +11,7 @@ use becalm_backup::{Backup, Place, replan};
 use becalm_cluster::{Cluster, MAP_FILE, Secrets, SettingValue, Storage, own_folder};
 use becalm_launch::CLUSTER_FILE;
 use becalm_launch::restored::Restoring;
-use becalm_operate::place::{Ports, parse_machines};
+use becalm_operate::place::parse_machines;
 
 use crate::cluster::Existing;
 use crate::start::Which;
@@ -77,12 +77,9 @@ struct Plan {
     /// The number of nodes of `gateway` or of `hub` [default: as many gateways for each machine as before]
     #[arg(long, value_name = "ROLE=N", value_parser = crate::up::count)]
     nodes: Vec<(String, usize)>,
-    /// Each node takes two ports, counting up from this one on each machine
-    #[arg(long, default_value_t = 7000)]
-    first_port: u16,
-    /// Where a machine's first gateway or front serves clients
-    #[arg(long, default_value_t = 8080)]
-    http_port: u16,
+    #[command(flatten)]
+    ports: crate::cluster::PortArgs,
+    /// The cluster file to write
     #[arg(long, value_name = "FILE", default_value = CLUSTER_FILE)]
     out: PathBuf,
 }
@@ -158,7 +155,7 @@ fn plan(args: Plan) -> Result<()> {
     let backup = Backup::load(&Place::open(&args.chosen.from)?, args.chosen.backup.as_deref())?;
     let list = becalm_cluster::read_text(&args.machines)
         .with_context(|| format!("cannot read {}", args.machines.display()))?;
-    let ports = Ports { first: args.first_port, http: args.http_port };
+    let ports = args.ports.chosen();
     let cluster = replan::on_machines(&backup, &new_id(&backup), parse_machines(&list)?, &args.nodes, ports)?;
     let cluster = Cluster { secrets: secrets.file_name().map(PathBuf::from), ..cluster };
 
@@ -185,7 +182,7 @@ fn data(args: Data) -> Result<()> {
         Some(dir) => {
             args.cluster.load_for(dir).context("a restore needs a new --dir, and the files that `plan` wrote")?
         }
-        None => Cluster::load(&args.cluster.file())?,
+        None => Cluster::load(&args.cluster.file()?)?,
     };
     let (restore, place) = (id_of(&cluster)?, Place::open(&args.from)?);
     let backup = Backup::load(&place, Some(backup_of(restore)))?.without(&args.damaged.without)?;

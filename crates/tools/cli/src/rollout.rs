@@ -42,6 +42,10 @@ impl<'a> Running<'a> {
             !cluster.map.as_ref().is_some_and(|map| map.is_changing()),
             "data is being moved: wait until that has ended"
         );
+        Running::even_while_moving(admin)
+    }
+
+    pub fn even_while_moving(admin: &'a Admin<'a>) -> Result<Running<'a>> {
         let nodes = Vec::from_iter(admin.deployed().into_iter().filter_map(|(node, it)| Some((node, it?))));
         ensure!(!nodes.is_empty(), "no node says what it runs: see `becalm status`");
         Ok(Running { admin, nodes })
@@ -108,19 +112,19 @@ impl Args {
     }
 
     pub fn way_back(&self) -> Result<Option<u64>> {
-        let text = becalm_cluster::read_text(self.cluster.file())?;
+        let text = becalm_cluster::read_text(self.cluster.file()?)?;
         Ok(text.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(WAY_BACK)?, 16).ok()))
     }
 
     fn rewrite(&self, change: impl Fn(&str) -> String) -> Result<()> {
-        let file = fs::canonicalize(self.cluster.file())?;
+        let file = fs::canonicalize(self.cluster.file()?)?;
         replace(&file, &change(&becalm_cluster::read_text(&file)?))
             .with_context(|| format!("cannot change {}", file.display()))
     }
 
     /// Gives the folder with the binaries that carry these versions, the newest first. They are built only once.
     pub fn build(&self, versions: &[Loaded]) -> Result<PathBuf> {
-        let builds = absolute(self.dir.clone().unwrap_or(self.cluster.file().with_file_name("builds")))?;
+        let builds = absolute(self.dir.clone().unwrap_or(self.cluster.file()?.with_file_name("builds")))?;
         becalm_cluster::own_folder(&builds)?;
         let dir = builds.join(format!("{:016x}", version_of(&versions[0])));
         let listing: String = versions.iter().map(|it| format!("{:016x}\n", version_of(it))).collect();
@@ -140,7 +144,7 @@ impl Args {
 
     /// Makes every node run the binaries in `bin`, whose `newest` version is given, and serve the version `served`.
     pub fn pass(&self, admin: &Admin, bin: &Path, newest: u64, served: u64) -> Result<()> {
-        let file = fs::canonicalize(self.cluster.file())?;
+        let file = fs::canonicalize(self.cluster.file()?)?;
         self.rewrite(|text| with_serve(text, served))?;
         let is_wanted = |it: &Deployed| it.carries.first() == Some(&newest) && it.serves == served;
         admin.roll(is_wanted, Duration::from_secs(self.wait.into()), &mut |machine, nodes| {

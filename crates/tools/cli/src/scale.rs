@@ -46,7 +46,7 @@ pub fn run(args: Args) -> Result<()> {
     let replace_after = args.replace_after.map(u64::from);
     let Args { shards, gateways, hubs, copy_rate, .. } = args;
     let wish = Wish { machines, shards, gateways, hubs, replace_after, copy_rate };
-    let mut scaler = Scaler::new(args.cluster.load()?, Cluster::map_beside(&args.cluster.file()))?;
+    let mut scaler = Scaler::new(args.cluster.load()?, Cluster::map_beside(&args.cluster.file()?))?;
     if args.cancel {
         scaler.cancel()?;
     } else if wish != Wish::default() {

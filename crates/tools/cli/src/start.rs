@@ -53,7 +53,7 @@ pub fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load_for(&args.dir)?;
     let nodes = args.which.nodes(&cluster)?;
     let starter = Starter {
-        cluster_file: absolute(args.cluster.file())?,
+        cluster_file: absolute(args.cluster.file()?)?,
         bin: absolute(&args.bin)?,
         dir: absolute(&args.dir)?,
         logs: args.logs.unwrap_or(args.dir.join("logs")),

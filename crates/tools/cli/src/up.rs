@@ -42,6 +42,8 @@ pub struct Args {
     #[arg(long, conflicts_with = "restored")]
     moved: bool,
     /// Go on from this backup of the folder, and hold every shard until you have reconciled it
+    // This lets an old copy serve again. It is off because it forgets all that was acknowledged since the copy. Turn it
+    // on only if the original is lost. There is no gain to measure. See `journal/bugs/434-up-believes-an-old-copy.md`.
     #[arg(long)]
     restored: bool,
 }

@@ -18,9 +18,13 @@ pub const REMEMBERED: usize = 3;
 #[derive(Clone, Copy, clap::Args)]
 pub struct Consent {
     /// Accept an edit across which a repeated request could take effect twice. No client may repeat one from before it
+    // This lets a request change in place, with no new path. It is off because only the operator knows whether clients
+    // still repeat old requests. Turn it on once none does. There is no gain to measure. See `journal/clauses.md`.
     #[arg(long)]
     accept_repeats: bool,
     /// Accept an edit that adds or shortens an expiry, and so deletes data
+    // This lets stored data begin to expire. It is off because a mistyped duration would delete what no rollback brings
+    // back. Turn it on once you have checked the duration. There is no gain to measure. See `journal/expiry.md`.
     #[arg(long)]
     accept_expiry: bool,
 }

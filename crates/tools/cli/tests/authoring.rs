@@ -145,3 +145,43 @@ fn a_call_with_get_is_warned_of_only_if_it_has_a_body() {
     };
     assert_eq!(["", "form { a: 1 }"].map(is_warned_of), [false, true]);
 }
+
+#[test]
+fn run_is_suggested_only_for_a_program_that_needs_no_setting_and_names_all_that_are_missing() {
+    let home = tempfile::tempdir().unwrap();
+    assert!(becalm(home.path(), "new boards").unwrap().contains("becalm run boards"));
+    assert!(!becalm(home.path(), "new shop --example quillmart").unwrap().contains("becalm run"));
+    let refusal = becalm(home.path(), "run shop --listen 127.0.0.1:0").unwrap_err();
+    for option in ["--set-file admin_token=PATH", "--set payments_url=VALUE", "--set-file payments_key=PATH"] {
+        assert!(refusal.contains(option), "{refusal}");
+    }
+}
+
+#[test]
+fn a_command_that_is_given_no_cluster_says_so_once() {
+    let home = tempfile::tempdir().unwrap();
+    becalm(home.path(), "new boards").unwrap();
+    for (args, cause) in [
+        ("status boards", "there is no cluster in boards"),
+        ("export boards notes", "there is no cluster in boards"),
+        ("status boards/boards.calm", "is a program"),
+        ("status lost.toml", "No such file"),
+    ] {
+        let refusal = becalm(home.path(), args).unwrap_err();
+        assert_eq!(refusal.matches(cause).count(), 1, "{refusal}");
+    }
+}
+
+#[test]
+fn certs_counts_the_certificates_of_new_machines() {
+    let home = tempfile::tempdir().unwrap();
+    becalm(home.path(), "new boards").unwrap();
+    let machines = "127.0.0.2 a\n127.0.0.3 b\n127.0.0.4 c\n";
+    fs::write(home.path().join("machines"), machines).unwrap();
+    becalm(home.path(), "cluster boards --machines machines").unwrap();
+    becalm(home.path(), "certs cluster.toml").unwrap();
+    fs::write(home.path().join("machines"), format!("{machines}127.0.0.5 a\n127.0.0.6 b\n")).unwrap();
+    for made in ["Made 2 certificates", "Made 0 certificates"] {
+        assert!(becalm(home.path(), "certs cluster.toml --machines machines").unwrap().contains(made));
+    }
+}

@@ -3,8 +3,7 @@
 mod output;
 
 use crate::cluster::Existing;
-use crate::load::load_leniently;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::export::{END_OF_EXPORT, Export, line};
 use output::{Output, Progress};
@@ -25,7 +24,7 @@ pub struct Args {
     /// A new file to write, in place of standard output. If the command is cut short, run it again to go on
     #[arg(long, value_name = "FILE")]
     to: Option<PathBuf>,
-    /// The program that the cluster runs [default: the one in CLUSTER, if that is a folder]
+    /// A version of the program that the nodes carry [default: their newest]
     #[arg(long, value_name = "PATH")]
     program: Option<PathBuf>,
     /// Give up when nothing more could be read for this long
@@ -34,16 +33,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let given = &args.cluster.given;
-    ensure!(args.program.is_some() || given.is_dir(), "name the program that the cluster runs, with `--program`");
-    let loaded = load_leniently(args.program.as_ref().unwrap_or(given))?;
-    let (program, cluster) = (&loaded.program, args.cluster.load()?);
+    let cluster = args.cluster.load()?;
+    let admin = Admin::new(&cluster, TIMEOUT)?;
+    let program = &crate::deployed::program(&admin, args.program.as_deref())?.program;
     let state = program.states.iter().find(|state| state.name == args.state).with_context(|| {
         let names = Vec::from_iter(program.states.iter().map(|state| format!("`{}`", state.name)));
         format!("the program has no state `{}`. It has: {}", args.state, names.join(", "))
     })?;
-    let admin = Admin::new(&cluster, TIMEOUT)?;
-    admin.expect_program(becalm_emit::version(loaded.to_emit()))?;
 
     // A position is a hash, so it means something only under the same seed.
     let subject = format!("`{}` of `{}` ({})", state.name, cluster.name, cluster.load_secrets()?.seed_fingerprint());
@@ -56,6 +52,10 @@ pub fn run(args: Args) -> Result<()> {
     }
     let (mut export, shows_progress) =
         (Export::of(&admin, state.table), output.is_some() && std::io::stderr().is_terminal());
+    let unreadable = match args.program {
+        Some(_) => "the cluster has a value that this version cannot read whole: leave out `--program`",
+        None => "the cluster has a value that is not of the state's type",
+    };
     while progress.hash < END_OF_EXPORT {
         let page = export.page(progress.hash, Duration::from_secs(args.wait.into()));
         if let (Err(_), Some(output)) = (&page, &mut output) {
@@ -65,8 +65,7 @@ pub fn run(args: Args) -> Result<()> {
         let page = page.with_context(|| format!("the export is unfinished{advice}"))?;
         let mut lines = String::new();
         for (key, outcome) in &page.keys {
-            lines += &line(program, state, key, outcome)
-                .context("the cluster has a value that is not of the state's type")?;
+            lines += &line(program, state, key, outcome).context(unreadable)?;
             lines.push('\n');
         }
         progress = Progress {

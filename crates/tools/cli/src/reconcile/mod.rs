@@ -5,7 +5,7 @@ mod in_flight;
 mod sheet;
 
 use crate::cluster::Existing;
-use crate::load::{Loaded, load_leniently};
+use crate::load::Loaded;
 use crate::terminal::printable;
 use anyhow::{Result, bail, ensure};
 use becalm_operate::admin::{Admin, TIMEOUT};
@@ -85,7 +85,7 @@ struct Bulk {
     name: String,
     /// A CSV file whose first line names the columns as the program does. Other columns are ignored
     file: PathBuf,
-    /// The program that the cluster runs [default: the one in CLUSTER, if that is a folder]
+    /// A version of the program that the nodes carry [default: their newest]
     #[arg(long, value_name = "PATH")]
     program: Option<PathBuf>,
 }
@@ -141,20 +141,12 @@ fn takes(existing: &Existing, program: Option<PathBuf>) -> Result<()> {
     Ok(())
 }
 
-impl Bulk {
-    fn load_program(&self) -> Result<Loaded> {
-        let given = &self.cluster.given;
-        ensure!(self.program.is_some() || given.is_dir(), "name the program that the cluster runs, with `--program`");
-        load_leniently(self.program.as_ref().unwrap_or(given))
-    }
-}
-
 /// Prints each counter's key and its units as CSV, with an empty cell for the operator's count.
 fn counters(bulk: &Bulk) -> Result<()> {
-    let loaded = bulk.load_program()?;
-    let ((key_name, lines), cluster) = (corrections::counters(&loaded, &bulk.name, &bulk.file)?, bulk.cluster.load()?);
+    let cluster = bulk.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
-    admin.expect_program(becalm_emit::version(loaded.to_emit()))?;
+    let loaded = crate::deployed::program(&admin, bulk.program.as_deref())?;
+    let (key_name, lines) = corrections::counters(&loaded, &bulk.name, &bulk.file)?;
     let mut rows = vec![[key_name, "seen".into(), "unsold".into()]];
     admin.correct(&[], &Vec::from_iter(lines.iter().map(|line| line.correction.clone())), |index, finding| {
         let Finding::Shown { units } = finding else { bail!("a node has not shown a counter: {finding:?}") };
@@ -172,10 +164,10 @@ fn correct(
     takes: OpenTakes,
     read: fn(&Loaded, &str, &std::path::Path) -> Result<Vec<Line>>,
 ) -> Result<()> {
-    let loaded = bulk.load_program()?;
-    let (lines, cluster) = (read(&loaded, &bulk.name, &bulk.file)?, bulk.cluster.load()?);
+    let cluster = bulk.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
-    admin.expect_program(becalm_emit::version(loaded.to_emit()))?;
+    let loaded = crate::deployed::program(&admin, bulk.program.as_deref())?;
+    let lines = read(&loaded, &bulk.name, &bulk.file)?;
     let corrections = Vec::from_iter(lines.iter().map(|line| line.correction.clone()));
     let mut held = Vec::new();
     if let Some(Correction::Lower { .. }) = corrections.first() {

@@ -97,7 +97,7 @@ impl<'a> Follower<'a> {
 
     fn cluster(&mut self) -> Result<Cluster> {
         let version = |cluster: &Cluster| cluster.map.as_ref().map_or(cluster.version, |map| map.version);
-        let mut cluster = Cluster::load(&self.source.cluster.file())?;
+        let mut cluster = Cluster::load(&self.source.cluster.file()?)?;
         // Under `becalm up`, the map beside the file is the agent's own.
         if cluster.map.as_ref().is_some_and(|map| map.is_on_one_host) {
             self.last_heard = Instant::now();

@@ -107,6 +107,10 @@ fn every_type_is_exported_as_the_program_shows_it_and_an_export_goes_on_after_an
     };
     assert_eq!(exported(export("boards")), rows(&|place| post("shown", place, json!({}))));
     assert_eq!(exported(export("tickets")), rows(&|_| json!(5)));
+    // The cluster's folder has no program, so this takes it from the nodes.
+    let mut plain = Command::new(env!("CARGO_BIN_EXE_becalm"));
+    let plain = plain.current_dir(dir.path()).args(["export", ".", "tickets"]).output().unwrap();
+    assert_eq!(exported(plain), rows(&|_| json!(5)));
     assert_eq!(exported(export("diary")), rows(&|_| json!({ "count": 2, "last": "two" })));
 
     let walls = Vec::from_iter(cluster.nodes.iter().filter(|node| node["role"] == "wall"));

@@ -153,7 +153,7 @@ impl Admin<'_> {
         ensure!(answers.iter().any(Result::is_ok), "no node answers: see `becalm status`");
         ensure!(
             answers.iter().flatten().any(|status| status.carries.contains(&version)),
-            "the cluster does not run this program. Give `--program` the very file that its nodes were built from"
+            "the cluster does not run this program. Leave out `--program`, or give it the very file that the nodes were built from"
         );
         Ok(())
     }

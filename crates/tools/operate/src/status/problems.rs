@@ -119,7 +119,8 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         ),
         "stuck_calls" => (
             "Calls are stuck",
-            "Fix the external service, or the secret of one that is withheld. For one that is no longer retried, run \
+            "Fix the external service, or the secret of one that is withheld. If a response is final but fits no \
+             `answer`, add one to the program. For a call that is no longer retried, run \
              `becalm resolve --halt`. After its quiet time find out its fate, and that of any calls that are named with it, \
              and use `becalm resolve`.",
         ),

@@ -1,0 +1,36 @@
+//! Finds the program by which a command reads or corrects a running cluster's data.
+
+use crate::load::{Loaded, load_leniently};
+use crate::rollout::Running;
+use anyhow::{Context, Result};
+use becalm_operate::admin::Admin;
+use std::path::Path;
+
+/// The program at `path`, which some node must carry; or without that, the newest version that any node does.
+///
+/// That is not always the one that is served. After a rollback, only the newest has every field of the stored values.
+pub fn program(admin: &Admin, path: Option<&Path>) -> Result<Loaded> {
+    if let Some(path) = path {
+        let loaded = load_leniently(path)?;
+        admin.expect_program(becalm_emit::version(loaded.to_emit()))?;
+        return Ok(loaded);
+    }
+    let running = Running::even_while_moving(admin)?;
+    let builds = Vec::from_iter(running.nodes.iter().map(|(_, deployed)| &deployed.carries[..]));
+    running.load(newest(&builds).context("the nodes differ in their newest version: name it with `--program`")?)
+}
+
+/// Each build lists its versions, the newest first. Half way through an upgrade, one build has the newest of all the others.
+fn newest(builds: &[&[u64]]) -> Option<u64> {
+    let has_all = |build: &&&[u64]| builds.iter().all(|other| other.first().is_some_and(|it| build.contains(it)));
+    let mut candidates = builds.iter().filter(has_all).map(|build| build[0]);
+    candidates.next().filter(|&first| candidates.all(|other| other == first))
+}
+
+#[test]
+fn the_newest_version_is_that_of_the_build_which_follows_all_the_others() {
+    assert_eq!(newest(&[&[2, 1], &[2, 1]]), Some(2));
+    assert_eq!(newest(&[&[2, 1], &[3, 2], &[2, 1]]), Some(3));
+    assert_eq!(newest(&[&[2, 1], &[3, 1]]), None);
+    assert_eq!(newest(&[&[2, 1], &[1, 2]]), None);
+}
