@@ -96,16 +96,16 @@ pub fn stop(dir: &Path, named: &[String], at_once: bool) -> Result<Vec<String>> 
         let entry = entry?;
         let (name, pid_file) = (entry.file_name().to_string_lossy().into_owned(), open(&entry.path())?);
         if (named.is_empty() || named.contains(&name)) && is_locked(&pid_file)? {
-            let pid = fs::read_to_string(entry.path())?.trim().parse().ok().and_then(Pid::from_raw);
-            let pid = pid.with_context(|| format!("`{name}` is still being started"))?;
+            let pid = pid_in(&entry.path())?.with_context(|| format!("`{name}` is still being started"))?;
             kill_process(pid, if at_once { Signal::KILL } else { Signal::TERM })?;
             running.push((name, pid, pid_file));
         }
     }
     // A node keeps to the limit by itself, unless it is paused.
     let deadline = Instant::now() + DRAIN_LIMIT + Duration::from_secs(1);
-    for (_, pid, pid_file) in &running {
-        while is_locked(pid_file)? {
+    for (name, pid, pid_file) in &running {
+        // An agent may have started the node again, and the lock is then the new process's.
+        while is_locked(pid_file)? && pid_in(&dir.join("pids").join(name))? == Some(*pid) {
             if Instant::now() > deadline {
                 // This fails only if the node has just gone.
                 _ = kill_process(*pid, Signal::KILL);
@@ -116,6 +116,10 @@ pub fn stop(dir: &Path, named: &[String], at_once: bool) -> Result<Vec<String>> 
     let mut stopped: Vec<_> = running.into_iter().map(|(name, ..)| name).collect();
     stopped.sort();
     Ok(stopped)
+}
+
+fn pid_in(file: &Path) -> Result<Option<Pid>> {
+    Ok(fs::read_to_string(file)?.trim().parse().ok().and_then(Pid::from_raw))
 }
 
 /// Whether someone else has locked the file. If nobody has, this call takes the lock.
@@ -131,4 +135,30 @@ fn open(path: &Path) -> Result<File> {
     own_folder(path.parent().context("a file is in a folder")?)
         .and_then(|()| File::options().create(true).append(true).mode(0o600).open(path))
         .with_context(|| format!("cannot open {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stop_returns_although_an_agent_has_started_the_node_again() {
+        let home = tempfile::tempdir().unwrap();
+        let dir = home.path().join("run");
+        own_folder(&dir).unwrap();
+        // This lock is never released, as it seems to `stop` when the agent takes it first.
+        let mut pid_file = open(&dir.join("pids/node")).unwrap();
+        assert!(!is_locked(&pid_file).unwrap());
+        let mut node = Command::new("sleep").arg("600").stdout(std::process::Stdio::piped()).spawn().unwrap();
+        writeln!(pid_file, "{}", node.id()).unwrap();
+
+        let (sender, stopped) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(stop(&dir, &[], false)));
+        // The node is reaped last, so that no other process can get its number meanwhile.
+        std::io::read_to_string(node.stdout.take().unwrap()).unwrap();
+        pid_file.set_len(0).unwrap();
+        writeln!(pid_file, "{}", i32::MAX).unwrap();
+        assert_eq!(stopped.recv_timeout(Duration::from_secs(60)).unwrap().unwrap(), ["node"]);
+        node.wait().unwrap();
+    }
 }
