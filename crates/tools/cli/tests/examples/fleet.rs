@@ -241,7 +241,8 @@ impl Fleet {
     }
 
     pub fn status(&self) -> Value {
-        serde_json::from_slice(&self.becalm("status . --json").stdout).unwrap()
+        let output = self.becalm("status . --json");
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{}: {}", output.status, printed(&output)))
     }
 
     pub fn log(&self, machine: usize, role: &str) -> String {
