@@ -280,3 +280,5 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 903 | [A workflow that had answered early woke up to a second late](903-early-workflow-wakes-late.md) | Fixed |
 | 904 | [A receiver that came back met every retry at once](904-receiver-meets-all-retries.md) | Fixed |
 | 940 | [A shard's requests wait if most agents fail in the middle of its split or merge](940-recut-waits-for-agents.md) | **Open** |
+| 920 | [`stop` waited for ever for a node that an agent had started again](920-stop-waits-for-a-restarted-node.md) | Fixed |
+| 921 | [`scale` moves a replica to a machine that cannot run it](921-scale-moves-to-a-machine-that-cannot-run.md) | **Open** |
