@@ -49,7 +49,7 @@ fn check(under_test: ProgramUnderTest, repeats_a_merge: &[&str]) -> [Vec<Path>; 
     [Builds::Unoptimised, Builds::Optimised].map(|builds| {
         let paths = paths(&under_test, builds);
         for path @ Path { name, planned, counted, is_main_line } in &paths {
-            if name == UNREACHABLE && under_test.source.contains("|> erase ") {
+            if name == UNREACHABLE && under_test.source == programs::erasing().source {
                 assert_eq!(*counted, None, "{builds:?}: {path:?}");
                 continue;
             }
