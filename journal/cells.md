@@ -26,7 +26,9 @@ We went back with three more:
 5. **Time without a core does not shrink a node's grant,** until the node gets less than a quarter of one.
 6. **Where every replica leads, one leader's grant binds its shard's lattices only once it has been short for a second.**
 7. **A replica that alone is starved of CPU gives up its groups, and is not read from.** Starved means 45% of three seconds spent waiting for a core or for the hypervisor. It ends after 30 s below 30%.
-8. **A group asks at most 64 others a second for their watermarks.** Among more, deduplication records live longer in proportion. We did not measure this one.
+8. **A group asks at most 64 others a second for their watermarks.** Among more, deduplication records live longer in proportion. A scripted test has 80 groups; we did not measure the gain.
+9. **A read for a leader goes through the nearest follower,** if that is in the caller's zone and the shard has three replicas. The follower adds its term. If that is the leader's, and the two are a majority of the voters,
+   the leader answers the caller at once. A resend goes to the leader, which runs a ReadIndex round.
 
 None of these decides an answer. A wrong distance, a stale cell or a needless handover costs only time.
 
@@ -36,6 +38,44 @@ The tunnel takes 1.3 to 1.8 of each machine's cores. At any time about one machi
 That decided most runs. All runs used HTTP/2, and the limits for a slow network. A *trial* is a single run of 14 to 40 s.
 
 ## Results
+These runs are of `3f2d2971`, which adds rule 9 and the fix of [bug 860](bugs/860-starved-replica-leads-when-a-zone-is-lost.md) to the build of [the first results](#the-first-results). The method is the same, with 30 s of warm-up and 60 s measured.
+Of 80 machines, the servers were those from which least was stolen in a test of 10 s. **They were Zen 4, and those of the first results Zen 3.** We did not run the old build beside the new, so the gain of the changes is not separated from that of the machines.
+No history broke a promise.
+
+| Machines, carts | Rate | Verdicts | p99, ms: view; add; stock read; checkout |
+| --- | --- | --- | --- |
+| 3, 40 million | 250,000/s | **pass, pass, pass** | 38, 43, 50; 53, 60, 69; 65, 81, 97; 172, 270, 303 |
+| 12, 14 million | 800,000/s | **pass**, miss, miss | 37, 90, 69; 51, 120, 92; 61, 181, 102; 224, 619, 212 |
+| 12, with 14 million more | 650,000/s | **pass**, miss, miss (though not on a p99) | 59, 82, 53; 82, 118, 73; 95, 130, 95; 252, 252, 299 |
+| 30, 100 million | 2,000,000/s | miss, with the whole rate answered | 99; 134; 204; 557 |
+
+The twelve got worse after their first run, when we had started 50 more machines. Two of them then had time stolen even while idle. Among the thirty, the adds' p99 ran from 60 ms at one generator to 247 at another.
+We ran no lower rate on the thirty, and no faults.
+
+### Stock reads
+| Option | |
+| --- | --- |
+| Read the price and the count at once | A shopper could see a new price with the count from before a restock that preceded it, which the single program cannot give |
+| The caller asks the leader and the followers together | Two hops. But a leader that was restored from an image of its memory is exposed by its followers' packets, and would get none before it answered |
+| **The read goes through a follower** | Three hops, of which the first stays on the machine, and three messages. The leader has the same evidence as from a round |
+
+On twelve machines, a stock read's median was 1.29 times an add's before (at one generator, at 650,000/s), and is now 1.08 to 1.13 times. Its p99 was 1.36 times an add's, and is now 1.10 to 1.51 times.
+On three the gain is less clear: 1.21 to 1.32 for the median, and 1.21 to 1.41 for the p99, which was 1.52. It is still the longest p99.
+
+### The start of a run
+Every request of the generator's first two seconds begins a visit, so about ten times as many as later are for a stored cart that is not cached. After a few idle minutes, the system's cache had lost those pages too.
+At 200,000/s each machine then handed up to 58,000 messages a second to its reading threads, for 25,000 keys that were found. Grants fell to 32. The fetches ended after 6 s, but retries kept that cluster overloaded, since it was at its limit.
+At 250,000/s, the run that followed an idle time refused requests for 11 s, and the two that followed at once refused none at the generator whose log we kept. **This is not fixed.**
+
+### A restart among 657 nodes
+On nine machines with 73 nodes each, a replica that was killed was ready 0.94, 0.95, 0.89 and 0.96 s after the command that started it. Nothing was changed for this, and the layout differs from that of the 1.2 s below, which we did not reproduce.
+The process itself takes under 50 ms from its first line of log until it listens. There is little to spare, and we did not find where the rest goes.
+
+### What showed no gain
+We switched each of these on for 4 or 10 s at a time within one run on three machines. None could be told from the noise: hedging after 20 ms and not 4, batches of 2 ms, a least grant of 1,024, and a grant that counts only CPU time.
+With one machine cut off and one starved, 110,000/s were all answered while the starved one led nothing. When it led half of the groups, 90,000/s collapsed.
+
+## The first results
 **The aims were missed:** 250,000/s on three machines, 80% of their rate for each core on twelve, and 2,000,000/s on thirty.
 
 These runs are of `67c5159c`, with the layout that `becalm cluster` chose, and the generator of `007537f5`, routing by key and writing once a millisecond. We started 66 machines and kept the 49 from which least
@@ -117,7 +157,7 @@ With 32 cells, the 672 nodes were too many for eight cores, and `init` gave up a
 - **"A replica that is short of time is slow."** A flood at one key makes its leader so wherever that is, and would chase it round the shard. Waiting for a core does not follow the load.
 
 ## Not solved
-- **A run that starts at its full rate often overloads for its first 5 to 20 s,** and near the limit it may not recover. We suspect cold caches.
+- **A run that starts at its full rate often overloads for its first 5 to 20 s,** and near the limit it may not recover. [Cold keys are the cause](#the-start-of-a-run).
 - **A starved machine's gateways still get requests.** The fewest open requests gives them a share, and that share is the p99.
 - **Two starved machines in one cell** leave it no quick majority.
 - **A tier of its own for a small role** was not built. Tiers are fixed at founding, so a cluster could not grow into it.
