@@ -24,19 +24,18 @@ fn await_one_group_each(fleet: &Fleet) {
 }
 
 /// The term of the last entry in each group's log, at the replica where that is highest.
-type Terms = [Option<u64>; 3];
-
-fn terms(fleet: &Fleet) -> Terms {
+fn terms(fleet: &Fleet) -> [Option<u64>; 3] {
     let status = |machine| serde_json::from_str(fleet.signed_status(machine).split_once("\r\n\r\n").unwrap().1);
     let statuses: [Value; 3] = MACHINES.map(|machine| status(machine).unwrap());
     [0, 1, 2].map(|group| statuses.iter().map(|it| it["log_ends"][group][0].as_u64().unwrap()).max())
 }
 
 /// Runs an operator's decision until it succeeds, or none is left to make. But for a call's quiet time, it may fail only if a
-/// lead has moved since `before`.
+/// lead has moved since that attempt began.
 #[track_caller]
-fn decide(fleet: &Fleet, before: Terms, mut command: impl FnMut() -> Option<String>) {
+fn decide(fleet: &Fleet, command: impl Fn() -> Option<String>) {
     wait_for(|| {
+        let before = terms(fleet);
         let Some(output) = command().map(|words| fleet.becalm(&words)) else { return Some(()) };
         if !output.status.success() && !printed(&output).contains("may still be open") {
             println!("{}", printed(&output));
@@ -86,27 +85,23 @@ fn the_workflows_of_every_group_are_listed_cancelled_and_resolved() {
     });
     let is_settled = |it: &Value| it["may_be_cancelled"] == true || it["stuck_call"].is_object();
     // A sync that takes half a second moves a lead for a while, so each front is not always one group's leader.
-    let (before, calling, waiting) = wait_for(|| {
-        let before = terms(&fleet);
-        let all = Some(fleet.workflows()).filter(|all| all.len() == DESKS + DESKS / 4 && all.iter().all(is_settled))?;
+    let settled = || wait_for(|| Some(fleet.workflows()).filter(|all| all.iter().all(is_settled)));
+    let calling: Vec<_> = wait_for(|| {
+        let all = Some(settled()).filter(|all| all.len() == DESKS + DESKS / 4)?;
         let (calling, waiting): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it["waits_for"] == "call");
-        let leaders = BTreeSet::from_iter(waiting.iter().map(|it| it["node"].as_str())).len();
-        (leaders == MACHINES.len()).then_some((before, calling, waiting))
+        (BTreeSet::from_iter(waiting.iter().map(|it| it["node"].as_str())).len() == MACHINES.len()).then_some(calling)
     });
 
-    let mut to_cancel = Some(waiting);
-    decide(&fleet, before, || {
-        let still_waiting =
-            || fleet.workflows().into_iter().filter(|it| calling.iter().all(|call| call["key"] != it["key"])).collect();
-        let numbers =
-            Vec::from_iter(to_cancel.take().unwrap_or_else(still_waiting).iter().map(|it| it["workflow"].to_string()));
+    decide(&fleet, || {
+        let waiting = settled().into_iter().filter(|it| calling.iter().all(|call| call["key"] != it["key"]));
+        let numbers = Vec::from_iter(waiting.map(|it| it["workflow"].to_string()));
         (!numbers.is_empty()).then(|| format!("cancel . desk-1 {}", numbers.join(" ")))
     });
     (0..DESKS).for_each(|desk| assert_eq!(fleet.client(2).send(&queue(desk)).1["code"], "cancelled"));
-    for call in calling {
+    for call in &calling {
         let key = call["stuck_call"]["idempotency_key"].as_str().unwrap();
-        decide(&fleet, before, || {
-            let is_listed = fleet.workflows().iter().any(|it| it["key"] == call["key"]);
+        decide(&fleet, || {
+            let is_listed = settled().iter().any(|it| it["key"] == call["key"]);
             is_listed.then(|| format!(r#"resolve . {key} --status 200 --body {{"id":"by-hand"}}"#))
         });
     }
