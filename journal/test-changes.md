@@ -1031,7 +1031,7 @@ A checker who wrote none of these changes read them, and planted no bug to try t
 | `live_edits.rs` fills the shop without judging headers | Yes. Only the filling is unjudged, and its orders are checked at the end. |
 | The audit's `unnoticed.py` and `lifetimes.py` | Stricter. An excuse for held views is gone, and `status` must pass after a recut. |
 | A refused connection is no longer `is_unsent` | Yes. The word's meaning changed, both values have a test, and the change is to the cautious side. |
-| `fronts.rs` waits for a lead that is moving | Yes as to outcomes. A decision is repeated only if a term has changed. **It is looser in one way:** the terms are read once, so one move excuses every later failure, though each command must still take effect. |
+| `fronts.rs` waits for a lead that is moving | Yes as to outcomes. A decision is repeated only if a term has changed. **It is looser in one way:** the terms are read once, so one move excuses every later failure, though each command must still take effect. They are now read for each attempt, as the checker asked. |
 | `latency.rs` counts every path of `erasing.calm` | Stricter. That restores what the last review found looser. |
 | The oracle's early answers, deadlines and tokens | Yes. Each exemption needs an early answer in that workflow. One with a deadline may not be left waiting. |
 | The tests of `chat` sign their requests | Stricter. Every old assertion stays. |
