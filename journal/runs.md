@@ -5,6 +5,113 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 ## The check of release 0.4.0
 The nodes' data was on a tmpfs, and the machine was shared with builds and tests.
 
+### 371974bd
+`verify/check 65000 18`, beside the CI and the simulator. **90 of 92 runs held, and none had a wrong answer.**
+
+| Run | Verdict | Why |
+| --- | --- | --- |
+| `upgrades` | Broken, for want of a case | No old workflow made its last attempt in the 4 s after the new address was everywhere. The nearest came under 0.1 s before. By the provider's ledger, no key went to both addresses. |
+| `courtesy-fronts` | Timed | One checkout got 504 in a rolling restart, while the recorder was 0.4 s behind. It was not traced. |
+
+```
+clocks-leaders         seed 65000    456 s  held         attempts: 184657
+clocks-followers       seed 65001    323 s  held         attempts: 167685
+clocks-groups          seed 65002    389 s  held         attempts: 193605
+hubs                   seed 65003    461 s  held         attempts: 184144
+stuck-payments         seed 65004    499 s  held         attempts: 190602
+deck                   seed 65005    304 s  held         attempts: 123484
+four-shards            seed 65006    257 s  held         attempts: 165722
+five-replicas          seed 65007    246 s  held         attempts: 130455
+fronts                 seed 65008    247 s  held         attempts: 132474
+tls                    seed 65009    271 s  held         attempts: 133307
+courtesy               seed 65010    298 s  held         attempts: 149203
+courtesy-fronts        seed 65011    199 s  TIMED        attempts: 105631
+outages                seed 65012    209 s  held         attempts: 163312
+dead-shards            seed 65013    207 s  held         attempts: 209916
+rush                   seed 65014    165 s  held         attempts: 85517
+sick-disks             seed 65015    169 s  held         attempts: 82426
+idle-disks             seed 65016     86 s  held         attempts: 56703
+upgrades               seed 65017    287 s  BROKEN       attempts: 122874
+volumes                seed 65018    104 s  held         attempts: 46168
+hostile                seed 65019    162 s  held         attempts: 79953
+overload               seed 65020    201 s  held         attempts: 131952
+busy-gateway           seed 65021     82 s  held         attempts: 38842
+passes                 seed 65022    150 s  held         attempts: 72713
+full-disks             seed 65023    119 s  held         attempts: 58954
+large-carts            seed 65024    150 s  held         attempts: 115058
+large-carts-five       seed 65025    139 s  held         attempts: 117199
+recovery               seed 65026    121 s  held         attempts: 73178
+recovery-groups        seed 65027     86 s  held         attempts: 38964
+recovery-five          seed 65028     99 s  held         attempts: 55216
+stale-checkouts        seed 65029    121 s  held         attempts: 71531
+stale-checkouts-groups seed 65030    116 s  held         attempts: 67992
+stale-survivors        seed 65031    101 s  held         attempts: 66645
+checkpoints            seed 65032    126 s  held         attempts: 62753
+aftermath              seed 65033     87 s  held         attempts: 31734
+new-provider           seed 65034     75 s  held         attempts: 47030
+backups                seed 65035    107 s  held         attempts: 57378
+bare-mounts            seed 65036     45 s  held         attempts: 10700
+throng                 seed 65037     54 s  held         attempts: 19871
+strangers              seed 65038     47 s  held         attempts: 19888
+strangers-tls          seed 65039     50 s  held         attempts: 19091
+pages                  seed 65040     87 s  held         attempts: 28681
+sluices                seed 65041    142 s  held         attempts: 25756
+auction                seed 65042     78 s  held         attempts: 23414
+chat                   seed 65043     81 s  held         attempts: 34219
+ledger                 seed 65044     88 s  held         attempts: 37365
+poll                   seed 65045     74 s  held         attempts: 42588
+reach                  seed 65046     82 s  held         attempts: 45639
+seats                  seed 65047     77 s  held         attempts: 41558
+basket                 seed 65048     76 s  held         attempts: 27534
+roads                  seed 65049     85 s  held         attempts: 36214
+language               seed 65050      1 s  held         attempts: 69
+cut-link               seed 65051    101 s  held         attempts: 40540
+stale-commands         seed 65052    287 s  held         attempts: 281773
+stale-commands-groups  seed 65053    281 s  held         attempts: 276158
+second-payments        seed 65054    204 s  held         attempts: 196039
+second-payments-groups seed 65055    201 s  held         attempts: 197731
+silent-leaders         seed 65056    168 s  held         attempts: 75756
+surges                 seed 65057    136 s  held         attempts: 68309
+backup-payments        seed 65058    141 s  held         attempts: 115434
+backup-payments-groups seed 65059    147 s  held         attempts: 122607
+busy-carts             seed 65060     71 s  held         attempts: 27989
+old-release-up         seed 65061    120 s  held         attempts: 45898
+old-release-file       seed 65062    105 s  held         attempts: 45840
+tiers                  seed 65063    288 s  held         attempts: 159592
+tiers-groups           seed 65064    224 s  held         attempts: 125791
+tiers-fronts           seed 65065    236 s  held         attempts: 133785
+tiers-reconciled       seed 65066     68 s  held         attempts: 37500
+tiers-reconciled-groups seed 65067     76 s  held         attempts: 48514
+reconciled             seed 65068     67 s  held         attempts: 39150
+doubts                 seed 65069    137 s  held         attempts: 75766
+accounts               seed 65070     82 s  held         attempts: 36312
+just-filled            seed 65071     73 s  held         attempts: 29289
+copied-anchors         seed 65072     48 s  held         attempts: 15031
+admin-tls              seed 65073     31 s  held         attempts: 8257
+recuts-before          seed 65074    226 s  held         attempts: 84959
+recuts-after           seed 65075    170 s  held         attempts: 73714
+recuts-separate        seed 65076    279 s  held         attempts: 142434
+recuts-stuck           seed 65077    146 s  held         attempts: 64732
+lifetimes              seed 65078    207 s  held
+tiers-overload         seed 65079    303 s  held         attempts: 178607
+pads                   seed 65080    171 s  held         attempts: 42230
+pads-recuts            seed 65081    172 s  held         attempts: 50154
+diaries                seed 65082    132 s  held         attempts: 46451
+cells                  seed 65083    193 s  held         attempts: 94260
+edits-and-backups      seed 65084    165 s  held         attempts: 77043
+stale-routes           seed 65085    129 s  held         attempts: 55393
+restores               seed 65086    185 s  held
+restores-machines      seed 65087    209 s  held
+drills                 seed 65088    169 s  held
+parcels                seed 65089    158 s  held         attempts: 59755
+parcels-recuts         seed 65090    198 s  held         attempts: 87747
+reordered-merge        seed 65091     70 s  held         attempts: 24165
+```
+
+`becalm sim --from 9000000 --keep-going --strict` ran 40,000 seeds of Quillmart and 10,000 of each other example. **None had a wrong answer.**
+Of the 66 overloads that follow each search, 9 missed a target in `seats`, which now has reservations, and one in `reach`. They look like [bug 92](bugs/92-surge-starves-some-requests.md)
+and [152](bugs/152-revived-shard-stays-slow.md), but were not traced. `becalm sim examples/seats --seed 60011 --overload` replays one.
+
 ### 2cecc4b4
 `verify/check 71000 8`, with only the runs that were new or had changed, and some of their neighbours.
 
