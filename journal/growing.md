@@ -84,3 +84,17 @@ It says nothing about latency: the service was overloaded for most of the run, t
 - A switch still starts processes, dials, passes a probation and elects leaders, which took 0.4 to 0.6 s on those machines. Heirs that had started and dialed beforehand would save much of that.
 - The cluster makes one split or merge at a time, whatever its size.
 - One gateway is started or stopped for each version of the map.
+
+## Where a split's pause goes
+This is read from the logs of run 4. Its third split, which met no overload, paused for about 0.85 s from the closing of the groups to the last new leader.
+
+| Part | Seconds |
+| --- | --- |
+| The vote and the commit | 0.21 |
+| Finishing the heirs | 0.18 to 0.24 |
+| Starting their processes | 0.10 |
+| Dials, probation and elections | 0.25 to 0.38 |
+
+So more readers for the heirs could shorten only a quarter of it. In the overloaded second split, one machine's heirs took 2.0 to 2.7 s from their start to leading.
+
+Two ideas are on the branch `move-before-split`, with no test run and no measurement. A shard moves whole to the machines that get most of it, and is split there. And a move fetches a fresh checkpoint after its long copy, so that it has less log to replay.

@@ -112,6 +112,9 @@ reordered-merge        seed 65091     70 s  held         attempts: 24165
 Of the 66 overloads that follow each search, 9 missed a target in `seats`, which now has reservations, and one in `reach`. They look like [bug 92](bugs/92-surge-starves-some-requests.md)
 and [152](bugs/152-revived-shard-stays-slow.md), but were not traced. `becalm sim examples/seats --seed 60011 --overload` replays one.
 
+Of 103 reproductions of earlier bugs, none showed, and four could not tell. Three of those could not before either, and the fourth starts `chat` without the keys that it now needs.
+In a fresh clone, the README's `up` served the requests that it printed.
+
 ### 2cecc4b4
 `verify/check 71000 8`, with only the runs that were new or had changed, and some of their neighbours.
 
