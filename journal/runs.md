@@ -113,7 +113,7 @@ Of the 66 overloads that follow each search, 9 missed a target in `seats`, which
 and [152](bugs/152-revived-shard-stays-slow.md), but were not traced. `becalm sim examples/seats --seed 60011 --overload` replays one.
 
 Of 103 reproductions of earlier bugs, none showed, and four could not tell. Three of those could not before either, and the fourth starts `chat` without the keys that it now needs.
-In a fresh clone, the README's `up` served the requests that it printed.
+In a fresh clone, the README's `up` served the requests that it printed, and that build passed all 43 conformance cases. The CI passed.
 
 ### 2cecc4b4
 `verify/check 71000 8`, with only the runs that were new or had changed, and some of their neighbours.

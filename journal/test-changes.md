@@ -1038,8 +1038,11 @@ A checker who wrote none of these changes read them, and planted no bug to try t
 | `restoring.rs` keeps one call unanswered, and repeats `reconcile` if a lead has moved | Yes. That very call must now be listed, and a pass that succeeds must resolve every row. The command's word is taken that a lead has moved. |
 
 ## The gauge of a starved replica
-The checker changed `starved_machine`, so this needs another reader. It asks that a replica's gauge reach 45% within 20 s, and failed in 7 of 16 runs.
+The checker changed `starved_machine`, and another reader found it as strict. It asks that a replica's gauge reach 45% within 20 s, and failed in 7 of 16 runs.
 The first guess was that the fault was too weak. But in those runs the kernel had the replicas waiting for 75 to 97% of the time. They answered at most one scrape, from before the gauge had risen.
 A replica now has another core for just the scrape, a second or more after the last. The 45%, the 20 s, the rivals and every later rule are unchanged. It no longer asks that a node with no CPU answer a scrape, which nothing promises.
 
 `bad_disks` was mended too. It crashed after a merge, and now picks a replica of each new shard. Without a recut it draws nothing more, so no seed moves.
+
+That reader also found `time_that_a_thread_spent_blocked_is_not_lost` as strict as its changed rule allows: time in the scheduler's queue is now lost, and no other time is.
+Two small changes have had no second reader. `fronts.rs` reads its terms for each attempt, and `latency.rs` excuses `forget` only in `erasing.calm`.
