@@ -21,6 +21,16 @@ Over the second and third rows and the short runs after them, the virtual CPUs w
 
 **165,000/s is at the edge, and is not claimed for the release.** The old commit had much to spare at 120,000/s, so these rates give no ratio between the two.
 
+## A lower rate, and the first baseline
+These alternated on another host, which was never short of CPU. The runs of `93bc068` lasted 30 s after 10 s of warm-up, with its own generator. Those of 0.4.0 were of full length.
+
+| | Rate | Verdicts | Worst p99, ms | CPU µs a request |
+| --- | --- | --- | --- | --- |
+| `93bc068` | 100,000 | miss, pass, miss | 22.8, 11.8, 17.0 | 57.3, 56.3, 60.3 |
+| **0.4.0** | **150,000** | pass, pass, pass | 14.7, 13.4, 15.4 | 43.9, 41.6, 46.2 |
+
+One run of `bench/expiry_cost.py --rate 100000` followed. It took 56.1 µs a request with no expiry, 58.4 with nothing due, and 58.6 with keys expiring, and all three passed. Those differences are within the spread of the runs above.
+
 ## Other traffic
 These are single runs of 7 s after 3 s of warm-up, with 300,000 carts, or 20,000 where the traffic stores its own. `cold` had a million, and 128 MiB a node. Each cell has the verdict, the CPU for a request in µs, and the p99 of adds and of checkouts in ms.
 
