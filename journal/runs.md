@@ -5,6 +5,15 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 ## The check of release 0.4.0
 The nodes' data was on a tmpfs, and the machine was shared with builds and tests.
 
+### 94a9b3af
+`verify/check 66000 18`, beside the CI, with the same product code as 371974bd. **88 of 92 runs held, and none had a wrong answer.** `upgrades` held this time.
+
+| Run | Verdict | Why |
+| --- | --- | --- |
+| `rush` | Broken | Its payments took over 70 s. The simulator's tests had every core then, which is the likely cause. |
+| `surges` | Broken | The surge of views did not meet the run's own condition for an overload, beside the same tests. |
+| `courtesy`, `courtesy-fronts` | Timed | One `status` and 19 adds were late. The load reached 270, and the recorder itself was seconds behind. |
+
 ### 371974bd
 `verify/check 65000 18`, beside the CI and the simulator. **90 of 92 runs held, and none had a wrong answer.**
 
