@@ -42,6 +42,8 @@ pub struct Standing {
     pub is_ready: bool,
     pub is_draining: bool,
     pub is_held: bool,
+    /// See [`becalm_node::Status::founding`].
+    pub founding: Option<u64>,
     pub lagging: Vec<NodeId>,
     pub recut: RecutState,
     pub is_checkpointing: bool,

@@ -131,10 +131,12 @@ impl Admin {
         disk: Option<&Disk>,
     ) {
         let digests = (self.identity, self.orders.addresses);
+        let has_served = self.orders.known_to_have_served();
         let status = |node: Option<&Node>| {
             let of_hub = || Status { ready: true, quiescent: true, ..Status::default() };
             let mut status = node.map_or_else(of_hub, |node| node.status(now));
             (status.identity, status.addresses) = digests;
+            status.remembers.extend(has_served);
             status.counters.extend(peers.counts().named().map(|(name, count)| (name.into(), count)));
             let (cpu, peak_memory) = os::usage();
             status.counters.extend([("cpu_microseconds".into(), cpu), ("requests_shed".into(), shed)]);

@@ -31,6 +31,9 @@ pub struct Status {
     /// Whether the node waits with data that cannot be joined to a peer's, because the shard was founded without one of
     /// the two. Only an operator can say which is to go on.
     pub another_history: bool,
+    /// The nonce of the founding whose history this replica has joined. One that waits has none.
+    #[serde(default)]
+    pub founding: Option<u64>,
     /// The nonce of the forced recovery by which this replica's shard is held, until an operator resumes it.
     pub held: Option<u64>,
     /// Whether any of this replica's roles has a `once`.
@@ -65,7 +68,8 @@ pub struct Status {
     pub needs_founding: bool,
     /// Whether neither the node's data nor its anchor shows that it was ever part of a working shard.
     pub blank: bool,
-    /// The replicas, of any shard, that this node knows to have been part of a working one.
+    /// The replicas, of any shard, that this node knows to have been part of a working one. The host adds the node itself if
+    /// the map shows that.
     pub remembers: Vec<NodeId>,
     /// The highest Raft term that this node has heard of, in any shard.
     pub highest_term: Term,

@@ -102,6 +102,7 @@ impl StorageNode {
         status.another_history = self.lifecycle.has_another_history(now, &progress);
         status.gauges.push(("founded_at_seconds".into(), self.lifecycle.identity.founding.seconds));
         status.gauges.push(("sure_time_milliseconds".into(), env.clocks.sure.passed() / MILLISECOND));
+        status.founding = (!self.is_waiting()).then_some(self.lifecycle.identity.founding.nonce);
         status.held = env.held.filter(|_| !self.is_waiting());
         status.runs_workflows = self.program.has_workflows_at(&env.config.layout, env.config.node);
         status.served_after_rollback = self.lifecycle.rollback == Rollback::Exposed;

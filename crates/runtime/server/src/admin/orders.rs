@@ -60,11 +60,19 @@ impl Orders {
             is_ready: status.ready,
             is_draining: status.draining,
             is_held: status.held.is_some(),
+            founding: status.founding,
             lagging: status.lagging,
             recut: node.recut_state(),
             is_checkpointing: node.is_checkpointing(),
             image: self.image.clone(),
         }
+    }
+
+    /// This node, if the map shows that its keys have been served, whatever its disk has. Only a shard that serves is backed
+    /// up or recut, or has a replica placed anew.
+    pub(super) fn known_to_have_served(&self) -> Option<NodeId> {
+        let is_placed_anew = !self.cluster.nodes[self.id as usize].generation.is_of_the_file();
+        (is_placed_anew || self.cluster.restore.is_some()).then_some(self.id)
     }
 
     /// Takes the map in a file, and returns the layout that the node is to have.

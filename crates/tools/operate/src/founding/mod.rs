@@ -25,8 +25,8 @@ pub struct Stall {
     /// The replica that has the most. The replicas work this out themselves, and only that one obeys the command.
     pub founder: NodeId,
     /// No replica shows that the shard has ever had data.
-    is_blank: bool,
-    /// Some node, of any shard or none, has known the shard to serve.
+    pub is_blank: bool,
+    /// Some node, of any shard or none, has known the shard to serve, or has a map that shows that it has.
     is_remembered: bool,
 }
 

@@ -130,6 +130,8 @@ pub struct Shard {
     pub needs_init: bool,
     /// If all its replicas run, and no majority has its data: the replica from which forced recovery would lose least.
     pub recover_from: Option<String>,
+    /// If all its replicas run and are blank, although a split or a merge made it: the replicas whose data it was to inherit.
+    pub uninherited: Vec<String>,
     /// If it is held after a forced recovery: the name of that founding, which `becalm resume` asks for.
     pub held: Option<String>,
     /// The replicas that answer us, but that a peer finds silent or far behind.
@@ -181,8 +183,11 @@ impl Report {
         hot_keys.truncate(HOT_KEYS_SHOWN);
         stuck_calls.sort_by_key(|stuck| std::cmp::Reverse(stuck.call.seconds));
 
-        let shards: Vec<_> =
-            founding::shards(answers).into_iter().map(|ids| Shard::new(ids, &nodes, answers)).collect();
+        let layout = cluster.map.as_ref().map(|map| map.layout());
+        let shards: Vec<_> = founding::shards(answers)
+            .into_iter()
+            .map(|ids| Shard::new(ids, layout.as_ref(), &nodes, answers))
+            .collect();
         let mixture = mixtures::find(&nodes, answers);
         let ready = nodes.iter().all(|node| matches!(node.state, State::Ready | State::Retired))
             && shards.iter().all(Shard::is_healthy)
@@ -301,7 +306,7 @@ impl Totals {
 }
 
 impl Shard {
-    fn new(ids: &[NodeId], nodes: &[Node], answers: &[Answer]) -> Shard {
+    fn new(ids: &[NodeId], layout: Option<&becalm_node::Layout>, nodes: &[Node], answers: &[Answer]) -> Shard {
         let replicas = || ids.iter().map(|&id| (id, &nodes[id as usize]));
         let statuses = || ids.iter().filter_map(|&id| answers[id as usize].as_ref().ok());
         let lags =
@@ -309,6 +314,10 @@ impl Shard {
         let name = |(_, node): (NodeId, &Node)| node.name.clone();
         let leader = |group| replicas().find(|(_, node)| node.leads.contains(&group)).map(name);
         let stall = Stall::of(ids, answers);
+        let sources = layout.filter(|_| stall.is_some_and(|it| it.is_blank)).and_then(|layout| {
+            let recut = layout.recut_that_made(layout.shard_and_index(ids[0])?.0)?;
+            Some(recut.sources.iter().flat_map(|&source| layout.replicas(source)))
+        });
         Shard {
             replicas: replicas().map(name).collect(),
             has_majority: 2 * replicas().filter(|(_, node)| node.state == State::Ready).count() > ids.len(),
@@ -317,6 +326,7 @@ impl Shard {
             leaders: (0..statuses().map(|status| status.groups).max().unwrap_or(0)).map(leader).collect(),
             needs_init: stall.is_some_and(|it| it.is_new()),
             recover_from: stall.filter(|it| !it.is_new()).map(|it| nodes[it.founder as usize].name.clone()),
+            uninherited: sources.into_iter().flatten().map(|&id| nodes[id as usize].name.clone()).collect(),
             held: statuses().find_map(|it| it.held).map(founding::name),
             lagging: replicas().filter(lags).map(name).collect(),
         }

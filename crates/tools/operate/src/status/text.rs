@@ -18,6 +18,10 @@ const IF_SHORT: &str = "First mount any missing volume, or unmount an old one th
                         If a node's log says that its anchor is a copy, see `becalm prepare --help` for `--moved`.\n  \
                         Only if the data is permanently gone, read the manual, and run \
                         `becalm force-recover CLUSTER NODE --accept-loss` with the one that has the most. That loses writes.";
+const IF_UNINHERITED: &str = "First mount any missing volume. If a machine has the data of those earlier replicas, or a backup of it,\n  \
+                              see \"Folders from before a split or a merge\" in docs/operations/scaling.md.\n  \
+                              Only if all is permanently gone, run `becalm force-recover CLUSTER NODE --accept-loss` \
+                              with the first of each line. The shard then starts empty.";
 const IF_WRONG_CLOCK: &str = "Set each clock, and restart that machine's nodes. A shard bears only one wrong clock.";
 
 /// The gauges that show files which a node keeps for the operator, with what to do about each.
@@ -65,7 +69,10 @@ impl Display for Report {
         list(out, "Shards without a leader", shards().filter(|it| it.lacks_leader()).map(describe_leaderless))?;
         let blank = shards().filter(|it| it.needs_init).map(|it| it.replicas.join(", "));
         advise(out, "Shards whose replicas are all blank", blank, IF_BLANK)?;
-        let short = shards().filter_map(|it| {
+        let heirs = shards().filter(|it| !it.uninherited.is_empty());
+        let heirs = heirs.map(|it| format!("{}, from {}", it.replicas.join(", "), it.uninherited.join(", ")));
+        advise(out, "Shards that are blank, and should have inherited data", heirs, IF_UNINHERITED)?;
+        let short = shards().filter(|it| it.uninherited.is_empty()).filter_map(|it| {
             Some(format!("{}, of which {} has the most", it.replicas.join(", "), it.recover_from.as_ref()?))
         });
         advise(out, "Shards that wait for the data of a majority", short, IF_SHORT)?;
