@@ -15,7 +15,7 @@ use crate::caller::Caller;
 use crate::env::Env;
 use crate::last_seen::RollbackDetector;
 use crate::sim_hooks::covered;
-use crate::storage::key::{Key, Space};
+use crate::storage::key::{Key, Space, split};
 use crate::storage::{Disk, Meta};
 use crate::stored::SavedSweep;
 use crate::{Bytes, Facts, MILLISECOND, Micros, Time};
@@ -77,7 +77,7 @@ impl Replica {
     pub fn sweep_reservations(&mut self, env: &mut Env, disk: &mut Disk, caller: &mut Caller) {
         if self.promotion_sweep.may_search() && env.now >= self.promotion_sweep.step_at {
             self.promotion_sweep.step_at = env.now + STEP_EVERY;
-            self.search_for_reservations(disk);
+            self.search_for_reservations(env, disk);
         }
         if !self.promotion_sweep.found.is_empty() && env.now >= self.promotion_sweep.examine_at {
             self.promotion_sweep.examine_at = env.now + EXAMINE_EVERY;
@@ -87,7 +87,7 @@ impl Replica {
         }
     }
 
-    fn search_for_reservations(&mut self, disk: &mut Disk) {
+    fn search_for_reservations(&mut self, env: &Env, disk: &mut Disk) {
         let mut budget = BYTES_PER_STEP;
         for _ in 0..LOOKS_PER_STEP {
             let Some(from) = self.promotion_sweep.saved.next_hash.filter(|_| budget > 0) else { return };
@@ -97,7 +97,8 @@ impl Replica {
                 budget = budget.saturating_sub(stored.len() + value.len());
                 let Some(key) = self.reservations.key_reserved_at(disk, &stored) else { continue };
                 let reserved = self.reserved(disk, &key);
-                if !self.is_settled(disk, &key, &reserved) {
+                let is_retired = split(Space::Lattice, &key).is_some_and(|(table, _)| env.lacks_table(table));
+                if !is_retired && !self.is_settled(disk, &key, &reserved) {
                     covered("reservation found after a forced recovery");
                     self.promotion_sweep.found.insert(key, reserved);
                 }

@@ -1,5 +1,7 @@
 //! A workflow finishes as it was admitted, or waits for the program that can finish it. It never takes another path.
 
+mod missing_states;
+
 use becalm_node::{Program, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, FLOWS, GATE, UNITS};

@@ -183,6 +183,7 @@ impl Scheduler {
     /// Handles a page of the audit with this number.
     pub(super) fn audit_answered(&mut self, cx: &mut Context, number: OperationNumber, outcome: Outcome) {
         let Outcome::Holds { mut holds, next } = outcome else { return };
+        holds.retain(|(_, hold)| !cx.env.lacks_table(hold.table));
         let has_seen_a_hold = !holds.is_empty();
         self.keep_orphans(cx, &mut holds);
         let Some(audit) = self.forgotten_takes.audits.get_mut(&number) else { return };

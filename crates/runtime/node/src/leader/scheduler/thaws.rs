@@ -76,6 +76,11 @@ impl Scheduler {
         if let Some((table, key)) = self.thaws.in_doubt.get(&token).cloned()
             && !self.thaws.by_token.contains_key(&token)
         {
+            // The key's replicas report it again, if a later build has its state.
+            if cx.env.lacks_table(table) {
+                self.thaws.in_doubt.remove(&token);
+                return;
+            }
             covered("key in doubt reopened by an operator");
             self.begin_reopening(cx, Fence { table, key, token }, Purpose::EndDoubt);
         }

@@ -57,7 +57,8 @@ impl Keys {
 
     pub fn listed(&self, env: &Env) -> ListedKeys {
         let keys = self.first.iter().map(|(key, amount)| (abridged(key), *amount)).collect();
-        ListedKeys { state: env.known_table(self.table).name.to_owned(), keys, more: self.more }
+        let state = env.table(self.table).map_or_else(|| format!("retired state {}", self.table), |it| it.name.into());
+        ListedKeys { state, keys, more: self.more }
     }
 }
 

@@ -184,7 +184,8 @@ impl Workflow {
             let probe = Probe { purpose, token: fence.token, doubted_below: shared.doubted_below(self.id.partition) };
             (fence.table, fence.key.clone(), probe)
         };
-        let mut work = Work::probe(cx.env, self.doubted_holds(shared).map(probe));
+        let holds = self.doubted_holds(shared).filter(|fence| !cx.env.lacks_table(fence.table));
+        let mut work = Work::probe(cx.env, holds.map(probe));
         if op.is_some_and(|op| self.must_confirm_takes_before(shared, op)) {
             work = work.and_confirm(cx.env, self.open_takes(cx.env));
         }

@@ -179,7 +179,7 @@ impl Workflow {
     /// from half a snapshot has only its first partitions.
     pub(super) fn parts_of<'a>(&self, env: &Env, named: impl Iterator<Item = NamedTake<'a>>) -> Vec<OpenTake> {
         let mut takes = Vec::new();
-        for (id, table, amounts) in named {
+        for (id, table, amounts) in named.filter(|take| !env.lacks_table(take.1)) {
             let (mut keys, mut by_group) = (Vec::from_iter(amounts.iter().map(|(key, _)| key)), BTreeMap::new());
             keys.sort_by_cached_key(|key| env.config.layout.partition(key));
             by_group.extend(keys.into_iter().map(|key| (env.group_of(table, key), key)));

@@ -60,9 +60,9 @@ impl Workflow {
             | State::Held { .. }
             | State::HeldAnswer { .. }
             | State::Watching { .. }
-            | State::Blocked
             | State::Answering(_)
             | State::Answered => true,
+            State::Blocked => self.journal.suspended || !self.awaits_a_missing_state(),
             State::Running
             | State::Ready { .. }
             | State::Logging(_)
