@@ -1,6 +1,6 @@
 //! The schema's list of what expires, and when; and the step that erases a key.
 
-use becalm_ir::{Count, Duration, Key, RoleId};
+use becalm_ir::{Count, Duration, Key, RoleId, Type};
 use becalm_plan::Operation;
 use proc_macro2::{Literal, TokenStream};
 use quote::quote;
@@ -45,7 +45,13 @@ impl Emitter<'_> {
             }
             (Count::Setting(id), each) => {
                 let setting = self.constants.setting(id);
-                quote!(seconds: |settings| #each * flow::setting::<u64>(settings, #setting), setting: Some(#setting))
+                let Type::Int(Some(range)) = self.program.settings[id].ty else {
+                    unreachable!("a duration's setting has a range")
+                };
+                // A version that is only carried may be given a value from a later version's range.
+                let [least, most] = [range.0, range.1].map(Literal::i64_unsuffixed);
+                let count = quote!(flow::setting::<u64>(settings, #setting).clamp(#least, #most));
+                quote!(seconds: |settings| #each * #count, setting: Some(#setting))
             }
         };
         quote!(becalm_node::Lifetime { of: becalm_node::Expiring::#of, role: #role, #duration })

@@ -40,23 +40,31 @@ impl Cluster {
     /// The services of the version that is served must be possible to call, and so must those with a secret that only another has.
     ///
     /// A setting that only gateways and fronts read is needed only by the version that they serve. In the others it is left empty.
+    /// Lifetimes outlast their versions, so each version has the settings of its own. The served version may have widened the
+    /// range of one, so the others accept any count, and take the nearest in their own range.
     pub fn resolve_settings(&self, versions: &[&Schema]) -> Result<Vec<Vec<String>>, Error> {
         let is_declared = |name: &str| versions.iter().flat_map(|it| it.settings).any(|setting| setting.name == name);
         if let Some(name) = self.settings.keys().find(|name| !is_declared(name)) {
             return Err(Error::UnknownSetting(name.clone()));
         }
         let served = self.served(versions)?;
-        let is_served = |service: &str| versions[served].services.iter().any(|it| it.name == service);
+        let is_served =
+            |service: &str| versions[served].services.iter().any(|it| it.name == service && it.secret.is_some());
         let resolve = |schema: &Schema, (index, setting): (usize, &Setting)| {
             let is_needed = schema.version == versions[served].version
                 || schema
                     .services
                     .iter()
                     .any(|it| !is_served(it.name) && it.secret.is_some() && it.settings.contains(&index));
-            if matches!(setting.reader, Reader::Gateway | Reader::Route) && !is_needed {
-                return Ok(String::new());
-            }
-            self.resolve_setting(setting).map_err(|problem| Error::Setting { name: setting.name.into(), problem })
+            let value = if is_needed || matches!(setting.reader, Reader::Call | Reader::Rule) {
+                self.checked_value(setting)
+            } else if schema.lifetimes.iter().any(|it| it.setting == Some(index)) {
+                let count = self.value(setting).ok().filter(|value| value.parse::<u64>().is_ok());
+                count.map_or_else(|| self.checked_value(setting), Ok)
+            } else {
+                Ok(String::new())
+            };
+            value.map_err(|problem| Error::Setting { name: setting.name.into(), problem })
         };
         let values =
             versions.iter().map(|it| it.settings.iter().enumerate().map(|setting| resolve(it, setting)).collect());
@@ -69,11 +77,15 @@ impl Cluster {
         Ok(values)
     }
 
-    fn resolve_setting(&self, setting: &Setting) -> Result<String, String> {
-        let value = match self.settings.get(setting.name) {
-            Some(value) => value.read()?,
-            None => setting.default.ok_or("has no default, so the cluster file must give it")?.into(),
-        };
+    fn value(&self, setting: &Setting) -> Result<String, String> {
+        match self.settings.get(setting.name) {
+            Some(value) => value.read(),
+            None => Ok(setting.default.ok_or("has no default, so the cluster file must give it")?.into()),
+        }
+    }
+
+    fn checked_value(&self, setting: &Setting) -> Result<String, String> {
+        let value = self.value(setting)?;
         let value = if setting.reader == Reader::Route { token(&value)? } else { value };
         (setting.check)(&value).map(|()| value)
     }

@@ -131,6 +131,39 @@ fn each_version_finds_its_settings_by_name() {
 }
 
 #[test]
+fn a_carried_version_has_the_settings_of_its_lifetimes_even_beyond_their_ranges() {
+    const KEPT: becalm_node::Lifetime =
+        becalm_node::Lifetime { of: becalm_node::Expiring::Answers(1), role: 0, seconds: |_| 1, setting: Some(0) };
+    const CARRIED: Schema = Schema { settings: &[LIMIT], lifetimes: &[KEPT], ..OLD };
+    const WIDER: Schema = Schema { version: 2, settings: &[Setting { check: |_| Ok(()), ..LIMIT }], ..CARRIED };
+    let (mut cluster, both) = (three(), [&WIDER, &CARRIED]);
+    assert_eq!(cluster.resolve_settings(&both).unwrap(), [["3"], ["3"]]);
+    cluster.settings.insert("limit".into(), SettingValue::Int(300));
+    assert_eq!(cluster.resolve_settings(&both).unwrap(), [["300"], ["300"]]);
+    cluster.serve = Some("0000000000000001".into());
+    assert!(cluster.resolve_settings(&both).unwrap_err().to_string().contains("`limit` must be small"));
+    cluster.serve = None;
+    cluster.settings.insert("limit".into(), SettingValue::Text("long".into()));
+    assert!(cluster.resolve_settings(&both).unwrap_err().to_string().contains("`limit` must be small"));
+}
+
+#[test]
+fn a_carried_service_has_its_address_if_its_namesake_has_no_secret() {
+    const KEYED: becalm_node::ExternalService = becalm_node::ExternalService {
+        name: "pay",
+        secret: Some(1),
+        settings: &[0],
+        address: |settings| Some(format!("https://pay.example/v{}", settings[0].parse::<u8>().unwrap())),
+    };
+    const CARRIED: Schema = Schema { services: &[KEYED], ..OLD };
+    const NEW: Schema =
+        Schema { version: 2, services: &[becalm_node::ExternalService { secret: None, ..KEYED }], ..OLD };
+    let mut cluster = three();
+    cluster.settings.insert("key".into(), SettingValue::Text("k".into()));
+    assert_eq!(cluster.resolve_settings(&[&NEW, &CARRIED]).unwrap(), [["3", "k"], ["3", "k"]]);
+}
+
+#[test]
 fn settings_are_checked_and_never_quoted() {
     let declared = [&OLD];
     let mut cluster = three();
