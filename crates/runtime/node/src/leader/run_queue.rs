@@ -3,19 +3,15 @@
 //! Each run of a program's code is within its budget, but nothing limits how many are due at once. An iteration that
 //! ran them all would hold up heartbeats, and depose the leader, and then its successor.
 
-use std::collections::BTreeSet;
-
 use crate::env::Env;
 use crate::flow_control::Queue;
 use crate::sim_hooks::covered;
 use crate::wire::{CorrelationId, LeaderRequest};
-use crate::{NodeId, Outcome, StepId, Time, WorkflowId};
+use crate::{NodeId, Outcome, Time, WorkflowId};
 
 #[derive(Default)]
 pub struct RunQueue {
     jobs: Queue<(JobClass, Job)>,
-    /// The workflows that have a response among the jobs.
-    responses: BTreeSet<WorkflowId>,
     /// The work done in the iteration with this number.
     done: usize,
     iteration: u64,
@@ -28,8 +24,8 @@ pub enum Job {
     Replay(WorkflowId),
     /// A workflow whose step has ended, and whose flow has yet to be told.
     Resume(WorkflowId, Outcome),
-    /// A response that resolves the call of a workflow, which may be suspended.
-    Response(WorkflowId, StepId, u16, Vec<u8>),
+    /// A suspended workflow whose response has come. That is kept in [`Responses`](super::responses::Responses).
+    Deliver(WorkflowId),
 }
 
 #[derive(Clone, Copy)]
@@ -61,9 +57,6 @@ impl RunQueue {
 
     pub fn push(&mut self, env: &Env, class: JobClass, job: Job) {
         covered("work put off to a later iteration");
-        if let Job::Response(id, ..) = job {
-            self.responses.insert(id);
-        }
         self.jobs.push(env.now, class as usize, (class, job));
     }
 
@@ -76,14 +69,7 @@ impl RunQueue {
             }
         }
         let (_, (_, job)) = self.has_time(env).then(|| self.jobs.pop(env.now))??;
-        if let Job::Response(id, ..) = &job {
-            self.responses.remove(id);
-        }
         Some(job)
-    }
-
-    pub fn has_response_for(&self, id: WorkflowId) -> bool {
-        self.responses.contains(&id)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -84,7 +84,7 @@ impl Scheduler {
 
     /// Whether the group can take no new workflow. Suspension begins well before this, so it has not helped.
     pub fn is_full(&self, env: &Env) -> bool {
-        self.is_over_its_limit(env) || self.has_long_wait_for_room(env) || !self.responses.is_empty()
+        self.is_over_its_limit(env) || self.has_long_wait_for_room(env) || self.shared.responses.lack_room()
     }
 
     pub(super) fn is_over_its_limit(&self, env: &Env) -> bool {
@@ -237,13 +237,14 @@ impl Scheduler {
         // Looks are made in bursts, so that their writes share an entry.
         while self.has_looks_due() && self.paging.paid_at <= cx.env.now + SEARCH_EVERY / 10 {
             let is_out_of_memory = self.paging.total.looked_at >= memory_for_looks(cx.env).max(self.looks.spared() + 1);
-            self.paging.is_held_up = is_out_of_memory || self.responses.are_too_many(cx.env) || !cx.proposer.has_room();
+            self.paging.is_held_up =
+                is_out_of_memory || self.shared.responses.are_too_many(cx.env) || !cx.proposer.has_room();
             if self.paging.is_held_up || !is_first && !cx.run_queue.has_time(cx.env) {
                 return;
             }
             is_first = false;
             let due = self.next_due(cx);
-            match due.filter(|(id, _)| !self.running.contains_key(id) && !self.responses.has_one_for(*id)) {
+            match due.filter(|(id, _)| !self.running.contains_key(id) && !self.shared.responses.has_one_for(*id)) {
                 Some((id, journal)) => self.look_at(cx, id, &journal, None),
                 None => self.paging.charge(cx.env, WORK_OF_A_STALE_REMINDER),
             }
@@ -259,7 +260,7 @@ impl Scheduler {
 
     /// Looks at a suspended workflow before its reminder is due, unless memory is short.
     pub(super) fn look_early(&mut self, cx: &mut Context, id: WorkflowId) {
-        let is_in_hand = self.running.contains_key(&id) || self.responses.has_one_for(id);
+        let is_in_hand = self.running.contains_key(&id) || self.shared.responses.has_one_for(id);
         if !is_in_hand
             && !self.is_short(cx.env)
             && let Some(journal) = self.shared.suspended.journal(cx, id)
@@ -282,17 +283,21 @@ impl Scheduler {
         if is_too_expensive {
             self.survey.pause(cx.env.now);
         }
-        if is_too_expensive || !self.responses.is_empty() {
+        if is_too_expensive || self.shared.responses.lack_room() {
             cx.env.outbox.send(from, &Message::FromReplica(correlation_id, FromReplica::Waiting));
         } else if let Some(journal) = self.shared.suspended.journal(cx, id) {
             self.look_at(cx, id, &journal, Some((from, correlation_id)));
         }
     }
 
-    /// Runs `act` on a workflow, first resuming it if it is suspended. That is for a response, an operator or a seal,
-    /// and is no look, so it is not charged.
+    /// Runs `act` on a workflow for an operator or a seal. A response that waits comes first, so that no operator overrules it.
     pub(super) fn with_any(&mut self, cx: &mut Context, id: WorkflowId, act: impl Act) {
-        self.deliver_responses_for(cx, id);
+        self.deliver(cx, id);
+        self.with_paged_in(cx, id, act);
+    }
+
+    /// Runs `act` on a workflow, first resuming it if it is suspended. That is no look, so it is not charged.
+    pub(super) fn with_paged_in(&mut self, cx: &mut Context, id: WorkflowId, act: impl Act) {
         if self.running.contains_key(&id) {
             self.with(cx, id, act);
         } else if let Some(journal) = self.shared.suspended.journal(cx, id) {

@@ -1,47 +1,16 @@
-//! The responses that wait for room, because they are long or their workflows are suspended.
+//! Which responses are accepted, and when each is given to its workflow.
 //!
-//! While any waits, neither a new workflow nor one that a client asks for is let into memory, so room comes as those that
-//! are there end or are suspended. Like a response that is still in flight, one that waits is lost with its leader.
-
-use std::collections::{BTreeSet, VecDeque};
+//! A response needs room if it is long or its workflow is suspended. While any waits for that, neither a new workflow nor
+//! one that a client asks for is let into memory, so room comes as those that are there end or are suspended.
 
 use super::Scheduler;
-use crate::calls::services::{BYTES_PER_PLACE, Ticket};
+use crate::calls::services::Ticket;
 use crate::env::Env;
 use crate::leader::Context;
+use crate::leader::responses::Response;
+use crate::leader::run_queue::{Job, JobClass};
 use crate::sim_hooks::covered;
-use crate::{
-    CallResponse, Effect, FailedAttempt, Micros, NoResponse, SECOND, StepId, Time, WorkflowId, WorkflowNumber, metered,
-};
-
-/// One is delivered this often in any case, since memory may be full of workflows that cannot be suspended.
-const AT_LEAST_EVERY: Micros = SECOND;
-
-#[derive(Default)]
-pub struct Responses {
-    queue: VecDeque<Response>,
-    calls: BTreeSet<(WorkflowId, StepId)>,
-    /// How many places for calls they would take.
-    places: usize,
-    /// The size of the long ones.
-    long_bytes: usize,
-    /// When the first is delivered, room or no room.
-    due_at: Time,
-    /// Whether the first waits only for the next iteration.
-    is_ready: bool,
-}
-
-struct Response {
-    workflow: WorkflowId,
-    step: StepId,
-    status: u16,
-    body: Vec<u8>,
-}
-
-/// A long response takes more memory than its workflow was admitted with, and much of an entry of the log.
-pub fn is_long(body: &[u8]) -> bool {
-    body.len() >= BYTES_PER_PLACE
-}
+use crate::{CallResponse, Effect, FailedAttempt, NoResponse, WorkflowId, WorkflowNumber, metered};
 
 /// What is to be kept of the response to an attempt, if that resolves its call. Otherwise notes why it does not.
 pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, NoResponse>) -> Option<(u16, Vec<u8>)> {
@@ -69,86 +38,46 @@ pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, N
     None
 }
 
-impl Response {
-    fn long_bytes(&self) -> usize {
-        if is_long(&self.body) { self.body.len() } else { 0 }
-    }
-
-    fn places(&self) -> usize {
-        1 + self.body.len() / BYTES_PER_PLACE
-    }
-}
-
-impl Responses {
-    pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
-    }
-
-    /// A look at such a workflow would only make its call again.
-    pub fn has_one_for(&self, id: WorkflowId) -> bool {
-        self.calls.range((id, 0)..).next().is_some_and(|call| call.0 == id)
-    }
-
-    /// Whether looks must stop, because the calls that they retry would bring more.
-    pub fn are_too_many(&self, env: &Env) -> bool {
-        self.places > env.share(env.config.tuning.max_calls)
-    }
-
-    pub fn next_timer(&self) -> Time {
-        match self.queue.front() {
-            None => Time::MAX,
-            Some(_) if self.is_ready => Time::MIN,
-            Some(_) => self.due_at,
-        }
-    }
-
-    fn push(&mut self, now: Time, response: Response) {
-        if self.is_empty() {
-            self.due_at = now + AT_LEAST_EVERY;
-        }
-        if self.calls.insert((response.workflow, response.step)) {
-            self.places += response.places();
-            self.long_bytes += response.long_bytes();
-            self.queue.push_back(response);
-        }
-    }
-
-    fn take(&mut self, index: usize) -> Response {
-        let response = self.queue.remove(index).expect("it is waiting");
-        self.calls.remove(&(response.workflow, response.step));
-        self.places -= response.places();
-        self.long_bytes -= response.long_bytes();
-        response
-    }
-}
-
 impl Scheduler {
-    /// Gives a workflow the short response that resolves its call, as soon as there is room for the workflow.
-    pub fn respond(&mut self, cx: &mut Context, workflow: WorkflowId, step: StepId, status: u16, body: Vec<u8>) {
-        let response = Response { workflow, step, status, body };
-        if self.running.contains_key(&workflow) || !self.is_full(cx.env) {
-            self.deliver(cx, response);
-        } else {
-            covered("response waited for room");
-            self.responses.push(cx.env.now, response);
+    /// Gives a workflow the response that resolves its call, as soon as there is time and room for that.
+    pub(super) fn respond(&mut self, cx: &mut Context, ticket: Ticket, status: u16, body: Vec<u8>) {
+        let Ticket { workflow: id, step, half_over_at, .. } = ticket;
+        let response = Response { step, status, body };
+        if response.is_long() {
+            return self.respond_at_length(cx, id, response, cx.env.now >= half_over_at);
+        }
+        if self.running.contains_key(&id) {
+            return self.with(cx, id, |it, cx, shared| it.called(cx, shared, step, Some((status, response.body))));
+        }
+        self.shared.responses.keep(id, response);
+        match cx.run_queue.is_clear(cx.env) {
+            true => self.deliver_or_await_room(cx, id),
+            false => cx.run_queue.push(cx.env, JobClass::Other, Job::Deliver(id)),
         }
     }
 
-    /// Likewise for a long one, which needs room even if its workflow is in memory.
-    pub(super) fn respond_at_length(&mut self, cx: &mut Context, ticket: Ticket, status: u16, body: Vec<u8>) {
-        let Ticket { workflow, step, half_over_at, .. } = ticket;
-        let response = Response { workflow, step, status, body };
-        let must_be_kept =
-            self.responses.has_one_for(workflow) || self.decisions.has_one_for(workflow) || cx.env.now >= half_over_at;
-        if !self.is_full(cx.env) && cx.proposer.has_room() && cx.run_queue.is_clear(cx.env) {
-            self.deliver(cx, response);
-        } else if self.responses.are_too_many(cx.env) && !must_be_kept {
+    /// Takes the turn of a workflow's short response.
+    pub fn deliver_or_await_room(&mut self, cx: &mut Context, id: WorkflowId) {
+        if self.running.contains_key(&id) || !self.is_full(cx.env) {
+            self.deliver(cx, id);
+        } else {
+            self.shared.responses.await_room(cx.env.now, id);
+        }
+    }
+
+    /// A long response needs room even if its workflow is in memory. One that `is_late` might not be asked for again in time.
+    fn respond_at_length(&mut self, cx: &mut Context, id: WorkflowId, response: Response, is_late: bool) {
+        let may_be_delivered = !self.is_full(cx.env) && cx.proposer.has_room() && cx.run_queue.is_clear(cx.env);
+        let must_be_kept = is_late || self.decisions.has_one_for(id);
+        if !may_be_delivered && !must_be_kept && self.shared.responses.are_too_many(cx.env) {
             // The places for calls bound how many there can be, but not how large. The attempt counts as having failed.
             covered("large response dropped for want of room");
-            self.with(cx, workflow, |workflow, cx, shared| workflow.called(cx, shared, step, None));
-        } else {
-            covered("response waited for room");
-            self.responses.push(cx.env.now, response);
+            return self.with(cx, id, |workflow, cx, shared| workflow.called(cx, shared, response.step, None));
+        }
+        self.shared.responses.keep(id, response);
+        match may_be_delivered {
+            true => self.deliver(cx, id),
+            false => self.shared.responses.await_room(cx.env.now, id),
         }
     }
 
@@ -159,41 +88,38 @@ impl Scheduler {
     }
 
     pub fn bytes_of_long_responses(&self) -> usize {
-        self.responses.long_bytes
+        self.shared.responses.long_bytes()
     }
 
     /// While long responses wait here, the host may leave others unread. No operator may overrule those either.
     pub(super) fn may_have_an_unread_response(&self, env: &Env, id: WorkflowId) -> bool {
-        self.responses.long_bytes > 0 && env.services.has_one_in_flight_for(id)
+        self.bytes_of_long_responses() > 0 && env.services.has_one_in_flight_for(id)
     }
 
     /// The first needs no time to be left in the iteration, since the run queue may take all of every one.
     pub(super) fn deliver_waiting_responses(&mut self, cx: &mut Context) {
         let mut is_first = true;
-        while let Some(next) = self.responses.queue.front() {
-            let has_room = !self.is_over_its_limit(cx.env) && (!is_long(&next.body) || cx.proposer.has_room());
-            self.responses.is_ready = has_room || cx.env.now >= self.responses.due_at;
-            if !self.responses.is_ready || !is_first && !cx.run_queue.has_time(cx.env) {
+        while let Some((id, response)) = self.shared.responses.first() {
+            let has_room = !self.is_over_its_limit(cx.env) && (!response.is_long() || cx.proposer.has_room());
+            let has_time = std::mem::take(&mut is_first) || cx.run_queue.has_time(cx.env);
+            if !self.shared.responses.grant_turn(cx.env.now, has_room, has_time) {
                 return;
             }
-            is_first = false;
-            self.responses.due_at = cx.env.now + AT_LEAST_EVERY;
-            let response = self.responses.take(0);
-            self.deliver(cx, response);
+            self.deliver(cx, id);
         }
     }
 
-    /// Delivers what waits for a workflow that is wanted in memory anyway, so that no operator overrules its service.
-    pub(super) fn deliver_responses_for(&mut self, cx: &mut Context, id: WorkflowId) {
-        while self.responses.has_one_for(id) {
-            let index =
-                self.responses.queue.iter().position(|it| it.workflow == id).expect("each call has its response");
-            let response = self.responses.take(index);
-            self.deliver(cx, response);
+    /// Delivers the response that waits for a workflow, if any. It is taken only once the workflow is at its call again,
+    /// which would otherwise begin another attempt.
+    pub(super) fn deliver(&mut self, cx: &mut Context, id: WorkflowId) {
+        if !self.shared.responses.has_one_for(id) {
+            return;
         }
-    }
-
-    fn deliver(&mut self, cx: &mut Context, Response { workflow, step, status, body }: Response) {
-        self.with_any(cx, workflow, |workflow, cx, shared| workflow.called(cx, shared, step, Some((status, body))));
+        self.with_paged_in(cx, id, |workflow, cx, shared| {
+            let Response { step, status, body } = shared.responses.take(id).expect("it is waiting");
+            workflow.called(cx, shared, step, Some((status, body)));
+        });
+        // It is still there if its workflow has ended or answered.
+        self.shared.responses.take(id);
     }
 }

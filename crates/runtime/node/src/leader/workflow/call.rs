@@ -212,7 +212,7 @@ impl Workflow {
             env.services.start_slowly(service);
         }
         let needs_no_round = calling.needs_no_round(env);
-        if env.services.is_in_flight(id) {
+        if env.services.is_in_flight(id) || shared.responses.has_one_for(self.id) {
             // It was sent before the workflow was suspended.
             calling.attempt = Attempt::Sent;
         } else if calling.is_left_to_operator {
@@ -234,7 +234,7 @@ impl Workflow {
                 self.unsuspend(cx, shared);
             }
         } else if needs_no_round {
-            calling.send(env, id);
+            calling.send(env, shared, self.id);
         } else {
             covered(if urgency == Urgency::First { "first attempt timed" } else { "retry timed" });
             self.ask_the_clocks(cx, shared);
@@ -286,9 +286,9 @@ impl Workflow {
             self.log_start(cx, shared, since);
             self.wait = wait;
         }
-        if let State::Calling(step, calling) = &mut self.state {
+        if let State::Calling(_, calling) = &mut self.state {
             covered("call retried");
-            calling.send(cx.env, shared.call_id(self.id, *step));
+            calling.send(cx.env, shared, self.id);
         }
         false
     }
@@ -365,7 +365,10 @@ impl Calling {
             && env.clocks.latest(env.now).ages(&self.since).any(|age| age > SECOND)
     }
 
-    fn send(&mut self, env: &mut Env, id: CallId) {
+    fn send(&mut self, env: &mut Env, shared: &SchedulerState, workflow: WorkflowId) {
+        let id = self.id;
+        assert!(!env.services.is_in_flight(id), "a call has one attempt in flight at a time");
+        assert!(!shared.responses.has_one_for(workflow), "no attempt follows an accepted response");
         let idempotency_key = if planted(Bug::NewKeyOnRetry) { env.random().to_string() } else { self.key.clone() };
         (self.attempt, self.is_unsent) = (Attempt::Sent, false);
         let headers = env.services.mark_sent(env.now, id, std::mem::replace(&mut self.is_in_doubt, true));

@@ -42,8 +42,7 @@ impl Workflow {
         } else if self.as_logged(*status, body).is_none() {
             Some(ResolveRefusal::FitsNoAnswer)
         } else {
-            let is_open = calling.may_be_in_flight(cx.env, self.id) || cx.run_queue.has_response_for(self.id);
-            is_open.then_some(ResolveRefusal::MayBeInFlight)
+            calling.may_be_in_flight(cx.env, self.id).then_some(ResolveRefusal::MayBeInFlight)
         }
     }
 
