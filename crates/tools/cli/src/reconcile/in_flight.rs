@@ -32,15 +32,23 @@ pub fn calls(existing: &Existing, patience: Duration) -> Result<()> {
 }
 
 pub fn answers(existing: &Existing, file: &Path) -> Result<()> {
-    if becalm_cluster::read_text(file).is_ok_and(|text| text.contains(KEY) && !text.trim().contains(['\r', '\n'])) {
+    let body = Type::Option(Box::new(Type::Text(None)));
+    let columns = [(KEY, Type::Text(None)), ("status", Type::Int(Some((200, 599)))), ("body", body)];
+    let rows = sheet::read_any(&Program::default(), file, &columns.map(|(name, ty)| Column { name: name.into(), ty }))?;
+    if rows.is_empty() {
         println!("The file lists no call.");
         return Ok(());
     }
-    let body = Type::Option(Box::new(Type::Text(None)));
-    let columns = [(KEY, Type::Text(None)), ("status", Type::Int(Some((200, 599)))), ("body", body)];
-    let rows = sheet::read(&Program::default(), file, &columns.map(|(name, ty)| Column { name: name.into(), ty }))?;
     let mut answers = BTreeMap::new();
     for row in &rows {
+        // Any other text would be reported as a call that has been resolved before.
+        let key = row.values[0].text();
+        ensure!(
+            key.len() == 32 && key.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f')),
+            "nothing was changed, because line {} of {} has {key:?} for `{KEY}`, which is not 32 hex digits in lower case",
+            row.line,
+            file.display()
+        );
         let answer = (row.values[1].int() as u16, row.cells[2].as_str());
         let is_alone = answers.insert(row.values[0].text(), answer).is_none_or(|other| other == answer);
         ensure!(

@@ -2,6 +2,7 @@
 
 mod corrections;
 mod in_flight;
+mod records;
 mod sheet;
 
 use crate::cluster::Existing;

@@ -1,5 +1,8 @@
 //! Reads the values that an operator has listed in a CSV file, by the types that the program gives them.
+//!
+//! A row that is skipped or misread lets a payment or a sale happen again. So a file that can be read in two ways is refused.
 
+use super::records::{self, Record};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use becalm_interpret::Value;
 use becalm_ir::{Program, Type};
@@ -19,57 +22,167 @@ pub struct Row {
     pub cells: Vec<String>,
 }
 
+/// Spreadsheets use semicolons or tabs in many countries. A file of one column fits all three, and is read by the last.
+const SEPARATORS: [char; 3] = ['\t', ';', ','];
+
+/// Reads a file that must have some row.
 pub fn read(program: &Program, path: &Path, columns: &[Column]) -> Result<Vec<Row>> {
+    let (rows, file) = (read_any(program, path, columns)?, path.display());
+    ensure!(!rows.is_empty(), "nothing was changed, because {file} has no line but the one that names the columns");
+    Ok(rows)
+}
+
+pub fn read_any(program: &Program, path: &Path, columns: &[Column]) -> Result<Vec<Row>> {
     let text = becalm_cluster::read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
     parse(program, &text, columns).with_context(|| format!("nothing was changed, because of {}", path.display()))
 }
 
 fn parse(program: &Program, text: &str, columns: &[Column]) -> Result<Vec<Row>> {
-    // Spreadsheets use semicolons or tabs in many countries.
-    let first_line = text.trim_start().lines().next().unwrap_or_default();
-    let delimiter = first_line.bytes().find(|byte| b",;\t".contains(byte));
-    let mut reader = csv::ReaderBuilder::new()
-        .delimiter(delimiter.unwrap_or(b','))
-        .has_headers(false)
-        .flexible(true)
-        .from_reader(text.as_bytes());
-    let records = reader.records().collect::<Result<Vec<_>, _>>()?;
-    let mut records = records.iter().filter(|record| record.iter().any(|cell| !cell.trim().is_empty()));
-    let header = records.next().context("it is empty")?;
-    let place = |Column { name, .. }: &Column| {
-        let mut places = (0..header.len()).filter(|&at| header[at].trim().eq_ignore_ascii_case(name));
-        match (places.next(), places.next()) {
-            (Some(at), None) => Ok(at),
-            (Some(_), Some(_)) => bail!("it has two columns named `{name}`"),
-            (None, _) => bail!(
-                "it has no column `{name}`. Its first line must name the columns, as in `{}`. \
-                 That line is {:?}",
-                Vec::from_iter(columns.iter().map(|it| &*it.name)).join(","),
-                Vec::from_iter(header).join(",")
-            ),
-        }
+    let fit = |&separator: &char| {
+        let header = records::split(text, separator).next()?.ok()?;
+        Some((columns.iter().filter(|it| places_of(&header, &it.name).next().is_some()).count(), header.cells.len()))
     };
-    let places = columns.iter().map(place).collect::<Result<Vec<_>>>()?;
-    let row = |record: &csv::StringRecord| {
-        // A record's position is that of the empty lines before it, if there are any.
-        let position = record.position().expect("a record that was read has a position");
-        let skipped = text.bytes().skip(position.byte() as usize).take_while(|&byte| byte == b'\n').count();
-        let line = position.line() as usize + skipped;
-        ensure!(
-            record.iter().skip(header.len()).all(|cell| cell.trim().is_empty()),
-            "line {line} has more cells than the first line names. Put quotes around a value that has a comma"
-        );
-        ensure!(record != header, "line {line} names the columns again. Delete it");
-        let value = |(column, &at): (&Column, &usize)| {
-            let cell = record.get(at).unwrap_or_default();
-            value(program, &column.ty, cell).with_context(|| format!("line {line} has {cell:?} for `{}`", column.name))
-        };
-        let cells = places.iter().map(|&at| record.get(at).unwrap_or_default().into()).collect();
-        Ok(Row { line, cells, values: columns.iter().zip(&places).map(value).collect::<Result<_>>()? })
+    let separator = SEPARATORS.into_iter().max_by_key(fit).expect("there are separators");
+    // A separator that the file does not use hides a stray quote, which is then the likelier cause.
+    if fit(&separator).is_some_and(|it| it == (0, 1)) {
+        SEPARATORS.into_iter().try_for_each(|it| records::split(text, it).next().transpose().map(drop))?;
+    }
+    let mut records = records::split(text, separator);
+    let header = records.next().context("it is empty")??;
+    let place = |Column { name, .. }: &Column| match Vec::from_iter(places_of(&header, name))[..] {
+        [at] => Ok(at),
+        [_, _, ..] => bail!("line {} has two columns named `{name}`", header.line),
+        [] => bail!(
+            "it has no column `{name}`. Line {} must name the columns, with commas, semicolons or tabs between them, as \
+             in `{}`. That line is {:?}",
+            header.line,
+            Vec::from_iter(columns.iter().map(|it| &*it.name)).join(","),
+            header.cells.join(&separator.to_string())
+        ),
     };
-    let rows = records.map(row).collect::<Result<Vec<_>>>()?;
-    ensure!(!rows.is_empty(), "it has no line but the one that names the columns");
+    let places = columns.iter().map(place).collect::<Result<_>>()?;
+    let sheet = Sheet { program, columns, separator, header, places };
+    sheet.refuse_hidden_rows(&sheet.header)?;
+    let records = records.collect::<Result<Vec<_>>>()?;
+    let rows = records.iter().map(|it| sheet.refuse_hidden_rows(it).and_then(|()| sheet.row(it)));
+    let rows = rows.collect::<Result<Vec<_>>>()?;
+    sheet.refuse_split_numbers(&records)?;
     Ok(rows)
+}
+
+fn places_of(record: &Record, name: &str) -> impl Iterator<Item = usize> {
+    // Files that are joined keep their byte order marks.
+    let heading = |at: usize| record.cells[at].trim_start_matches('\u{feff}').trim();
+    (0..record.cells.len()).filter(move |&at| heading(at).eq_ignore_ascii_case(name.trim()))
+}
+
+/// How the rows of one file are laid out.
+struct Sheet<'a> {
+    program: &'a Program,
+    columns: &'a [Column],
+    separator: char,
+    header: Record,
+    /// The index of each of the `columns` among the cells of a row.
+    places: Vec<usize>,
+}
+
+impl Sheet<'_> {
+    fn row(&self, record: &Record) -> Result<Row> {
+        let line = record.line;
+        ensure!(
+            !self.is_a_header(record),
+            "line {line} names the columns again. Give each list a file of its own. If these are values, write them as \
+             JSON strings"
+        );
+        self.check_width(record)?;
+        let cells = Vec::from_iter(self.places.iter().map(|&at| record.cells.get(at).cloned().unwrap_or_default()));
+        let value = |(column, cell): (&Column, &String)| {
+            value(self.program, &column.ty, cell)
+                .with_context(|| format!("line {line} has {cell:?} for `{}`", column.name))
+        };
+        Ok(Row { line, values: self.columns.iter().zip(&cells).map(value).collect::<Result<_>>()?, cells })
+    }
+
+    /// Whether the record names the columns, in any order. One name alone may be a value, unless it is all that a header has.
+    fn is_a_header(&self, record: &Record) -> bool {
+        let has = |name: &str| places_of(record, name).next().is_some();
+        let names = || self.header.cells.iter().filter(|name| !name.trim().is_empty());
+        self.columns.iter().all(|it| has(&it.name)) && names().filter(|it| has(it)).count() >= names().count().min(2)
+    }
+
+    /// Refuses a row whose values may have moved to other columns, because one of them has a separator.
+    fn check_width(&self, Record { line, cells }: &Record) -> Result<()> {
+        let named = self.header.cells.len();
+        // A shift would push a last column that is never empty into the further cells.
+        let is_required = |(column, &at): (&Column, &usize)| at + 1 == named && !matches!(column.ty, Type::Option(_));
+        let is_padded = self.columns.iter().zip(&self.places).any(is_required)
+            && cells.iter().skip(named).all(|cell| cell.trim().is_empty());
+        ensure!(
+            cells.len() <= named || is_padded,
+            "line {line} has more cells than the first line names: {}, and not {named}. Put quotes around a value that \
+             has the separator {:?}, and write a count without one",
+            cells.len(),
+            self.separator
+        );
+        // If rows may leave out their last cells, one that has shifted looks whole.
+        let are_first = self.places.iter().all(|&at| at < self.places.len());
+        ensure!(
+            cells.len() >= named || are_first,
+            "line {line} has fewer cells than the first line names: {}, and not {named}. Give it one for each column, \
+             even if that is empty, and look for a stray quote",
+            cells.len()
+        );
+        Ok(())
+    }
+
+    /// Refuses a record of which several lines would pass for rows. A quote at the start of one value, and another at the
+    /// end of a later one, make one well-formed cell of all that lies between.
+    fn refuse_hidden_rows(&self, record: &Record) -> Result<()> {
+        if !record.cells.iter().any(|cell| cell.contains('\n')) {
+            return Ok(());
+        }
+        // An address or a note has a space after each of its commas.
+        let is_spaced = |it: &Record| it.cells.iter().skip(1).all(|cell| cell.starts_with(' '));
+        let passes_for_a_row = |it: &&Record| {
+            [record, &self.header].iter().any(|whole| whole.cells.len() == it.cells.len())
+                && (!is_spaced(it) || is_spaced(&self.header))
+                && (self.is_a_header(it) || self.row(it).is_ok())
+        };
+        let lines = record.line_by_line(self.separator);
+        ensure!(
+            lines.iter().filter(passes_for_a_row).count() < 2,
+            "lines {} to {} look like several rows, but a pair of quotes makes them one. If a quote belongs to a value, \
+             write it twice, and put quotes around the whole cell. If they are one row, write it on one line",
+            record.line,
+            record.line + lines.len() - 1
+        );
+        Ok(())
+    }
+
+    /// Refuses a number whose last three digits may be in the next column, if that is one to ignore. They are taken to be a
+    /// number of their own only if that column has a name and nothing but numbers, and the whole would exceed the row's others.
+    fn refuse_split_numbers(&self, records: &[Record]) -> Result<()> {
+        let numbers = self.columns.iter().zip(&self.places).filter(|it| matches!(it.0.ty, Type::Int(_)));
+        let is_digits = |cell: &str| cell.bytes().all(|byte| byte.is_ascii_digit());
+        let number_at = |record: &Record, at: usize| record.cells.get(at)?.trim().parse::<f64>().ok();
+        for (column, &at) in numbers.clone().filter(|it| self.separator == ',' && !self.places.contains(&(it.1 + 1))) {
+            let is_named = self.header.cells.get(at + 1).is_some_and(|name| !name.trim().is_empty());
+            let has_only_numbers = is_named && records.iter().all(|it| number_at(it, at + 1).is_some());
+            for record in records {
+                let [start, end, ..] = &record.cells[at..] else { continue };
+                let whole = format!("{}{end}", start.trim_start());
+                let is_in_range = || numbers.clone().any(|it| number_at(record, *it.1) >= whole.parse().ok());
+                ensure!(
+                    !(end.len() == 3 && whole.len() <= 6 && is_digits(&whole)) || has_only_numbers && !is_in_range(),
+                    "line {} has `{start},{end}` at `{name}`, which may be one number or two. Write it without the \
+                     comma, or make `{name}` the last column",
+                    record.line,
+                    name = column.name
+                );
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Reads a cell. A text is written as in a request's path, but with no escapes, or else as JSON. Other values are JSON.
@@ -93,7 +206,17 @@ fn value(program: &Program, ty: &Type, cell: &str) -> Result<Value> {
         trimmed == cell || !matches!(ty, Type::Text(_)) || Value::from_text(cell, ty, program).is_err(),
         "the spaces around it may or may not belong to it. Remove them, or write it as a JSON string"
     );
+    ensure!(
+        !is_rounded(trimmed),
+        "it seems that a spreadsheet has rounded a long number. Import its column as text, or write it as a JSON string"
+    );
     Ok(Value::from_text(trimmed, ty, program)?)
+}
+
+/// Whether the cell has the form `1.23457E+15`.
+fn is_rounded(cell: &str) -> bool {
+    let is_number = |part: &str| !part.is_empty() && part.bytes().all(|byte| b"0123456789.,".contains(&byte));
+    cell.split_once("E+").is_some_and(|(digits, exponent)| is_number(digits) && is_number(exponent))
 }
 
 #[cfg(test)]
@@ -138,5 +261,63 @@ mod tests {
         for (text, cause) in cases {
             assert!(read(text).as_ref().is_err_and(|error| error.contains(cause)), "{text:?}: {:?}", read(text));
         }
+    }
+
+    fn assert_refused(cases: &[(&str, &str)]) {
+        for (text, cause) in cases {
+            assert!(read(text).as_ref().is_err_and(|error| error.contains(cause)), "{text:?}: {:?}", read(text));
+        }
+    }
+
+    #[test]
+    fn a_stray_quote_hides_no_row() {
+        assert_refused(&[
+            ("key\tunsold\twho\ntea\t1\tAda\njam\t2\t\"Big Al\noil\t3\tCy\n", "line 3 has a quote"),
+            ("key,unsold,who\ntea,1,\"Big Al", "line 2 has a quote"),
+            ("key,unsold,\"who\ntea,1,Ada\n", "line 1 has a quote"),
+            ("key,unsold\n\"te\"a,1\n", "line 2 has a quote"),
+            ("key,unsold,a,b\ntea,1,\"x\ny\",\"Al\njam,2,,\"Cy\"\n", "line 3 has a quote"),
+            ("key,unsold,who\ntea,1,\"Big Al\njam,2,pipe 12\"\n", "lines 2 to 3"),
+            ("who;key;unsold\n\"Big Al;tea;1\nAda;oil;5\npipe 12\";jam;2\n", "lines 2 to 4"),
+            ("who,unsold,key\n\"Big Al, 1,tea\npipe 12\", 2,jam\n", "lines 2 to 3"),
+            ("key,unsold,who\ntea,1,\"\njam,2,\"\n", "lines 2 to 3"),
+        ]);
+    }
+
+    #[test]
+    fn a_separator_in_a_value_shifts_no_column() {
+        assert_refused(&[
+            ("amount,key,unsold,refunded\n1,250,7,3,\n", "line 2 has more cells"),
+            ("key,unsold,note\ntea,1,000,\n", "line 2 has more cells"),
+            ("key,unsold,,\ntea,1,000,\n", "line 2"),
+            ("amount,key,unsold,refunded\n1,250,7,3\n999,8,3\n", "line 3 has fewer cells"),
+            ("a,b,key,unsold,c\n\"Al,12\",7,3,4\n", "line 2 has fewer cells"),
+            ("key,unsold,note\njam,5\ntea,1,000\n", "line 3 has `1,000`"),
+            ("key,unsold,note\ntea,1,000\njam,5,dented\n", "line 2 has `1,000`"),
+        ]);
+    }
+
+    #[test]
+    fn a_file_that_was_joined_or_rounded_is_refused() {
+        assert_refused(&[
+            ("key,unsold\n7,1\n\u{feff}Unsold,key\n1,8\n", "line 3 names the columns again"),
+            ("key,unsold\n1.23457E+15,1\n", "a spreadsheet has rounded"),
+        ]);
+    }
+
+    #[test]
+    fn other_columns_may_have_separators_quotes_and_line_breaks() {
+        let saved = [
+            "\"Amount, EUR\";\"key\";\"unsold\"\r\n12,50;\"tea\";3\r\n",
+            "Amount, EUR;key;unsold\n12,50;tea;3\n",
+            "a;b,c\tkey\tunsold\n\ttea\t3\n",
+            "key,unsold,address\ntea,3,\"12 Main St\nSpringfield, 7, USA\"\n",
+            "address,key,unsold\n\"12 Main St\nSpringfield\",tea,3\n",
+            "key,unsold,who,size\ntea,3,\"\"\"Big\"\" Al\",12\"\n",
+            "key,unsold,price\ntea,3,499\n",
+            "key,unsold,note\ntea,3\n",
+        ];
+        saved.into_iter().for_each(|text| assert_eq!(read(text), Ok(vec![(2, "tea".into(), 3)]), "{text:?}"));
+        assert_eq!(read(";;\n\"Amount,\nEUR\";key;unsold\n1;tea;3\n"), Ok(vec![(4, "tea".into(), 3)]));
     }
 }
