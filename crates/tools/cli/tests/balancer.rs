@@ -8,7 +8,7 @@ mod haproxy;
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
@@ -141,6 +141,30 @@ fn a_connection_that_was_idle_through_a_reload_is_still_answered() {
 }
 
 #[test]
+#[ignore = "needs HAProxy; `.ci/run` runs it"]
+fn a_request_that_a_gateway_has_been_sent_never_gets_haproxys_own_400() {
+    let site = Site::new();
+    let (haproxy, _) = site.serve();
+    let answer = |mut stream: TcpStream| {
+        let mut text = String::new();
+        _ = stream.read_to_string(&mut text);
+        text
+    };
+    // The first goes to a cell, and the second to any gateway.
+    for target in ["/rows/7/widths?unanswered", "/no/key?unanswered"] {
+        let mut stream = TcpStream::connect(haproxy.address).unwrap();
+        stream.write_all(format!("GET {target} HTTP/1.1\r\nhost: site\r\n\r\n").as_bytes()).unwrap();
+        await_that(|| site.requests.lock().unwrap().iter().any(|(_, head)| head.contains(target)));
+        stream.shutdown(Shutdown::Write).unwrap();
+        let text = answer(stream);
+        assert!(text.is_empty() || text.starts_with("HTTP/1.1 504"), "{target} got {text}");
+    }
+    let mut stream = TcpStream::connect(haproxy.address).unwrap();
+    stream.write_all(b"GET / HTTP/1.1\r\nnot a header\r\n\r\n").unwrap();
+    assert!(answer(stream).starts_with("HTTP/1.1 400"), "a malformed request is still refused");
+}
+
+#[test]
 fn a_reload_that_closely_follows_another_is_repeated_in_case_it_was_lost() {
     let site = Site::new();
     // The first reload changes the cluster, and the third ends the command.
@@ -268,12 +292,17 @@ impl Site {
 }
 
 fn stand_in(listener: &TcpListener, machine: &str, unready: &Unready, requests: &Requests) {
+    let mut unanswered = Vec::new();
     for mut stream in listener.incoming().flatten() {
         let Some(head) = read_message(&stream).filter(|head| !head.starts_with("GET /hang-up ")) else { continue };
         let status =
             if head.starts_with("GET /ready ") && unready.lock().unwrap().contains(machine) { 503 } else { 200 };
         let body = if head.contains(" /carts/") || head.contains(" /items/") { r#"{"lines":[]}"# } else { machine };
-        requests.lock().unwrap().push((machine.into(), head));
+        requests.lock().unwrap().push((machine.into(), head.clone()));
+        if head.contains("?unanswered ") {
+            unanswered.push(stream);
+            continue;
+        }
         let response =
             format!("HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len());
         _ = stream.write_all(response.as_bytes());

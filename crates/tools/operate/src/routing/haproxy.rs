@@ -14,6 +14,9 @@ const STARTER: &str = include_str!("haproxy.cfg");
 pub const TLS_LINE: &str = "default-server ssl ca-file FILE verifyhost NAME";
 /// A partition that gets more requests a second than this has a hot key, which could overload its cell's few gateways.
 const HOT_RATE: usize = 500;
+/// HAProxy answers 400 to a client that closes its sending side, although a gateway may be running the request, and a 400 promises
+/// that nothing was stored. With this line in a backend it closes the connection instead. A malformed head reaches no backend.
+const NO_400: &str = "    errorfile 400 /dev/null";
 
 impl RoutingMap {
     /// A new configuration, which [`RoutingMap::haproxy`] completes.
@@ -88,6 +91,7 @@ impl RoutingMap {
     fn backends(&self) -> Result<Vec<String>> {
         let retries = self.gateways.len().max(3);
         let mut lines = vec![format!("\nbackend anywhere\n    retries {retries}\n    option httpchk GET /ready")];
+        lines.push(NO_400.into());
         let places = self.partitions * self.tiers.len().max(1);
         lines.push(format!("    stick-table type integer size {places} store http_req_rate(1s)"));
         for Gateway { name, address, admin, .. } in &self.gateways {
@@ -102,6 +106,7 @@ impl RoutingMap {
         }
         for (number, set) in self.gateway_sets().into_iter().enumerate() {
             lines.push(format!("\nbackend cell-{number}\n    retries {}", set.len().max(3)));
+            lines.push(NO_400.into());
             let gateways = set.iter().map(|&index| &self.gateways[index]);
             lines.extend(gateways.map(|it| format!("    server {0} {1} track anywhere/{0}", it.name, it.address)));
         }
