@@ -55,8 +55,8 @@ def chat(own, key, _next_key, turn):
 def ledger(own, key, next_key, _turn):
     return {
         "deposit": Request(f"POST /accounts/{key}/deposits", {"id": own, "amount": 100}, 201, {"to": key}),
-        "transfer": Request(f"POST /accounts/{key}/transfers", {"id": own, "to": next_key, "amount": 10}, 201),
-        "statement": Request(f"GET /accounts/{key}", fields={"cents": 100 * TURNS, "entries": count(3 * TURNS)}),
+        "transfer": Request(f"POST /accounts/{key}/transfers", {"id": own, "to": next_key, "amount": 10}, 201, user=key),
+        "statement": Request(f"GET /accounts/{key}", fields={"cents": 100 * TURNS, "entries": count(3 * TURNS)}, user=key),
     }
 
 
@@ -107,14 +107,14 @@ TOKEN = "bench"
 
 class Example(NamedTuple):
     requests: object
-    secrets: tuple = ()  # Each but USER_KEYS has the value TOKEN.
+    secrets: tuple = ()  # Those that end in _KEYS have the value USER_KEYS, and the others TOKEN.
     service_url: str | None = None  # The setting that names its external service.
 
 
 EXAMPLES = {
     "auction": Example(auction, ("ADMIN_TOKEN", "PAY_KEY"), "pay_url"),
     "chat": Example(chat, ("USER_KEYS",)),
-    "ledger": Example(ledger, ("TELLER_TOKEN",)),
+    "ledger": Example(ledger, ("TELLER_TOKEN", "HOLDER_KEYS")),
     "poll": Example(poll),
     "quillmart": Example(quillmart, ("ADMIN_TOKEN", "PAYMENTS_KEY"), "payments_url"),
     "reach": Example(reach),

@@ -131,7 +131,7 @@ def cluster(example, build, stub_port, args):
     """Runs `becalm up`, and gives the nodes of its cluster.json."""
     name, checkout, *options = build
     checkout, address = Path(checkout).resolve(), f"127.0.0.1:{free_port()}"
-    secrets = {name: USER_KEYS if name == "USER_KEYS" else TOKEN for name in EXAMPLES[example].secrets}
+    secrets = {name: USER_KEYS if name.endswith("_KEYS") else TOKEN for name in EXAMPLES[example].secrets}
     service_url = EXAMPLES[example].service_url
     options += secret_options(becalm_of(checkout), secrets)
     options += [f"--set={service_url}=http://127.0.0.1:{stub_port}"] if service_url else []

@@ -19,7 +19,7 @@ class Chat(Program):
     lies = {"messages": "total", "post": "number"}
     secrets = {"user_keys": ISSUER["key_set"](b"audit" * 7)}
 
-    def token(self, args):
+    def token(self, op, args):
         return ISSUER["token"](self.secrets["user_keys"], args.get("author") or args.get("reader") or "viewer")
 
     def request(self):

@@ -20,7 +20,7 @@ class Clients:
     def encode(self, op, args):
         method, path = self.program.routes[op][0].split()
         body = "" if method in ("GET", "DELETE") else json.dumps(args)
-        token = self.program.token(args) or ADMIN_TOKEN
+        token = self.program.token(op, args) or ADMIN_TOKEN
         return (f"{method} {path.format(**args)} HTTP/1.1\r\nHost: audit\r\nAuthorization: Bearer {token}\r\n"
                 f"Content-Length: {len(body)}\r\n\r\n{body}").encode()
 

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 
+from chat import ISSUER
 from program import EXAMPLES, Program
 from record import Workflow, maybe, sure, table, total
 
@@ -30,6 +31,11 @@ class Ledger(Program):
               "statement": ("GET /accounts/{account}", 200), "page": ("GET /accounts/{account}?page={page}", 200)}
     writes = ("deposit", "transfer", "freeze", "cap")
     lies = {"statement": "cents", "transfer": "amount"}
+    secrets = {"holder_keys": ISSUER["key_set"](b"audit" * 7)}
+
+    def token(self, op: str, args: dict) -> str | None:
+        is_holders = op in ("transfer", "statement", "page")
+        return ISSUER["token"](self.secrets["holder_keys"], args["account"]) if is_holders else None
 
     def account(self):
         return self.recent("a", 1, 10, 0.01)

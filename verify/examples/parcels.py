@@ -75,7 +75,7 @@ class Parcels(Program):
     def other_body(self, op: str, args: dict[str, Any]) -> Request:
         return op, args | {"item": self.rng.choice(ITEMS), "note": self.fresh(), "user": "impostor"}
 
-    def token(self, args: dict[str, Any]) -> str | None:
+    def token(self, op: str, args: dict[str, Any]) -> str | None:
         return signed(args["sub"], args["flaw"]) if "sub" in args else None
 
     def notice(self, attempt: Attempt) -> None:

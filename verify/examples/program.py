@@ -23,7 +23,7 @@ class Program:
         """The kind and the arguments of a new request."""
         raise NotImplementedError
 
-    def token(self, args: dict[str, Any]) -> str | None:
+    def token(self, op: str, args: dict[str, Any]) -> str | None:
         """The bearer token of a request, if that is not the administrator's."""
 
     def other_body(self, op, args):

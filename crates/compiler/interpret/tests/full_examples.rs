@@ -58,18 +58,42 @@ fn chat() {
 }
 
 #[test]
-fn ledger() {
+fn only_its_holder_sends_from_an_account_of_the_ledger_or_reads_it() {
+    let mut bank = bank();
+    write(&mut bank, r#"POST /accounts/ada/deposits {"id": "d", "amount": 100}"#);
+    for request in [r#"POST /accounts/ada/transfers {"id": "t", "to": "bob", "amount": 60}"#, "GET /accounts/ada"] {
+        assert_eq!(write(&mut bank, request), "401 unauthorized");
+        assert!(write(&mut bank, &as_holder("ada", request)).starts_with("20"));
+        assert_eq!(write(&mut bank, &as_holder("eve", request)), "403 forbidden");
+    }
+    assert_eq!(read(&mut bank, &as_holder("ada", "GET /accounts/ada"))["cents"], 40);
+}
+
+fn bank() -> Machine {
     let program = load(include_str!("../../../../examples/ledger/ledger.calm")).program;
-    let settings = becalm_interpret::settings(program, &[("teller_token".into(), TOKEN.into())]);
-    let mut bank = Machine::new(Context { program, settings: settings.unwrap().leak() });
+    let given = [("teller_token", TOKEN), ("holder_keys", "keys")];
+    let settings = becalm_interpret::settings(program, &given.map(|(name, value)| (name.into(), value.into())));
+    Machine::new(Context { program, settings: settings.unwrap().leak() })
+}
+
+fn as_holder(account: &str, request: &str) -> String {
+    format!(r#"{{"sub": "{account}"}} sends {request}"#)
+}
+
+#[test]
+fn ledger() {
+    let mut bank = bank();
     let (from, to, transfers) = ("f".repeat(32), "t".repeat(32), 7500);
     write(&mut bank, &format!("POST /accounts/{from}/deposits {}", json!({ "id": "d", "amount": transfers })));
     for id in 0..transfers {
         let body = json!({ "id": format!("{id:032}"), "to": to, "amount": 1 });
-        assert!(write(&mut bank, &format!("POST /accounts/{from}/transfers {body}")).starts_with("201"));
+        assert!(
+            write(&mut bank, &as_holder(&from, &format!("POST /accounts/{from}/transfers {body}"))).starts_with("201")
+        );
     }
     for (account, cents, entries) in [(to, transfers, transfers), (from, 0, transfers + 1)] {
-        let pages = ["", "?page=1", "?page=2"].map(|page| read(&mut bank, &format!("GET /accounts/{account}{page}")));
+        let pages = ["", "?page=1", "?page=2"]
+            .map(|page| read(&mut bank, &as_holder(&account, &format!("GET /accounts/{account}{page}"))));
         assert_eq!(pages[0]["cents"], cents);
         assert_eq!(pages.map(|page| page["entries"].as_array().unwrap().len()), [MOST, entries - MOST, 0]);
     }

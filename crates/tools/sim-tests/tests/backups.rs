@@ -37,9 +37,15 @@ fn quillmart_goes_on_from_a_backup_as_from_a_power_cut() {
 
 #[test]
 fn the_other_examples_go_on_from_a_backup_as_from_a_power_cut() {
-    for program in
-        [programs::poll, programs::seats, programs::chat, programs::reach, programs::auction, programs::ledger]
-    {
+    for program in [
+        programs::poll,
+        programs::seats,
+        programs::chat,
+        programs::reach,
+        programs::auction,
+        programs::ledger,
+        programs::pinned_open_ledger,
+    ] {
         check(program(), 100);
     }
 }

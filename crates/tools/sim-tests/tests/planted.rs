@@ -49,7 +49,7 @@ fn first_failure(under_test: &ProgramUnderTest, options: &Options) -> Option<(u6
 
 #[test]
 fn every_bug_planted_in_the_runtime_is_caught() {
-    let (quillmart, reach, ledger) = (programs::quillmart(), programs::pinned_reach(), programs::ledger());
+    let (quillmart, reach, ledger) = (programs::quillmart(), programs::pinned_reach(), programs::pinned_open_ledger());
     let (several_keys, shop) = (programs::several_keys(), programs::shop());
     let late_faults = programs::late_faults();
     for &bug in Bug::ALL {

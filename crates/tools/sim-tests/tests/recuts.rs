@@ -32,9 +32,15 @@ fn quillmart_keeps_its_promises_while_its_shards_split_and_merge() {
 
 #[test]
 fn the_other_examples_keep_their_promises_while_their_shards_split_and_merge() {
-    for program in
-        [programs::poll, programs::seats, programs::chat, programs::reach, programs::auction, programs::ledger]
-    {
+    for program in [
+        programs::poll,
+        programs::seats,
+        programs::chat,
+        programs::reach,
+        programs::auction,
+        programs::ledger,
+        programs::pinned_open_ledger,
+    ] {
         check(program(), 200);
     }
 }

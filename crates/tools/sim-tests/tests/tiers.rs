@@ -19,9 +19,15 @@ fn quillmart_keeps_its_promises_on_shared_nodes() {
 
 #[test]
 fn the_other_examples_keep_their_promises_on_shared_nodes() {
-    for program in
-        [programs::poll, programs::seats, programs::chat, programs::reach, programs::auction, programs::ledger]
-    {
+    for program in [
+        programs::poll,
+        programs::seats,
+        programs::chat,
+        programs::reach,
+        programs::auction,
+        programs::ledger,
+        programs::pinned_open_ledger,
+    ] {
         check(program(), 200);
     }
 }
