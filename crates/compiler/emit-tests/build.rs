@@ -1,5 +1,7 @@
 //! Emits each program as a module, with its text as `SOURCE`.
 
+mod nested_types;
+
 use std::path::PathBuf;
 use std::{env, fs};
 
@@ -42,6 +44,9 @@ fn main() {
         let text = fs::read_to_string(format!("tests/frozen/6791b508/{name}.calm")).expect("the program can be read");
         code += &module(&format!("frozen_{name}"), &text);
     }
+    println!("cargo::rerun-if-env-changed=ROUND_TRIP_SEED");
+    let seed = env::var("ROUND_TRIP_SEED").map_or(0, |seed| seed.parse().expect("a seed is a number"));
+    code += &module("nested", &nested_types::program(seed));
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets this"));
     fs::write(out.join("programs.rs"), code).expect("the output can be written");
 }
@@ -50,6 +55,6 @@ fn module(name: &str, text: &str) -> String {
     let program = becalm_resolve::resolve(text).expect("the program resolves");
     let checked = becalm_check::check(&program).expect("the program passes");
     let emitted =
-        becalm_emit::library(Source { name, text, program: &program, checked: &checked, passes: Passes::ALL });
+        becalm_emit::newest_library(Source { name, text, program: &program, checked: &checked, passes: Passes::ALL });
     format!("pub mod {name} {{ {emitted} pub const SOURCE: &str = {text:?}; }}\n")
 }

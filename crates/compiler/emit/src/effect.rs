@@ -197,7 +197,7 @@ impl Emitter<'_> {
         let (key, event) = (self.sent(&key.value), self.event(event));
         let (step, role, version) =
             (self.constants.step(once), self.constants.role(role), self.constants.version(once));
-        quote!(flow::once(&cx, #step, #role, #version, #key, Encoder::default()#(.put(#identity))*, || Ok(#event)).await)
+        quote!(flow::once(&cx, #step, #role, #version, #key, Encoder::of_identity()#(.put(#identity))*, || Ok(#event)).await)
     }
 
     pub fn fold(

@@ -76,7 +76,7 @@ pub struct Package {
 /// The gateway's code is in the library, because a role's node runs it too if it is a front.
 pub fn package(source: Source, earlier: &[Source]) -> Package {
     let plan = source.plan();
-    let mut emitter = Emitter::new(source, &plan);
+    let mut emitter = Emitter { knows_all_payloads: true, ..Emitter::new(source, &plan) };
     emitter.earlier = (1..=earlier.len()).map(|age| format_ident!("earlier_{age}")).collect();
     emitter.earlier_roles = earlier.iter().map(|it| it.program.roles.len()).collect();
     let ((parts, shared), names) = (emitter.modules(), emitter.earlier.clone());
@@ -84,9 +84,10 @@ pub fn package(source: Source, earlier: &[Source]) -> Package {
         vec![("src/lib.rs".to_owned(), emitter.printer.file(quote!(#shared pub mod gateway; #(pub mod #names;)*)))];
     for (name, &source) in names.iter().zip(earlier) {
         let newer_services = emitter.program.services.iter().zip(emitter.globals.answers.clone()).collect();
+        let knows_all_payloads = types::knows_all_payloads(source.program, emitter.program);
         files.push((
             format!("src/{name}.rs"),
-            Emitter { newer_services, ..Emitter::new(source, &source.plan()) }.library(),
+            Emitter { newer_services, knows_all_payloads, ..Emitter::new(source, &source.plan()) }.library(),
         ));
     }
     let documents: Vec<_> = ["openapi.json".to_owned()]
@@ -125,6 +126,11 @@ pub fn package(source: Source, earlier: &[Source]) -> Package {
 /// `becalm-node`.
 pub fn library(source: Source) -> String {
     Emitter::new(source, &source.plan()).library()
+}
+
+/// Like [`library`], for a program beside which no later version runs.
+pub fn newest_library(source: Source) -> String {
+    Emitter { knows_all_payloads: true, ..Emitter::new(source, &source.plan()) }.library()
 }
 
 /// What data of formats 18 and 19 knows its program by.
@@ -176,6 +182,8 @@ struct Emitter<'a> {
     earlier_roles: Vec<usize>,
     /// If this is an earlier version: the services of the newest one, each with the enum of its answers.
     newer_services: Vec<(&'a becalm_ir::Service, Ident)>,
+    /// Whether no later version has given a `?` field to a stored enum's payload.
+    knows_all_payloads: bool,
 }
 
 impl<'a> Emitter<'a> {
@@ -197,6 +205,7 @@ impl<'a> Emitter<'a> {
             earlier,
             earlier_roles,
             newer_services,
+            knows_all_payloads: false,
         }
     }
 

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{Program, TextRule, Type};
+use becalm_ir::{Program, State, StateKind, TextRule, Type};
 use proc_macro2::{Ident, Literal, TokenStream};
 use quote::quote;
 
@@ -40,6 +40,31 @@ pub struct Named {
 
 pub fn is_copy(ty: &Type) -> bool {
     matches!(ty, Type::Bool | Type::Int(_))
+}
+
+/// Whether `version` has every `?` field that `newest` may have stored inside an enum. Stored types only grow, so it is
+/// enough to count them.
+pub fn knows_all_payloads(version: &Program, newest: &Program) -> bool {
+    let count = |program: &Program, state: &State| {
+        let (mut count, types) = (
+            0,
+            match &state.kind {
+                StateKind::Lattice { lattice, seal_note, .. } => [Some(lattice.value_type()), seal_note.clone()],
+                StateKind::Ordered { ty, .. } => [Some(ty.clone()), None],
+                StateKind::Bounded => [None, None],
+            },
+        );
+        let mut add_fields = |part: &Type| {
+            count += if let Type::Record(_) = part { program.marked_members(part) } else { 0 };
+            false
+        };
+        for ty in types.iter().flatten() {
+            program.any_part(ty, &mut |part| matches!(part, Type::Enum(_)) && program.any_part(part, &mut add_fields));
+        }
+        count
+    };
+    let is_same = |old: &State, new: &State| old.table == new.table && count(version, old) == count(newest, new);
+    version.states.iter().all(|old| newest.states.iter().any(|new| is_same(old, new)))
 }
 
 impl<'a> Types<'a> {
@@ -201,15 +226,16 @@ impl<'a> Types<'a> {
     }
 
     /// Declares every type and shape that has been asked for.
-    pub fn declarations(&mut self, printer: &mut Printer) -> TokenStream {
+    pub fn declarations(&mut self, printer: &mut Printer, knows_all_payloads: bool) -> TokenStream {
         let derive = quote!(#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]);
-        let mut items = TokenStream::new();
+        let (mut items, unknown) = (TokenStream::new(), if knows_all_payloads { ", IsOuter" } else { "" });
         for (definition, Named { name, members }) in self.program.enums.iter().zip(self.enums.clone()) {
             let spell = |(index, ((json, payload), variant)): (usize, (&(String, Option<Type>), &Ident))| {
                 format!("{index} {variant}{}: {json:?}", if payload.is_some() { "(it)" } else { "" })
             };
             let spelled: Vec<_> = definition.variants.iter().zip(&members).enumerate().map(spell).collect();
-            let value = printer.verbatim(format!("becalm_data::variants!({name} {{ {} }});", spelled.join(", ")));
+            let value =
+                printer.verbatim(format!("becalm_data::variants!({name} {{ {} }}{unknown});", spelled.join(", ")));
             let payloads = definition.variants.iter().map(|(_, payload)| payload.as_ref().map(|ty| self.rust(ty)));
             let (payloads, gap) = (payloads.map(|ty| ty.map(|ty| quote!((#ty)))), printer.gap());
             items.extend(quote!(#gap #derive pub enum #name { #(#members #payloads),* } #value));

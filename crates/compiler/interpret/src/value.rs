@@ -20,23 +20,6 @@ pub enum Value {
 }
 
 impl Value {
-    /// How many records end where this value's ordinary fields do. The encoding of a `?` field has this number.
-    pub fn height(&self, ty: &becalm_ir::Type, program: &becalm_ir::Program) -> u8 {
-        use becalm_ir::Type;
-        match (self, ty) {
-            (Value::Record(values), Type::Record(fields)) => {
-                let ordinary = values.iter().zip(fields).take(fields.len() - program.marked_members(ty));
-                let last = ordinary.rev().find(|(_, (_, ty))| !ty.is_empty_record());
-                last.map_or(0, |(value, (_, ty))| 1 + value.height(ty, program))
-            }
-            (Value::Variant(_, Some(payload)), Type::Option(ty)) => payload.height(ty, program),
-            (Value::Variant(index, Some(payload)), Type::Enum(id)) => {
-                program.enums[*id].variants[*index].1.as_ref().map_or(0, |ty| payload.height(ty, program))
-            }
-            _ => 0,
-        }
-    }
-
     pub const NONE: Value = Value::Variant(0, None);
 
     pub fn option(value: Option<Value>) -> Value {

@@ -9,6 +9,7 @@ use std::rc::Rc;
 
 use crate::budget::{UNIT, spend};
 use crate::json::close;
+use crate::optional::{Nesting, Tags};
 use crate::{Decoder, Fault, Value, int};
 
 /// No room is reserved for more items than this, since the budget may not allow them.
@@ -177,20 +178,28 @@ impl<T: Ord> Ord for List<T> {
 }
 
 impl<T: Value> Value for List<T> {
+    fn nesting(&self) -> Nesting {
+        Nesting::default()
+    }
+
     fn size(&self) -> usize {
         UNIT + self.0.as_ref().map_or(0, |it| *it.size.get_or_init(|| it.items.iter().map(T::size).sum()))
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
+    fn write(&self, tags: Tags, out: &mut Vec<u8>) {
         for item in self.iter() {
             true.encode(out);
-            item.encode(out);
+            item.write(tags, out);
         }
         false.encode(out);
     }
 
-    fn decode(input: &mut Decoder) -> List<T> {
-        std::iter::from_fn(|| input.take::<Option<T>>()).collect()
+    fn decode(input: &mut Decoder) -> Option<List<T>> {
+        let mut items = Vec::new();
+        while bool::decode(input)? {
+            items.push(T::decode(input)?);
+        }
+        Some(items.into())
     }
 
     fn write_json(&self, out: &mut Vec<u8>) {
@@ -272,17 +281,21 @@ impl<T: Value> FromIterator<T> for Set<T> {
 }
 
 impl<T: Value> Value for Set<T> {
+    fn nesting(&self) -> Nesting {
+        Nesting::default()
+    }
+
     fn size(&self) -> usize {
         self.0.size()
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.0.encode(out);
+    fn write(&self, tags: Tags, out: &mut Vec<u8>) {
+        self.0.write(tags, out);
     }
 
-    fn decode(input: &mut Decoder) -> Set<T> {
-        let items: List<T> = input.take();
-        if input.has_skipped { items.iter().cloned().collect() } else { Set(items) }
+    fn decode(input: &mut Decoder) -> Option<Set<T>> {
+        let items = List::<T>::decode(input)?;
+        Some(if input.may_be_unsorted { items.iter().cloned().collect() } else { Set(items) })
     }
 
     fn write_json(&self, out: &mut Vec<u8>) {
@@ -374,17 +387,21 @@ impl<K: Value, V: Value> From<Vec<(K, V)>> for Map<K, V> {
 }
 
 impl<K: Value, V: Value> Value for Map<K, V> {
+    fn nesting(&self) -> Nesting {
+        Nesting::default()
+    }
+
     fn size(&self) -> usize {
         self.0.size()
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.0.encode(out);
+    fn write(&self, tags: Tags, out: &mut Vec<u8>) {
+        self.0.write(tags, out);
     }
 
-    fn decode(input: &mut Decoder) -> Map<K, V> {
-        let entries: List<(K, V)> = input.take();
-        if input.has_skipped { Map::from(Vec::from_iter(entries.iter().cloned())) } else { Map(entries) }
+    fn decode(input: &mut Decoder) -> Option<Map<K, V>> {
+        let entries = List::<(K, V)>::decode(input)?;
+        Some(if input.may_be_unsorted { Map::from(Vec::from_iter(entries.iter().cloned())) } else { Map(entries) })
     }
 
     fn write_json(&self, out: &mut Vec<u8>) {

@@ -29,6 +29,7 @@
 use becalm_node::{Bytes, Cx};
 
 use crate::budget::UNIT;
+use crate::optional::{Nesting, Tags, Unknown, is_tag};
 
 /// A value of a Becalm program. Cloning one never copies a collection.
 pub trait Value: Clone + Ord {
@@ -38,14 +39,13 @@ pub trait Value: Clone + Ord {
     /// Whether its one value takes no bytes.
     const IS_EMPTY: bool = false;
 
-    /// How many records end where this value's ordinary fields do. See [`crate::optional`].
-    fn height(&self) -> u8 {
-        0
-    }
+    /// The records that end where this value's ordinary fields do. See [`crate::optional`].
+    fn nesting(&self) -> Nesting;
 
-    fn encode(&self, out: &mut Vec<u8>);
+    fn write(&self, tags: Tags, out: &mut Vec<u8>);
 
-    fn decode(input: &mut Decoder) -> Self;
+    /// Gives `None` if the bytes are not of this type.
+    fn decode(input: &mut Decoder) -> Option<Self>;
 
     fn write_json(&self, out: &mut Vec<u8>);
 
@@ -55,6 +55,11 @@ pub trait Value: Clone + Ord {
     /// Whether a record leaves this out of its JSON.
     fn is_absent(&self) -> bool {
         false
+    }
+
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.write(Tags::OfValue, out);
     }
 
     fn to_bytes(&self) -> Bytes {
@@ -67,22 +72,29 @@ pub trait Value: Clone + Ord {
 }
 
 /// Writes values one after another.
-pub struct Encoder(Vec<u8>);
+pub struct Encoder {
+    bytes: Vec<u8>,
+    tags: Tags,
+}
 
 impl Default for Encoder {
     fn default() -> Encoder {
-        Encoder(Vec::with_capacity(64))
+        Encoder { bytes: Vec::with_capacity(64), tags: Tags::OfValue }
     }
 }
 
 impl Encoder {
+    pub fn of_identity() -> Encoder {
+        Encoder { tags: Tags::OfIdentity, ..Encoder::default() }
+    }
+
     pub fn put(mut self, value: &impl Value) -> Encoder {
-        value.encode(&mut self.0);
+        value.write(self.tags, &mut self.bytes);
         self
     }
 
     pub fn finish(self) -> Bytes {
-        Bytes(self.0)
+        Bytes(self.bytes)
     }
 }
 
@@ -93,13 +105,35 @@ pub struct Decoder<'a> {
     pub(crate) rest: &'a [u8],
     /// Whether the bytes were transcoded from JSON, which spells a `?` field as any other `Option`.
     pub(crate) is_from_json: bool,
-    /// Whether an unknown field has been skipped. What was sorted and distinct with it may not be without it.
-    pub(crate) has_skipped: bool,
+    /// Whether a field has been skipped, or had an old tag. Bytes that are sorted and distinct may then give values that are not.
+    pub(crate) may_be_unsorted: bool,
+    /// Whether a record in a payload skips every field that it does not know, whatever its version says.
+    pub(crate) is_of_event: bool,
+    /// What to make of an unknown field here, if this is inside an enum's payload.
+    pub(crate) in_payload: Option<Unknown>,
+    /// Whether the bytes may be of another type, so that a text must be checked.
+    pub(crate) is_in_doubt: bool,
+    /// How many bytes were left at the last field that had its record's tag, but another type. That field is never skipped.
+    pub(crate) left_at_misfit: usize,
 }
 
 impl<'a> Decoder<'a> {
     pub fn new(bytes: &'a [u8]) -> Decoder<'a> {
-        Decoder { rest: bytes, is_from_json: false, has_skipped: false }
+        Decoder {
+            rest: bytes,
+            is_from_json: false,
+            may_be_unsorted: false,
+            is_of_event: false,
+            in_payload: None,
+            is_in_doubt: false,
+            left_at_misfit: 0,
+        }
+    }
+
+    /// A workflow that began under format 20 or 21 must not find a field in its event that it did not see then, or it
+    /// could go another way, or send a call again with another body.
+    pub fn of_event(bytes: &'a [u8]) -> Decoder<'a> {
+        Decoder { is_of_event: true, ..Decoder::new(bytes) }
     }
 
     pub(crate) fn of_transcoded(bytes: &'a [u8]) -> Decoder<'a> {
@@ -108,7 +142,7 @@ impl<'a> Decoder<'a> {
 
     #[inline]
     pub fn take<T: Value>(&mut self) -> T {
-        T::decode(self)
+        T::decode(self).expect("an encoded value is whole, and of its type")
     }
 
     /// Decodes a value that a flow starts with. A few bytes can stand for a large value, so the runtime is told its
@@ -121,25 +155,34 @@ impl<'a> Decoder<'a> {
     }
 
     #[inline]
-    pub(crate) fn bytes(&mut self, count: usize) -> &'a [u8] {
-        self.rest.split_off(..count).expect("an encoded value is complete")
+    pub(crate) fn bytes(&mut self, count: usize) -> Option<&'a [u8]> {
+        self.rest.split_off(..count)
+    }
+
+    #[inline]
+    pub(crate) fn byte(&mut self) -> Option<u8> {
+        self.rest.split_off_first().copied()
     }
 }
 
 impl Value for bool {
+    fn nesting(&self) -> Nesting {
+        Nesting::default()
+    }
+
     #[inline]
     fn size(&self) -> usize {
         UNIT
     }
 
     #[inline]
-    fn encode(&self, out: &mut Vec<u8>) {
+    fn write(&self, _: Tags, out: &mut Vec<u8>) {
         out.push(u8::from(*self));
     }
 
     #[inline]
-    fn decode(input: &mut Decoder) -> bool {
-        input.bytes(1)[0] != 0
+    fn decode(input: &mut Decoder) -> Option<bool> {
+        input.byte().filter(|&byte| byte <= 1).map(|byte| byte == 1)
     }
 
     #[inline]
@@ -153,13 +196,17 @@ const ZERO: u8 = 0x08;
 const LAST_SMALL: u8 = 0xF7;
 
 impl Value for i64 {
+    fn nesting(&self) -> Nesting {
+        Nesting::default()
+    }
+
     #[inline]
     fn size(&self) -> usize {
         UNIT
     }
 
     #[inline]
-    fn encode(&self, out: &mut Vec<u8>) {
+    fn write(&self, _: Tags, out: &mut Vec<u8>) {
         let n = *self;
         if (0..=i64::from(LAST_SMALL - ZERO)).contains(&n) {
             return out.push(ZERO + n as u8);
@@ -171,13 +218,15 @@ impl Value for i64 {
     }
 
     #[inline]
-    fn decode(input: &mut Decoder) -> i64 {
-        let (sign, width) = match input.bytes(1)[0] {
-            first @ ZERO..=LAST_SMALL => return i64::from(first - ZERO),
+    fn decode(input: &mut Decoder) -> Option<i64> {
+        let start = input.rest;
+        let (sign, width) = match input.byte()? {
+            first @ ZERO..=LAST_SMALL => return Some(i64::from(first - ZERO)),
             first @ ..ZERO => (-1, ZERO - first),
+            _ if is_tag(start) => return None,
             first => (0, first - LAST_SMALL),
         };
-        input.bytes(width.into()).iter().fold(sign, |n, &byte| n << 8 | i64::from(byte))
+        Some(input.bytes(width.into())?.iter().fold(sign, |n, &byte| n << 8 | i64::from(byte)))
     }
 
     #[inline]
@@ -190,23 +239,23 @@ impl Value for i64 {
 }
 
 impl<T: Value> Value for Option<T> {
-    fn height(&self) -> u8 {
-        self.as_ref().map_or(0, T::height)
+    fn nesting(&self) -> Nesting {
+        self.as_ref().map(T::nesting).unwrap_or_default()
     }
 
     fn size(&self) -> usize {
         UNIT + self.as_ref().map_or(0, T::size)
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
+    fn write(&self, tags: Tags, out: &mut Vec<u8>) {
         self.is_some().encode(out);
         if let Some(value) = self {
-            value.encode(out);
+            value.write(tags, out);
         }
     }
 
-    fn decode(input: &mut Decoder) -> Option<T> {
-        input.take::<bool>().then(|| input.take())
+    fn decode(input: &mut Decoder) -> Option<Option<T>> {
+        if bool::decode(input)? { T::decode(input).map(Some) } else { Some(None) }
     }
 
     fn write_json(&self, out: &mut Vec<u8>) {
@@ -225,20 +274,20 @@ impl<T: Value> Value for Option<T> {
 impl<T: Value> Value for Box<T> {
     const IS_EMPTY: bool = T::IS_EMPTY;
 
-    fn height(&self) -> u8 {
-        T::height(self)
+    fn nesting(&self) -> Nesting {
+        T::nesting(self)
     }
 
     fn size(&self) -> usize {
         T::size(self)
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
-        T::encode(self, out);
+    fn write(&self, tags: Tags, out: &mut Vec<u8>) {
+        T::write(self, tags, out);
     }
 
-    fn decode(input: &mut Decoder) -> Box<T> {
-        Box::new(input.take())
+    fn decode(input: &mut Decoder) -> Option<Box<T>> {
+        T::decode(input).map(Box::new)
     }
 
     fn write_json(&self, out: &mut Vec<u8>) {
@@ -248,17 +297,21 @@ impl<T: Value> Value for Box<T> {
 
 /// An entry of a map.
 impl<K: Value, V: Value> Value for (K, V) {
+    fn nesting(&self) -> Nesting {
+        Nesting::default()
+    }
+
     fn size(&self) -> usize {
         self.0.size() + self.1.size()
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.0.encode(out);
-        self.1.encode(out);
+    fn write(&self, tags: Tags, out: &mut Vec<u8>) {
+        self.0.write(tags, out);
+        self.1.write(tags, out);
     }
 
-    fn decode(input: &mut Decoder) -> (K, V) {
-        (input.take(), input.take())
+    fn decode(input: &mut Decoder) -> Option<(K, V)> {
+        Some((K::decode(input)?, V::decode(input)?))
     }
 
     fn write_json(&self, out: &mut Vec<u8>) {

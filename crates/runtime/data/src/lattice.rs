@@ -17,6 +17,7 @@
 
 use becalm_node::{Bytes, Fact, Facts, RuleInput};
 
+use crate::optional::Tags;
 use crate::{Decoder, Encoder, Fault, Map, Set, Value, int};
 
 /// A place under one key, on the way to a fact.
@@ -80,7 +81,9 @@ impl FactPath {
 
     pub fn count(self, amount: i64, identity: &impl Value) -> Result<Write, Fault> {
         int::amount(amount)?;
-        Ok(self.entry(&amount).element(identity))
+        let mut path = self.entry(&amount);
+        identity.write(Tags::OfIdentity, &mut path.bytes);
+        Ok(path.flag(true))
     }
 
     fn finish(mut self, path_end: usize) -> Write {
@@ -168,14 +171,14 @@ impl<'a> FactReader<'a, '_> {
     }
 
     pub fn set<T: Value>(&mut self) -> Set<T> {
-        let mut has_skipped = false;
+        let mut may_be_unsorted = false;
         let items = Vec::from_iter(std::iter::from_fn(|| {
             let mut input = Decoder::new(self.take()?.0);
             let item = input.take();
-            has_skipped |= input.has_skipped;
+            may_be_unsorted |= input.may_be_unsorted;
             Some(item)
         }));
-        if has_skipped { Set::from(items) } else { Set::of_sorted(items) }
+        if may_be_unsorted { Set::from(items) } else { Set::of_sorted(items) }
     }
 
     pub fn max<T: Value>(&mut self) -> Option<T> {

@@ -9,12 +9,12 @@ macro_rules! record {
         impl $crate::Value for $record {
             const IS_EMPTY: bool = true $(&& $crate::is_empty(|it: &Self| &it.$field))*;
 
-            fn height(&self) -> u8 {
-                let mut inner = 0;
+            fn nesting(&self) -> $crate::optional::Nesting {
+                let mut nesting = Default::default();
                 $(if !$crate::is_empty(|it: &Self| &it.$field) {
-                    inner = $crate::Value::height(&self.$field);
+                    nesting = $crate::Value::nesting(&self.$field).in_record();
                 })*
-                inner + u8::from(!Self::IS_EMPTY)
+                nesting
             }
 
             #[inline]
@@ -24,19 +24,17 @@ macro_rules! record {
             }
 
             #[inline]
-            fn encode(&self, out: &mut Vec<u8>) {
-                $($crate::Value::encode(&self.$field, out);)*
-                $($crate::optional::encode(&self.$optional, $crate::Value::height(self), $index, out);)*
+            fn write(&self, tags: $crate::optional::Tags, out: &mut Vec<u8>) {
+                $($crate::Value::write(&self.$field, tags, out);)*
+                $($crate::optional::encode(&self.$optional, self, $index, tags, out);)*
             }
 
             #[inline]
-            fn decode(input: &mut $crate::Decoder) -> Self {
-                let mut record = Self { $($field: input.take(),)* $($optional: None,)* };
-                $(record.$optional = input.optional($crate::Value::height(&record), $index);)*
-                if input.is_at_optional() {
-                    input.skip_unknown($crate::Value::height(&record));
-                }
-                record
+            fn decode(input: &mut $crate::Decoder) -> Option<Self> {
+                let mut record = Self { $($field: $crate::Value::decode(input)?,)* $($optional: None,)* };
+                $(record.$optional = input.optional($crate::Value::nesting(&record), $index)?;)*
+                input.skip_unknown(&record)?;
+                Some(record)
             }
 
             #[inline]
@@ -63,32 +61,45 @@ pub const fn is_empty<R, T: crate::Value>(_field: fn(&R) -> &T) -> bool {
 }
 
 /// `variants!(Size { 0 Small: "small", 1 Exact(value): "exact" })`: each variant, its index and its name in JSON.
+/// A variant of [`Unknown`](crate::optional::Unknown) may follow, which is otherwise `MayBeNewer`.
 #[macro_export]
 macro_rules! variants {
-    ($enum:ident { $($index:literal $variant:ident $(($payload:ident))?: $name:literal),* }) => {
+    ($enum:ident $variants:tt) => {
+        $crate::variants!($enum $variants, MayBeNewer);
+    };
+    ($enum:ident { $($index:literal $variant:ident $(($payload:ident))?: $name:literal),* }, $unknown:ident) => {
+        #[allow(unused_variables, unused_assignments, unused_mut, reason = "an enum may have no payloads")]
         impl $crate::Value for $enum {
+            fn nesting(&self) -> $crate::optional::Nesting {
+                let mut inner = $crate::optional::Nesting::default();
+                match *self {
+                    $(Self::$variant $((ref $payload))? => { $(inner = $crate::Value::nesting($payload);)? })*
+                }
+                inner.in_enum()
+            }
+
             fn size(&self) -> usize {
                 match *self {
                     $(Self::$variant $((ref $payload))? => $crate::budget::UNIT $(+ $crate::Value::size($payload))?,)*
                 }
             }
 
-            fn encode(&self, out: &mut Vec<u8>) {
+            fn write(&self, tags: $crate::optional::Tags, out: &mut Vec<u8>) {
                 match *self {
                     $(Self::$variant $((ref $payload))? => {
                         <i64 as $crate::Value>::encode(&$index, out);
-                        $($crate::Value::encode($payload, out);)?
+                        $($crate::Value::write($payload, tags, out);)?
                     })*
                 }
             }
 
-            fn decode(input: &mut $crate::Decoder) -> Self {
-                match input.take::<i64>() {
+            fn decode(input: &mut $crate::Decoder) -> Option<Self> {
+                match <i64 as $crate::Value>::decode(input)? {
                     $($index => {
-                        $(let $payload = input.take();)?
-                        Self::$variant $(($payload))?
+                        $(let $payload = input.payload($crate::optional::Unknown::$unknown)?;)?
+                        Some(Self::$variant $(($payload))?)
                     })*
-                    index => unreachable!("there is no variant {index}"),
+                    _ => None,
                 }
             }
 

@@ -1,73 +1,154 @@
 //! The `?` fields of a record. One that is `none` takes no bytes, so a record keeps its encoding when its type gains one.
 //!
-//! Each that is present follows the record's ordinary fields:
+//! Each that is present follows the record's ordinary fields, as a *tag* and then its encoding, escaped and ended like a text.
+//! Several records can end at one byte, each the last part of the next, so the tag says whose field it is:
 //!
 //! ```text
-//! FF   FF - height   FF - index   the field's encoding, escaped and ended like a text
+//! short:   FF   FF - height                      FF - index
+//! long:    FF   FF - tallest   00   FF - depth   FF - index
 //! ```
 //!
-//! No value begins with `FF` and then a byte above `7F`, so this is told from whatever follows the record, and sorts after
-//! it. The *index* counts the `?` fields. The *height* counts the records that end where this one's ordinary fields do, itself
-//! included, so that an inner record does not take its parent's field.
+//! The *index* counts the record's `?` fields. Of the records that end at that byte, the *depth* counts this one and all
+//! that are in it, and the *height* counts the same but stops at the first enum. *Tallest* is the greatest height beyond
+//! that enum. A record has the short tag unless one inside it has the same height.
+//!
+//! No value begins with `FF` and then a byte above `7F`, so a tag is told from whatever follows the record, and sorts after
+//! it. Tags fall from the innermost record outwards, so the bytes sort as the values do.
+//!
+//! Formats 20 and 21 had only short tags. So a record also takes a field with its short tag, if no inner record has a
+//! field of that index and type. An identity is never decoded, and a repeat must have its bytes, so it keeps short tags.
 //!
 //! A version that does not know a field skips it.
 
+use crate::text::encode_text;
 use crate::{Decoder, Value};
 
-const MARK: u8 = 0xFF;
+const TAG: u8 = 0xFF;
+/// The third byte of a long tag. No short tag has it, since a record has fewer than 256 `?` fields.
+const LONG: u8 = 0x00;
 
-pub fn encode(field: &Option<impl Value>, height: u8, index: u8, out: &mut Vec<u8>) {
+/// Which tags an encoding has.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Tags {
+    OfValue,
+    OfIdentity,
+}
+
+/// The records that end where a value's ordinary fields do.
+#[derive(Clone, Copy, Default)]
+pub struct Nesting {
+    depth: u8,
+    height: u8,
+    tallest: u8,
+}
+
+/// What the records in an enum's payload make of a field that has their short tag, but an index that they lack.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Unknown {
+    /// A later version may have added the field, so they skip it.
+    MayBeNewer,
+    /// No version has such a field, so they leave it to the records outside the enum.
+    IsOuter,
+}
+
+impl Nesting {
+    /// The nesting of a record whose last bytes are those of this value.
+    pub fn in_record(self) -> Nesting {
+        Nesting { depth: self.depth + 1, height: self.height + 1, ..self }
+    }
+
+    /// The nesting of a variant whose payload is this value.
+    pub fn in_enum(self) -> Nesting {
+        Nesting { height: 0, tallest: self.tallest.max(self.height), ..self }
+    }
+
+    fn short_tag(self) -> [u8; 2] {
+        [TAG, !self.height]
+    }
+
+    fn long_tag(self) -> Option<[u8; 4]> {
+        (self.height <= self.tallest).then_some([TAG, !self.tallest, LONG, !self.depth])
+    }
+
+    /// Appends a field of this record, whose value has the `plain` encoding.
+    pub fn put(self, index: u8, plain: &[u8], tags: Tags, out: &mut Vec<u8>) {
+        match self.long_tag().filter(|_| tags == Tags::OfValue) {
+            Some(tag) => out.extend(tag),
+            None => out.extend(self.short_tag()),
+        }
+        out.push(!index);
+        encode_text(plain, out);
+    }
+
+    /// If `bytes` begin with either tag of this record, gives the field's index and the bytes after the tag.
+    pub fn split_tag(self, bytes: &[u8]) -> Option<(u8, &[u8])> {
+        let long = self.long_tag().and_then(|tag| bytes.strip_prefix(&tag));
+        let (&index, rest) = long.or_else(|| bytes.strip_prefix(&self.short_tag()))?.split_first()?;
+        (index != LONG).then_some((!index, rest))
+    }
+}
+
+/// Whether a `?` field of some record begins here.
+#[inline]
+pub fn is_tag(bytes: &[u8]) -> bool {
+    matches!(bytes, [TAG, 0x80..=0xFF, ..])
+}
+
+pub fn encode(field: &Option<impl Value>, record: &impl Value, index: u8, tags: Tags, out: &mut Vec<u8>) {
     let Some(value) = field else { return };
     let mut plain = Vec::new();
-    value.encode(&mut plain);
-    put(plain, height, index, out);
+    value.write(tags, &mut plain);
+    record.nesting().put(index, &plain, tags, out);
 }
 
-/// Appends a field whose value has the `plain` encoding.
-pub fn put(plain: Vec<u8>, height: u8, index: u8, out: &mut Vec<u8>) {
-    out.extend([MARK, !height, !index]);
-    for byte in plain {
-        if byte < 2 { out.extend([1, byte + 1]) } else { out.push(byte) }
-    }
-    out.push(0);
-}
-
-impl<'a> Decoder<'a> {
-    /// Whether a `?` field of some record is next.
+impl Decoder<'_> {
+    /// Decodes a variant's payload.
     #[inline]
-    pub fn is_at_optional(&self) -> bool {
-        matches!(self.rest, [MARK, 0x80..=0xFF, ..])
+    pub fn payload<T: Value>(&mut self, unknown: Unknown) -> Option<T> {
+        let outer = self.in_payload;
+        self.in_payload = Some(if self.is_of_event { Unknown::MayBeNewer } else { unknown });
+        let payload = T::decode(self);
+        self.in_payload = outer;
+        payload
     }
 
-    pub fn optional<T: Value>(&mut self, height: u8, index: u8) -> Option<T> {
+    /// Decodes a record's `?` field with this index, which is `Some(None)` if it is absent.
+    pub fn optional<T: Value>(&mut self, record: Nesting, index: u8) -> Option<Option<T>> {
         if self.is_from_json {
-            return self.take();
-        } else if !self.rest.starts_with(&[MARK, !height, !index]) {
-            return None;
+            return Value::decode(self);
         }
-        let mut escaped = self.escaped_field().iter();
-        let unescape = || {
-            escaped.next().map(|&byte| if byte == 1 { escaped.next().expect("an escape is whole") - 1 } else { byte })
+        let Some((_, escaped)) = record.split_tag(self.rest).filter(|tag| tag.0 == index) else { return Some(None) };
+        let mut after = Decoder::new(escaped);
+        let plain = after.unescaped()?;
+        let is_in_doubt = self.in_payload.is_some();
+        let mut inner = Decoder { rest: &plain, is_in_doubt, left_at_misfit: 0, ..*self };
+        let Some(value) = T::decode(&mut inner).filter(|_| inner.rest.is_empty()) else {
+            // In a payload, a field of another type is that of an outer record, with its short tag.
+            self.left_at_misfit = self.rest.len();
+            return is_in_doubt.then_some(None);
         };
-        let plain = Vec::from_iter(std::iter::from_fn(unescape));
-        let mut inner = Decoder::new(&plain);
-        let value = inner.take();
-        self.has_skipped |= inner.has_skipped;
-        Some(value)
+        let has_old_tag = record.long_tag().is_some_and(|tag| !self.rest.starts_with(&tag));
+        self.may_be_unsorted |= inner.may_be_unsorted || has_old_tag;
+        self.rest = after.rest;
+        Some(Some(value))
     }
 
-    /// Passes the fields that a later version has given to the record of this height.
+    /// Passes the fields that a later version has given to this record.
+    #[inline]
+    pub fn skip_unknown(&mut self, record: &impl Value) -> Option<()> {
+        if is_tag(self.rest) { self.skip_fields(record.nesting()) } else { Some(()) }
+    }
+
     #[cold]
-    pub fn skip_unknown(&mut self, height: u8) {
-        while height > 0 && self.rest.starts_with(&[MARK, !height]) {
-            self.escaped_field();
-            self.has_skipped = true;
+    fn skip_fields(&mut self, record: Nesting) -> Option<()> {
+        while self.in_payload != Some(Unknown::IsOuter)
+            && self.rest.len() != self.left_at_misfit
+            && let Some((_, escaped)) = record.split_tag(self.rest)
+        {
+            self.rest = escaped;
+            self.unescaped()?;
+            self.may_be_unsorted = true;
         }
-    }
-
-    fn escaped_field(&mut self) -> &'a [u8] {
-        self.bytes(3);
-        let length = self.rest.iter().position(|&byte| byte == 0).expect("an encoded value is complete");
-        &self.bytes(length + 1)[..length]
+        Some(())
     }
 }

@@ -120,7 +120,8 @@ impl<K: Value> Bounded<K> {
     }
 
     pub fn increment(&self, key: &K, amount: i64, identity: &impl Value) -> Result<Increment, Fault> {
-        Ok(Increment { key: key.to_bytes(), identity: identity.to_bytes(), amount: int::amount(amount)? })
+        let identity = Encoder::of_identity().put(identity).finish();
+        Ok(Increment { key: key.to_bytes(), identity, amount: int::amount(amount)? })
     }
 
     pub async fn merge(&self, cx: &Cx, step: StepId, increments: impl Into<Vec<Increment>>) -> Merged {

@@ -5,6 +5,7 @@ use std::fmt;
 use std::rc::Rc;
 
 use crate::json::{is_plain, write_string};
+use crate::optional::{Nesting, Tags};
 use crate::scan::{below, find};
 use crate::{Decoder, Fault, Value, budget};
 
@@ -65,15 +66,17 @@ impl Text {
         };
         padded.first_chunk().map(|head| u64::from_be_bytes(*head))
     }
+}
 
-    #[cold]
-    fn decode_escaped(input: &mut Decoder) -> Text {
-        let mut utf8 = Vec::new();
+impl Decoder<'_> {
+    /// Takes bytes that are escaped and ended like a text.
+    pub(crate) fn unescaped(&mut self) -> Option<Vec<u8>> {
+        let mut plain = Vec::new();
         loop {
-            match input.bytes(1)[0] {
-                END => return Text::of(&utf8),
-                ESCAPE => utf8.push(input.bytes(1)[0] - 1),
-                byte => utf8.push(byte),
+            match self.byte()? {
+                END => return Some(plain),
+                ESCAPE => plain.push(self.byte()?.checked_sub(1).filter(|&byte| byte <= ESCAPE)?),
+                byte => plain.push(byte),
             }
         }
     }
@@ -102,22 +105,27 @@ pub(crate) fn encode_text(utf8: &[u8], out: &mut Vec<u8>) {
 impl Value for Text {
     const IS_TEXT: bool = true;
 
+    fn nesting(&self) -> Nesting {
+        Nesting::default()
+    }
+
     #[inline]
     fn size(&self) -> usize {
         budget::UNIT + self.as_bytes().len()
     }
 
     #[inline]
-    fn encode(&self, out: &mut Vec<u8>) {
+    fn write(&self, _: Tags, out: &mut Vec<u8>) {
         encode_text(self.as_bytes(), out);
     }
 
     #[inline]
-    fn decode(input: &mut Decoder) -> Text {
-        match first_special(input.rest) {
-            Some(length) if input.rest[length] == END => Text::of(&input.bytes(length + 1)[..length]),
-            _ => Text::decode_escaped(input),
-        }
+    fn decode(input: &mut Decoder) -> Option<Text> {
+        let text = match first_special(input.rest) {
+            Some(length) if input.rest[length] == END => Text::of(&input.bytes(length + 1)?[..length]),
+            _ => Text::of(&input.unescaped()?),
+        };
+        (!input.is_in_doubt || str::from_utf8(text.as_bytes()).is_ok()).then_some(text)
     }
 
     #[inline]

@@ -1,6 +1,7 @@
 //! Turns a key's bytes back into a value, to show, and a value that an operator has written into bytes. The encoding is that
 //! of `becalm-data`.
 
+use becalm_data::optional::{Nesting, Tags, is_tag};
 use becalm_data::{Text, Value as _};
 use becalm_interpret::Value as Typed;
 use becalm_ir::{Program, Type};
@@ -18,7 +19,7 @@ pub fn show(program: Option<&Program>, of: Of, hex: &str) -> Value {
     program.and_then(|program| decode(program, of, hex)).unwrap_or(format!("0x{hex}").into())
 }
 
-/// Appends the encoding of a value of this type.
+/// Appends the encoding of a key or an identity of this type.
 pub fn encode(program: &Program, ty: &Type, value: &Typed, out: &mut Vec<u8>) {
     let mut items = |items: &mut dyn Iterator<Item = Vec<(&Type, &Typed)>>| {
         for parts in items {
@@ -33,14 +34,14 @@ pub fn encode(program: &Program, ty: &Type, value: &Typed, out: &mut Vec<u8>) {
         }
         (Type::Map(key, item), _) => items(&mut value.map().iter().map(|(k, v)| vec![(&**key, k), (&**item, v)])),
         (Type::Record(fields), _) => {
-            let (ordinary, height) = (fields.len() - program.marked_members(ty), value.height(ty, program));
+            let (ordinary, nesting) = (fields.len() - program.marked_members(ty), nesting(program, ty, value));
             for (index, ((_, ty), field)) in fields.iter().zip(value.fields()).enumerate() {
                 match (index.checked_sub(ordinary), ty, field) {
                     (None, ..) => encode(program, ty, field, out),
                     (Some(index), Type::Option(ty), Typed::Variant(_, Some(field))) => {
                         let mut plain = Vec::new();
                         encode(program, ty, field, &mut plain);
-                        becalm_data::optional::put(plain, height, index as u8, out);
+                        nesting.put(index as u8, &plain, Tags::OfIdentity, out);
                     }
                     _ => {}
                 }
@@ -59,6 +60,22 @@ pub fn encode(program: &Program, ty: &Type, value: &Typed, out: &mut Vec<u8>) {
         (Type::Int(_), _) => value.int().encode(out),
         _ => Text::from(value.text()).encode(out),
     }
+}
+
+fn nesting(program: &Program, ty: &Type, value: &Typed) -> Nesting {
+    let inner = match (ty, value) {
+        (Type::Record(fields), _) => {
+            let ordinary = fields.iter().zip(value.fields()).take(fields.len() - program.marked_members(ty));
+            let last = ordinary.rev().find(|((_, ty), _)| !ty.is_empty_record());
+            last.map(|((_, ty), value)| nesting(program, ty, value).in_record())
+        }
+        (Type::Option(ty), Typed::Variant(_, Some(payload))) => Some(nesting(program, ty, payload)),
+        (Type::Enum(id), Typed::Variant(index, Some(payload))) => {
+            program.enums[*id].variants[*index].1.as_ref().map(|ty| nesting(program, ty, payload).in_enum())
+        }
+        _ => None,
+    };
+    inner.unwrap_or_default()
 }
 
 fn decode(program: &Program, of: Of, hex: &str) -> Option<Value> {
@@ -82,14 +99,11 @@ pub(crate) fn whole(program: &Program, ty: &Type, mut bytes: &[u8]) -> Option<Ty
 /// Takes a value from the start of `input`.
 pub(crate) fn value(program: &Program, ty: &Type, input: &mut &[u8]) -> Option<Typed> {
     Some(match ty {
-        Type::Bool => Typed::Bool(byte(input)? == 1),
+        Type::Bool => Typed::Bool(flag(input)?),
         Type::Int(_) => Typed::Int(int(input)?),
         Type::Text(_) => Typed::Text(String::from_utf8(unescaped(input)?).ok()?),
         Type::Secret => return None,
-        Type::Option(inner) => Typed::option(match byte(input)? {
-            0 => None,
-            _ => Some(value(program, inner, input)?),
-        }),
+        Type::Option(inner) => Typed::option(if flag(input)? { Some(value(program, inner, input)?) } else { None }),
         Type::List(item) => Typed::List(items(input, |input| value(program, item, input))?),
         Type::Set(item) => Typed::Set(items(input, |input| value(program, item, input))?),
         Type::Map(key, item) => {
@@ -98,16 +112,14 @@ pub(crate) fn value(program: &Program, ty: &Type, input: &mut &[u8]) -> Option<T
         Type::Record(fields) => {
             let (ordinary, optional) = fields.split_at(fields.len() - program.marked_members(ty));
             let mut values: Vec<_> = ordinary.iter().map(|(_, ty)| value(program, ty, input)).collect::<Option<_>>()?;
-            values.resize(fields.len(), Typed::option(None));
-            while let [0xFF, height @ 0x80..=0xFF, index, ref rest @ ..] = **input
-                && !height == Typed::Record(values.clone()).height(ty, program)
-            {
-                *input = rest;
-                // A field that this version lacks makes the value illegible, so that no export silently leaves it out.
-                let (_, Type::Option(ty)) = optional.get(usize::from(!index))? else { return None };
-                values[ordinary.len() + usize::from(!index)] =
-                    Typed::option(Some(whole(program, ty, &unescaped(input)?)?));
+            // A field that this version lacks is left, and no value begins with its tag. So it makes the whole value
+            // illegible, and no export silently leaves it out.
+            if is_tag(input) {
+                let nesting = nesting(program, ty, &Typed::Record(values.clone()));
+                let field = |((_, ty), index): (&(_, Type), u8)| optional_field(program, ty, (nesting, index), input);
+                values.extend(optional.iter().zip(0..=u8::MAX).map(field).map(Typed::option));
             }
+            values.resize(fields.len(), Typed::NONE);
             Typed::Record(values)
         }
         Type::Enum(id) => {
@@ -120,11 +132,27 @@ pub(crate) fn value(program: &Program, ty: &Type, input: &mut &[u8]) -> Option<T
     })
 }
 
+/// Takes a record's `?` field, if it is next. One with its tag but of another type is left for an outer record.
+fn optional_field(program: &Program, ty: &Type, (record, index): (Nesting, u8), input: &mut &[u8]) -> Option<Typed> {
+    let Type::Option(ty) = ty else { unreachable!("a `?` field is an option") };
+    let (_, mut rest) = record.split_tag(input).filter(|tag| tag.0 == index)?;
+    let field = whole(program, ty, &unescaped(&mut rest)?)?;
+    *input = rest;
+    Some(field)
+}
+
 fn byte(input: &mut &[u8]) -> Option<u8> {
     input.split_off_first().copied()
 }
 
+fn flag(input: &mut &[u8]) -> Option<bool> {
+    byte(input).filter(|&byte| byte <= 1).map(|byte| byte == 1)
+}
+
 pub(crate) fn int(input: &mut &[u8]) -> Option<i64> {
+    if is_tag(input) {
+        return None;
+    }
     let (sign, length) = match byte(input)? {
         first @ ..0x08 => (-1, 0x08 - first),
         first @ 0xF8.. => (0, first - 0xF7),
@@ -138,7 +166,7 @@ fn unescaped(input: &mut &[u8]) -> Option<Vec<u8>> {
     loop {
         match byte(input)? {
             0 => return Some(bytes),
-            1 => bytes.push(byte(input)?.checked_sub(1)?),
+            1 => bytes.push(byte(input)?.checked_sub(1).filter(|&byte| byte <= 1)?),
             other => bytes.push(other),
         }
     }
@@ -146,7 +174,7 @@ fn unescaped(input: &mut &[u8]) -> Option<Vec<u8>> {
 
 fn items<T, C: FromIterator<T>>(input: &mut &[u8], item: impl Fn(&mut &[u8]) -> Option<T>) -> Option<C> {
     let mut items = Vec::new();
-    while byte(input)? == 1 {
+    while flag(input)? {
         items.push(item(input)?);
     }
     Some(items.into_iter().collect())
@@ -171,6 +199,21 @@ mod tests {
         let raw = becalm_interpret::JsonText::parse(raw.as_bytes()).unwrap();
         encode(&program, &ty, &Typed::from_json(raw, &ty, &program).unwrap(), &mut bytes);
         assert_eq!(whole(&program, &ty, &bytes).map(|it| it.to_json(&ty, &program)), Some(json));
+    }
+
+    #[test]
+    fn a_field_after_an_enum_is_read_by_its_long_tag_and_by_its_short_one() {
+        let text =
+            "enum Method { cash, card({ last4: Int, holder?: Text }) }\ntype Payment = { method: Method, tip?: Int }";
+        let program = becalm_resolve::resolve(text).unwrap();
+        let (ty, json) = (&program.aliases[0].1, json!({ "method": { "card": { "last4": 2 } }, "tip": 5 }));
+        let (short, long) = ([9, 10, 0xFF, 0xFE, 0xFF, 13, 0], [9, 10, 0xFF, 0xFE, 0, 0xFD, 0xFF, 13, 0]);
+        for bytes in [&short[..], &long] {
+            let (value, mut identity) = (whole(&program, ty, bytes).unwrap(), Vec::new());
+            encode(&program, ty, &value, &mut identity);
+            assert_eq!((value.to_json(ty, &program), &identity[..]), (json.clone(), &short[..]));
+        }
+        assert_eq!(whole(&program, ty, &[9, 10, 0xFF, 0xFE, 0, 0xFD, 0xFE, 13, 0]), None);
     }
 
     #[test]

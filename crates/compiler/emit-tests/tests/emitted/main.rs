@@ -6,6 +6,7 @@ mod ids;
 mod largest_carts;
 mod requests;
 mod responses;
+mod round_trips;
 mod rules;
 mod settings;
 mod twins;

@@ -46,7 +46,7 @@ impl Judge<'_> {
                 ir::Op::Once { identity: parts, .. },
             ) => {
                 let identity: Vec<_> =
-                    identity.iter().zip(parts).flat_map(|(it, part)| wire.encode(it, &part.ty)).collect();
+                    identity.iter().zip(parts).flat_map(|(it, part)| wire.identity(it, &part.ty)).collect();
                 let key = wire.encode(key, &wire.0.roles[*role].key);
                 *role == usize::from(*given_role) && key == given_key.0 && identity == given_identity.0
             }
@@ -78,7 +78,7 @@ impl Judge<'_> {
         let each = facts.iter().flat_map(|(key, facts)| facts.iter().map(move |fact| (key, &fact.leaf)));
         each.filter_map(|(key, leaf)| match (leaf, &merge.identity) {
             (Leaf::Increment { identity, amount }, Some(expression)) => {
-                Some((self.wire.key(merge.state, key), self.wire.encode(identity, &expression.ty), *amount as u64))
+                Some((self.wire.key(merge.state, key), self.wire.identity(identity, &expression.ty), *amount as u64))
             }
             _ => None,
         })

@@ -56,6 +56,45 @@ impl<'p> Wire<'p> {
     }
 
     pub fn encode(self, value: &Value, ty: &Type) -> Vec<u8> {
+        self.write(value, ty, false)
+    }
+
+    pub fn identity(self, value: &Value, ty: &Type) -> Vec<u8> {
+        self.write(value, ty, true)
+    }
+
+    /// The height of each record and enum that ends where this value does, from the inside out. That of an enum is 0.
+    fn heights(self, value: &Value, ty: &Type) -> Vec<u8> {
+        match (value, ty) {
+            (Value::Record(values), Type::Record(fields)) => {
+                let ordinary = values.iter().zip(fields).take(fields.len() - self.0.marked_members(ty));
+                let last = ordinary.rev().find(|(_, (_, ty))| !ty.is_empty_record());
+                let Some(inner) = last.map(|(value, (_, ty))| self.heights(value, ty)) else { return Vec::new() };
+                [&inner[..], &[inner.last().unwrap_or(&0) + 1]].concat()
+            }
+            (Value::Variant(_, Some(payload)), Type::Option(ty)) => self.heights(payload, ty),
+            (Value::Variant(index, Some(payload)), Type::Enum(id)) => {
+                let inner = self.0.enums[*id].variants[*index].1.iter().flat_map(|ty| self.heights(payload, ty));
+                inner.chain([0]).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// What comes before a record's `?` field with this index.
+    fn tag(self, record: &Value, ty: &Type, index: u8, is_identity: bool) -> Vec<u8> {
+        let mut inner = self.heights(record, ty);
+        inner.retain(|&height| height > 0);
+        let (depth, height) = (inner.len() as u8, inner.pop().expect("it has an ordinary field"));
+        match inner.iter().max() {
+            Some(tallest) if inner.contains(&height) && !is_identity => {
+                vec![0xFF, 0xFF - tallest, 0, 0xFF - depth, 0xFF - index]
+            }
+            _ => vec![0xFF, 0xFF - height, 0xFF - index],
+        }
+    }
+
+    fn write(self, value: &Value, ty: &Type, is_identity: bool) -> Vec<u8> {
         let sequence =
             |items: Vec<Vec<u8>>| items.into_iter().flat_map(|it| [vec![1], it]).flatten().chain([0]).collect();
         match (value, ty) {
@@ -69,29 +108,36 @@ impl<'p> Wire<'p> {
             }
             (Value::Text(text), _) => escape(text.as_bytes()),
             (_, Type::List(item) | Type::Set(item)) => {
-                sequence(value.elements().into_iter().map(|element| self.encode(element, item)).collect())
+                sequence(value.elements().into_iter().map(|element| self.write(element, item, is_identity)).collect())
             }
-            (Value::Map(map), Type::Map(key, item)) => {
-                sequence(map.iter().map(|(k, v)| [self.encode(k, key), self.encode(v, item)].concat()).collect())
-            }
+            (Value::Map(map), Type::Map(key, item)) => sequence(
+                map.iter()
+                    .map(|(k, v)| [self.write(k, key, is_identity), self.write(v, item, is_identity)].concat())
+                    .collect(),
+            ),
             (Value::Record(values), Type::Record(fields)) => {
-                let (ordinary, height) = (fields.len() - self.0.marked_members(ty), value.height(ty, self.0));
+                let ordinary = fields.len() - self.0.marked_members(ty);
+                let tag = |index: usize| self.tag(value, ty, (index - ordinary) as u8, is_identity);
                 let field = |(index, (value, (_, ty))): (usize, (&Value, &(String, Type)))| match (value, ty) {
-                    _ if index < ordinary => self.encode(value, ty),
+                    _ if index < ordinary => self.write(value, ty, is_identity),
                     (Value::Variant(_, Some(value)), Type::Option(ty)) => {
-                        [vec![0xFF, 0xFF - height, 0xFF - (index - ordinary) as u8], escape(&self.encode(value, ty))]
-                            .concat()
+                        [tag(index), escape(&self.write(value, ty, is_identity))].concat()
                     }
                     _ => Vec::new(),
                 };
                 values.iter().zip(fields).enumerate().flat_map(field).collect()
             }
             (Value::Variant(_, None), Type::Option(_)) => vec![0],
-            (Value::Variant(_, Some(payload)), Type::Option(item)) => [vec![1], self.encode(payload, item)].concat(),
+            (Value::Variant(_, Some(payload)), Type::Option(item)) => {
+                [vec![1], self.write(payload, item, is_identity)].concat()
+            }
             (Value::Variant(index, payload), Type::Enum(id)) => {
                 let payload = payload.iter().zip(&self.0.enums[*id].variants[*index].1);
                 let index = self.encode(&Value::Int(*index as i64), INT);
-                index.into_iter().chain(payload.flat_map(|(payload, ty)| self.encode(payload, ty))).collect()
+                index
+                    .into_iter()
+                    .chain(payload.flat_map(|(payload, ty)| self.write(payload, ty, is_identity)))
+                    .collect()
             }
             _ => panic!("{value:?} is not of the type {ty:?}"),
         }
@@ -135,8 +181,8 @@ impl<'p> Wire<'p> {
                 let mut values: Vec<_> = ordinary.iter().map(|(_, ty)| self.take(input, ty)).collect::<Option<_>>()?;
                 for ((_, field), index) in optional.iter().zip(0..=u8::MAX) {
                     let Type::Option(field) = field else { unreachable!("a `?` field is an option") };
-                    let mark = [0xFF, 0xFF - Value::Record(values.clone()).height(ty, self.0), 0xFF - index];
-                    let is_present = input.strip_prefix(&mark).map(|rest| *input = rest).is_some();
+                    let tag = self.tag(&Value::Record(values.clone()), ty, index, false);
+                    let is_present = input.strip_prefix(&tag[..]).map(|rest| *input = rest).is_some();
                     values.push(Value::option(if is_present {
                         Some(self.decode(&unescape(input)?, field)?)
                     } else {
@@ -179,7 +225,7 @@ impl<'p> Wire<'p> {
             (Leaf::AtMost(value), Lattice::Min(ty), _) => (Vec::new(), flipped(&self.encode(value, ty))),
             (Leaf::Raised, ..) => (Vec::new(), Vec::new()),
             (Leaf::Increment { identity, amount }, _, Some(expression)) => {
-                ([self.encode(&Value::Int(*amount), INT), self.encode(identity, &expression.ty)].concat(), Vec::new())
+                ([self.encode(&Value::Int(*amount), INT), self.identity(identity, &expression.ty)].concat(), Vec::new())
             }
             (leaf, ..) => panic!("{lattice:?} has no {leaf:?}"),
         };

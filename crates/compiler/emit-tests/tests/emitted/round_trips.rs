@@ -1,0 +1,173 @@
+//! Values of random nested types go round through the emitted codec, and come back as the JSON that went in.
+//!
+//! The types are chosen when this crate is built. To search further, build it with other values of `ROUND_TRIP_SEED`.
+
+use becalm_data::{Text, Value as _};
+use becalm_interpret::Value;
+use becalm_ir::{Program, Type};
+use becalm_node::{Facts, Op};
+use fastrand::Rng;
+use serde_json::json;
+
+use crate::twins;
+use crate::twins::Twins;
+
+const VALUES_OF_EACH_TYPE: i64 = 200;
+
+/// Calls `check` with the number of each type, and with each of some values of it and that value's number.
+fn for_each_value(mut check: impl FnMut(&mut Twins, (usize, &Type), (i64, &Value))) {
+    let (mut twins, mut rng) = (twins!(nested), Rng::with_seed(0));
+    let program = twins.reference.context.program;
+    for put in program.requests.iter().filter(|it| it.name.starts_with("put")) {
+        let (n, ty) = (put.name["put".len()..].parse().unwrap(), &program.variables[put.params[1]].ty);
+        for number in 0..VALUES_OF_EACH_TYPE {
+            check(&mut twins, (n, ty), (number, &random(program, ty, &mut rng)));
+        }
+    }
+}
+
+/// The reference has no encoding, so to agree with it the stored bytes must also be distinct, and sort as the values do.
+#[test]
+fn a_value_comes_back_from_an_event_a_fold_a_set_and_a_maximum() {
+    for_each_value(|twins, (n, ty), (number, value)| {
+        let (json, path) = (value.to_json(ty, twins.reference.context.program), format!("/{n}/{}", number / 25));
+        assert_eq!(twins.post(&path, json!({ "value": json })).body, json);
+        assert!(twins.send("GET", &path, None, b"").body["all"].as_array().unwrap().contains(&json));
+    });
+}
+
+#[test]
+fn an_identity_has_the_bytes_that_format_21_gave_it() {
+    for_each_value(|twins, (n, ty), (number, value)| {
+        let program = twins.reference.context.program;
+        twins.emitted.performed.clear();
+        twins.post(&format!("/{n}/{number}"), json!({ "value": value.to_json(ty, program) }));
+        let (_, Op::Once { identity, .. }) = &twins.emitted.performed[0] else { panic!("a `once` comes first") };
+        assert_eq!(identity.0, Format21::of(program, ty, value).bytes);
+    });
+}
+
+#[test]
+fn a_value_of_format_21_can_be_read_and_is_whole_unless_its_bytes_are_ambiguous() {
+    for_each_value(|twins, (n, ty), (number, value)| {
+        let program = twins.reference.context.program;
+        let (old, json, target) =
+            (Format21::of(program, ty, value), value.to_json(ty, program), format!("/{n}/{number}"));
+        let table = program.states.iter().find(|it| it.name == format!("all{n}")).unwrap().table;
+        let element = [&0.to_bytes()[..], &old.bytes].concat();
+        twins.emitted.facts.insert((table, number.to_bytes()), Facts::one(&element, &[]));
+        let mut send = |method, body: &str| {
+            let body = body.as_bytes();
+            twins.emitted.run(becalm_interpret::HttpRequest { method, target: &target, authorization: None, body }).body
+        };
+        let read = send("GET", "");
+        assert_eq!(read["all"].as_array().unwrap().len(), 1);
+        if !old.is_ambiguous {
+            assert_eq!(read["all"], json!([json]));
+            send("POST", &json!({ "value": json }).to_string());
+            assert_eq!(send("GET", "")["all"], json!([json]), "a repeat is the same element");
+        }
+    });
+}
+
+/// Has so few choices at each place that two values often differ only in their last `?` fields.
+fn random(program: &Program, ty: &Type, rng: &mut Rng) -> Value {
+    let count = 0..rng.usize(..3);
+    match ty {
+        Type::Bool => Value::Bool(rng.usize(..8) == 0),
+        Type::Int(_) => Value::Int([0, 256, 512, -256, i64::MIN, i64::MAX][rng.usize(..6)]),
+        Type::Text(_) | Type::Secret => ["", "\0\u{1}", "\u{8}", "\né"][rng.usize(..4)].into(),
+        Type::Option(item) => Value::option((rng.usize(..3) > 0).then(|| random(program, item, rng))),
+        Type::List(item) => Value::List(count.map(|_| random(program, item, rng)).collect()),
+        Type::Set(item) => Value::Set(count.map(|_| random(program, item, rng)).collect()),
+        Type::Map(key, item) => {
+            Value::Map(count.map(|_| (random(program, key, rng), random(program, item, rng))).collect())
+        }
+        Type::Record(fields) => Value::Record(fields.iter().map(|(_, ty)| random(program, ty, rng)).collect()),
+        Type::Enum(id) => {
+            let index = rng.usize(..6).min(2);
+            let payload = program.enums[*id].variants[index].1.as_ref();
+            Value::Variant(index, payload.map(|ty| Box::new(random(program, ty, rng))))
+        }
+    }
+}
+
+/// A value as formats 20 and 21 wrote it, when an enum had height 0 and nothing else was in a mark.
+#[derive(Default)]
+struct Format21 {
+    bytes: Vec<u8>,
+    /// Whether a present field has the mark of a field that an inner record declares.
+    is_ambiguous: bool,
+}
+
+/// The records that end where a value does.
+#[derive(Default)]
+struct Ending {
+    height: u8,
+    /// The height and index of each of their `?` fields.
+    marks: Vec<(u8, u8)>,
+}
+
+impl Format21 {
+    fn of(program: &Program, ty: &Type, value: &Value) -> Format21 {
+        let mut written = Format21::default();
+        written.write(program, ty, value);
+        written
+    }
+
+    fn write(&mut self, program: &Program, ty: &Type, value: &Value) -> Ending {
+        match (ty, value) {
+            (Type::Record(_), _) => return self.record(program, ty, value.fields()),
+            (Type::Option(item), Value::Variant(_, Some(payload))) => {
+                self.bytes.push(1);
+                return self.write(program, item, payload);
+            }
+            (Type::Enum(id), Value::Variant(index, payload)) => {
+                (*index as i64).encode(&mut self.bytes);
+                if let Some((ty, payload)) = program.enums[*id].variants[*index].1.as_ref().zip(payload.as_ref()) {
+                    return Ending { height: 0, ..self.write(program, ty, payload) };
+                }
+            }
+            (Type::Option(item) | Type::List(item) | Type::Set(item), _) => {
+                for element in value.elements() {
+                    self.bytes.push(1);
+                    self.write(program, item, element);
+                }
+                self.bytes.push(0);
+            }
+            (Type::Map(key_type, item), _) => {
+                for (key, value) in value.map() {
+                    self.bytes.push(1);
+                    self.write(program, key_type, key);
+                    self.write(program, item, value);
+                }
+                self.bytes.push(0);
+            }
+            (Type::Bool, _) => value.bool().encode(&mut self.bytes),
+            (Type::Int(_), _) => value.int().encode(&mut self.bytes),
+            _ => Text::from(value.text()).encode(&mut self.bytes),
+        }
+        Ending::default()
+    }
+
+    fn record(&mut self, program: &Program, ty: &Type, values: &[Value]) -> Ending {
+        let Type::Record(fields) = ty else { panic!("only a record has fields") };
+        let (mut fields, mut ending) = (fields.iter().map(|(_, ty)| ty).zip(values), Ending::default());
+        let ordinary = fields.by_ref().take(values.len() - program.marked_members(ty));
+        for (ty, value) in ordinary.filter(|(ty, _)| !ty.is_empty_record()) {
+            ending = self.write(program, ty, value);
+        }
+        ending.height += 1;
+        for (field, index) in fields.zip(0..) {
+            if let (Type::Option(ty), Value::Variant(_, Some(value))) = field {
+                let plain = Format21::of(program, ty, value);
+                let escaped =
+                    plain.bytes.iter().flat_map(|&byte| if byte < 2 { vec![1, byte + 1] } else { vec![byte] });
+                self.bytes.extend([0xFF, !ending.height, !index].into_iter().chain(escaped).chain([0]));
+                self.is_ambiguous |= plain.is_ambiguous || ending.marks.contains(&(ending.height, index));
+            }
+            ending.marks.push((ending.height, index));
+        }
+        ending
+    }
+}
