@@ -5,7 +5,7 @@ use becalm_ir::{Answer, Op, Program, Request, Service};
 use crate::Edition;
 use crate::clauses::{Bound, Topic};
 use crate::meaning::Meanings;
-use crate::repeats::same_route;
+use crate::requests::same_route;
 
 /// One sentence for each change.
 pub fn changes(old: &Edition, new: &Edition) -> Vec<String> {

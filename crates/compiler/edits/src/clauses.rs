@@ -177,7 +177,7 @@ impl Clauses<'_> {
 
     fn request(&mut self, request: &Request, workflows: &BTreeMap<StepId, u64>) {
         let (program, mut onces) = (self.program, BTreeMap::new());
-        self.meanings.request(request, |_| false);
+        self.meanings.request(request);
         walk(&request.flow, &mut |step, way| match (&step.op, once_on(way).map(|once| &once.op)) {
             (Op::Once { identity, role, .. }, _) => {
                 let number = *onces.entry(*role).and_modify(|count| *count += 1).or_insert(1);

@@ -12,6 +12,7 @@ mod meaning;
 mod mixing;
 mod refusals;
 mod repeats;
+mod requests;
 mod shapes;
 mod tokens;
 

@@ -3,10 +3,10 @@
 //! They see through `let`s, and go by first names. They leave out types, so they stay the same when a record gains a `?`
 //! field, an enum a variant or a lattice a field. Data folders keep some of them, so what is computed here must never change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{
-    BinaryOp, Clause, Expr, ExprKind, Merge, Op, PathPart, Pattern, Program, Request, Rule, Step, StepId, VarId,
+    BinaryOp, Clause, Expr, ExprKind, Merge, Op, PathPart, Pattern, Program, Request, Rule, Step, StepId, Type, VarId,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,20 +19,39 @@ pub struct Meanings<'a> {
     /// How many loops enclose the present expression, which tells the variables of two loops over one collection apart.
     depth: u64,
     pub steps: BTreeMap<StepId, u64>,
-    /// Whether calls, and tests of what is absent, are seen through. No digest that is made so is stored.
+    /// Whether calls, the fields of known records, and tests of what is absent, are seen through. No digest that is made so is stored.
     simplifies: bool,
     /// How many more calls may be seen through in this request.
     calls_left: usize,
+    /// The parts of each record and each `some` that has been built, by the digests of the whole and of the part's name.
+    parts: BTreeMap<(u64, u64), u64>,
+    /// The values whose digests show each of their `?` fields that may be present.
+    wholes: BTreeSet<u64>,
+    /// The types of the records that the request has had from states and services so far.
+    found_records: BTreeSet<Type>,
 }
 
 /// Functions that each call the one before twice would otherwise take exponential time.
 const MOST_CALLS: usize = 1000;
+/// The name of the part of a `some`, which no field can have.
+const SOME: &str = "(some)";
 
 impl<'a> Meanings<'a> {
     pub fn new(program: &'a Program) -> Meanings<'a> {
         let variables = vec![0; program.variables.len()];
-        let (functions, steps) = Default::default();
-        let mut this = Meanings { program, variables, functions, depth: 0, steps, simplifies: false, calls_left: 0 };
+        let (functions, steps, parts, wholes, found_records) = Default::default();
+        let mut this = Meanings {
+            program,
+            variables,
+            functions,
+            depth: 0,
+            steps,
+            simplifies: false,
+            calls_left: 0,
+            parts,
+            wholes,
+            found_records,
+        };
         for function in &program.functions {
             function.params.iter().zip(0..).for_each(|(&id, index)| this.variables[id] = node("argument", [index]));
             let digest = this.expr(&function.body);
@@ -45,17 +64,22 @@ impl<'a> Meanings<'a> {
         Meanings { simplifies: true, ..Meanings::new(program) }
     }
 
-    /// Whether a step is an `if` that turns no request aside, given what is absent from it.
-    pub fn never_turns(&self, step: &Step) -> bool {
-        self.steps[&step.id] == node("if", [truth(false)])
+    /// What the condition of an `if` always is, given what is absent from the request.
+    pub fn verdict(&self, step: &Step) -> Option<bool> {
+        [false, true].into_iter().find(|&value| self.steps[&step.id] == node("if", [truth(value)]))
     }
 
-    /// Digests each step of a request, as it is for a client that leaves out the optional parameters which `is_absent` names.
-    pub fn request(&mut self, request: &Request, is_absent: impl Fn(VarId) -> bool) {
+    /// Digests each step of a request, whose parameters are known by their first names.
+    pub fn request(&mut self, request: &Request) {
+        self.request_with(request, |this, id| node("parameter", [text(this.program.first_name_of_param(id))]));
+    }
+
+    /// Digests each step of a request, whose parameters have the digests that are `given`.
+    pub fn request_with(&mut self, request: &Request, given: impl Fn(&mut Self, VarId) -> u64) {
         self.calls_left = if self.simplifies { MOST_CALLS } else { 0 };
+        self.found_records.clear();
         for &id in &request.params {
-            let given = node("parameter", [text(self.program.first_name_of_param(id))]);
-            self.variables[id] = if is_absent(id) { none() } else { given };
+            self.variables[id] = given(self, id);
         }
         request.flow.all_steps().into_iter().for_each(|step| self.step(step));
     }
@@ -100,13 +124,24 @@ impl<'a> Meanings<'a> {
             Op::Commit { .. } | Op::Release { .. } => (text("settle"), vec![]),
         };
         let bound = results.into_iter().chain(step.arms.iter().filter_map(|arm| arm.binds));
-        bound.zip(0..).for_each(|(id, index)| self.variables[id] = node("result", [digest, index]));
+        for (id, index) in bound.zip(0..) {
+            self.variables[id] = node("result", [digest, index]);
+            program.any_part(&program.variables[id].ty, &mut |part| {
+                self.found_records.extend((self.simplifies && matches!(part, Type::Record(_))).then(|| part.erased()));
+                false
+            });
+        }
         self.steps.insert(step.id, digest);
     }
 
     fn merge(&mut self, Merge { value, state, key, path, identity, clauses }: &Merge) -> u64 {
         let fact = |this: &mut Self| {
-            node("", [this.expr(&key.value), this.path(path), this.expr(value), this.exprs(identity)])
+            let place = [this.expr(&key.value), this.path(path)];
+            let mut stored = |part: &Expr| {
+                let digest = this.expr(part);
+                this.as_stored(digest, &part.ty)
+            };
+            node("", place.into_iter().chain([stored(value), node("", identity.iter().map(stored))]))
         };
         node("merge", [text(self.program.first_name_of_state(*state)), self.within(clauses, fact)])
     }
@@ -128,13 +163,12 @@ impl<'a> Meanings<'a> {
             ExprKind::Var(id) => self.variables[*id],
             ExprKind::Setting(id) => node("setting", [text(&self.program.settings[*id].name)]),
             ExprKind::Field(record, index) => {
-                node("field", [self.expr(record), text(first_names(self.program, &record.ty)[*index])])
+                let (record, name) = (self.expr(record), text(first_names(self.program, &record.ty)[*index]));
+                self.known_part(record, name).unwrap_or_else(|| self.part_of(record, node("field", [record, name])))
             }
             ExprKind::Record(values) => {
-                let (names, ordinary) = (first_names(self.program, ty), values.len() - self.program.marked_members(ty));
-                let fields = values.iter().map(|value| self.expr(value)).enumerate();
-                let stored = fields.filter(|&(index, value)| index < ordinary || value != none());
-                node("record", stored.map(|(index, value)| node(names[index], [value])))
+                let values = Vec::from_iter(values.iter().map(|value| self.expr(value)));
+                self.record(ty, &values)
             }
             ExprKind::List(items) => node("list", [self.exprs(items)]),
             ExprKind::Variant(index, payload) => node("variant", [*index as u64, self.exprs(payload.as_deref())]),
@@ -145,7 +179,8 @@ impl<'a> Meanings<'a> {
                 let (left, right) = (self.expr(left), self.expr(right));
                 let simple =
                     simplified(*op, left, right, has_some).filter(|_| self.simplifies || *op == BinaryOp::OrElse);
-                simple.unwrap_or_else(|| node(&format!("{op:?}"), [left, right]))
+                let payload = self.known_part(left, text(SOME)).filter(|_| *op == BinaryOp::OrElse);
+                simple.or(payload).unwrap_or_else(|| node(&format!("{op:?}"), [left, right]))
             }
             ExprKind::If(test, then, otherwise) => match self.expr(test) {
                 test if self.simplifies && test == truth(true) => self.expr(then),
@@ -184,13 +219,59 @@ impl<'a> Meanings<'a> {
         }
     }
 
+    pub fn record(&mut self, ty: &Type, values: &[u64]) -> u64 {
+        let Type::Record(fields) = ty else { unreachable!("only a record has fields") };
+        let (names, ordinary) = (first_names(self.program, ty), values.len() - self.program.marked_members(ty));
+        let stored = values.iter().enumerate().filter(|&(index, &value)| index < ordinary || value != none());
+        let field = |(index, &value): (usize, &u64)| {
+            let tag = index.checked_sub(ordinary).filter(|_| self.simplifies).map(|it| it as u64);
+            node(names[index], [self.as_stored(value, &fields[index].1)].into_iter().chain(tag))
+        };
+        let digest = node("record", stored.map(field));
+        self.parts.extend(names.iter().zip(values).map(|(name, &value)| ((digest, text(name)), value)));
+        self.whole(digest)
+    }
+
+    pub fn some(&mut self, payload: u64) -> u64 {
+        let digest = node("variant", [1, node("", [payload])]);
+        self.parts.insert((digest, text(SOME)), payload);
+        digest
+    }
+
+    /// Notes that a digest shows each `?` field that its value may have.
+    pub fn whole(&mut self, digest: u64) -> u64 {
+        self.wholes.insert(digest);
+        digest
+    }
+
+    fn part_of(&mut self, outer: u64, part: u64) -> u64 {
+        if self.wholes.contains(&outer) { self.whole(part) } else { part }
+    }
+
+    fn known_part(&self, outer: u64, name: u64) -> Option<u64> {
+        self.parts.get(&(outer, name)).copied().filter(|_| self.simplifies)
+    }
+
+    /// A version that skips a `?` field copies a record that it has found as other bytes, so such fields count.
+    fn as_stored(&self, digest: u64, ty: &Type) -> u64 {
+        if self.found_records.is_empty() || self.wholes.contains(&digest) {
+            return digest;
+        }
+        let mut copied = 0;
+        self.program.any_part(ty, &mut |part| {
+            copied += if self.found_records.contains(&part.erased()) { self.program.marked_members(part) } else { 0 };
+            false
+        });
+        if copied == 0 { digest } else { node("copy", [digest, copied as u64]) }
+    }
+
     fn exprs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> u64 {
         node("", exprs.into_iter().map(|expr| self.expr(expr)))
     }
 
     fn pattern(&mut self, pattern: &Pattern, value: u64) -> u64 {
         let Pattern::Variant(index, name) = pattern else { return node("any", [value]) };
-        let payload = node("payload", [value, *index as u64]);
+        let payload = self.part_of(value, node("payload", [value, *index as u64]));
         name.iter().for_each(|&id| self.variables[id] = payload);
         payload
     }
@@ -206,7 +287,7 @@ impl<'a> Meanings<'a> {
                 Clause::Each(..) | Clause::EachEntry(..) => {
                     for id in clause.bound() {
                         self.depth += 1;
-                        self.variables[id] = node("item", [input, self.depth]);
+                        self.variables[id] = self.part_of(input, node("item", [input, self.depth]));
                     }
                     digests.push(node("for", [input]));
                 }
@@ -236,7 +317,7 @@ fn truth(value: bool) -> u64 {
     node("bool", [u64::from(value)])
 }
 
-fn none() -> u64 {
+pub fn none() -> u64 {
     node("variant", [0, node("", [])])
 }
 

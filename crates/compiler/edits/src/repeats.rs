@@ -2,20 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_ir::{
-    ExprKind, Lattice, Merge, Op, PathPart, Program, Request, Segment, Span, StateKind, Step, StepId, Type,
-};
+use becalm_ir::{ExprKind, Lattice, Merge, Op, PathPart, Program, Request, Span, StateKind, Step, StepId};
 use becalm_syntax::Diagnostic;
 
 use crate::meaning::{Meanings, node, text};
+use crate::requests::{Declared, Pair, pairs, same_route};
 use crate::{Edition, once_on, walk};
 
+const NEW_REQUEST: &str = "declare a new request, with another name and path";
 const OR_ACCEPT: &str = "or, if no client will repeat a request from before this edit, give `--accept-repeats`";
 
-/// A step whose repeat is harmless only if it is the same: a `once`, an increment, or a merge into a set.
+/// A `once` or a merge.
 struct Effect {
     /// The lattice that it merges into, or the id of the `once`.
     target: u64,
+    /// What it does. This is 0 for a `Max`, a `Min` or a `Flag`, which take no harm from a repeat with another value.
     digest: u64,
     /// Whether it is a `once` or an increment.
     is_counted: bool,
@@ -25,10 +26,12 @@ struct Effect {
     is_own: bool,
     /// The number of its type of identity, if its state has several.
     kind: Option<i64>,
-    /// The steps on the way that can turn an event aside, each with the way out that leads here.
-    guards: BTreeMap<u64, Span>,
+    guards: Guards,
     span: Span,
 }
+
+/// The steps on the way that can turn an event aside, each with the way out that leads here.
+type Guards = BTreeMap<u64, Span>;
 
 /// What a request does that a repeat could do again.
 #[derive(Default)]
@@ -36,55 +39,91 @@ struct Effects {
     onces: Vec<Effect>,
     merges: Vec<Effect>,
     /// The calls to each service, in the order that numbers their idempotency keys.
-    calls: BTreeMap<String, Vec<Span>>,
+    calls: BTreeMap<String, Vec<Call>>,
+}
+
+struct Call {
+    digest: u64,
+    span: Span,
 }
 
 /// Answers are stored under a request's name, so another request cannot have the route of one that has any.
 pub fn taken_routes(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
-    let has_once = |request: &&Request| request.flow.all_steps().iter().any(|it| matches!(it.op, Op::Once { .. }));
-    let taken = old.program.requests.iter().filter(has_once).filter_map(|before| {
-        let name = old.program.first_name_of_request(before);
-        let is_usurper = |it: &&Request| same_route(before, it) && new.program.first_name_of_request(it) != name;
-        let error = Diagnostic::new(
-            format!("this route was that of the request `{name}`"),
-            new.program.requests.iter().find(is_usurper)?.span,
-            "",
-        );
-        let error = error.explain(
-            "Its answers are stored under that name, so a repeat would run, and make its calls, a second time.",
-        );
-        Some(error.hint(format!("write `was {name}` after this request's name, or give it another path")))
-    });
-    taken.collect()
+    pairs(old.program, new.program)
+        .filter(|it| same_route(it.old.request, it.new.request))
+        .filter_map(usurped)
+        .collect()
 }
 
-pub fn same_route(one: &Request, other: &Request) -> bool {
-    let literal =
-        |segment: &Segment| if let Segment::Literal(literal) = segment { Some(literal.clone()) } else { None };
-    one.method == other.method && one.path.iter().map(literal).eq(other.path.iter().map(literal))
+fn usurped(pair: Pair) -> Option<Diagnostic> {
+    let (name, is_same) = (pair.old.first_name(), same_route(pair.old.request, pair.new.request));
+    (!pair.has_one_name() && has_step(pair.old.request, |op| matches!(op, Op::Once { .. }))).then(|| {
+        let (verb, or) = if is_same { ("was", String::new()) } else { ("overlaps", format!("; {OR_ACCEPT}")) };
+        Diagnostic::new(format!("this route {verb} that of the request `{name}`"), pair.new.request.span, "")
+            .explain(
+                "Its answers are stored under that name, so a repeat would run, and make its calls, a second time.",
+            )
+            .hint(format!("write `was {name}` after this request's name, or give it another path{or}"))
+    })
 }
 
+fn has_step(request: &Request, test: fn(&Op) -> bool) -> bool {
+    request.flow.all_steps().iter().any(|step| test(&step.op))
+}
+
+fn is_effect(op: &Op) -> bool {
+    matches!(op, Op::Once { .. } | Op::Merge(_))
+}
+
+/// How a repeat of a request could take effect twice, or be refused after it has taken effect.
+///
+/// Only the requests that the old version understands are considered. A gateway that serves it gives 503 to the others.
 pub fn hazards(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
-    let (mut old_meanings, mut new_meanings, mut errors) =
-        (Meanings::simplifying(old.program), Meanings::simplifying(new.program), Vec::new());
-    for request in &old.program.requests {
-        let name = old.program.first_name_of_request(request);
-        let is_heir = |it: &&Request| new.program.first_name_of_request(it) == name || same_route(request, it);
-        let known = BTreeSet::from_iter(request.params.iter().map(|&id| old.program.first_name_of_param(id)));
-        old_meanings.request(request, |_| false);
-        let before = effects(old.program, request, &mut old_meanings);
-        for heir in new.program.requests.iter().filter(is_heir) {
-            let is_optional = |id: usize| matches!(new.program.variables[id].ty, Type::Option(_));
-            new_meanings.request(heir, |id| is_optional(id) && !known.contains(new.program.first_name_of_param(id)));
-            let after = effects(new.program, heir, &mut new_meanings);
-            errors.extend(
-                changed_merges(&before, &after)
-                    .chain(changed_ways(&before, &after))
-                    .chain(renumbered_calls(&before, &after)),
-            );
+    let mut errors = Vec::new();
+    for (pair, before, after) in compared(old, new) {
+        if let Some(error) = usurped(pair).or_else(|| refused_repeat(pair)) {
+            errors.push(error);
+            continue;
         }
+        let changed = Vec::from_iter(changed_once(&before, &after).into_iter().chain(changed_merges(&before, &after)));
+        errors.extend(changed_ways(&before, &after).filter(|_| changed.is_empty()));
+        errors.extend(changed.into_iter().chain(renumbered_calls(&before, &after)));
     }
     errors
+}
+
+/// Each pair of requests, with what the old one and the new one do.
+fn compared<'a>(old: &Edition<'a>, new: &Edition<'a>) -> impl Iterator<Item = (Pair<'a>, Effects, Effects)> {
+    let (mut before, mut after) = (Meanings::simplifying(old.program), Meanings::simplifying(new.program));
+    pairs(old.program, new.program).map(move |pair| {
+        pair.digest_old(&mut before);
+        pair.digest_new(&mut after);
+        (pair, effects(pair.old, &mut before), effects(pair.new, &mut after))
+    })
+}
+
+fn refused_repeat(pair: Pair) -> Option<Diagnostic> {
+    let param = &pair.new.program.variables[pair.stricter_param().filter(|_| has_step(pair.old.request, is_effect))?];
+    let title = "a repeat of this request could get 400 after it has taken effect";
+    let error = Diagnostic::new(title, param.span, "this refuses some requests that the old version accepted")
+        .explain("A client sends the same bytes again: with the names, the fields and the ranges that it knew.");
+    Some(
+        error.hint(format!(
+            "accept all that was accepted, and make what is new an `Option`; or {NEW_REQUEST}; {OR_ACCEPT}"
+        )),
+    )
+}
+
+fn changed_once(before: &Effects, after: &Effects) -> Option<Diagnostic> {
+    let differs = |new: &&Effect| before.onces.iter().any(|old| old.target == new.target && old.digest != new.digest);
+    let label = "the same bytes give this another key or identity";
+    let error = Diagnostic::new(
+        "a repeat of this request could run a second time",
+        after.onces.iter().find(differs)?.span,
+        label,
+    )
+    .explain("A parameter has another name, type or place, but a client sends the same bytes again.");
+    Some(error.hint(format!("put the parameter back; or {NEW_REQUEST}; {OR_ACCEPT}")))
 }
 
 fn changed_merges<'a>(before: &'a Effects, after: &'a Effects) -> impl Iterator<Item = Diagnostic> + 'a {
@@ -111,89 +150,112 @@ fn changed_merges<'a>(before: &'a Effects, after: &'a Effects) -> impl Iterator<
         };
         Diagnostic::new(title, merge.span, "the old version merges something else for the same request")
             .explain(why)
-            .hint(format!("declare a new request, with another name and path; or write `was` after a parameter's new name; {OR_ACCEPT}"))
+            .hint(format!("{NEW_REQUEST}; {OR_ACCEPT}"))
     })
 }
 
+/// Of each target that both versions have, one must do all that the other does, behind the same tests. A first try and its
+/// repeat then leave what that one alone would, and neither is turned away from what the other has done.
 fn changed_ways(before: &Effects, after: &Effects) -> Option<Diagnostic> {
-    let counted = |effects: &'_ Effects| {
-        effects.onces.len() + effects.merges.iter().filter(|it| it.is_counted && it.once.is_none()).count()
+    let (olds, news) = (before.repeated_by(after), after.repeated_by(before));
+    let lacks = |all: &[&Effect], one: &Effect| {
+        !all.iter()
+            .any(|it| (it.target, it.digest) == (one.target, one.digest) && it.guards.keys().eq(one.guards.keys()))
     };
-    // With one such step, a repeat that goes another way does nothing. With more, it may do another of them.
-    let has_choice = counted(before) > 1 || counted(after) > 1;
-    let increments = after.merges.iter().filter(|it| has_choice && it.is_counted && it.once.is_none());
-    after.onces.iter().chain(increments).find_map(|new| {
-        let is_same = |old: &&Effect| old.target == new.target && old.digest == new.digest;
-        let olds = Vec::from_iter(before.onces.iter().chain(&before.merges).filter(is_same));
-        let added =
-            |old: &Effect| new.guards.iter().find(|(guard, _)| !old.guards.contains_key(guard)).map(|(_, span)| *span);
-        let is_kept = |old: &&Effect| added(old).is_none() && (!has_choice || old.guards.len() == new.guards.len());
-        let span = added(olds.first().filter(|_| !olds.iter().any(is_kept))?).unwrap_or(new.span);
-        let error = Diagnostic::new(
-            "a repeat of this request could go another way than its first try",
-            span,
-            "this is not as it was",
-        )
-        .explain("It could be refused after it has taken effect, or take effect in a second way.")
-        .hint(format!("put the new test after the `once`; {OR_ACCEPT}"));
-        Some(if span == new.span {
-            error
-        } else {
-            error.also(new.span, "and it decides whether the request comes here")
-        })
-    })
+    let (old, new) = news
+        .iter()
+        .filter(|new| lacks(&olds, new))
+        .find_map(|new| Some((olds.iter().find(|old| old.target == new.target && lacks(&news, old))?, new)))?;
+    let title = "a repeat of this request could go another way than its first try";
+    let error = match new.guards.iter().find(|(guard, _)| !old.guards.contains_key(guard)) {
+        Some((_, &span)) => Diagnostic::new(title, span, "this is not as it was")
+            .also(new.span, "and it decides whether the request comes here"),
+        None => Diagnostic::new(title, new.span, "the old version has another test on the way here"),
+    };
+    let error = error.explain("It could be refused after it has taken effect, or take effect in a second way.");
+    Some(
+        error.hint(format!(
+            "change only tests that follow a `once` which the request had; or {NEW_REQUEST}; {OR_ACCEPT}"
+        )),
+    )
+}
+
+impl Effects {
+    /// The steps that a repeat under the `other` version can meet: all but those after a `once` that both have.
+    fn repeated_by(&self, other: &Effects) -> Vec<&Effect> {
+        let is_shared = |once: StepId| other.onces.iter().any(|it| it.target == u64::from(once));
+        self.onces.iter().chain(&self.merges).filter(|it| !it.once.is_some_and(is_shared)).collect()
+    }
 }
 
 fn renumbered_calls<'a>(before: &'a Effects, after: &'a Effects) -> impl Iterator<Item = Diagnostic> + 'a {
     after.calls.iter().filter_map(|(service, calls)| {
-        let count = before.calls.get(service).map(Vec::len).filter(|&count| count != calls.len())?;
-        let title = format!("this request had {count} of these calls to `{service}`, and now has {}", calls.len());
-        let error = Diagnostic::new(title, *calls.last()?, "").explain(
+        let earlier = before.calls.get(service)?;
+        let has_moved = |(new, old): &(&Call, &Call)| new.digest != old.digest && earlier.iter().any(|it| it.digest == new.digest) && calls.iter().any(|it| it.digest == old.digest);
+        let (title, span) = if earlier.len() == calls.len() {
+            (format!("the calls of this request to `{service}` have changed places"), calls.iter().zip(earlier).find(has_moved)?.0.span)
+        } else {
+            let title = format!("this request had {} of these calls to `{service}`, and now has {}", earlier.len(), calls.len());
+            (title, calls.last()?.span)
+        };
+        let error = Diagnostic::new(title, span, "").explain(
             "A call's idempotency key follows from its place among them. A workflow that runs again after a forced recovery could be given another call's response.",
         );
         Some(error.hint(format!("declare a second service for a new call; {OR_ACCEPT}")))
     })
 }
 
-fn effects(program: &Program, request: &Request, meanings: &mut Meanings) -> Effects {
+fn effects(Declared { program, request }: Declared, meanings: &mut Meanings) -> Effects {
     let mut effects = Effects::default();
     walk(&request.flow, &mut |step, way| {
-        let turns = way.iter().filter(|(step, _)| !step.arms.is_empty() || step.op.waits_for_data());
-        let turns = turns.filter(|(step, arm)| arm.is_some() || !meanings.never_turns(step));
-        let guard = |&(step, arm): &(&Step, Option<usize>)| {
-            (node(&format!("{:?}", arm.map(|it| &step.arms[it].outcome)), [meanings.steps[&step.id]]), step.span)
-        };
-        let (guards, once, digest) = (turns.map(guard).collect(), once_on(way), meanings.steps[&step.id]);
-        let (target, span) = (step.id.into(), step.span);
+        let (once, digest, span) = (once_on(way), meanings.steps[&step.id], step.span);
         let effect = Effect {
-            target,
+            target: step.id.into(),
             digest,
             is_counted: true,
             once: once.map(|it| it.id),
             is_own: true,
             kind: None,
-            guards,
+            guards: guards(step, way, meanings),
             span,
         };
+        let is_reached = way.iter().all(|(step, arm)| arm.is_none() || meanings.verdict(step) != Some(false));
         match &step.op {
             Op::Once { .. } => effects.onces.push(effect),
             Op::Call { service, .. } => {
-                effects.calls.entry(program.services[*service].name.clone()).or_default().push(span)
+                effects.calls.entry(program.services[*service].name.clone()).or_default().push(Call { digest, span })
             }
-            Op::Merge(merge) if merge.identity.is_some() || is_into_set(program, merge) => {
+            Op::Merge(merge) if is_reached => {
                 let fields = merge
                     .path
                     .iter()
                     .map(|it| if let PathPart::Field(index) = it { *index as u64 } else { text("entry") });
                 let (target, is_counted) =
                     (node(program.first_name_of_state(merge.state), fields), merge.identity.is_some());
+                let digest = if is_counted || is_into_set(program, merge) { digest } else { 0 };
                 let is_own = !is_counted || once.is_some_and(|once| has_all_of(merge, &once.op, meanings));
-                effects.merges.push(Effect { target, is_counted, is_own, kind: kind_of_identity(merge), ..effect });
+                let kind = kind_of_identity(merge);
+                effects.merges.push(Effect { target, digest, is_counted, is_own, kind, ..effect });
             }
             _ => {}
         }
     });
     effects
+}
+
+/// Any step that can end an event keeps it from the answer that a `once` has stored. A merge has no answer to lose, so
+/// a step that it has passed counts only if it is a test, or if its arms have effects of their own.
+fn guards(effect: &Step, way: &[(&Step, Option<usize>)], meanings: &Meanings) -> Guards {
+    let turns = way.iter().filter(|&&(step, arm)| match step.op {
+        Op::If { .. } | Op::Narrow { .. } => meanings.verdict(step) != Some(arm.is_some()),
+        _ if arm.is_some() => true,
+        _ if matches!(effect.op, Op::Once { .. }) => !step.arms.is_empty() || step.op.waits_for_data(),
+        _ => step.arms.iter().flat_map(|arm| arm.flow.all_steps()).any(|it| is_effect(&it.op)),
+    });
+    let guard = |&(step, arm): &(&Step, Option<usize>)| {
+        (node(&format!("{:?}", arm.map(|it| &step.arms[it].outcome)), [meanings.steps[&step.id]]), step.span)
+    };
+    turns.map(guard).collect()
 }
 
 fn kind_of_identity(merge: &Merge) -> Option<i64> {

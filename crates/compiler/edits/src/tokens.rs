@@ -4,24 +4,18 @@ use becalm_ir::{ExprKind, Program, Request, VarId};
 use becalm_syntax::Diagnostic;
 
 use crate::Edition;
-use crate::repeats::same_route;
+use crate::requests::{Pair, pairs};
 
 pub(crate) const IMPERSONATION: &str = "A client could name any user, and be given what that user has stored.";
 const NEW_ROUTE: &str = "put it back, or declare a new request with another name and path";
 
-/// An error for each request of `new` that trusts its clients further than `old` does under the same name or route.
+/// An error for each request of `new` that trusts its clients further than `old` does under the same name, or a route that overlaps.
 pub fn opened_routes(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
-    let (old, new, mut errors) = (old.program, new.program, Vec::new());
-    for before in old.requests.iter().filter(|it| it.token.is_some()) {
-        let is_heir = |it: &&Request| {
-            same_route(before, it) || new.first_name_of_request(it) == old.first_name_of_request(before)
-        };
-        errors.extend(new.requests.iter().filter(is_heir).filter_map(|after| opened((old, before), (new, after))));
-    }
-    errors
+    pairs(old.program, new.program).filter(|pair| pair.old.request.token.is_some()).filter_map(opened).collect()
 }
 
-fn opened((old, before): (&Program, &Request), (new, after): (&Program, &Request)) -> Option<Diagnostic> {
+fn opened(Pair { old, new, .. }: Pair) -> Option<Diagnostic> {
+    let (old, before, new, after) = (old.program, old.request, new.program, new.request);
     let error = |what: &str| Diagnostic::new(format!("request `{}` {what}", after.name), after.span, "");
     if after.token.is_none() {
         return Some(error("no longer needs a signed token").explain("Anybody could send it.").hint(NEW_ROUTE));

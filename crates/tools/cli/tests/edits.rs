@@ -1,5 +1,8 @@
 //! Which edits a program with data may have, and what the author is told to write instead of the others.
 
+#[path = "edits/repeats.rs"]
+mod repeats;
+
 use becalm_edits::Terms;
 use becalm_emit::{Passes, Source};
 
@@ -88,12 +91,11 @@ fn ordinary_edits_are_accepted() {
         ("Desk;;role Till", "Till;;role Till was Desk"),
         ("service charge;;call charge", "service bill was charge;;call bill"),
         ("request pay;;\npay\n", "request buy was pay;;\nbuy\n"),
-        ("attempt: Int;;once attempt", "round was attempt: Int;;once round"),
+        ("attempt: Int;;once attempt;;/pay/", "round was attempt: Int;;once round;;/v2/pay/"),
         ("\"/pay/{id}\"", "\"/v2/pay/{id}\" bearer other_key"),
         ("bearer key json { cents }", r#"header "Key" key header "Cents" "{cents}""#),
         ("23 hours;;paid: {}", "20 hours;;paid: {} answer 201 paid: {}"),
         ("  |> call", "  |> if cents == 0 => reply 0 |> merge cents into fans[id] |> call"),
-        ("  |> if cents < 0 => error 400 \"negative\" \"No.\"\n", ""),
         ("id: Int) =;;merge 1 into", "id: Int, weight: Option<Int>) =;;merge weight ?? 1 into"),
         ("watch", "watch fans[wall] as votes |> merge 7 in votes into popular[wall]\nwatch"),
         ("popular;;quorum into;;watch", "famous;;quorum + 1 - 1 into;;retired state popular\n//"),
@@ -136,6 +138,8 @@ fn an_edit_that_would_misread_data_or_repeat_an_effect_is_refused_at_its_place_w
             "retired request pay\nrequest buy;;\nbuy\n",
             "this route was that of the request `pay`",
         ),
+        ("attempt: Int;;once attempt", "round was attempt: Int;;once round", "could get 400"),
+        ("  |> if cents < 0 => error 400 \"negative\" \"No.\"\n", "", "could go another way"),
         ("cents < 0", "cents < 1", "could go another way than its first try <if cents < 1"),
         (
             "Speed) =;;  |> once",
