@@ -49,6 +49,8 @@ pub enum Entry<'s> {
         call: Call,
         status: u16,
         body: Vec<u8>,
+        /// Otherwise it has only refused this attempt, and would act on another.
+        is_saved: bool,
     },
     /// The shard has been founded, so the workflows that it had begun may have done more than their journals say.
     Founded(Shard),

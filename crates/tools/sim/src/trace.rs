@@ -79,8 +79,9 @@ fn describe(under_test: &ProgramUnderTest, entry: &Entry) -> String {
                 under_test.line_of(*step)
             )
         }
-        Entry::Served { key, call, status, body } => {
-            format!("the service acts on {key}: {call:?} -> {status} {}", String::from_utf8_lossy(body))
+        Entry::Served { key, call, status, body, is_saved } => {
+            let does = if *is_saved { "acts on" } else { "does not look up" };
+            format!("the service {does} {key}: {call:?} -> {status} {}", String::from_utf8_lossy(body))
         }
         Entry::Founded(shard) => format!("{shard:?} is founded"),
         Entry::MetDoubt(run) => format!("{} has met a key in doubt", name(*run)),

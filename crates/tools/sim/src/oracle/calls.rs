@@ -13,19 +13,26 @@ pub fn responses(history: &History) -> Vec<(u16, Vec<u8>)> {
     history.iter().filter_map(response).collect()
 }
 
-/// Pairs each call that a workflow made with one idempotency key that the service acted on.
+/// Pairs each call that a workflow made with one idempotency key that the service acted on, or else with a refusal that
+/// it did not save. So no workflow that was given such a refusal has an effect.
 pub fn check(ledger: &Ledger, history: &History) -> Result<(), Violation> {
     let mut unclaimed: Vec<_> = ledger.calls.iter().collect();
     // Of the calls that an effect could belong to, the one that ends first has the least choice left.
     unclaimed.sort_by_key(|(span, ..)| span.ended);
-    for (moment, (_, entry)) in history.iter().enumerate() {
-        let Entry::Served { key, call, status, body } = entry else { continue };
+    let mut served = Vec::from_iter(history.iter().enumerate().filter(|(_, it)| matches!(it.1, Entry::Served { .. })));
+    // A refusal that was not saved may go unheard, so it takes only what the effects have left.
+    served.sort_by_key(|(_, it)| matches!(it.1, Entry::Served { is_saved: false, .. }));
+    for (moment, (_, entry)) in served {
+        let Entry::Served { key, call, status, body, is_saved } = entry else { continue };
         let owner = unclaimed.iter().position(|(span, made, got_status, got_body)| {
             let originals = span.run.and_then(|run| ledger.originals.get(&(run, got_body.clone())));
             let is_same_body = originals.map_or(got_body.0 == *body, |originals| originals.contains(body));
             (span.began..span.ended).contains(&moment) && (made, got_status) == (call, status) && is_same_body
         });
         let Some(owner) = owner else {
+            if !is_saved {
+                continue;
+            }
             let detail = format!("@{moment} the service acted on {call:?} under {key}, and no workflow knows");
             return Err(Violation::new("each call takes effect once", detail));
         };

@@ -1,9 +1,9 @@
 //! The external services. They honour idempotency keys for a time, and fail before and after they act.
 //!
 //! A service replays a saved result with every header that the program asks for. It may also refuse an attempt before it
-//! looks the key up, in any way that the program has said does not count.
+//! looks the key up, in any way that the program has said does not count, or that counts only for a first attempt.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_interpret::{self as reference, ExternalCall, Objection};
 use becalm_ir::{self as ir, TextRule};
@@ -29,6 +29,10 @@ pub const LATEST_ARRIVAL: Micros = 4 * SECOND;
 pub struct Service {
     /// By idempotency key: the call, its response, and when it first arrived.
     served: BTreeMap<String, (Call, Response, Micros)>,
+    /// The keys under which an attempt has been sent.
+    attempted: BTreeSet<String>,
+    /// How many responses have been drawn and not saved.
+    unsaved: usize,
     pub down_until: Micros,
     /// What is added to the time that each response takes.
     pub delay: Micros,
@@ -40,6 +44,7 @@ pub struct Delivery {
     /// `None` if the caller will not hear the response.
     caller: Option<(Process, CallId)>,
     headers: &'static [&'static str],
+    is_first: bool,
 }
 
 impl<'s> World<'s> {
@@ -56,6 +61,7 @@ impl<'s> World<'s> {
             .iter_mut()
             .filter(|begun| begun.call == call)
             .for_each(|begun| (begun.is_sent, begun.is_halted_by_hand) = (true, false));
+        let is_first = self.service.attempted.insert(key.clone());
         let profile = &self.fault_phase.profile;
         let latency = match self.in_fault_phase {
             _ if profile.is_exact => profile.service_latency,
@@ -64,14 +70,14 @@ impl<'s> World<'s> {
         };
         let fails = self.in_fault_phase && random.chance(profile.service_failure_rate);
         if self.now >= self.service.down_until && !fails {
-            let delivery = Delivery { key, call, caller: Some((process, id)), headers };
+            let delivery = Delivery { key, call, caller: Some((process, id)), headers, is_first };
             return self.schedule(self.now + latency, Event::Call(Box::new(delivery)));
         }
         let refusal = self.early_refusal(id, &key, &call);
         if fails && random.chance(0.6) {
             // It takes effect all the same, and perhaps only after its caller has given up on it.
             self.counts.add("service: failures of a call that arrived", 1);
-            let delivery = Delivery { key, call, caller: None, headers };
+            let delivery = Delivery { key, call, caller: None, headers, is_first };
             self.schedule(self.now + random.span(100, LATEST_ARRIVAL), Event::Call(Box::new(delivery)));
         } else {
             self.counts.add("service: failures of a call that did not arrive", 1);
@@ -84,14 +90,14 @@ impl<'s> World<'s> {
         self.schedule(heard, Event::Local(process, Local::Called(id, response)));
     }
 
-    pub(super) fn deliver(&mut self, Delivery { key, call, caller, headers }: Delivery) {
+    pub(super) fn deliver(&mut self, Delivery { key, call, caller, headers, is_first }: Delivery) {
         if self.service.served.get(&key).is_some_and(|(first, _, at)| self.is_forgotten(first, *at)) {
             self.remark(format!("the service has forgotten {key}"));
             self.service.served.remove(&key);
         }
         let headers = if self.service.served.contains_key(&key) { headers.to_vec() } else { Vec::new() };
-        let response =
-            self.serve(key, call).map(|(status, body)| CallResponse { status, headers, body, retry_after: 0 });
+        let refusal = if is_first { self.unsaved_refusal(&key, &call) } else { None };
+        let response = refusal.or_else(|| self.serve(key, call)).map(|(status, body)| CallResponse { status, headers, body, retry_after: 0 });
         if let Some((process, id)) = caller {
             let profile = &self.fault_phase.profile;
             let most = if self.in_fault_phase { profile.service_latency } else { 10 * MILLISECOND };
@@ -116,8 +122,22 @@ impl<'s> World<'s> {
         };
         let (status, body) = fresh.map_err(|violation| self.violation = Some(violation)).ok()?;
         self.service.served.insert(key.clone(), (call.clone(), (status, body.clone()), self.now));
-        self.record(Entry::Served { key, call, status, body: body.clone() });
+        self.record(Entry::Served { key, call, status, body: body.clone(), is_saved: true });
         Some((status, body))
+    }
+
+    /// Half of the refusals that count only for a first attempt are not saved, so a further attempt may take effect.
+    fn unsaved_refusal(&mut self, key: &str, call: &Call) -> Option<Response> {
+        let response = self.respond(call).ok().filter(|_| !self.service.served.contains_key(key))?;
+        let is_doubted = self.services_of(call).iter().all(|&it| objection(it, &response, true).is_some());
+        if !is_doubted || self.service.attempted.len().is_multiple_of(2) {
+            return None;
+        }
+        self.service.unsaved += 1;
+        self.counts.add("service: refusals of a first attempt that were not saved", 1);
+        let (key, call, (status, body)) = (key.to_owned(), call.clone(), response.clone());
+        self.record(Entry::Served { key, call, status, body, is_saved: false });
+        Some(response)
     }
 
     /// Draws a response that settles the call, unless that is in doubt.
@@ -128,7 +148,7 @@ impl<'s> World<'s> {
         };
         let ir::Service { answers, name, .. } = &service.0.program.services[service.1];
         let answers = Vec::from_iter(kinds_of(answers));
-        let random = &mut self.random(Purpose::Service, self.service.served.len() as u64);
+        let random = &mut self.random(Purpose::Service, (self.service.served.len() + self.service.unsaved) as u64);
         let mut answer = answers[0];
         for tries in 0..10_000 {
             if tries % 100 == 0 {
