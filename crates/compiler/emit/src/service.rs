@@ -39,7 +39,7 @@ impl<'a> Emitter<'a> {
                     let #target = Service { name: #declared, method: #method, url: #url, headers: #headers, bearer: #bearer, retry_seconds: #retry };
                     let #body = #fields;
                     sent(&#body)?;
-                    Ok(#target.checked()?.#send.await)
+                    Ok(#target.checked(cx)?.#send.await)
                 }
             }
         })

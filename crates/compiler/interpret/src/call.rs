@@ -109,8 +109,9 @@ fn read(context: Context, it: VarId, condition: Option<&Expr>, body: &[u8]) -> O
 /// Whether a server could take a segment of the path for `.` or `..`.
 fn has_dot_segment(url: &str) -> bool {
     let path = url.split(['?', '#']).next().unwrap_or_default().to_ascii_uppercase();
-    let path = path.replace("%2E", ".").replace("%3B", ";");
-    path.split(['/', '\\']).any(|segment| matches!(segment.split(';').next(), Some("." | "..")))
+    let escapes = [("%2E", "."), ("%2F", "/"), ("%5C", "\\"), ("%3B", ";"), ("%3F", "?"), ("%23", "#")];
+    let path = escapes.iter().fold(path, |path, (escape, plain)| path.replace(escape, plain));
+    path.split(['/', '\\']).any(|segment| matches!(segment.split([';', '?', '#']).next(), Some("." | "..")))
 }
 
 fn form(record: &Value, ty: &Type) -> String {

@@ -112,8 +112,36 @@ fn dots_that_a_parameter_makes_with_what_is_beside_it_are_a_fault_in_both_forms(
     }
     // A proxy that decodes the path gives the server behind it a real `;`.
     assert_eq!(["..", "..;", ".;x"].map(|d| status(["a", "b", "0", d])), [422; 3]);
+    // It also gives it a real `/`, `\`, `?` or `#`.
+    for d in ["../x", "x/..", "x/../../y", "./x", "..\\x", "x\\.", "x/..;/y", "..?x", "x/..#"] {
+        assert_eq!(status(["a", "b", "0", d]), 422, "{d}");
+    }
+    assert_eq!(status(["x/.", "/y", "0", "d"]), 422);
+    assert_eq!(status(["a", "b", "f..", "d"]), 422);
+    assert_eq!(["a/b", "a..b/..c", "a\\b", "%2e%2e"].map(|d| status(["a", "b", "0", d])), [200; 4]);
     for good in [["a", "b", "0", "d"], ["..", "", "e..", "..."], ["", "b", "0", ";.."]] {
         assert_eq!(status(good), 200, "{good:?}");
+    }
+}
+
+/// Releases before 0.5.0 logged such calls, and their journals must still be replayed.
+#[test]
+fn a_logged_call_with_dots_is_left_to_an_operator_and_a_harmless_one_is_sent_as_before() {
+    let (Part::Gateway { route }, Part::Role { workflows, .. }) = (GATEWAY.part, ROLES[0].part) else { panic!() };
+    for (d, sent, is_left) in [("../x", "/..%2Fx;", true), ("a/b", "/a%2Fb;", false)] {
+        let (cx, body) = (Cx::new(Rc::from(["hello".to_owned()])), json!({"a": "a", "b": "b", "c": "0", "d": d}));
+        let body = body.to_string();
+        let request = Request { method: "POST", target: "/erases", authorization: None, body: Some(body.as_bytes()) };
+        let flow = route(cx.clone(), &request).unwrap().flow;
+        let Next::Perform(step, Op::Once { event, .. }) = Coroutine::new(cx.clone(), flow).resume(None) else {
+            panic!()
+        };
+        let (_, _, start) = workflows.iter().find(|it| it.0 == step).unwrap();
+        let mut workflow = Coroutine::new(cx.clone(), start(cx, &event));
+        workflow.has_logged_calls(1);
+        let Next::Perform(_, Op::Call { call, .. }) = workflow.resume(None) else { panic!("it is not at its call") };
+        assert!(call.url.contains(sent), "{}", call.url);
+        assert_eq!(workflow.leaves_call_to_operator(), is_left);
     }
 }
 

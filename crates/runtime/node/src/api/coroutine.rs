@@ -53,6 +53,9 @@ struct Mailbox {
     reducer: RefCell<Option<Reducer>>,
     abridger: Cell<Option<Abridger>>,
     provisos: Cell<Option<&'static super::Provisos>>,
+    /// How many of the calls that the flow has yet to make are in the journal that it replays.
+    logged_calls: Cell<usize>,
+    leaves_call_to_operator: Cell<bool>,
     /// The parts of the flow's memory estimate: the size of its inputs, and the most that it has built or read in one
     /// go.
     given: Cell<usize>,
@@ -77,6 +80,8 @@ impl Cx {
             reducer,
             abridger,
             provisos,
+            logged_calls: Cell::new(0),
+            leaves_call_to_operator: Cell::new(false),
             given,
             gained,
         }))
@@ -127,6 +132,16 @@ impl Cx {
     /// Says this of the next operation, which is a call, and of no other.
     pub fn has_provisos(&self, provisos: &'static super::Provisos) {
         self.0.provisos.set(Some(provisos));
+    }
+
+    /// Whether the next call is in the journal already. It is asked once for each call.
+    pub fn take_logged_call(&self) -> bool {
+        self.0.logged_calls.replace(self.0.logged_calls.get().saturating_sub(1)) > 0
+    }
+
+    /// Says that no attempt may be made at the next operation, which is a call.
+    pub fn leave_call_to_operator(&self) {
+        self.0.leaves_call_to_operator.set(true);
     }
 
     pub fn perform(&self, step: StepId, op: Op) -> impl Future<Output = Outcome> {
@@ -195,6 +210,16 @@ impl Coroutine {
         self.cx.0.provisos.get()
     }
 
+    /// Tells a flow that has not begun how many calls are in its journal.
+    pub fn has_logged_calls(&self, count: usize) {
+        self.cx.0.logged_calls.set(count);
+    }
+
+    /// Whether no attempt may be made at the call that the flow is waiting for.
+    pub fn leaves_call_to_operator(&self) -> bool {
+        self.cx.0.leaves_call_to_operator.get()
+    }
+
     /// What the `Read` before an [`Op::Poll`] saw.
     pub(crate) fn last_read(&self) -> &LastRead {
         &self.last_read
@@ -226,6 +251,7 @@ impl Coroutine {
         self.cx.0.reducer.take();
         self.cx.0.abridger.take();
         self.cx.0.provisos.take();
+        self.cx.0.leaves_call_to_operator.take();
         match self.flow.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(end) => end.map_or_else(Next::RuntimeError, Next::Reply),
             Poll::Pending => {

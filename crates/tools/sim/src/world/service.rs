@@ -97,7 +97,12 @@ impl<'s> World<'s> {
         }
         let headers = if self.service.served.contains_key(&key) { headers.to_vec() } else { Vec::new() };
         let refusal = if is_first { self.unsaved_refusal(&key, &call) } else { None };
-        let response = refusal.or_else(|| self.serve(key, call)).map(|(status, body)| CallResponse { status, headers, body, retry_after: 0 });
+        let response = refusal.or_else(|| self.serve(key, call)).map(|(status, body)| CallResponse {
+            status,
+            headers,
+            body,
+            retry_after: 0,
+        });
         if let Some((process, id)) = caller {
             let profile = &self.fault_phase.profile;
             let most = if self.in_fault_phase { profile.service_latency } else { 10 * MILLISECOND };

@@ -51,7 +51,8 @@ pub struct Calling {
     pub retry_for: Micros,
     /// Why this node makes no attempt, if it has no key for the call's account and address.
     pub lacks: Option<Box<LackedKey>>,
-    /// Whether no attempt is made, because the workflow is halted, or has lost a hold in a forced recovery.
+    /// Whether no attempt is made, because the workflow is halted, has lost a hold in a forced recovery, or has logged
+    /// a call to an address that may not be sent.
     pub is_left_to_operator: bool,
     /// Whether the journal says that the workflow is halted.
     is_halted: bool,
@@ -124,6 +125,7 @@ impl Workflow {
             is_left_to_operator: self.obligations.is_halted
                 || may_have_been_decided
                 || self.has_forced_intent
+                || self.body.leaves_call_to_operator()
                 || self.was_released == Some(true),
             is_halted: self.obligations.is_halted,
             attempt,
