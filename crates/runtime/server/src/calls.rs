@@ -98,9 +98,7 @@ impl Calls {
     /// Ends a call at once, as if it had reached its time limit.
     pub fn abandon(&self, id: CallId) {
         if self.inbox.as_ref().is_some_and(|inbox| inbox.abandon(id)) {
-            self.settings
-                .mailbox
-                .post(Report::Called(id, Err(NoResponse { cause: ABANDONED.into(), is_unsent: true })));
+            self.settings.mailbox.post(Report::Called(id, Err(NoResponse { is_unsent: true, ..ABANDONED.into() })));
         }
     }
 }
@@ -211,6 +209,11 @@ mod tests {
 
     /// What the node is told, when a service sends this and closes the connection. Also returns the request's head.
     fn exchange(response: &str) -> (Option<(u16, Vec<u8>)>, String) {
+        let (told, head) = report_of(response);
+        (told.ok().map(|response| (response.status, response.body)), head)
+    }
+
+    fn report_of(response: &str) -> (Result<CallResponse, NoResponse>, String) {
         let (listener, (mut calls, reports)) = (TcpListener::bind("127.0.0.1:0").unwrap(), calls());
         calls.start(7, "key".into(), call_to(format!("http://{}/", listener.local_addr().unwrap())), &[]).unwrap();
         let (mut service, _) = listener.accept().unwrap();
@@ -219,7 +222,20 @@ mod tests {
         service.write_all(response.as_bytes()).unwrap();
         drop(service);
         let Ok(Report::Called(7, told)) = reports.recv() else { panic!("the call was not reported") };
-        (told.ok().map(|response| (response.status, response.body)), head)
+        (told, head)
+    }
+
+    #[test]
+    fn retry_after_is_reported_although_the_body_cannot_be_read() {
+        for rest in [
+            "\r\ncode 1015",
+            "Content-Encoding: br\r\n\r\n;",
+            "Content-Length: 300000\r\n\r\n",
+            "Content-Length: 9\r\n\r\n{",
+        ] {
+            let (told, _) = report_of(&format!("HTTP/1.1 429 \r\nRetry-After: 60\r\n{rest}"));
+            assert_eq!(told.unwrap_err().retry_after, 60, "{rest}");
+        }
     }
 
     #[test]

@@ -22,11 +22,13 @@ pub struct NoResponse {
     /// Whether this node stopped waiting for the service to take a connection, or any of the request. A refusal does not
     /// count. The request may still have arrived, so this decides only the order of calls.
     pub is_unsent: bool,
+    /// As in a [`CallResponse`], if the head of one was read.
+    pub retry_after: u32,
 }
 
 impl From<&str> for NoResponse {
     fn from(cause: &str) -> NoResponse {
-        NoResponse { cause: cause.into(), is_unsent: false }
+        NoResponse { cause: cause.into(), ..NoResponse::default() }
     }
 }
 

@@ -178,7 +178,7 @@ impl Client {
                 assert!(self.attempts.insert(id, attempt).is_none(), "two calls have one id");
                 self.find_connection(id).unwrap_or_else(|failure| self.fail(id, failure));
             }
-            Err(failure) => self.report(id, Err(failure), false),
+            Err(failure) => self.report(id, Err(failure), false, 0),
         }
         true
     }
@@ -255,17 +255,17 @@ impl Client {
 
     fn finish(&mut self, id: CallId) {
         let reader = self.remove(id).expect("it is in flight");
-        let (is_long, received) = (reader.is_long(), reader.body_length());
+        let (is_long, received, retry_after) = (reader.is_long(), reader.body_length(), reader.retry_after());
         let response = reader.finish();
         if is_long {
             self.inbox.spend(response.as_ref().map_or(received, |it| it.body.len()));
         }
-        self.report(id, response, false);
+        self.report(id, response, false, retry_after);
     }
 
     fn fail(&mut self, id: CallId, failure: Failure) {
-        if self.remove(id).is_some() {
-            self.report(id, Err(failure), false);
+        if let Some(reader) = self.remove(id) {
+            self.report(id, Err(failure), false, reader.retry_after());
         }
     }
 
@@ -282,8 +282,8 @@ impl Client {
     /// Ends a call that the service has neither answered nor refused.
     fn give_up(&mut self, id: CallId, failure: Failure) {
         if let Some(is_unsent) = self.attempts.get(&id).map(|attempt| attempt.is_unsent(&self.connections)) {
-            self.remove(id);
-            self.report(id, Err(failure), is_unsent);
+            let reader = self.remove(id).expect("it is in flight");
+            self.report(id, Err(failure), is_unsent, reader.retry_after());
         }
     }
 
@@ -325,8 +325,8 @@ impl Client {
     }
 
     /// Operators are shown the failure. None has the URL, which may hold a secret.
-    fn report(&self, id: CallId, response: Result<CallResponse, Failure>, is_unsent: bool) {
-        let response = response.map_err(|failure| NoResponse { cause: failure.to_string(), is_unsent });
+    fn report(&self, id: CallId, response: Result<CallResponse, Failure>, is_unsent: bool, retry_after: u32) {
+        let response = response.map_err(|failure| NoResponse { cause: failure.to_string(), is_unsent, retry_after });
         self.settings.mailbox.post(Report::Called(id, response));
     }
 }

@@ -66,6 +66,11 @@ impl Reader {
         self.body_length() + to_come >= BYTES_PER_PLACE || self.coding.is_compressed()
     }
 
+    /// The pause that the head has asked for, which holds whatever becomes of the body.
+    pub fn retry_after(&self) -> u32 {
+        self.response.retry_after
+    }
+
     pub fn body_length(&self) -> usize {
         self.response.body.len()
     }

@@ -16,7 +16,9 @@ use crate::{CallResponse, Effect, FailedAttempt, NoResponse, WorkflowId, Workflo
 pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, NoResponse>) -> Option<(u16, Vec<u8>)> {
     let is_unsent = ticket.is_holding_up && response.as_ref().is_err_and(|it| it.is_unsent);
     let failure = match response {
-        Err(NoResponse { cause, .. }) => FailedAttempt::without_response(&cause),
+        Err(NoResponse { cause, retry_after, .. }) => {
+            FailedAttempt { retry_after, ..FailedAttempt::without_response(&cause) }
+        }
         Ok(mut response) => {
             let (accepted, work) = metered(|| ticket.accept(&mut response));
             cx.run_queue.charge(cx.env, work);
