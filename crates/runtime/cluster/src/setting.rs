@@ -71,8 +71,7 @@ impl Cluster {
         let values: Vec<Vec<String>> = values.collect::<Result<_, _>>()?;
         Endpoint::check_all(&Endpoint::all_of(versions[served], &values[served]))?;
         for (schema, values) in versions.iter().zip(&values) {
-            let others = schema.services.iter().filter(|it| !is_served(it.name) && it.secret.is_some());
-            Endpoint::check_all(&Endpoint::of(schema, others, values))?;
+            Endpoint::check_all(&Endpoint::unknown_to(versions[served], schema, values))?;
         }
         Ok(values)
     }
@@ -95,6 +94,12 @@ impl<'a> Endpoint<'a> {
     /// The services of a compiled program whose settings have these `values`.
     pub fn all_of(schema: &Schema, values: &'a [String]) -> Vec<Endpoint<'a>> {
         Endpoint::of(schema, schema.services.iter(), values)
+    }
+
+    /// Those that have a secret, and have none in the version that is `served`.
+    pub fn unknown_to(served: &Schema, schema: &Schema, values: &'a [String]) -> Vec<Endpoint<'a>> {
+        let is_served = |name| served.services.iter().any(|it| it.name == name && it.secret.is_some());
+        Endpoint::of(schema, schema.services.iter().filter(|it| it.secret.is_some() && !is_served(it.name)), values)
     }
 
     fn of(

@@ -2,7 +2,10 @@
 //!
 //! A bare secret names no address, so a new provider's key with the old provider's address would look just like a key
 //! that was rotated. Hence a bare key is taken to be for the address that it first came with, unless that address
-//! already had another key. Changing only one of the two takes a bound secret, which says what is meant.
+//! already had another key. Changing only one of the two takes a bound secret, which says what is meant. So does
+//! giving a known key to a new service at another address. Services that come with one key at the same start may share it.
+
+mod format_18;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -10,6 +13,7 @@ use std::path::Path;
 
 use becalm_cluster::{Endpoint, Key};
 use becalm_node::Secret;
+pub use format_18::check_against_format_18;
 use serde::{Deserialize, Serialize};
 
 use crate::json_file::{read, write};
@@ -24,40 +28,45 @@ struct Pairing {
     address: String,
 }
 
-/// Adds what these checked `endpoints` show to what the data `folder` remembers. Returns, for each service that has a
-/// bare secret, the addresses that it is for.
-pub fn bare_addresses(folder: &Path, seed: u64, endpoints: &[Endpoint]) -> BTreeMap<String, Vec<String>> {
+/// Adds what the checked endpoints that are `served` show to what the data `folder` remembers. Returns, for each of those
+/// services that has a bare secret, the addresses that it is for. Likewise for the `coming` services, which only a newer
+/// version has, and which some gateway may serve already.
+pub fn bare_addresses(
+    folder: &Path,
+    seed: u64,
+    served: &[Endpoint],
+    coming: &[Endpoint],
+) -> BTreeMap<String, Vec<String>> {
     let path = folder.join(FILE);
     let before: BTreeSet<Pairing> = match read(&path) {
         Ok(before) => before,
-        Err(error) => return without_addresses(endpoints, &path, &error),
+        Err(error) => return without_addresses(served.iter().chain(coming), &path, &error),
     };
     let (mut known, mut bare) = (before.clone(), BTreeMap::new());
-    for endpoint in endpoints {
+    for (endpoint, is_served) in served.iter().map(|it| (it, true)).chain(coming.iter().map(|it| (it, false))) {
         let Some((setting, text)) = endpoint.secret else { continue };
         let secret = Secret::parse(text).expect("settings are checked at start-up");
-        let pairing = |key: &str, address: &str| Pairing {
+        let account = secret.account_for(endpoint.address.as_deref().unwrap_or_default(), endpoint.base());
+        let present = Pairing {
             service: endpoint.service.into(),
-            key: Key(seed.to_string()).sign(&[key.as_bytes()]),
-            address: address.trim_end_matches('/').into(),
+            key: Key(seed.to_string()).sign(&[account.expect("settings are checked at start-up").key.as_bytes()]),
+            address: endpoint.base().trim_end_matches('/').into(),
         };
-        if !secret.is_bare() {
-            let present = secret.account_for(endpoint.address.as_deref().unwrap_or_default(), endpoint.base());
-            known.extend(present.map(|account| pairing(&account.key, endpoint.base())));
-            continue;
+        let is_sound = !secret.is_bare() || !present.is_disputed_by(&before);
+        if secret.is_bare() {
+            let pairings = before.iter().chain(is_sound.then_some(&present));
+            let own = pairings.filter(|it| (&it.service, &it.key) == (&present.service, &present.key));
+            let addresses = BTreeSet::from_iter(own.map(|it| it.address.clone()));
+            bare.entry(present.service.clone()).or_insert(Vec::from_iter(addresses));
         }
-        let present = pairing(&secret.accounts[0].key, endpoint.base());
-        let is_of_service = |it: &&Pairing| it.service == present.service;
-        if !known.iter().filter(is_of_service).any(|it| it.key == present.key || it.address == present.address) {
-            known.insert(present.clone());
-        } else if !known.contains(&present) {
+        if is_served && is_sound {
+            known.insert(present);
+        } else if is_served {
             tracing::error!(
                 "`{setting}` or its service's address has changed without the other, so the two may be of different \
                  providers, and new calls are withheld. Undo that, or write it as `account=NAME address=URL key=KEY`"
             );
         }
-        let addresses = known.iter().filter(is_of_service).filter(|it| it.key == present.key);
-        bare.insert(present.service.clone(), addresses.map(|it| it.address.clone()).collect());
     }
     // A node whose disk is full must still start, and tries again at its next start.
     if known != before
@@ -68,8 +77,22 @@ pub fn bare_addresses(folder: &Path, seed: u64, endpoints: &[Endpoint]) -> BTree
     bare
 }
 
+impl Pairing {
+    /// Whether this is new, and either its service has had one half of it, or its key has been only at other addresses.
+    fn is_disputed_by(&self, known: &BTreeSet<Pairing>) -> bool {
+        let with_key = || known.iter().filter(|it| it.key == self.key);
+        let is_half = |it: &Pairing| it.service == self.service && (it.key == self.key || it.address == self.address);
+        let is_elsewhere = with_key().next().is_some() && with_key().all(|it| it.address != self.address);
+        !known.contains(self) && (known.iter().any(is_half) || is_elsewhere)
+    }
+}
+
 /// A node that cannot tell what it had remembered sends no bare key anywhere, and leaves the file for an operator.
-fn without_addresses(endpoints: &[Endpoint], path: &Path, error: &io::Error) -> BTreeMap<String, Vec<String>> {
+fn without_addresses<'a>(
+    endpoints: impl Iterator<Item = &'a Endpoint<'a>>,
+    path: &Path,
+    error: &io::Error,
+) -> BTreeMap<String, Vec<String>> {
     tracing::error!(
         %error,
         "cannot read {}, so new calls with a bare secret are withheld. If each such secret is for its service's present \
@@ -77,7 +100,7 @@ fn without_addresses(endpoints: &[Endpoint], path: &Path, error: &io::Error) -> 
         path.display()
     );
     let is_bare = |(_, text)| Secret::parse(text).expect("settings are checked at start-up").is_bare();
-    endpoints.iter().filter(|it| it.secret.is_some_and(is_bare)).map(|it| (it.service.into(), Vec::new())).collect()
+    endpoints.filter(|it| it.secret.is_some_and(is_bare)).map(|it| (it.service.into(), Vec::new())).collect()
 }
 
 /// The file for a node that takes over from those which had these files, if there are any.
@@ -96,10 +119,34 @@ mod tests {
 
     use super::*;
 
-    fn start(folder: &Path, url: &str, secret: &str) -> BTreeMap<String, Vec<String>> {
+    fn endpoint<'a>(service: &'a str, url: &'a str, secret: &'a str) -> Endpoint<'a> {
         let (address, settings) = (Some(format!("{url}/charges")), vec![("url", url)]);
-        let endpoint = Endpoint { service: "charge", address, settings, secret: Some(("key", secret)) };
-        bare_addresses(folder, 1, &[endpoint])
+        Endpoint { service, address, settings, secret: Some(("key", secret)) }
+    }
+
+    fn start(folder: &Path, url: &str, secret: &str) -> BTreeMap<String, Vec<String>> {
+        bare_addresses(folder, 1, &[endpoint("charge", url, secret)], &[])
+    }
+
+    #[test]
+    fn a_new_service_takes_a_known_bare_key_only_to_a_known_address() {
+        for (url, addresses) in [("http://a", &["http://a"][..]), ("http://b", &[])] {
+            let folder = tempfile::tempdir().unwrap();
+            let (old, new) = ([endpoint("charge", "http://a", "first")], [endpoint("debit", url, "first")]);
+            start(folder.path(), "http://a", "first");
+            assert_eq!(bare_addresses(folder.path(), 1, &old, &new)["debit"], addresses);
+            assert_eq!(bare_addresses(folder.path(), 1, &new, &[])["debit"], addresses);
+        }
+    }
+
+    #[test]
+    fn services_that_have_always_shared_a_bare_key_keep_their_addresses() {
+        let folder = tempfile::tempdir().unwrap();
+        let both = [endpoint("charge", "http://a", "first"), endpoint("debit", "http://b", "first")];
+        for _ in 0..2 {
+            let addresses = bare_addresses(folder.path(), 1, &both, &[]);
+            assert_eq!(Vec::from_iter(addresses.into_values()), [["http://a"], ["http://b"]]);
+        }
     }
 
     /// Starts a node with each address and secret in turn, and gives the addresses of the last, which is bare.

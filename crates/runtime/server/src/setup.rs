@@ -229,7 +229,17 @@ impl NodeSetup {
             return BTreeMap::new();
         }
         let endpoints = Endpoint::all_of(served.schema, &self.settings[self.served]);
-        pairings::bare_addresses(data, self.secrets.hash_seed, &endpoints)
+        let newer = self.program.versions().zip(&self.settings).take(self.served);
+        let coming = newer.flat_map(|(it, values)| Endpoint::unknown_to(served.schema, it.schema, values));
+        pairings::bare_addresses(data, self.secrets.hash_seed, &endpoints, &Vec::from_iter(coming))
+    }
+
+    /// This comes before the `data` folder is upgraded.
+    pub fn check_first_pairings(&self, data: &Path) -> Result<()> {
+        let served = self.program.versions().nth(self.served).expect("it is carried");
+        let mut endpoints = Endpoint::all_of(served.schema, &self.settings[self.served]);
+        endpoints.retain(|_| served.has_workflows_at(&self.layout, self.id));
+        pairings::check_against_format_18(data, self.secrets.hash_seed, &endpoints)
     }
 }
 

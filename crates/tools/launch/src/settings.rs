@@ -97,17 +97,28 @@ impl Settings {
 
     /// Binds each service's bare secret to the address that it comes with. If only one of the two is new to this data,
     /// they must come from one place, or they could be of different providers. `stand_ins` have no provider.
-    pub fn bind_secrets(&mut self, program: &Program, past: &Past, stand_ins: &BTreeSet<String>) -> Result<()> {
-        let (before, mut addresses) = (endpoints(program, &past.used), BTreeMap::<_, BTreeSet<_>>::new());
+    pub fn bind_secrets(&mut self, program: &Program, used: &Values, stand_ins: &BTreeSet<String>) -> Result<()> {
+        let (before, mut addresses) = (endpoints(program, used), BTreeMap::<_, BTreeSet<_>>::new());
         for endpoint in endpoints(program, &self.values) {
             let Some((name, text)) = endpoint.secret else { continue };
             if !Secret::parse(text).is_ok_and(|secret| secret.is_bare()) {
                 continue;
             }
             let earlier = before.iter().find(|it| it.service == endpoint.service);
-            let is_half_new = earlier.and_then(key_and_base).is_some_and(|(key, base)| {
-                (key == self.seen[name]) != (base == endpoint.base()) && !stand_ins.contains(endpoint.service)
-            });
+            let is_real = !stand_ins.contains(endpoint.service);
+            let has_moved = is_real && was_only_elsewhere(&self.seen[name], &endpoint, used);
+            let is_half_new = has_moved
+                || is_real
+                    && earlier
+                        .and_then(key_and_base)
+                        .is_some_and(|(key, base)| (key == self.seen[name]) != (base == endpoint.base()));
+            // An address that is written out comes from the program, as a default does.
+            ensure!(
+                !has_moved || !endpoint.settings.is_empty() || self.origin(name) == Origin::Offered,
+                "`{name}` has been for another address than the one that `{}` has now, which could be another \
+                 provider's: give that one's key, or write the secret as `account=NAME address=URL key=KEY`",
+                endpoint.service
+            );
             for (other, _) in &endpoint.settings {
                 ensure!(
                     !is_half_new || self.origin(other) == self.origin(name),
@@ -173,6 +184,14 @@ pub fn of_carried(program: &Program, earlier: &[becalm_emit::Source], past: &Pas
     lost.filter_map(with_value).collect()
 }
 
+/// Whether a secret that was `used` has bound this key, and none has to this endpoint's address.
+fn was_only_elsewhere(key: &str, endpoint: &Endpoint, used: &Values) -> bool {
+    let secrets = used.values().filter_map(|text| Secret::parse(text).ok()).filter(|secret| !secret.is_bare());
+    let accounts = Vec::from_iter(secrets.flat_map(|secret| secret.accounts).filter(|account| account.key == key));
+    let url = endpoint.address.as_deref().unwrap_or_default();
+    !accounts.is_empty() && Secret { accounts }.account_for(url, endpoint.base()).is_none()
+}
+
 /// The key and the address of a service's new calls.
 fn key_and_base<'a>(endpoint: &'a Endpoint) -> Option<(String, &'a str)> {
     let secret = Secret::parse(endpoint.secret?.1).ok()?;
@@ -199,4 +218,34 @@ fn random_hex<const BYTES: usize>() -> Result<String> {
     let mut bytes = [0; BYTES];
     getrandom::getrandom(&mut bytes).map_err(|error| anyhow!("the system has no randomness: {error}"))?;
     Ok(bytes.iter().map(|byte| format!("{byte:02x}")).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether `up` takes this key from its command line, after `first` has been the key of `http://a`.
+    fn accepts(service: &str, address: &str, default: &str, key: &str) -> bool {
+        let text = format!(
+            r#"setting key: Secret
+            setting url: Text = "{default}"
+            service {service}() = POST "{address}/charges" {{ bearer key retry for 1 day answer 200 paid: {{}} }}"#
+        );
+        let (program, mut settings) = (becalm_resolve::resolve(&text).unwrap(), Settings::default());
+        settings.add("key", key.into(), Origin::Given);
+        settings.seen = usable(&program, &settings.values).unwrap();
+        let used = Values::from([("key".into(), "address=http://a key=first".into())]);
+        settings.bind_secrets(&program, &used, &BTreeSet::new()).is_ok()
+    }
+
+    #[test]
+    fn an_edit_of_an_address_takes_no_known_key_with_it() {
+        for service in ["charge", "debit"] {
+            for (address, default) in [("http://b", "http://a"), ("{url}", "http://b")] {
+                assert!(!accepts(service, address, default, "first"), "{address}");
+                assert!(accepts(service, address, default, "second"), "{address}");
+            }
+            assert!(accepts(service, "http://a", "", "first") && accepts(service, "{url}", "http://a", "first"));
+        }
+    }
 }

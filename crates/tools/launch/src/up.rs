@@ -90,7 +90,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     stubs.iter().try_for_each(|placed| past.allow(placed.stub, program))?;
     let stand_ins = stubs.iter().flat_map(|placed| placed.stub.services(program)).map(str::to_owned).collect();
     settings.complete(program, &demo, dir)?;
-    settings.bind_secrets(program, &past, &stand_ins)?;
+    settings.bind_secrets(program, &past.used, &stand_ins)?;
 
     eprintln!("Building {}", source.name);
     let binaries = crate::build(source, earlier, dir)?;

@@ -37,6 +37,10 @@ struct Keyring {
     /// That key, with the service's present address.
     pairing: Pairing,
     is_bare: bool,
+    /// Whether the served version has the service. Otherwise its pairing may be one that no gateway ever has.
+    is_served: bool,
+    /// The seed of its digests.
+    seed: u64,
     keys: Vec<Key>,
 }
 
@@ -76,19 +80,21 @@ impl Credentials {
             let base = base_of(&url, service.settings.iter().map(|&index| settings[index].as_str()));
             let present = secret.account_for(&url, base).expect("settings are checked at start-up");
             let (key, address) = (digest(&present.key), digest(&base.to_ascii_lowercase()));
-            if std::ptr::eq(version, served) {
+            let is_served = std::ptr::eq(version, served);
+            if is_served {
                 credentials.digests.push(key);
                 names.push(digest(present.name.as_ref().unwrap_or(&present.key)));
                 bases.push(address);
             }
 
             let (is_bare, paired) = (secret.is_bare(), config.bare_addresses.get(service.name));
-            if is_bare && paired.is_some_and(|addresses| !addresses.iter().any(|it| it == base)) {
+            if is_served && is_bare && paired.is_some_and(|addresses| !addresses.iter().any(|it| it == base)) {
                 credentials.unpaired.push(setting.into());
             }
             let pairing = Pairing { service: service.name.into(), key, address };
             let (present, keys) = (present.key.clone(), Key::all_of(&secret, text, paired, digest));
-            credentials.keyrings.push(Keyring { service: service.name, setting, present, pairing, is_bare, keys });
+            let (service, seed) = (service.name, config.layout.seed);
+            credentials.keyrings.push(Keyring { service, setting, present, pairing, is_bare, is_served, seed, keys });
         }
         credentials.digests.extend(names.into_iter().chain(bases));
         credentials
@@ -120,13 +126,17 @@ impl Credentials {
 
     /// The settings whose present pairings are disputed by those that a group has `known`.
     pub fn disputed<'a>(&'a self, known: &'a [Pairing]) -> impl Iterator<Item = &'static str> {
-        self.keyrings.iter().filter(|it| it.is_disputed(&it.pairing.address, known)).map(|it| it.setting)
+        self.keyrings
+            .iter()
+            .filter(|it| it.is_served && it.is_disputed(&it.pairing.address, known))
+            .map(|it| it.setting)
     }
 
     /// The present pairings that a group has not `known`, and that neither it nor this node's host disputes.
     pub fn news_for(&self, known: &[Pairing]) -> Vec<Pairing> {
         let is_sound = |it: &&Keyring| {
             it.keys[0].addresses.is_some()
+                && (it.is_served || !it.is_bare)
                 && !self.unpaired.iter().any(|setting| setting == it.setting)
                 && !it.is_disputed(&it.pairing.address, known)
         };
@@ -170,7 +180,8 @@ impl Credentials {
     /// name's and the base's.
     ///
     /// The gateway may have had other services, or another order of them. Each digest covers its service's name, so they are
-    /// found by the account that they stand for. If this node lacks that, their place matters only to the report.
+    /// found by the address that they stand for, or else by the account. The address comes first, because a pin in a secret
+    /// that services share passes for an account of each. If this node lacks both, their place matters only to the report.
     fn pins_of<'a>(
         &self,
         service: &str,
@@ -180,6 +191,10 @@ impl Credentials {
         let keyring = &self.keyrings[at];
         let is_known = |index: usize| keyring.key_of(pinned.get(index), None).is_some();
         let third = pinned.len() / 3;
+        let by_base = (0..third).find(|at| keyring.knows_base(&pinned[2 * third + at]));
+        if let Some(at) = by_base {
+            return Some((keyring, [0, 1, 2].map(|part| pinned.get(part * third + at))));
+        }
         let has_only_keys = !pinned.len().is_multiple_of(3)
             || pinned.len() == self.first_count && !(0..third).any(|at| is_known(at) && is_known(third + at));
         let count = if has_only_keys { pinned.len() } else { third };
@@ -195,7 +210,25 @@ impl Keyring {
             return false;
         }
         let pairing = Pairing { address: *address, ..self.pairing.clone() };
-        !known.contains(&pairing) && known.iter().any(|it| it.is_half_of(&pairing))
+        !known.contains(&pairing)
+            && (known.iter().any(|it| it.is_half_of(&pairing)) || self.is_known_only_elsewhere(address, known))
+    }
+
+    /// Whether a group has `known` the key under any service's name, but never with this address.
+    fn is_known_only_elsewhere(&self, address: &SecretDigest, known: &[Pairing]) -> bool {
+        let digest = |service: &str, text: &str| secret_digest(self.seed, service, &text.to_ascii_lowercase());
+        let text = self.addresses().map(|it| &it.text).find(|it| digest(self.service, it) == *address);
+        let has_key = |it: &&Pairing| it.key == secret_digest(self.seed, &it.service, &self.present);
+        let has_address = |it: &Pairing| text.is_some_and(|text| it.address == digest(&it.service, text));
+        known.iter().any(|it| has_key(&it)) && !known.iter().filter(has_key).any(has_address)
+    }
+
+    fn addresses(&self) -> impl Iterator<Item = &Address> {
+        self.keys.iter().flat_map(|key| key.addresses.iter().flatten())
+    }
+
+    fn knows_base(&self, base: &SecretDigest) -> bool {
+        self.pairing.address == *base || self.addresses().any(|it| it.bases.contains(base))
     }
 
     /// The very key that the gateway had says more than a name, which an operator may have given to another since.
@@ -246,7 +279,16 @@ mod tests {
         let (secret, digest) = (Secret::parse(text).unwrap(), |word: &str| secret_digest(7, "bank", word));
         let (keys, is_bare) = (Key::all_of(&secret, text, Some(&vec!["http://new".into()]), digest), secret.is_bare());
         let pairing = Pairing { service: "bank".into(), key: digest(text), address: digest("http://new") };
-        let keyring = Keyring { service: "bank", setting: "key", present: String::new(), pairing, is_bare, keys };
+        let keyring = Keyring {
+            service: "bank",
+            setting: "key",
+            present: String::new(),
+            pairing,
+            is_bare,
+            is_served: true,
+            seed: 7,
+            keys,
+        };
         let (url, bearer) = ("http://old/charges".into(), Some("present".into()));
         let mut call = Call {
             service: "bank",

@@ -25,6 +25,26 @@ static PAYING: Program = Program { schema: &SCHEMA, ..role(1, &[(0, 1, charge)])
 
 static HOLDING: Program = Program { schema: &SCHEMA, ..role(1, &[(0, 1, take_and_charge)]) };
 
+const OTHER: ExternalService = ExternalService {
+    name: "other",
+    secret: Some(SECRET),
+    settings: &[ADDRESS],
+    address: |settings| Some(settings[ADDRESS].clone()),
+};
+static RENAMED: Schema = Schema { services: &[OTHER], ..SCHEMA };
+static RENAMED_GATEWAY: Program = Program { schema: &RENAMED, ..GATEWAY };
+static PAYING_OTHER: Program =
+    Program { schema: &RENAMED, ..role(1, &[(0, 1, |cx, event| call("other", 1, cx, event))]) };
+
+static BOTH: Schema = Schema { services: &[ExternalService { name: "bank", ..OTHER }, OTHER], ..SCHEMA };
+static GATEWAY_OF_BOTH: Program = Program { schema: &BOTH, ..GATEWAY };
+static PAYING_BOTH: Program = Program { schema: &BOTH, ..role(1, &[(0, 1, call_both)]) };
+
+fn call_both(cx: Cx, event: &[u8]) -> Flow {
+    let (first, second) = (charge(cx.clone(), event), call("other", 2, cx, event));
+    Box::pin(async move { first.await.and(second.await) })
+}
+
 /// The event is the address, as the gateway has it.
 fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
     let (key, event) = (request.target.as_bytes().into(), cx.settings()[ADDRESS].as_bytes().into());
@@ -33,9 +53,13 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
 }
 
 fn charge(cx: Cx, event: &[u8]) -> Flow {
+    call("bank", 1, cx, event)
+}
+
+fn call(service: &'static str, step: StepId, cx: Cx, event: &[u8]) -> Flow {
     let (url, bearer) = (String::from_utf8_lossy(event).into_owned(), Some(cx.settings()[SECRET].clone()));
     let call = Call {
-        service: "bank",
+        service,
         method: "POST",
         url,
         bearer,
@@ -44,7 +68,7 @@ fn charge(cx: Cx, event: &[u8]) -> Flow {
         body: Bytes::default(),
     };
     Box::pin(async move {
-        cx.perform(1, Op::Call { call: Box::new(call), retry_seconds: 1000, resolves: |status, _| status == 200 })
+        cx.perform(step, Op::Call { call: Box::new(call), retry_seconds: 1000, resolves: |status, _| status == 200 })
             .await;
         Ok(Reply { status: 200, body: b"paid"[..].into() })
     })
@@ -285,6 +309,38 @@ fn a_group_keeps_a_half_changed_bare_key_from_being_sent_by_a_leader_that_rememb
             assert_eq!(pay(&mut cluster, "two"), [format!("{address} {key}")]);
         }
     }
+}
+
+#[test]
+fn a_group_keeps_a_bare_key_from_another_address_under_a_new_services_name() {
+    for address in ["old", "new"] {
+        let mut cluster = paired_under("first");
+        (cluster.edited, cluster.edited_gateway) = (Some(&PAYING_OTHER), Some(&RENAMED_GATEWAY));
+        cluster.bare_addresses.insert("other".into(), vec![address.into()]);
+        restart(&mut cluster, &ALL, address, "first");
+        match address {
+            "old" => assert_eq!(pay(&mut cluster, "one"), ["old first"]),
+            _ => assert_eq!(withheld(&mut cluster, "one").origin, "new"),
+        }
+    }
+}
+
+#[test]
+fn the_pin_of_one_service_does_not_withhold_the_call_of_another_that_shares_its_secret() {
+    let mut cluster = Cluster::new();
+    (cluster.edited, cluster.edited_gateway, cluster.stuck) = (Some(&PAYING_BOTH), Some(&GATEWAY_OF_BOTH), Some(""));
+    restart(&mut cluster, &ALL, "old", "account=shop address=old key=first");
+    assert_eq!(cluster.ask("one"), "504");
+    cluster.stuck = None;
+    let mut secret = "account=store address=old key=second".to_owned();
+    for _ in 0..2 {
+        restart(&mut cluster, &ALL, "old", &secret);
+        cluster.ask("one");
+        cluster.keys_sent.clear();
+        secret += &format!(" replaces={}", withheld(&mut cluster, "one").pin);
+    }
+    restart(&mut cluster, &ALL, "old", &secret);
+    assert_eq!(pay(&mut cluster, "one"), ["old second"]);
 }
 
 #[test]
