@@ -18,7 +18,7 @@ SECOND_EDITION = {
 }
 # It pays in a second way when an operator says that the first has lapsed, and it waits for prices for as long as it takes.
 MORE_FOR_OPERATORS = {
-    "  answer 402 declined:": '  answer 410 lapsed: { error: { type: Text } } if it.error.type == "lapsed"\n  answer 402 declined:',
+    "  answer 402 declined:": '  answer 410 lapsed: { error: { type: Text } } if it.error.type == "lapsed"\n    when in doubt counts "the provider saves it"\n  answer 402 declined:',
     "  |> let order = ": """       else lapsed => call charge(total_cents, "pm_wallet", "{cart}/{id}") as second
          else declined, unfinished, lapsed => release stock, items |> reply rejected(id, "payment_declined")
          |> let paid = { status: "confirmed", id, lines, total_cents, charge_id: second.id }

@@ -17,6 +17,7 @@ mod merge;
 mod misuse;
 mod retry;
 mod rules;
+mod services;
 mod size;
 mod stream;
 mod values;
@@ -31,6 +32,12 @@ pub use growth::{Loss, Monotonicity, Shape};
 pub use retry::unmarked_settings;
 pub use stream::{Bound, Duplication, Location, Order, StreamKey, StreamType};
 pub use warnings::warnings;
+
+/// The further errors of a program that has passed [`check`]. A version that a build only carries is spared them, since
+/// its workflows are in flight already.
+pub fn errors_unless_deployed(program: &Program) -> Vec<Diagnostic> {
+    unmarked_settings(program).into_iter().chain(services::errors(program)).take(MAX_DIAGNOSTICS).collect()
+}
 
 /// What was inferred about a program that passed.
 #[derive(Clone, Debug)]
@@ -51,6 +58,8 @@ pub fn check(program: &Program) -> Result<Checked, Vec<Diagnostic>> {
     checker.sizes();
     checker.limits();
     program.settings.iter().flat_map(|setting| &setting.ordered).for_each(|mark| checker.reason(mark));
+    let answers = program.services.iter().flat_map(|service| &service.answers);
+    answers.flat_map(|answer| &answer.counts).for_each(|mark| checker.reason(mark));
     for request in &program.requests {
         if checker.errors.len() < MAX_DIAGNOSTICS {
             checker.request(request);

@@ -1,42 +1,20 @@
-//! Warnings: arithmetic that can stop an event half way, after it has changed something, answers that can hide a call
-//! which has taken effect, and calls that proxies refuse.
+//! Warnings: arithmetic that can stop an event half way, after it has changed something.
 //!
 //! These reject nothing. No program can exclude going over its budget, and one with live data may not be free to move
-//! its steps. Only the author knows when a service looks up its keys.
+//! its steps.
 
-use becalm_ir::{Answer, BinaryOp, Builtin, Encoding, Expr, ExprKind, Flow, Method, Op, Program, Service, Span, Step};
+use becalm_ir::{BinaryOp, Builtin, Expr, ExprKind, Flow, Op, Program, Span, Step};
 use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 /// Gives the warnings of a program that has passed [`check`](crate::check), in the order of the text.
 pub fn warnings(program: &Program) -> Vec<Diagnostic> {
     let mut walk = Walk { program, in_functions: vec![None; program.functions.len()], warnings: Vec::new() };
     program.requests.iter().for_each(|request| walk.flow(&request.flow, Path::default()));
-    walk.warnings.extend(program.services.iter().flat_map(|service| &service.answers).filter_map(unmarked_refusal));
-    walk.warnings.extend(program.services.iter().filter_map(get_with_a_body));
     walk.warnings.sort_by_key(|warning| warning.primary.span);
     // A named stream is walked once for each use.
     walk.warnings.dedup_by_key(|warning| warning.primary.span);
     walk.warnings.truncate(MAX_DIAGNOSTICS);
     walk.warnings
-}
-
-/// These statuses usually come from a proxy, or from a check of credentials, rates or concurrent requests, and so say
-/// nothing of earlier attempts.
-fn unmarked_refusal(answer: &Answer) -> Option<Diagnostic> {
-    let may_precede_the_lookup = matches!(answer.status, 401 | 403 | 408 | 409 | 425 | 429 | 500..);
-    (may_precede_the_lookup && answer.in_doubt.is_none()).then(|| {
-        let label = "a service may say this without looking up the idempotency key";
-        Diagnostic::new("this answer to a retry could hide an attempt that took effect", answer.span, label)
-            .explain("The event would go on as if the call had been refused, and its client might pay again.")
-            .hint("add `when in doubt needs \"Name: value\"`, with the header that the service puts on a saved result")
-    })
-}
-
-fn get_with_a_body(service: &Service) -> Option<Diagnostic> {
-    (service.method == Method::Get && service.encoding != Encoding::Bodiless).then(|| {
-        Diagnostic::new("this call sends a body with GET", service.body.span, "many proxies refuse or drop it")
-            .hint("leave the body out, and put its fields in the address, as in \"{url}/rates?zip={zip}\"")
-    })
 }
 
 /// A division is always worth a warning. An overflow is only where it would leave the event to an operator.

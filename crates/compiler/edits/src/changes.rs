@@ -1,6 +1,6 @@
 //! Says what an accepted edit means for stored data, for clients and for the workflows in flight.
 
-use becalm_ir::{Answer, Op, Program, Request, Service};
+use becalm_ir::{Op, Program, Request};
 
 use crate::Edition;
 use crate::clauses::{Bound, Topic};
@@ -20,7 +20,7 @@ pub fn changes(old: &Edition, new: &Edition) -> Vec<String> {
     all.extend(gone.map(|request| format!("request `{}` is gone", request.name)));
     for service in &new.program.services {
         match old.program.services.iter().find(|it| it.name == service.name) {
-            Some(before) => all.extend(of_service((old.program, before), (new.program, service))),
+            Some(before) => all.extend(crate::services::changes((old.program, before), (new.program, service))),
             None => all.push(format!("service `{}` is new", service.name)),
         }
     }
@@ -91,24 +91,4 @@ fn of_request((old, before): (&Edition, &Request), (new, after): (&Edition, &Req
         (is_edited, "has another workflow: those in flight finish as they began, and stored answers stay"),
     ];
     changes.into_iter().filter(|it| it.0).map(|(_, what)| format!("request `{}` {what}", after.name)).collect()
-}
-
-fn of_service((old, before): (&Program, &Service), (new, after): (&Program, &Service)) -> Vec<String> {
-    let kind = |program: &Program, answer: &Answer| (answer.name.clone(), program.variables[answer.body].ty.erased());
-    let tests = |program: &Program, service: &Service| {
-        let mut meanings = Meanings::new(program);
-        let test = |it: &Answer| (it.status, kind(program, it), it.condition.as_ref().map(|it| meanings.expr(it)));
-        Vec::from_iter(service.answers.iter().map(test))
-    };
-    let (known, name) = (tests(old, before), &after.name);
-    let added = tests(new, after).into_iter().filter(|it| !known.contains(it)).map(|(status, kind, _)| {
-        let effect = match known.iter().any(|it| it.1 == kind) {
-            true => "which also ends the calls in flight that get it",
-            false => "which cannot end a call in flight: for that, give it the name and type of an answer that the old version has",
-        };
-        format!("service `{name}` gains `answer {status} {}`, {effect}", kind.0)
-    });
-    let retry = (before.retry_seconds != after.retry_seconds)
-        .then(|| format!("service `{name}` has another `retry for`: calls in flight keep the old one"));
-    added.chain(retry).collect()
 }

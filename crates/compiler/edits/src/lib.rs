@@ -13,6 +13,7 @@ mod mixing;
 mod refusals;
 mod repeats;
 mod requests;
+mod services;
 mod shapes;
 mod tokens;
 
@@ -24,6 +25,7 @@ use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 pub use changes::changes;
 pub use clauses::{Bound, Clause};
+pub use services::is_same_api;
 pub use tokens::opened_routes;
 
 /// One version of a program.
@@ -78,6 +80,7 @@ pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
         errors.extend(repeats::taken_routes(old, new));
         errors.extend(opened_routes(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(repeats::hazards(old, new).into_iter().filter(|_| !terms.accepts_repeats));
+        errors.extend(services::unwary_answers(old.program, new.program).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(expiry::retired(old, new));
         errors.extend(expiry::shortened(old, new).into_iter().filter(|_| !terms.accepts_expiry));
     }

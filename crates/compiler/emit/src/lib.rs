@@ -83,8 +83,8 @@ pub fn package(source: Source, earlier: &[Source]) -> Package {
     let mut files =
         vec![("src/lib.rs".to_owned(), emitter.printer.file(quote!(#shared pub mod gateway; #(pub mod #names;)*)))];
     for (name, &source) in names.iter().zip(earlier) {
-        let newer_services = emitter.program.services.iter().zip(emitter.globals.answers.clone()).collect();
         let knows_all_payloads = types::knows_all_payloads(source.program, emitter.program);
+        let newer_services = emitter.services_with_the_api_of(source.program);
         files.push((
             format!("src/{name}.rs"),
             Emitter { newer_services, knows_all_payloads, ..Emitter::new(source, &source.plan()) }.library(),

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use becalm_ir::{Answer, BodyTest, Encoding, Evidence, ServiceId, Type, VarId};
+use becalm_edits::is_same_api;
+use becalm_ir::{Answer, BodyTest, Encoding, Evidence, Program, Service, ServiceId, Type, VarId};
 use proc_macro2::{Ident, Literal, TokenStream};
 use quote::quote;
 
@@ -22,7 +23,7 @@ impl<'a> Emitter<'a> {
             let (url, headers, fields) = (this.sent_owned(&service.url), this.headers(id), this.owned(&service.body));
             let (step, target, body) = (this.temporary("step"), this.temporary("service"), this.temporary("body"));
             let (method, retry) = (service.method.name(), Literal::u64_unsuffixed(service.retry_seconds));
-            let declared = &service.name;
+            let (declared, has_moved) = (&service.name, this.has_moved(id));
             let bearer =
                 option(service.bearer.map(|id| this.constants.setting(id)).map(|index| quote!(&cx.settings()[#index])));
             let send = match service.encoding {
@@ -36,13 +37,33 @@ impl<'a> Emitter<'a> {
             quote! {
                 #heading
                 pub async fn #name(cx: &Cx, #step: StepId, #(#params),*) -> Result<#answers, Fault> {
-                    let #target = Service { name: #declared, method: #method, url: #url, headers: #headers, bearer: #bearer, retry_seconds: #retry };
+                    let #target = Service { name: #declared, method: #method, url: #url, headers: #headers, bearer: #bearer, retry_seconds: #retry, has_moved: #has_moved };
                     let #body = #fields;
                     sent(&#body)?;
                     Ok(#target.checked(cx)?.#send.await)
                 }
             }
         })
+    }
+
+    /// Whether a setting of the address or the headers has changed since the event began. Only newer answers depend on that.
+    fn has_moved(&mut self, id: ServiceId) -> TokenStream {
+        let settings = self.settings_of(&self.program.services[id].target());
+        if settings.is_empty() || self.newer_answers(id).is_none() {
+            return quote!(false);
+        }
+        let tests = settings.into_iter().map(|input| {
+            let Input::Setting(setting) = input else { unreachable!("these are settings") };
+            let (value, index) = (self.input(input).tokens, self.constants.setting(setting));
+            match &self.program.settings[setting].ty {
+                ty @ (Type::Int(_) | Type::Bool) => {
+                    let rust = self.types.rust(ty);
+                    quote!(#value != flow::setting::<#rust>(cx.settings(), #index))
+                }
+                _ => quote!(#value.as_bytes() != cx.settings()[#index].as_bytes()),
+            }
+        });
+        quote!(#(#tests)||*)
     }
 
     fn headers(&mut self, id: ServiceId) -> TokenStream {
@@ -105,8 +126,9 @@ impl<'a> Emitter<'a> {
         let (exclusions, evidence) = (self.exclusions(service), self.evidence(service));
         let names = Vec::from_iter(variants.iter().map(|(answer, _)| answer.name.as_str()));
         let spelt = names.iter().map(|name| Literal::byte_string(name.as_bytes()));
-        let shapes =
-            Vec::from_iter(variants.iter().map(|(it, _)| self.types.shape(&self.program.variables[it.body].ty)));
+        // Namesakes may differ in their ranges, and a translation does not say which of them it has fitted.
+        let types = variants.iter().map(|(it, _)| self.program.variables[it.body].ty.erased());
+        let shapes = Vec::from_iter(types.map(|ty| self.types.shape(&ty)));
         let (newer, later) = (self.newer_answers(service), self.later_answers(service));
         let bodies = variants.iter().map(|(answer, _)| self.types.rust(&self.program.variables[answer.body].ty));
         let variants = Vec::from_iter(variants.iter().map(|(_, variant)| variant));
@@ -135,7 +157,13 @@ impl<'a> Emitter<'a> {
         }
     }
 
-    /// In an earlier version, the way to the answers that the newest one has for the same service.
+    /// The services whose answers hold for the calls of an `earlier` version too, each with the enum of those answers.
+    pub fn services_with_the_api_of(&self, earlier: &Program) -> Vec<(&'a Service, Ident)> {
+        let is_known = |new| earlier.services.iter().any(|old| is_same_api((earlier, old), (self.program, new)));
+        self.program.services.iter().zip(self.globals.answers.clone()).filter(|it| is_known(it.0)).collect()
+    }
+
+    /// In an earlier version, the way to the answers that the newest one has for the same service and API.
     fn newer_answers(&self, service: ServiceId) -> Option<TokenStream> {
         let own = &self.program.services[service];
         let (newer, answers) = self.newer_services.iter().find(|(newer, _)| newer.name == own.name)?;

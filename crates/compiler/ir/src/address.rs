@@ -15,6 +15,11 @@ impl Service {
         Expr { kind: ExprKind::Format(parts.iter().map(sample).collect()), ..self.url.clone() }
     }
 
+    /// The address and the headers, which say what API is called.
+    pub fn target(&self) -> Vec<&Expr> {
+        [&self.url].into_iter().chain(self.headers.iter().map(|(_, value)| value)).collect()
+    }
+
     /// The settings that [`Service::sample_address`] reads, also through functions.
     pub fn settings_of_address(&self, program: &Program) -> BTreeSet<SettingId> {
         let address = self.sample_address();

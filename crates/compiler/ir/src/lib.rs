@@ -280,10 +280,17 @@ pub struct Answer {
     pub unless: Option<BodyTest>,
     /// What a response must have to count, once an earlier attempt at the call may have been sent.
     pub in_doubt: Option<Evidence>,
+    /// Why it needs nothing, in the author's words. This changes nothing at run time.
+    pub counts: Option<Mark>,
     pub span: Span,
 }
 
 impl Answer {
+    /// Whether it says `when in doubt`, in either way.
+    pub fn speaks_of_doubt(&self) -> bool {
+        self.in_doubt.is_some() || self.counts.is_some()
+    }
+
     /// The tests that have a say in whether a response counts.
     pub fn tests(&self) -> impl Iterator<Item = &BodyTest> {
         self.unless.iter().chain(self.in_doubt.iter().flat_map(|evidence| &evidence.or))

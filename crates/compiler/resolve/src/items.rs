@@ -315,14 +315,32 @@ impl Resolver {
     }
 
     fn answer(&mut self, item: &ast::Answer) -> Resolved<Answer> {
-        let ast::Answer { is_later, status, body: ast::Typed { name, ty, .. }, condition, unless, in_doubt, span } =
-            item;
+        let ast::Answer {
+            is_later,
+            status,
+            body: ast::Typed { name, ty, .. },
+            condition,
+            unless,
+            in_doubt,
+            counts,
+            span,
+        } = item;
         let status = self.status(*status, 200..=599, "an answer");
         let BodyTest { body, condition } = self.body_test(name.span, ty, condition.as_ref())?;
         let unless = unless.as_ref().map(|it| self.body_test(it.ty.span, &it.ty, it.condition.as_ref())).transpose()?;
         let in_doubt = in_doubt.as_ref().map(|evidence| self.evidence(evidence)).transpose()?;
         let (is_later, name) = (*is_later, name.text.clone());
-        Ok(Answer { is_later, status: status?, name, body, condition, unless, in_doubt, span: *span })
+        Ok(Answer {
+            is_later,
+            status: status?,
+            name,
+            body,
+            condition,
+            unless,
+            in_doubt,
+            counts: counts.clone(),
+            span: *span,
+        })
     }
 
     fn body_test(&mut self, span: Span, ty: &ast::Type, condition: Option<&ast::Expr>) -> Resolved<BodyTest> {

@@ -208,6 +208,8 @@ pub struct Answer {
     pub condition: Option<Expr>,
     pub unless: Option<BodyTest>,
     pub in_doubt: Option<Evidence>,
+    /// `when in doubt counts "reason"`.
+    pub counts: Option<Mark>,
     pub span: Span,
 }
 

@@ -1,6 +1,6 @@
 //! `becalm build`: compiles a program to one binary for each role, one for the gateway, and one for all roles.
 
-use crate::load::{Loaded, load};
+use crate::load::{Loaded, load_sparing};
 use crate::{optimise, versions};
 use std::path::PathBuf;
 
@@ -37,7 +37,8 @@ impl Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let loaded = load(&args.path)?;
+    // A new release and a restore both build a deployed program into a folder that has never seen it.
+    let loaded = load_sparing(&args.path, |_| true)?;
     let dir = args.dir(&loaded);
     let earlier = args.earlier(&loaded, false)?;
     let source = |loaded| args.optimise.apply(loaded);

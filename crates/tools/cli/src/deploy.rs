@@ -1,7 +1,7 @@
 //! `becalm deploy`: writes what systemd or Kubernetes needs to run a cluster, or Prometheus to scrape it. It runs nothing itself.
 
 use crate::cluster::Existing;
-use crate::load::load;
+use crate::load::load_leniently;
 use anyhow::{Context, Result};
 use becalm_cluster::Size;
 use becalm_operate::deploy::{kubernetes, prometheus, systemd};
@@ -65,9 +65,11 @@ pub fn run(Args { target, out }: Args) -> Result<()> {
             )
         }
         Target::Systemd { cluster, .. } => systemd::files(&cluster.load()?),
-        Target::Kubernetes { cluster, program, image, disk } => {
-            kubernetes::files(&cluster.load()?, &load(&program)?.program, &kubernetes::Options { image, disk })?
-        }
+        Target::Kubernetes { cluster, program, image, disk } => kubernetes::files(
+            &cluster.load()?,
+            &load_leniently(&program)?.program,
+            &kubernetes::Options { image, disk },
+        )?,
         Target::Prometheus { cluster, kubernetes: true } => {
             prometheus::files(&cluster.load()?, kubernetes::admin_endpoint)?
         }

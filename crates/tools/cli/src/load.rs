@@ -23,12 +23,23 @@ pub struct Loaded {
 
 /// Reads, resolves and checks a program. Its errors are printed, and the one returned only counts them.
 pub fn load(path: &Path) -> Result<Loaded> {
-    let loaded = load_leniently(path)?;
-    let errors = becalm_check::unmarked_settings(&loaded.program);
-    if errors.is_empty() { Ok(loaded) } else { Err(loaded.source.reject(&errors)) }
+    load_sparing(path, |_| false)
 }
 
-/// Asks for no marks on settings. It is for a program that has already been deployed, or has been generated.
+/// Like [`load`], but a program that `is_deployed` is only warned of errors in its services. To mend them would make it
+/// another version than the one that its cluster or its backup serves.
+pub fn load_sparing(path: &Path, is_deployed: impl FnOnce(&Loaded) -> bool) -> Result<Loaded> {
+    let loaded = load_leniently(path)?;
+    let errors = becalm_check::errors_unless_deployed(&loaded.program);
+    let is_spared = || becalm_check::unmarked_settings(&loaded.program).is_empty() && is_deployed(&loaded);
+    if !errors.is_empty() && !is_spared() {
+        return Err(loaded.source.reject(&errors));
+    }
+    loaded.source.warn(&errors);
+    Ok(loaded)
+}
+
+/// Asks for no marks on settings or answers. It is for a program that has already been deployed, or has been generated.
 pub fn load_leniently(path: &Path) -> Result<Loaded> {
     let source = Source::read(path)?;
     let program = becalm_resolve::resolve(&source.text).map_err(|errors| source.reject(&errors))?;

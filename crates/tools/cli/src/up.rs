@@ -1,6 +1,6 @@
 //! `becalm up`: builds a program, and runs a whole cluster of it on this machine.
 
-use crate::load::load;
+use crate::load::load_sparing;
 use crate::{build, https, settings, shape};
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::Size;
@@ -51,7 +51,7 @@ pub struct Args {
 pub fn run(
     Args { build, listen, host, first_port, https, settings, nodes, shape, memory, quiet_seconds, moved, restored }: Args,
 ) -> Result<()> {
-    let loaded = load(&build.path)?;
+    let loaded = load_sparing(&build.path, |it| has_served(&build.dir(it), &it.source.text))?;
     let settings = settings.values(&loaded.program)?;
     let folder = loaded.source.path.with_file_name(".");
     let (placement, shape::Args { groups, fronts, .. }) = (shape.placement(), shape);
@@ -74,6 +74,12 @@ pub fn run(
     let earlier = build.earlier(&loaded, true)?;
     let source = |loaded| build.optimise.apply(loaded);
     becalm_launch::up(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &options)
+}
+
+/// Whether this text is what the cluster in `dir` last ran. The first releases did not record that.
+fn has_served(dir: &std::path::Path, text: &str) -> bool {
+    let served = std::fs::read_to_string(dir.join(becalm_launch::SERVED_FILE));
+    served.map_or_else(|_| dir.join("data").exists(), |served| served == text)
 }
 
 pub fn count(text: &str) -> Result<(String, usize)> {

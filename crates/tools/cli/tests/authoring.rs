@@ -134,16 +134,17 @@ fn run_refuses_an_empty_secret() {
 }
 
 #[test]
-fn a_call_with_get_is_warned_of_only_if_it_has_a_body() {
+fn a_call_with_get_is_rejected_only_if_it_has_a_body() {
     let home = tempfile::tempdir().unwrap();
-    let is_warned_of = |body: &str| {
+    let is_rejected = |body: &str| {
         let service = format!("service ask() = GET \"http://a/\" {{ {body} retry for 1 day answer 200 ok: {{}} }}");
         fs::write(home.path().join("a.calm"), service).unwrap();
         let output = Command::new(env!("CARGO_BIN_EXE_becalm")).arg("check").arg(home.path()).output().unwrap();
-        assert!(output.status.success());
-        String::from_utf8_lossy(&output.stderr).contains("sends a body with GET")
+        let is_named = String::from_utf8_lossy(&output.stderr).contains("sends a body with GET");
+        assert_eq!(output.status.success(), !is_named);
+        is_named
     };
-    assert_eq!(["", "form { a: 1 }"].map(is_warned_of), [false, true]);
+    assert_eq!(["", "form { a: 1 }"].map(is_rejected), [false, true]);
 }
 
 #[test]

@@ -27,7 +27,7 @@ impl Document {
             match becalm_check::check(&analysis.program) {
                 Ok(checked) => {
                     plan = explain(&becalm_plan::plan(&analysis.program, &checked, Passes::ALL), &text);
-                    analysis.diagnostics = becalm_check::unmarked_settings(&analysis.program);
+                    analysis.diagnostics = becalm_check::errors_unless_deployed(&analysis.program);
                 }
                 Err(errors) => analysis.diagnostics = errors,
             }

@@ -8,6 +8,7 @@ mod expiry;
 mod rejected_coordination;
 mod rejected_disguises;
 mod rejected_growth;
+mod services;
 mod settings;
 mod stream_types;
 mod tokens;

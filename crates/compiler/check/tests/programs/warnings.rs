@@ -1,4 +1,4 @@
-//! What can leave an event half done, or hide a call that took effect, is warned of, and rejected never.
+//! What can leave an event half done is warned of, and rejected never.
 
 use crate::check;
 
@@ -34,28 +34,4 @@ fn without_a_hold_only_a_division_is_warned_of() {
 fn arithmetic_before_any_change_and_division_by_a_constant_are_not_warned_of() {
     assert_eq!(warned("let x = 1 / n |> CREDIT |> let y = x / 2 |> commit funds |> reply y"), [""; 0]);
     assert_eq!(warned("release funds |> reply 1 / n"), [""; 0]);
-}
-
-#[test]
-fn an_unmarked_answer_that_a_service_may_give_without_looking_up_its_key_is_warned_of() {
-    let is_warned_of = |answer: &str| {
-        let (program, checked) = check(&format!(
-            r#"role Till by id: Text, replicas 3
-            service charge(id: Text) = POST "https://pay.example/charges" {{
-              json {{ id }}
-              retry for 1 hours
-              answer 200 paid: {{}}
-              answer {answer}
-            }}
-            request pay(id: Text) = POST "/{{id}}"
-            pay |> once id at Till[id] |> call charge(id) as receipt else refused => reply 0 |> reply 1"#
-        ));
-        checked.expect("a warning rejects nothing");
-        !becalm_check::warnings(&program).is_empty()
-    };
-    for status in [401, 403, 408, 409, 425, 429, 500, 503] {
-        assert!(is_warned_of(&format!("{status} refused: {{}}")), "{status}");
-        assert!(!is_warned_of(&format!(r#"{status} refused: {{}} when in doubt needs "Replayed: true""#)), "{status}");
-    }
-    assert!(!is_warned_of("402 refused: {}"));
 }

@@ -33,6 +33,17 @@ fn a_response_is_abridged_to_what_is_read_unless_it_would_then_fit_another_answe
 }
 
 #[test]
+fn a_response_that_fits_only_the_wider_range_of_a_later_answer_can_be_read_from_the_journal() {
+    let mut twins = twins!(answers);
+    twins.post("/pay/a", json!({}));
+    let abridge = twins.emitted.abridger.expect("it made a call");
+    let Some((_, Op::Call { resolves, .. })) = twins.emitted.performed.pop() else { panic!("it made no call") };
+    let logged = |length| abridge(402, json!({"error": "x".repeat(length)}).to_string().as_bytes());
+    assert!(resolves(402, &logged(64).unwrap()));
+    assert_eq!(logged(65), None);
+}
+
+#[test]
 fn provisos_are_those_of_the_first_answer_that_fits_and_a_runtime_error_in_one_lets_nothing_count() {
     let mut twins = twins!(provisos);
     twins.post("/pay/a", json!({"lines": [], "tags": []}));

@@ -181,7 +181,8 @@ impl<'a> Digester<'a> {
         self.binding = (0, 0);
         let answers = &answers[..answers.partition_point(|answer| !answer.is_later)];
         let fits = list(answers.iter().map(|answer| {
-            let Answer { is_later: _, status, name, body, condition, unless: _, in_doubt: _, span: _ } = answer;
+            let Answer { is_later: _, status, name, body, condition, unless: _, in_doubt: _, counts: _, span: _ } =
+                answer;
             node(name, [u64::from(*status), self.bind(*body), self.optional(condition.as_ref())])
         }));
         let sent = self.editable(|this| {

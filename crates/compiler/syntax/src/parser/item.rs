@@ -4,7 +4,7 @@ use super::{Parsed, Parser};
 use crate::Diagnostic;
 use crate::ast::*;
 use crate::lexer::Kind;
-use becalm_ir::{Encoding, ItemKind, Method};
+use becalm_ir::{Encoding, ItemKind, Mark, Method};
 
 const ITEMS: &str = "a program is made of setting, token, type, enum, role, state, request, service, fn, stream and \
     watch items, and of pipelines such as `name |> reply {}`";
@@ -203,14 +203,22 @@ impl Parser<'_> {
         let (status, body) = (self.number("a status, such as 200")?, self.param()?);
         let (condition, unless) = (self.after("if", Self::expr)?, self.after("unless", Self::body_test)?);
         let evidence_start = self.start();
-        let in_doubt = self.after("when", Self::evidence)?;
+        let (in_doubt, counts) = self.after("when", Self::in_doubt)?.unwrap_or_default();
         self.layout.blocks.insert(start, self.end);
-        self.layout.blocks.extend(in_doubt.is_some().then_some((evidence_start, self.end)));
-        Ok(Answer { is_later, status, body, condition, unless, in_doubt, span: self.since(start) })
+        self.layout.blocks.extend((in_doubt.is_some() || counts.is_some()).then_some((evidence_start, self.end)));
+        Ok(Answer { is_later, status, body, condition, unless, in_doubt, counts, span: self.since(start) })
+    }
+
+    fn in_doubt(&mut self) -> Parsed<(Option<Evidence>, Option<Mark>)> {
+        ["in", "doubt"].into_iter().try_for_each(|word| self.expect(word))?;
+        match self.mark("counts")? {
+            None => Ok((Some(self.evidence()?), None)),
+            counts => Ok((None, counts)),
+        }
     }
 
     fn evidence(&mut self) -> Parsed<Evidence> {
-        ["in", "doubt", "needs"].into_iter().try_for_each(|word| self.expect(word))?;
+        self.expect("needs")?;
         let header = self.plain_text("a header in quotes, such as \"Idempotent-Replayed: true\"")?;
         Ok(Evidence { header, or: self.after("or", Self::body_test)? })
     }

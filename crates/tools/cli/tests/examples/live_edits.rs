@@ -32,7 +32,10 @@ const FIRST: &[(&str, &str)] = &[
     ("sealed_cart = checkout", "sealed_cart = purchase"),
     ("seen: Option<Set<Id>>)\n", "seen: Option<Set<Id>>, customer: Option<Id>)\n"),
     ("  |> reply order", "  |> merge cart into orders[who] for who in customer\n  |> reply order"),
-    ("  answer 402", "  answer 404 declined: { error: { type: Text } }\n  answer 402"),
+    (
+        "  answer 402",
+        "  answer 404 declined: { error: { type: Text } } when in doubt counts \"it knows no such card\"\n  answer 402",
+    ),
     (
         "// ---- Carts",
         r#"state percent_off at Stock: Max<Int>
