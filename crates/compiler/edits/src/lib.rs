@@ -25,7 +25,7 @@ use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 pub use changes::changes;
 pub use clauses::{Bound, Clause};
-pub use services::is_same_api;
+pub use services::lent_answers;
 pub use tokens::opened_routes;
 
 /// One version of a program.

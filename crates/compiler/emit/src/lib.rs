@@ -84,7 +84,7 @@ pub fn package(source: Source, earlier: &[Source]) -> Package {
         vec![("src/lib.rs".to_owned(), emitter.printer.file(quote!(#shared pub mod gateway; #(pub mod #names;)*)))];
     for (name, &source) in names.iter().zip(earlier) {
         let knows_all_payloads = types::knows_all_payloads(source.program, emitter.program);
-        let newer_services = emitter.services_with_the_api_of(source.program);
+        let newer_services = emitter.answers_lent_to(source.program);
         files.push((
             format!("src/{name}.rs"),
             Emitter { newer_services, knows_all_payloads, ..Emitter::new(source, &source.plan()) }.library(),
@@ -181,7 +181,7 @@ struct Emitter<'a> {
     /// How many roles each of those has.
     earlier_roles: Vec<usize>,
     /// If this is an earlier version: the services of the newest one, each with the enum of its answers.
-    newer_services: Vec<(&'a becalm_ir::Service, Ident)>,
+    newer_services: Vec<service::Lent<'a>>,
     /// Whether no later version has given a `?` field to a stored enum's payload.
     knows_all_payloads: bool,
 }

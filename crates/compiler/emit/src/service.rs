@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_edits::is_same_api;
+use becalm_edits::lent_answers;
 use becalm_ir::{Answer, BodyTest, Encoding, Evidence, Program, Service, ServiceId, Type, VarId};
 use proc_macro2::{Ident, Literal, TokenStream};
 use quote::quote;
@@ -11,6 +11,9 @@ use crate::Emitter;
 use crate::names::{Case, Namespace};
 use crate::print::option;
 use crate::scope::{Input, Kind};
+
+/// A service of the newest version, the enum of its answers, and the names of those that hold for an earlier version's calls.
+pub type Lent<'a> = (&'a Service, Ident, BTreeSet<&'a str>);
 
 impl<'a> Emitter<'a> {
     pub fn service(&mut self, id: ServiceId) -> TokenStream {
@@ -157,21 +160,23 @@ impl<'a> Emitter<'a> {
         }
     }
 
-    /// The services whose answers hold for the calls of an `earlier` version too, each with the enum of those answers.
-    pub fn services_with_the_api_of(&self, earlier: &Program) -> Vec<(&'a Service, Ident)> {
-        let is_known = |new| earlier.services.iter().any(|old| is_same_api((earlier, old), (self.program, new)));
-        self.program.services.iter().zip(self.globals.answers.clone()).filter(|it| is_known(it.0)).collect()
+    pub fn answers_lent_to(&self, earlier: &Program) -> Vec<Lent<'a>> {
+        let lend = |(new, answers): (&'a Service, Ident)| {
+            let old = earlier.services.iter().find(|old| old.name == new.name)?;
+            Some((new, answers, lent_answers((earlier, old), (self.program, new)))).filter(|it| !it.2.is_empty())
+        };
+        self.program.services.iter().zip(self.globals.answers.clone()).filter_map(lend).collect()
     }
 
-    /// In an earlier version, the way to the answers that the newest one has for the same service and API.
+    /// In an earlier version, the way to the answers that the newest one has for the same service.
     fn newer_answers(&self, service: ServiceId) -> Option<TokenStream> {
         let own = &self.program.services[service];
-        let (newer, answers) = self.newer_services.iter().find(|(newer, _)| newer.name == own.name)?;
+        let (newer, answers, names) = self.newer_services.iter().find(|(newer, ..)| newer.name == own.name)?;
         let marks = own.answers.iter().chain(&newer.answers).flat_map(|answer| &answer.in_doubt);
         let headers = BTreeSet::from_iter(marks.map(|it| &it.header)).into_iter();
         Some(quote! {
             const NEWER: Option<&'static becalm_data::NewerAnswers> =
-                Some(&becalm_data::NewerAnswers::of::<crate::#answers>(&[#(#headers),*]));
+                Some(&becalm_data::NewerAnswers::of::<crate::#answers>(&[#(#names),*], &[#(#headers),*]));
         })
     }
 

@@ -48,6 +48,18 @@ fn answers_for_another_method_address_or_header_end_no_call_in_flight() {
 }
 
 #[test]
+fn an_answer_ends_no_call_in_flight_if_the_steps_after_it_have_changed() {
+    for (edit, lent) in [
+        (("|> reply 1", r#"|> if id == "" => reply 2 |> reply 1"#), r#"(&["declined"],"#),
+        (("reply 1", "reply 202 1"), r#"(&["declined"],"#),
+        (("reply 0", "reply 2"), r#"(&["paid"],"#),
+        (("23 hours", "22 hours"), r#"(&["declined","paid"],"#),
+    ] {
+        assert!(carried(edit).contains(lent), "{edit:?}");
+    }
+}
+
+#[test]
 fn an_added_answer_must_be_as_wary_as_its_namesakes() {
     let is_refused = |added: &str| {
         with_edit(("paid: {}", &format!("paid: {{}} answer {added}")), |old, new| {
