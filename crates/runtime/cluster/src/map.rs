@@ -3,6 +3,7 @@
 //! A cluster has no map until its first change. From then on the map takes the place of the cluster file's lists of
 //! machines and nodes. The agents agree on each version, and every machine keeps a copy. It holds no secret.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -59,6 +60,9 @@ pub struct Map {
     pub copy_rate: u64,
     /// Whether all of the machines are one computer with one agent, as under `becalm up`.
     pub is_on_one_host: bool,
+    /// The ports of each machine on which its agent has found another program listening. No node is given one of these.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub taken_ports: BTreeMap<String, BTreeSet<u16>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -160,6 +164,7 @@ impl Map {
             replace_after: 300,
             copy_rate: usual_copy_rate(),
             is_on_one_host: false,
+            taken_ports: BTreeMap::new(),
         }
     }
 

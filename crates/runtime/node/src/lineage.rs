@@ -81,6 +81,31 @@ pub fn first_founding(layout: &Layout, heir: Shard) -> Option<u64> {
     votes_for(layout, heir).next().map(|vote| vote.founding)
 }
 
+impl Layout {
+    /// The nonce of the founding under which a shard voted for its recut, if it has been retired.
+    pub fn last_founding(&self, source: Shard) -> Option<u64> {
+        self.recuts.iter().flat_map(|recut| &recut.votes).find(|vote| vote.shard == source).map(|vote| vote.founding)
+    }
+
+    /// The living shards that have the keys of `shard`, each with the founding under which it goes on with the history
+    /// of this one. There is no answer if some shard on the way was founded again, and so may lack any of that.
+    pub fn descendants(&self, shard: Shard, founding: u64) -> Option<BTreeMap<Shard, u64>> {
+        let mut line = BTreeMap::from([(shard, founding)]);
+        // Every heir is listed after its sources.
+        for heir in self.all_shards() {
+            for vote in votes_for(self, heir) {
+                match line.get(&vote.shard) {
+                    Some(&inherited) if inherited != vote.founding => return None,
+                    Some(_) => _ = line.insert(heir, first_founding(self, heir)?),
+                    None => {}
+                }
+            }
+        }
+        line.retain(|&shard, _| !self.is_retired(shard));
+        Some(line).filter(|line| !line.is_empty())
+    }
+}
+
 /// Keeps a recut from passing for a forced recovery. A replica of an heir joins a sweep's `baseline` if its sources had not
 /// changed since that was taken.
 pub fn extend_baseline(layout: &Layout, baseline: &mut BTreeMap<NodeId, Incarnation>) {

@@ -1,6 +1,12 @@
 //! The data folders and anchors that an agent makes, renames and deletes.
 //!
-//! A replica's data is written under a *staged* name, `NODE.staged-GENERATION`, on which no node is ever started.
+//! No node is ever started on any of these names, since no node's name has a dot:
+//!
+//! ```text
+//! NODE.staged-GENERATION   data that is being written, and its anchor
+//! NODE.withdrawn           the anchor of a replica that must not run here again. It may have the end of the log
+//! NODE.kept-NONCE          data that has been set aside for an operator, and its anchor
+//! ```
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -8,10 +14,21 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use becalm_cluster::{Generation, LOCK_FILE, Node, Storage, nonce};
+use becalm_cluster::{Generation, LOCK_FILE, Map, Node, Storage, nonce, replace_durably};
+use becalm_node::NodeId;
 
-/// No node's name has a dot.
-const CONDEMNED: &str = "deleted.";
+use crate::heirs::Estate;
+use crate::leftovers::{History, Proof};
+
+const KEPT: &str = ".kept-";
+/// Agents of disk format 21 and earlier gave a folder a name that begins so before they deleted it.
+const HALF_DELETED: &str = "deleted.";
+/// The file in a data folder that has [`History::Of`].
+const HISTORY_FILE: &str = "founding";
+/// The file in a data folder that has the last map by which its replica lived, if its machine missed the recut.
+pub const EARLIER_MAP: &str = "earlier.map";
+/// A data folder that is a whole volume has this, which is the file system's own.
+const LOST_AND_FOUND: &str = "lost+found";
 const FREED_AT_ONCE: u64 = 8 << 20;
 const BETWEEN_FREEINGS: Duration = Duration::from_millis(20);
 
@@ -30,17 +47,36 @@ pub fn all_staged(dir: &Path) -> Vec<(String, Generation)> {
     entries.filter_map(parse).collect()
 }
 
+/// Where the data of a living replica is, while that has yet to get the replica's own name: staged, or still its sources'.
+pub fn forerunners(dir: &Path, map: &Map, id: NodeId) -> Vec<Storage> {
+    let sources = Estate::of_heir(map, id).into_iter().flat_map(|estate| estate.sources);
+    let sources = sources.map(|source| Storage::under(dir, &map.nodes[source as usize].name));
+    let arrivals = map.moves.iter().filter(|open| open.node == id).map(|open| &open.to);
+    let staged = arrivals.chain([&map.nodes[id as usize]]).map(|node| staged(dir, node));
+    sources.chain(staged).filter(|storage| storage.anchor.exists()).collect()
+}
+
+/// Whether an heir's sources are all in this folder, so that its agent will write it.
+pub fn has_sources(dir: &Path, map: &Map, heir: NodeId) -> bool {
+    let is_here = |&source: &NodeId| Storage::under(dir, &map.nodes[source as usize].name).check().is_ok();
+    Estate::of_heir(map, heir).is_some_and(|estate| estate.sources.iter().all(is_here))
+}
+
 /// Gives staged data its nodes' own names. The anchors go last, and after a crash this may be done again.
 pub fn promote(dir: &Path, nodes: &[&Node]) -> io::Result<()> {
     let all = Vec::from_iter(nodes.iter().map(|node| (staged(dir, node), Storage::under(dir, &node.name))));
     let Some((_, any)) = all.first() else { return Ok(()) };
     for (from, to) in &all {
-        if from.data.try_exists()? {
-            if to.data.try_exists()? || to.anchor.try_exists()? {
-                delete(to)?;
-            }
-            fs::rename(&from.data, &to.data)?;
+        match from.check() {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            whole => whole?,
         }
+        match history(to)? {
+            History::Blank if !has_any(to) => {}
+            History::Blank => delete(to)?,
+            History::Of(_) | History::Unknown => drop(set_aside(to)?),
+        }
+        fs::rename(&from.data, &to.data)?;
     }
     sync_parent(&any.data)?;
     all.iter().try_for_each(|(from, to)| fs::rename(&from.anchor, &to.anchor))?;
@@ -54,36 +90,116 @@ pub fn prepare(storage: &Storage) -> io::Result<()> {
     sync_parent(&storage.data).and_then(|()| sync_parent(&storage.anchor))
 }
 
-/// After this no node starts on the data, and one that is running writes its anchor to a file that has no name.
-pub fn remove_anchor(storage: &Storage) -> io::Result<()> {
-    unless_missing(fs::remove_file(&storage.anchor))?;
+/// After this no node starts on the data. One that is running goes on writing to the anchor.
+pub fn withdraw_anchor(storage: &Storage) -> io::Result<()> {
+    unless_missing(fs::rename(&storage.anchor, withdrawn_anchor(storage)))?;
     unless_missing(sync_parent(&storage.anchor))
 }
 
+fn withdrawn_anchor(storage: &Storage) -> PathBuf {
+    storage.anchor.with_extension("withdrawn")
+}
+
+/// Deletes what is blank, or was staged in vain.
 pub fn delete(storage: &Storage) -> io::Result<()> {
-    remove_anchor(storage)?;
+    unless_missing(fs::remove_file(&storage.anchor))?;
+    unless_missing(sync_parent(&storage.anchor))?;
     unless_missing(fs::remove_dir_all(&storage.data))
 }
 
-/// Renames a data folder for [`delete_gently`], so that it is not in the way if its replica comes back meanwhile.
-pub fn condemn(storage: &Storage) -> io::Result<()> {
-    fs::rename(&storage.data, storage.data.with_file_name(format!("{CONDEMNED}{}", nonce())))
+/// Whether anything is left of a replica's data or its anchor.
+pub fn has_any(storage: &Storage) -> bool {
+    let has_data = contents(&storage.data).map_or(true, |paths| !paths.is_empty());
+    has_data || storage.anchor.exists() || withdrawn_anchor(storage).exists()
 }
 
-pub fn condemned(dir: &Path) -> Option<PathBuf> {
-    let mut entries = dir.join("data").read_dir().ok()?.flatten();
-    entries.find(|entry| entry.file_name().to_string_lossy().starts_with(CONDEMNED)).map(|entry| entry.path())
+pub fn note_history(storage: &Storage, founding: u64) -> io::Result<()> {
+    let (path, note) = (storage.data.join(HISTORY_FILE), format!("{founding:016x}\n"));
+    if fs::read(&path).is_ok_and(|it| it == note.as_bytes()) { Ok(()) } else { replace_durably(&path, note.as_bytes()) }
+}
+
+pub fn history(storage: &Storage) -> io::Result<History> {
+    let has_none = |folder: &str| contents(&storage.data.join(folder)).map(|paths| paths.is_empty());
+    let logged = contents(&storage.data.join("log"))?.into_iter().map(|segment| Ok(segment.metadata()?.len()));
+    if logged.sum::<io::Result<u64>>()? == 0
+        && has_none("store/tables")?
+        && has_none("damaged")?
+        && has_none("leftovers")?
+    {
+        return Ok(History::Blank);
+    }
+    let note = fs::read_to_string(storage.data.join(HISTORY_FILE)).unwrap_or_default();
+    Ok(u64::from_str_radix(note.trim(), 16).map_or(History::Unknown, History::Of))
+}
+
+/// Moves data and its anchors out of every replica's way, and returns the data's new path.
+pub fn set_aside(storage: &Storage) -> io::Result<PathBuf> {
+    let suffix = format!("{KEPT}{}", &nonce()[..8]);
+    let kept = |path: &Path| PathBuf::from(std::ffi::OsString::from_iter([path.as_os_str(), suffix.as_ref()]));
+    for path in [&storage.anchor, &withdrawn_anchor(storage), &storage.data] {
+        unless_missing(fs::rename(path, kept(path)).and_then(|()| sync_parent(path)))?;
+    }
+    Ok(kept(&storage.data))
+}
+
+/// The data folders that have been set aside.
+pub fn kept(dir: &Path) -> Vec<PathBuf> {
+    data_folders(dir, |name| name.contains(KEPT)).collect()
+}
+
+pub fn half_deleted(dir: &Path) -> Option<PathBuf> {
+    data_folders(dir, |name| name.starts_with(HALF_DELETED) && !name.contains(KEPT)).next()
+}
+
+fn data_folders(dir: &Path, is_wanted: impl Fn(&str) -> bool) -> impl Iterator<Item = PathBuf> {
+    let entries = dir.join("data").read_dir().into_iter().flatten().flatten();
+    entries.filter(move |entry| is_wanted(&entry.file_name().to_string_lossy())).map(|entry| entry.path())
+}
+
+pub fn finish_deleting(dir: &Path) -> io::Result<()> {
+    half_deleted(dir).iter().try_for_each(|folder| clear(folder))
+}
+
+/// Deletes a replica's data, whose lock the caller holds, and its withdrawn anchor.
+pub fn delete_gently(storage: &Storage, _: &Proof) -> io::Result<()> {
+    let anchor = withdrawn_anchor(storage);
+    unless_missing(fs::canonicalize(&anchor).and_then(fs::remove_file))?;
+    unless_missing(fs::remove_file(&anchor))?;
+    unless_missing(clear(&storage.data))
 }
 
 /// Frees a folder's space a little at a time. A file system that tells its device about many freed blocks at once makes
 /// the logs' syncs wait.
-pub fn delete_gently(folder: &Path) -> io::Result<()> {
-    unless_missing(shorten_all(folder).and_then(|()| fs::remove_dir_all(folder)))
+///
+/// The folder may be a link or a mount point, so it is emptied where it is. The note of its history goes last, since what a
+/// crash leaves is judged again.
+fn clear(folder: &Path) -> io::Result<()> {
+    shorten_all(folder)?;
+    let mut paths = contents(folder)?;
+    paths.sort_by_key(|path| (path.ends_with(HISTORY_FILE), path.is_dir()));
+    for path in paths {
+        if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
+    }
+    match if folder.is_symlink() { fs::remove_file(folder) } else { fs::remove_dir(folder) } {
+        Err(error) if matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::DirectoryNotEmpty) => Ok(()),
+        removed => removed,
+    }
+}
+
+/// What a folder has of a replica's. One that is missing has nothing.
+fn contents(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    match folder.read_dir() {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        entries => {
+            let paths = entries?.map(|entry| Ok(entry?.path()));
+            paths.filter(|path| !path.as_ref().is_ok_and(|path| path.ends_with(LOST_AND_FOUND))).collect()
+        }
+    }
 }
 
 fn shorten_all(folder: &Path) -> io::Result<()> {
-    for entry in folder.read_dir()? {
-        let (path, metadata) = entry.and_then(|entry| Ok((entry.path(), entry.metadata()?)))?;
+    for path in contents(folder)? {
+        let metadata = path.symlink_metadata()?;
         if metadata.is_dir() {
             shorten_all(&path)?;
         } else if metadata.is_file() && metadata.len() > FREED_AT_ONCE {
@@ -117,4 +233,36 @@ fn sync_parent(path: &Path) -> io::Result<()> {
 
 fn unless_missing(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_data(storage: Storage, text: &str) -> Storage {
+        storage.prepare().unwrap();
+        fs::create_dir(storage.data.join("log")).unwrap();
+        fs::write(storage.data.join("log/1"), text).unwrap();
+        storage
+    }
+
+    #[test]
+    fn data_that_is_in_the_way_of_staged_data_is_kept() {
+        let (home, node) = (tempfile::tempdir().unwrap(), Node { name: "store-1".into(), ..Node::default() });
+        let own = with_data(Storage::under(home.path(), &node.name), "old");
+        with_data(staged(home.path(), &node), "new");
+        promote(home.path(), &[&node]).unwrap();
+        let logs = [&own.data, &kept(home.path())[0]].map(|data| fs::read_to_string(data.join("log/1")).unwrap());
+        assert_eq!(logs, ["new", "old"]);
+    }
+
+    #[test]
+    fn a_data_folder_that_is_a_link_is_emptied_on_its_volume() {
+        let home = tempfile::tempdir().unwrap();
+        let (storage, volume) = (with_data(Storage::under(home.path(), "store-1"), "old"), home.path().join("volume"));
+        fs::rename(&storage.data, &volume).unwrap();
+        std::os::unix::fs::symlink(&volume, &storage.data).unwrap();
+        clear(&storage.data).unwrap();
+        assert!(volume.read_dir().unwrap().next().is_none() && !storage.data.is_symlink());
+    }
 }

@@ -11,6 +11,7 @@ use becalm_node::{Layout, NodeId, Position, Recut, RecutState, Shard};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_server::image::{HeirFolder, Heirs, Image, Pace};
 
+use crate::leftovers::{Standings, most_of};
 use crate::messages::Job;
 use crate::{Agent, folders, with_each};
 
@@ -200,11 +201,7 @@ impl<'a> Writer<'a> {
         })?;
         let names = Vec::from_iter(self.nodes.iter().map(|node| node.name.as_str())).join(", ");
         let Some(images) = images.into_iter().collect::<Option<Vec<_>>>() else {
-            self.agent.log(format_args!("{names} start blank, because a source here has lost data since it voted"));
-            self.nodes.iter().try_for_each(|heir| folders::prepare(&self.agent.storage(heir)))?;
-            // The tending gives up on the sources once it finds that one has no anchor.
-            let source = &self.cluster.nodes[self.estate.sources[0] as usize];
-            return Ok(folders::remove_anchor(&self.agent.storage(source))?);
+            return self.start_blank(layout, &names);
         };
         let retired_in = began.elapsed().as_millis();
         heirs.map_or_else(|| self.begin(layout, &images, None), Ok)?.finish(layout, &Vec::from_iter(&images))?;
@@ -218,6 +215,27 @@ impl<'a> Writer<'a> {
             "finished {names} in {took} ms, of which their sources took {retired_in}, after copies of {rounds:?} ms"
         ));
         Ok(())
+    }
+
+    /// Gives up sources of which one is not as it voted. That may only lack `becalm prepare --moved`, and so may those of the
+    /// other machines. So this waits until the heirs can catch up from their peers, or an operator has prepared them.
+    fn start_blank(&self, layout: &Layout, names: &str) -> Result<()> {
+        let shards = self.estate.heirs.iter().filter_map(|&heir| layout.shard_and_index(heir));
+        let shards = Vec::from_iter(shards.map(|(shard, _)| layout.replicas(shard)));
+        let have_inherited =
+            |standings: &Standings| shards.iter().all(|shard| most_of(shard, standings, |it| it.founding.is_some()));
+        let map = self.agent.map().expect("a recut is in a map");
+        ensure!(
+            self.nodes.iter().all(|heir| self.agent.storage(heir).check().is_ok())
+                || have_inherited(&self.agent.ask_about(&map, &shards.concat(), have_inherited)),
+            "a source's data or anchor is blank, old or a copy, so {names} wait for their peers to inherit. If the folders \
+             were moved, run `becalm prepare --moved` and then `becalm stop`. Only if most machines have lost that data, \
+             run `becalm prepare --node` for each"
+        );
+        self.agent.log(format_args!("{names} start blank, because a source here has lost data since it voted"));
+        self.nodes.iter().try_for_each(|heir| folders::prepare(&self.agent.storage(heir)))?;
+        // The tending gives up on the sources once it finds that one has no anchor.
+        Ok(folders::withdraw_anchor(&self.agent.storage(&self.cluster.nodes[self.estate.sources[0] as usize]))?)
     }
 
     fn with_sources<T: Send>(&self, work: impl Fn(&Node) -> Result<T> + Sync) -> Result<Vec<T>> {

@@ -7,7 +7,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Generation, Node, Storage, nonce, own_folder, replace_durably};
+use becalm_cluster::{Cluster, Generation, Node, Storage, nonce, own_folder, replace_durably};
 use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +39,8 @@ pub struct Entries {
 }
 
 impl Ledger {
-    pub fn open(Setup { dir, machine, cluster, hosts_all, .. }: &Setup) -> Result<Ledger> {
+    /// `cluster` is as the folder's own map has it.
+    pub fn open(Setup { dir, machine, hosts_all, .. }: &Setup, cluster: &Cluster) -> Result<Ledger> {
         ensure!(dir.is_dir(), "there is no folder {}: mount its volume, or make it", dir.display());
         own_folder(dir)?;
         let lock = File::options().write(true).create(true).truncate(false).mode(0o600).open(dir.join(LOCK_FILE))?;

@@ -14,10 +14,12 @@ mod channel;
 mod folders;
 mod heirs;
 mod ledger;
+mod leftovers;
 mod messages;
 mod moves;
 pub mod plan;
 mod planner;
+mod ports;
 pub mod scale;
 mod serving;
 mod tending;
@@ -36,7 +38,7 @@ use becalm_cluster::{Cluster, Generation, Machine, Map, Node};
 use becalm_node::NodeId;
 
 pub use agents::{Agents, DEFAULT_PORT};
-pub use folders::staged;
+pub use folders::{forerunners, has_sources, staged};
 pub use ledger::LOCK_FILE;
 use ledger::Ledger;
 use messages::{Job, Progress};
@@ -73,9 +75,15 @@ struct State {
     cluster: Arc<Cluster>,
     ledger: Ledger,
     jobs: BTreeMap<Job, Progress>,
+    /// How each job failed when it was last done, so that the log does not repeat that.
+    job_failures: BTreeMap<Job, String>,
     departures: BTreeMap<Generation, Departure>,
     /// The retired nodes that have been found to have stopped.
     stopped: BTreeSet<NodeId>,
+    /// The leftover whose fate is being carried out.
+    being_deleted: Option<NodeId>,
+    /// See [`messages::Report::failure`].
+    failure: Option<String>,
     /// Counts the changes that another thread may have to act on.
     changes: u64,
 }
@@ -86,7 +94,7 @@ impl Agent {
             Some(map) => setup.cluster.following(map.into())?,
             None => setup.cluster.clone(),
         };
-        let (ledger, agents) = (Ledger::open(&setup)?, Agents::new(&setup.cluster)?);
+        let (ledger, agents) = (Ledger::open(&setup, &cluster)?, Agents::new(&setup.cluster)?);
         let endpoint = setup.machine.endpoint(agents.port);
         let listener = TcpListener::bind(&endpoint).with_context(|| format!("cannot listen on {endpoint}"))?;
         let door = channel::Door::new(&setup.cluster, &setup.machine.name)?;
@@ -96,8 +104,11 @@ impl Agent {
             cluster: cluster.into(),
             ledger,
             jobs: BTreeMap::new(),
+            job_failures: BTreeMap::new(),
             departures: BTreeMap::new(),
             stopped: BTreeSet::new(),
+            being_deleted: None,
+            failure: None,
             changes: 0,
         };
         let agent = Arc::new(Agent { setup, agents, throttle, state: Mutex::new(state), changed: Condvar::new() });
@@ -161,12 +172,25 @@ impl Agent {
             ensure!(goes_on, "version {} of the map lacks a recut that this machine has", joined.version);
             let cluster = self.setup.cluster.following(joined.clone().into())?;
             state.ledger.record(|entries| _ = entries.first_seen.get_or_insert(joined.generation))?;
+            known.iter().for_each(|known| self.keep_earlier_map(known, &joined));
             joined.save(&self.setup.map_file).context("cannot save the map")?;
             state.cluster = cluster.into();
             self.throttle.set_rate(joined.copy_rate);
             self.announce(state);
         }
         Ok(())
+    }
+
+    /// Leaves the `known` map with the data of each replica that was retired while this machine was away. The folders may
+    /// come from a backup, and be of no use without it.
+    fn keep_earlier_map(&self, known: &Map, next: &Map) {
+        let has_missed = |(was, is): &(&Node, &Node)| is.is_retired && was.keeps_data() && self.hosts(was);
+        for (node, _) in
+            known.nodes.iter().zip(&next.nodes).filter(|it| next.version > known.version + 1 && has_missed(it))
+        {
+            // The folder may be missing, and the machine must take the map all the same.
+            _ = known.save(&self.storage(node).data.join(folders::EARLIER_MAP));
+        }
     }
 
     fn spawn(self: &Arc<Self>, name: &str, work: impl FnOnce(&Arc<Agent>) + Send + 'static) {
@@ -189,9 +213,14 @@ impl Agent {
         state.jobs.insert(job, Progress::default());
         self.spawn("agent-job", move |agent| {
             if let Err(error) = work(agent) {
-                agent.log(format_args!("{error:#}"));
-                agent.state().jobs.insert(job, Progress { error: Some(format!("{error:#}")), ..Progress::default() });
+                let error = format!("{error:#}");
+                if agent.state().job_failures.insert(job, error.clone()).is_none_or(|last| last != error) {
+                    agent.log(&error);
+                }
+                agent.state().jobs.insert(job, Progress { error: Some(error), ..Progress::default() });
                 std::thread::sleep(Duration::from_millis(500));
+            } else {
+                agent.state().job_failures.remove(&job);
             }
             let mut state = agent.state();
             state.jobs.remove(&job);

@@ -1,6 +1,7 @@
 //! What agents ask of each other, and what `becalm scale` asks of them.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use becalm_cluster::{Generation, Map, Standing, Verdict};
@@ -9,6 +10,7 @@ use becalm_server::image::ImageFile;
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::Motion;
+use crate::ports::Port;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
@@ -22,6 +24,8 @@ pub enum Request {
     Report(Stamp),
     /// Is answered with a [`Space`].
     Space,
+    /// Is answered with those of these ports on which something listens.
+    Taken(Vec<Port>),
     /// The destination of a move asks these of its source. The first two are answered with an [`Offer`].
     Image {
         of: Generation,
@@ -72,9 +76,24 @@ pub struct Report {
     pub is_in_doubt: bool,
     /// Whether nothing is left here of earlier changes, so that their ports and their space are free.
     pub is_tidy: bool,
+    /// How many replicas the agent's map places on its machine.
+    #[serde(default)]
+    pub replicas: usize,
+    /// The folders that have been set aside, since they may have what no replica has. Only an operator deletes them.
+    #[serde(default)]
+    pub kept: Vec<PathBuf>,
+    /// Why the agent's last attempt to make its machine match the map has failed.
+    pub failure: Option<String>,
     /// Those of its nodes that answer.
     pub nodes: BTreeMap<NodeId, Standing>,
     pub jobs: Vec<(Job, Progress)>,
+}
+
+impl Report {
+    /// The last failure of one of the agent's jobs, or else of its tending.
+    pub fn trouble(&self) -> Option<&String> {
+        self.jobs.iter().find_map(|(_, job)| job.error.as_ref()).or(self.failure.as_ref())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -83,7 +102,7 @@ pub enum Job {
     Heirs(NodeId),
     /// Receiving the replica of this move.
     Arrival(Generation),
-    /// Freeing the space of data that is no longer needed.
+    /// Judging leftovers, and freeing the space of those that are no longer needed.
     Deletion,
 }
 

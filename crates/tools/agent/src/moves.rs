@@ -16,6 +16,7 @@ use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_server::image::{Image, ImageFile, Manifest, Receiver};
 
 use crate::messages::{Job, Offer, Request};
+use crate::ports::Port;
 use crate::throttle::Throttled;
 use crate::{Agent, State, folders, heirs, plan};
 
@@ -74,6 +75,8 @@ impl Agent {
         let ready = if staged.anchor.try_exists()? {
             None
         } else {
+            let own = self.storage(to);
+            ensure!(!folders::has_any(&own), "{} still has what it left here earlier", own.data.display());
             self.map().iter().try_for_each(|map| self.agents.ask(source, &Request::Learn(Map::clone(map).into())))?;
             let mut receiver = Receiver::open(&staged.data)?;
             let mut fetch = |request: Request| {
@@ -94,9 +97,14 @@ impl Agent {
                     break;
                 }
             }
-            let (position, incarnation) = fetch(Request::LastImage { of })?;
-            receiver.install_for_a_move(&staged.anchor, incarnation.context("the source gave no incarnation")?)?;
-            Some(position)
+            // A port may have been taken during the copy. The move is then called off, and planned again.
+            if self.map().is_some_and(|map| !self.taken_among(Port::all_of(&map, to)).is_empty()) {
+                None
+            } else {
+                let (position, incarnation) = fetch(Request::LastImage { of })?;
+                receiver.install_for_a_move(&staged.anchor, incarnation.context("the source gave no incarnation")?)?;
+                Some(position)
+            }
         };
         let map = self.agents.ask(source, &Request::Verdict { of, ready })?;
         self.learn(&mut self.state(), &map)
@@ -134,7 +142,7 @@ impl Agent {
     pub(crate) fn offer_last_image(&self, of: Generation) -> Result<Offer> {
         let (cluster, id) = self.leaver(&self.state(), of)?;
         let (admin, node) = (Admin::new(&cluster, TIMEOUT)?, &cluster.nodes[id as usize]);
-        let standing = admin.standing(node)?;
+        let standing = self.standing_of(&admin, node)?;
         ensure!(standing.is_ready && standing.lagging.is_empty(), "its shard cannot do without `{}` now", node.name);
         let (deadline, mut state) = (Instant::now() + DRAIN_LIMIT + DESTINATION_TIMEOUT, self.state());
         self.leaver(&state, of)?;

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use becalm_cluster::{Map, OpenRecut};
+use becalm_cluster::{Duty, Map, OpenRecut};
 use becalm_node::{NodeId, RecutState};
+use becalm_operate::admin::Admin;
 
-use crate::Agent;
 use crate::heirs::Estate;
 use crate::messages::{Request, Stamp};
 use crate::plan::{self, Survey, replacement};
+use crate::{Agent, NODE_TIMEOUT, with_each};
 
 /// The time between two turns while votes are awaited, while anything else is changing, and otherwise.
 const CLOSING_PAUSE: Duration = Duration::from_millis(3);
@@ -33,8 +34,10 @@ const HASTY_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 struct Timers {
-    /// Since when each agent that does not answer has been silent.
+    /// Since when nothing has been heard of each machine whose agent does not answer, not even of one of its nodes.
     silent_since: BTreeMap<String, Instant>,
+    /// Those of these machines of which some node was heard at the last turn.
+    running: BTreeMap<String, NodeId>,
     /// The last attempt at a recut, and when it was first seen.
     attempt: Option<(u64, Instant)>,
     /// The version beyond which some agent had accepted a map, at the last turn.
@@ -103,8 +106,42 @@ impl Agent {
         drop(self.agents.ask_all::<()>(behind.cloned().collect(), &Request::Learn(map.clone().into())));
         let since = |name: &String| (name.clone(), timers.silent_since.get(name).copied().unwrap_or_else(Instant::now));
         timers.silent_since = survey.silent().map(since).collect();
+        self.listen_for_nodes(&map, &survey, timers)?;
         self.advance(&map, &survey, timers)?;
         Ok(if map.is_changing() { BUSY_PAUSE } else { IDLE_PAUSE })
+    }
+
+    /// Begins to time a machine's silence again if any of its nodes answers, or is heard by a peer. A machine that an
+    /// operator is removing need not be dead.
+    fn listen_for_nodes(&self, map: &Map, survey: &Survey, timers: &mut Timers) -> Result<()> {
+        let stays = |machine| map.goal.as_ref().is_none_or(|goal| goal.machines.contains(machine));
+        let unattended = map.nodes.iter().zip(0..).filter(|(node, _)| {
+            !node.is_retired && stays(&node.machine) && timers.silent_since.contains_key(&node.machine)
+        });
+        let (ids, mut running) = (Vec::from_iter(unattended.map(|(_, id)| id)), BTreeMap::new());
+        if !ids.is_empty() && map.with_duty(Duty::Spare).next().is_some() {
+            let (cluster, layout) = (self.cluster(), map.layout());
+            let admin = Admin::new(&cluster, NODE_TIMEOUT)?;
+            let is_heard = |id: NodeId| {
+                let peers = layout.shard_and_index(id).map_or(&[][..], |(shard, _)| layout.replicas(shard));
+                let mut standings = peers.iter().filter_map(|&peer| survey.standing(map, peer));
+                standings.any(|it| it.is_ready && !it.lagging.contains(&id))
+                    || admin.standing(&map.nodes[id as usize]).is_ok()
+            };
+            let heard = with_each(&ids, |id| is_heard(id).then(|| (map.nodes[id as usize].machine.clone(), id)));
+            running.extend(heard.into_iter().flatten());
+        }
+        for (machine, &id) in &running {
+            timers.silent_since.insert(machine.clone(), Instant::now());
+            if !timers.running.contains_key(machine) {
+                let node = &map.nodes[id as usize].name;
+                self.log(format_args!(
+                    "`{machine}` is not replaced while only its agent is silent: `{node}` was just heard"
+                ));
+            }
+        }
+        timers.running = running;
+        Ok(())
     }
 
     fn advance(&self, map: &Map, survey: &Survey, timers: &mut Timers) -> Result<()> {
@@ -130,7 +167,8 @@ impl Agent {
         let doubted = survey.reports().any(|report| report.is_in_doubt).then_some(map.version);
         let was_left = std::mem::replace(&mut timers.doubted, doubted) == doubted && doubted.is_some();
         if edited != *map || was_left {
-            self.edit(map, edited, &news.join("; "))?;
+            let (edited, news) = self.note_taken_ports(map, &edited)?.unwrap_or((edited, news.join("; ")));
+            self.edit(map, edited, &news)?;
         }
         replaced.map(drop)
     }

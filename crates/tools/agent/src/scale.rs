@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use becalm_cluster::{Cluster, Duty, Map};
+use becalm_cluster::{Cluster, Duty, Machine, Map};
 use becalm_node::RecutState;
 
 use crate::Agents;
@@ -25,12 +25,15 @@ pub struct Scaler {
     /// Where the operator's copy of the map is kept.
     map_file: PathBuf,
     map: Map,
+    /// The machines that served when the command began.
+    served: Vec<Machine>,
 }
 
 impl Scaler {
     pub fn new(cluster: Cluster, map_file: PathBuf) -> Result<Scaler> {
         let agents = Agents::new(&cluster)?;
-        Ok(Scaler { map: agents.latest_or_first(&cluster)?, cluster, agents, map_file })
+        let map = agents.latest_or_first(&cluster)?;
+        Ok(Scaler { served: plan::voters(&map), map, cluster, agents, map_file })
     }
 
     /// Prints the plan for a wish, and unless this is `only_a_plan`, makes it the cluster's goal.
@@ -149,7 +152,27 @@ impl Scaler {
             let ports = living.filter_map(|node| Some(cluster.machine_of(node).endpoint(node.http?.port())));
             println!("Clients are served at {}.", Vec::from_iter(ports).join(", "));
         }
+        self.name_old_data();
         Ok(())
+    }
+
+    /// Names the data that agents have set aside, and each machine that has left without saying that its data is gone.
+    fn name_old_data(&self) {
+        let mut machines = plan::hosts(&self.map);
+        let left = Vec::from_iter(self.served.iter().filter(|it| machines.iter().all(|host| host.name != it.name)));
+        machines.extend(left.iter().copied().cloned());
+        let survey = Survey::take(&self.agents, &mut self.map.clone(), machines.clone());
+        for machine @ Machine { name, address, .. } in &machines {
+            let report = survey.report(name);
+            for folder in report.into_iter().flat_map(|report| &report.kept) {
+                println!("{address} keeps {}, which may have data that no replica has.", folder.display());
+            }
+            if left.contains(&machine) && !report.is_some_and(|it| it.is_tidy && it.replicas == 0) {
+                println!(
+                    "{address} has left, but may still have its data. Run its agent until that has deleted it, or wipe its disks."
+                );
+            }
+        }
     }
 
     fn edit(&mut self, mut change: impl FnMut(&Scaler) -> Result<Map>) -> Result<()> {
@@ -193,7 +216,6 @@ impl Scaler {
     fn explain(&self, survey: &Survey) -> Option<String> {
         let mut map = self.map.clone();
         plan::record_verdicts(&mut map);
-        let failure = survey.reports().flat_map(|report| &report.jobs).find_map(|(_, job)| job.error.clone());
         let obstacle = match &map.recut {
             Some(open) => Estate::all(&map, &open.recut).iter().find_map(|it| survey.obstacle_at(&map, &it.sources)),
             None if map.goal.is_some() => {
@@ -209,7 +231,11 @@ impl Scaler {
                 }
                 _ => None,
             });
-        obstacle.or(failure).or(refusal).or_else(silence).or(Some("data is being copied".into()))
+        let mut troubles = survey.0.iter().filter_map(|(host, report)| Some((host, report.as_ref().ok()?.trouble()?)));
+        let trouble = troubles.find(|(_, trouble)| obstacle.as_ref().is_none_or(|said| !said.contains(*trouble)));
+        let trouble = trouble.map(|(host, trouble)| format!("on {host}, {trouble}"));
+        let both = obstacle.into_iter().chain(trouble).reduce(|obstacle, trouble| format!("{obstacle}; {trouble}"));
+        both.or(refusal).or_else(silence).or(Some("data is being copied".into()))
     }
 
     /// Other commands find the cluster by this copy. Under `becalm up` it is the agent's own.

@@ -14,7 +14,7 @@ use serde::Serialize;
 use crate::agreement::{Motion, Vote};
 use crate::channel::{Channel, Door};
 use crate::heirs::Estate;
-use crate::messages::{Progress, Report, Request, Space, Stamp};
+use crate::messages::{Job, Progress, Report, Request, Space, Stamp};
 use crate::{Agent, NODE_TIMEOUT, folders, with_each};
 
 /// Each caller that has yet to prove who it is has a thread. The oldest makes way for one more than this.
@@ -54,6 +54,7 @@ impl Agent {
             }
             Request::Vote(motion) => reply(channel, self.vote(&motion)),
             Request::Report(known) => reply(channel, self.report(&known)),
+            Request::Taken(ports) => reply(channel, Ok(self.taken_among(ports))),
             Request::Space => reply(channel, self.space()),
             Request::Image { of, extends_the_last } => reply(channel, self.offer_image(of, extends_the_last)),
             Request::LastImage { of } => reply(channel, self.offer_last_image(of)),
@@ -92,6 +93,7 @@ impl Agent {
     fn report(&self, known: &Stamp) -> Result<Report> {
         let cluster = self.cluster();
         let (admin, mut ids) = (Admin::new(&cluster, NODE_TIMEOUT)?, self.living_here(&cluster));
+        let replicas = ids.iter().filter(|&&id| cluster.nodes[id as usize].has_disk()).count();
         // Workflows wait while votes are counted, so no other node may delay that.
         if let Some(map) = &cluster.map
             && let Some(open) = map.recut.as_ref().filter(|open| open.is_closing)
@@ -99,11 +101,12 @@ impl Agent {
             ids.retain(|&id| Estate::of_source(map, &open.recut, id).is_some());
         }
         let standings = with_each(&ids, |id| Some((id, admin.standing(&cluster.nodes[id as usize]).ok()?)));
-        let is_tidy = self.leftovers(&cluster).is_empty() && folders::condemned(&self.setup.dir).is_none();
-        let map = self.map_beyond(known);
+        let is_tidy = self.leftovers(&cluster).is_empty() && folders::half_deleted(&self.setup.dir).is_none();
+        let (map, kept) = (self.map_beyond(known), folders::kept(&self.setup.dir));
         let (state, stamp) = (self.state(), Stamp::of(cluster.map.as_deref()));
         let mut retired = cluster.nodes.iter().zip(0..).filter(|(node, _)| node.is_retired && self.hosts(node));
-        let is_tidy = is_tidy && retired.all(|(_, id)| state.stopped.contains(&id));
+        let is_tidy =
+            is_tidy && !state.jobs.contains_key(&Job::Deletion) && retired.all(|(_, id)| state.stopped.contains(&id));
         let acceptor = &state.ledger.acceptor;
         let with_age = |it: &Progress| Progress { age: it.began.map_or(it.age, |at| at.elapsed()), ..it.clone() };
         Ok(Report {
@@ -113,6 +116,9 @@ impl Agent {
             ledger: state.ledger.id.clone(),
             hosts_all: self.setup.hosts_all,
             is_tidy,
+            replicas,
+            kept,
+            failure: state.failure.clone(),
             nodes: standings.into_iter().flatten().collect(),
             jobs: state.jobs.iter().map(|(&job, progress)| (job, with_age(progress))).collect(),
         })

@@ -1,34 +1,39 @@
-//! Makes one machine match the map: which nodes have data there, what they have been told, and what is deleted.
+//! Makes one machine match the map: which nodes have data there, and what they have been told.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use becalm_cluster::{Cluster, Generation, Map, Node, Order, Standing, Storage};
 use becalm_node::{NodeId, RecutState};
 use becalm_operate::admin::Admin;
 
 use crate::heirs::Estate;
-use crate::messages::{Job, Report, Request, Stamp};
+use crate::messages::Job;
 use crate::{Agent, NODE_TIMEOUT, State, folders, with_each};
 
 /// The time between two tendings while something is changing, and otherwise. A new map cuts either short.
-const BUSY_PAUSE: Duration = Duration::from_millis(100);
+pub const BUSY_PAUSE: Duration = Duration::from_millis(100);
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
 
 impl Agent {
     pub(crate) fn tend_for_ever(self: &Arc<Self>) {
-        let (mut seen, mut last_error) = (0, None);
+        let mut seen = 0;
         loop {
             let (cluster, mut pause) = (self.cluster(), IDLE_PAUSE);
             if let Some(map) = &cluster.map {
                 let error = self.tend(&cluster, map).err().map(|error| format!("{error:#}"));
+                let last_error = std::mem::replace(&mut self.state().failure, error.clone());
                 error.iter().filter(|_| error != last_error).for_each(|error| self.log(error));
-                last_error = error;
                 if map.is_changing() {
                     pause = BUSY_PAUSE;
                 }
+            } else if !self.setup.hosts_all
+                && let Ok(admin) = Admin::new(&cluster, NODE_TIMEOUT)
+            {
+                // The cluster's first change may be to give this machine up, and its folders must then name their histories.
+                with_each(&self.living_here(&cluster), |id| self.standing_of(&admin, &cluster.nodes[id as usize]));
             }
             self.await_change(&mut seen, pause);
         }
@@ -41,7 +46,7 @@ impl Agent {
         let admin = Admin::new(cluster, NODE_TIMEOUT)?;
         let mut stopped = self.state().stopped.clone();
         // A volume may have been mounted or prepared since.
-        stopped.retain(|&id| !self.storage(&cluster.nodes[id as usize]).data.exists());
+        stopped.retain(|&id| !folders::has_any(&self.storage(&cluster.nodes[id as usize])));
         let here = cluster.nodes.iter().zip(0..).filter(|(node, id)| self.hosts(node) && !stopped.contains(id));
         let ids = Vec::from_iter(here.map(|(_, id)| id));
         let standings =
@@ -49,14 +54,15 @@ impl Agent {
         let standings = BTreeMap::from_iter(standings.into_iter().flatten());
         stopped.extend(ids.into_iter().filter(|id| {
             let node = &cluster.nodes[*id as usize];
-            node.is_retired && !standings.contains_key(id) && !self.storage(node).data.exists()
+            node.is_retired && !standings.contains_key(id) && !folders::has_any(&self.storage(node))
         }));
         self.state().stopped = stopped;
         let version = self.map().map_or(map.version, |latest| latest.version);
         if standings.values().any(|standing| standing.map.0 + u64::from(standing.has_seen_a_later_map) > version) {
             self.agents.latest(cluster).iter().try_for_each(|map| self.learn(&mut self.state(), map))?;
         }
-        furnished.and(self.tidy(cluster, map, &standings))
+        self.tend_leftovers(cluster, map, &standings);
+        furnished.and(self.delete_unneeded_staging(cluster, map))
     }
 
     pub(crate) fn storage(&self, node: &Node) -> Storage {
@@ -102,7 +108,8 @@ impl Agent {
         let replicas = Vec::from_iter(self.living_here(cluster).into_iter().filter(|&id| node(id).has_disk()));
         let (mut awaited, mut has_changed, mut missing) = (BTreeSet::new(), false, Ok(()));
         for &id in &replicas {
-            if state.ledger.has_furnished(id, node(id)) {
+            // What a replica left here earlier may be in the middle of its deletion.
+            if state.ledger.has_furnished(id, node(id)) || state.being_deleted == Some(id) {
                 continue;
             }
             let estate = Estate::of_heir(map, id).filter(|_| node(id).generation == Generation::OF_AN_HEIR);
@@ -132,7 +139,7 @@ impl Agent {
         // No heir may have an anchor under its own name while a source does.
         for id in self.leftovers(cluster).into_iter().filter(|id| !awaited.contains(id)) {
             if self.storage(node(id)).anchor.exists() {
-                folders::remove_anchor(&self.storage(node(id)))?;
+                folders::withdraw_anchor(&self.storage(node(id)))?;
                 has_changed = true;
             }
         }
@@ -148,7 +155,7 @@ impl Agent {
 
     /// Gives a node whichever orders follow from the map. Returns how it stood before them.
     fn instruct(&self, admin: &Admin, map: &Map, id: NodeId, node: &Node) -> Result<Standing> {
-        let standing = admin.standing(node)?;
+        let standing = self.standing_of(admin, node)?;
         // The writer of heirs tells their sources, and of two orders at once, one must be repeated.
         let is_told = node.is_retired && self.state().jobs.keys().any(|job| matches!(job, Job::Heirs(_)));
         if standing.map < map.stage() && !is_told {
@@ -181,42 +188,7 @@ impl Agent {
         Ok(standing)
     }
 
-    /// The replicas that have data here, although they are retired or elsewhere.
-    pub(crate) fn leftovers(&self, cluster: &Cluster) -> Vec<NodeId> {
-        let has_left = |node: &Node| node.is_retired || !self.hosts(node) && !node.generation.is_of_the_file();
-        let exists = |Storage { data, anchor }| data.exists() || anchor.exists();
-        let nodes = cluster.nodes.iter().zip(0..);
-        nodes.filter(|(node, _)| has_left(node) && exists(self.storage(node))).map(|(_, id)| id).collect()
-    }
-
-    /// Deletes the data of each leftover once what has taken its place is ready, and what was staged in vain.
-    fn tidy(self: &Arc<Self>, cluster: &Cluster, map: &Map, standings: &BTreeMap<NodeId, Standing>) -> Result<()> {
-        let is_ready = |id: NodeId| match &cluster.nodes[id as usize] {
-            node if node.is_retired => true,
-            node if self.hosts(node) => standings.get(&id).is_some_and(|it| it.is_ready),
-            node => {
-                let report =
-                    self.agents.ask::<Report>(cluster.machine_of(node), &Request::Report(Stamp::of(Some(map))));
-                report.is_ok_and(|report| report.nodes.get(&id).is_some_and(|it| it.is_ready))
-            }
-        };
-        for id in self.leftovers(cluster) {
-            let (node, storage) = (&cluster.nodes[id as usize], self.storage(&cluster.nodes[id as usize]));
-            let estate = map.recuts.iter().find_map(|recut| Estate::of_source(map, recut, id));
-            let mut successors = estate.map_or(vec![id], |estate| estate.heirs).into_iter();
-            if !storage.anchor.exists()
-                && let Some(_lock) = folders::lock(&storage)
-                && successors.all(is_ready)
-            {
-                folders::condemn(&storage)?;
-                self.log(format_args!("deleted the data that `{}` left here", node.name));
-            }
-        }
-        if let Some(folder) = folders::condemned(&self.setup.dir) {
-            self.begin(Job::Deletion, move |_| {
-                folders::delete_gently(&folder).with_context(|| format!("cannot delete {}", folder.display()))
-            });
-        }
+    fn delete_unneeded_staging(&self, cluster: &Cluster, map: &Map) -> Result<()> {
         // Only this thread begins jobs.
         let is_writing = |generation| {
             let is_for_it = |job: &Job| *job == Job::Arrival(generation) || matches!(job, Job::Heirs(_));

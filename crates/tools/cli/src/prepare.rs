@@ -42,23 +42,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    for storage in args.storages()? {
-        if args.moved {
-            storage.check()?;
-        }
+    let Folders { own, forerunners } = args.folders()?;
+    if args.moved {
+        own.iter().try_for_each(Storage::check)?;
+    }
+    for storage in &own {
         let made = storage.prepare()?;
         made.iter().for_each(|path| println!("{} is made, and blank", path.display()));
-        let (data, anchor) = (storage.data.display(), storage.anchor.display());
-        if args.restored {
-            storage.erase_anchor().with_context(|| format!("cannot erase the anchor {anchor}"))?;
-            println!("{anchor} is erased");
-        } else if args.moved {
-            storage.adopt_anchor().with_context(|| format!("cannot change the anchor {anchor}"))?;
-            println!("{anchor} will be believed at the node's next start");
-        } else if made.is_empty() {
-            println!("{data} and {anchor} were there already");
+        if made.is_empty() && !args.restored && !args.moved {
+            println!("{} and {} were there already", storage.data.display(), storage.anchor.display());
         }
+        args.mark_anchor(storage)?;
     }
+    forerunners.iter().try_for_each(|storage| args.mark_anchor(storage))?;
     // An agent that finds another lock file knows that it may have forgotten promises.
     if let Some(lock) =
         args.dir.map(|dir| dir.join(becalm_agent::LOCK_FILE)).filter(|lock| args.restored && lock.exists())
@@ -68,19 +64,55 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+struct Folders {
+    own: Vec<Storage>,
+    /// See [`becalm_agent::forerunners`]. Nothing of these is ever made here.
+    forerunners: Vec<Storage>,
+}
+
 impl Args {
-    fn storages(&self) -> Result<Vec<Storage>> {
+    fn mark_anchor(&self, storage: &Storage) -> Result<()> {
+        let anchor = storage.anchor.display();
+        if self.restored {
+            storage.erase_anchor().with_context(|| format!("cannot erase the anchor {anchor}"))?;
+            println!("{anchor} is erased");
+        } else if self.moved {
+            storage.adopt_anchor().with_context(|| format!("cannot change the anchor {anchor}"))?;
+            println!("{anchor} will be believed at the node's next start");
+        }
+        Ok(())
+    }
+
+    fn folders(&self) -> Result<Folders> {
         if let (Some(data), Some(anchor)) = (self.data.clone(), self.anchor.clone()) {
-            return Ok(vec![Storage { data, anchor }]);
+            return Ok(Folders { own: vec![Storage { data, anchor }], forerunners: Vec::new() });
         }
         let (given, dir) = self.cluster.clone().zip(self.dir.as_ref()).context("give a cluster and --dir")?;
         let cluster = Existing { given }.load_for(dir)?;
-        let replicas = self.which.nodes(&cluster)?.into_iter().filter(|node| node.keeps_data());
-        let storages: Vec<_> = replicas.map(|node| Storage::under(dir, &node.name)).collect();
+        let forerunners_of = |id| cluster.map.iter().flat_map(move |map| becalm_agent::forerunners(dir, map, id));
+        let arriving = cluster.map.iter().flat_map(|map| &map.moves).flat_map(|open| forerunners_of(open.node));
+        let (mut own, mut forerunners) = (Vec::new(), Vec::from_iter(arriving));
+        for node in self.which.nodes(&cluster)?.into_iter().filter(|node| node.keeps_data()) {
+            let (storage, before) = (Storage::under(dir, &node.name), forerunners.len());
+            let id = cluster.node_id(&node.name)?;
+            forerunners.extend(forerunners_of(id));
+            // A replica that has yet to be given its data has no folder to be moved. And a blank folder tells its agent to
+            // give up sources that are not as they voted, which a service that prepares its machine at every start must not.
+            let is_awaited = match &cluster.map {
+                _ if self.moved => forerunners.len() > before,
+                Some(map) if !self.restored && self.which.node.is_none() => becalm_agent::has_sources(dir, map, id),
+                _ => false,
+            };
+            if !is_awaited || storage.anchor.exists() {
+                own.push(storage);
+            }
+        }
+        forerunners.sort_by(|a, b| a.anchor.cmp(&b.anchor));
+        forerunners.dedup_by(|a, b| a.anchor == b.anchor);
         own_folder(dir)?;
-        for path in storages.iter().flat_map(|storage| [&storage.data, &storage.anchor]) {
+        for path in own.iter().flat_map(|storage| [&storage.data, &storage.anchor]) {
             path.parent().map(own_folder).transpose()?;
         }
-        Ok(storages)
+        Ok(Folders { own, forerunners })
     }
 }

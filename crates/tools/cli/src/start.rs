@@ -32,7 +32,7 @@ pub struct Which {
     machine: Option<String>,
     /// This node alone
     #[arg(long)]
-    node: Option<String>,
+    pub node: Option<String>,
 }
 
 impl Which {

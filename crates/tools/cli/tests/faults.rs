@@ -13,6 +13,9 @@ mod disks;
 #[path = "faults/haproxy.rs"]
 mod haproxy;
 #[cfg(target_os = "linux")]
+#[path = "faults/inheriting.rs"]
+mod inheriting;
+#[cfg(target_os = "linux")]
 #[path = "faults/machines.rs"]
 mod machines;
 #[cfg(target_os = "linux")]

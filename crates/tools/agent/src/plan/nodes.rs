@@ -49,6 +49,7 @@ pub fn with_free_ports(map: &Map, node: &Node, machine: &str) -> Result<Node> {
     );
     let ports = |node: &Node| [node.peer_port, node.admin_port].into_iter().chain(node.http.map(|http| http.port()));
     let mut taken = BTreeSet::from_iter(present.filter(|node| sharing.contains(&node.machine)).flat_map(ports));
+    taken.extend(sharing.iter().filter_map(|&machine| map.taken_ports.get(machine)).flatten());
     let mut take = |first: u16| (first..=u16::MAX).find(|&port| taken.insert(port)).context("the ports run out");
 
     let first = map.nodes.iter().map(|node| node.peer_port).min().expect("a cluster has nodes");

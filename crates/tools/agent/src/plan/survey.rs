@@ -77,9 +77,10 @@ impl Survey {
     /// A machine keeps its old data until what has taken the place of that is ready.
     pub fn unfinished_step(&self, map: &Map) -> Option<String> {
         let is_behind = |report: &Report| map.version > map.first.version && report.stamp.version < map.version;
-        let (host, _) =
+        let (host, report) =
             self.0.iter().find(|(_, report)| report.as_ref().is_ok_and(|it| !it.is_tidy || is_behind(it)))?;
-        Some(format!("{host} has yet to finish an earlier step"))
+        let why = report.as_ref().ok().and_then(Report::trouble).map(|trouble| format!(": {trouble}"));
+        Some(format!("{host} has yet to finish an earlier step{}", why.unwrap_or_default()))
     }
 
     /// Says why not, unless all of these nodes are healthy, and every node has an agent to tell it of the next map.

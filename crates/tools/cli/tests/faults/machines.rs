@@ -84,12 +84,27 @@ fn a_spare_replaces_a_dead_machine_which_is_kept_out_when_it_returns() {
 }
 
 #[test]
+fn a_machine_is_not_replaced_while_its_gateway_answers() {
+    let (_share, provider) = (MACHINE.read().unwrap_or_else(PoisonError::into_inner), provider());
+    let fleet = Fleet::launch(&provider.url(), "--combine");
+    fleet.list(&[1, 2, 3, 4], &[7]);
+    [4, 7].into_iter().for_each(|machine| fleet.start(machine, ""));
+    fleet.succeeds("scale . --machines machines --shards 1 --gateways 4 --replace-after 60");
+    assert!(!fleet.dir.path().join("m4/data").exists());
+    signal("STOP", &fleet.agent(4));
+    let logs = || String::from_iter((1..=3).map(|machine| fleet.log(machine)));
+    await_that(|| logs().contains("`gateway-4` was just heard") || logs().contains(" replaces "));
+    assert!(!logs().contains(" replaces "));
+}
+
+#[test]
 fn an_operator_can_remove_a_dead_machine_as_a_clusters_first_change() {
     with_fleet("--separate", |fleet| {
         fleet.cut_power(3);
         fleet.list(&[1, 2, 6], &[]);
         fleet.start(6, "");
-        fleet.succeeds("scale . --machines machines");
+        let warning = format!("{} has left, but may still have its data", fleet.address(3));
+        assert!(fleet.succeeds("scale . --machines machines").contains(&warning));
         assert!(fleet.succeeds("status . --ready --wait 60").contains("12 of 12 nodes"));
         fleet.cut_power(1);
     });
@@ -350,7 +365,7 @@ impl Fleet {
         agent.wait().unwrap();
     }
 
-    fn log(&self, machine: usize) -> String {
+    pub fn log(&self, machine: usize) -> String {
         fs::read_to_string(self.dir.path().join(format!("agent-{machine}.log"))).unwrap_or_default()
     }
 
@@ -365,7 +380,7 @@ impl Fleet {
     }
 
     #[track_caller]
-    fn fails(&self, words: &str) -> String {
+    pub fn fails(&self, words: &str) -> String {
         fails(self.dir.path(), words)
     }
 }

@@ -1,0 +1,147 @@
+//! Splits that meet moved folders, restored folders and taken ports. Acknowledged data is served, or else stays on the disks.
+
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::process::Command;
+use std::sync::PoisonError;
+
+use super::machines::Fleet;
+use super::scaling::{await_map, await_that, becalm, spawn};
+use super::{MACHINE, provider};
+
+const CARTS: usize = 8;
+
+#[test]
+fn folders_from_before_two_splits_are_kept_through_a_forced_recovery_and_can_be_served_again() {
+    with_carts(|fleet| {
+        fleet.list(&[1, 2, 3], &[4]);
+        fleet.start(4, "");
+        fleet.succeeds("scale . --machines machines");
+        stop(fleet, &[1, 2, 3]);
+        shell(fleet, "mkdir backup && cp -a m1 m2 m3 backup");
+        (1..=3).for_each(|machine| fleet.start(machine, ""));
+        fleet.succeeds("scale . --shards 2");
+        fleet.succeeds("scale . --shards 1");
+        stop(fleet, &[1, 2, 3]);
+        shell(fleet, "rm -r m1 m2 m3 && mv backup/* .");
+        prepare(fleet, "--restored");
+        (1..=3).for_each(|machine| fleet.start(machine, ""));
+
+        // The spare has given them the later map, whose shard has no data.
+        (1..=3).for_each(|machine| await_that(|| fleet.log(machine).contains("If a volume is not mounted")));
+        prepare(fleet, "");
+        await_that(|| said_by(fleet, "status .").contains("should have inherited data"));
+        assert!(fleet.fails("init .").contains("is not new"));
+        recover(fleet);
+        (1..=3).for_each(|machine| await_that(|| fleet.log(machine).contains("keeps the data")));
+        await_that(|| said_by(fleet, "scale .").matches(".kept-").count() == 3);
+
+        // These are the steps of the manual.
+        stop(fleet, &[1, 2, 3]);
+        fleet.cut_power(4);
+        shell(
+            fleet,
+            r#"rm -r m4 cluster.map && for dir in m1 m2 m3; do
+                 for kept in $dir/data/*.kept-*; do mv $kept ${kept%.*}; done
+                 cp $dir/data/*/earlier.map $dir/machine.map && rm $dir/agent.ledger $dir/anchors/*
+               done"#,
+        );
+        prepare(fleet, "--restored");
+        (1..=3).for_each(|machine| fleet.start(machine, ""));
+        recover(fleet);
+        assert_carts(fleet);
+    });
+}
+
+#[test]
+fn folders_can_be_moved_just_after_a_split_has_been_committed() {
+    with_carts(|fleet| {
+        let command = spawn(fleet.dir.path(), "scale . --shards 2");
+        for machine in 1..=3 {
+            await_map(&fleet.dir.path().join(format!("m{machine}/machine.map")), |map| !map.recuts.is_empty());
+        }
+        stop(fleet, &[1, 2, 3]);
+        drop(command);
+        shell(fleet, "mkdir old && mv m1 m2 m3 old && cp -a old/* . && rm -r old");
+        prepare(fleet, "--moved");
+        (1..=3).for_each(|machine| fleet.start(machine, ""));
+        assert!(fleet.succeeds("scale .").contains("Shards: 2 of"));
+        assert_carts(fleet);
+    });
+}
+
+#[test]
+fn heirs_are_not_given_ports_on_which_another_program_listens() {
+    with_carts(|fleet| {
+        let _others = [(1, 16604), (2, 16604), (2, 16607), (3, 16605)]
+            .map(|(machine, port)| TcpListener::bind((fleet.address(machine), port)).unwrap());
+        fleet.succeeds("scale . --shards 2");
+        assert!(fleet.succeeds("status . --ready --wait 120").contains("9 of 9 nodes"));
+        assert_carts(fleet);
+    });
+}
+
+/// Starts three machines with one shard, and adds a line to each of some carts.
+fn with_carts(test: impl FnOnce(&Fleet)) {
+    let (_share, provider) = (MACHINE.read().unwrap_or_else(PoisonError::into_inner), provider());
+    let fleet = Fleet::launch(&provider.url(), "--combine");
+    for cart in 0..CARTS {
+        served(&fleet, &format!("POST /carts/c{cart}/lines"), r#"{"id": "line", "sku": "pen", "qty": 1}"#);
+    }
+    test(&fleet);
+}
+
+fn assert_carts(fleet: &Fleet) {
+    for cart in 0..CARTS {
+        let answer = served(fleet, &format!("GET /carts/c{cart}"), "");
+        assert!(answer.contains(r#""pen""#), "{answer}");
+    }
+}
+
+/// Repeats a request until it succeeds, and returns that response.
+fn served(fleet: &Fleet, request: &str, body: &str) -> String {
+    let headers =
+        format!("Host: shop\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: {}", body.len());
+    let ask = || {
+        let mut gateway = TcpStream::connect((fleet.address(1), 16680))?;
+        write!(gateway, "{request} HTTP/1.1\r\n{headers}\r\n\r\n{body}")?;
+        std::io::read_to_string(gateway)
+    };
+    let response = std::cell::OnceCell::new();
+    await_that(|| ask().is_ok_and(|text| text.starts_with("HTTP/1.1 20") && response.set(text).is_ok()));
+    response.into_inner().unwrap()
+}
+
+/// Cuts the power of these machines, and returns once their nodes have gone.
+fn stop(fleet: &Fleet, machines: &[usize]) {
+    machines.iter().for_each(|&machine| fleet.cut_power(machine));
+    for machine in machines {
+        let words = format!("stop --kill --dir m{machine}");
+        await_that(|| becalm(fleet.dir.path(), &words).output().unwrap().status.success());
+    }
+}
+
+fn prepare(fleet: &Fleet, option: &str) {
+    for machine in 1..=3 {
+        fleet.succeeds(&format!("prepare . --machine {} --dir m{machine} {option}", fleet.address(machine)));
+    }
+}
+
+/// Forces the recovery of the only shard.
+fn recover(fleet: &Fleet) {
+    await_that(|| {
+        let status: serde_json::Value = serde_json::from_str(&said_by(fleet, "status . --json")).unwrap();
+        status["shards"][0]["recover_from"].as_str().is_some_and(|founder| {
+            said_by(fleet, &format!("force-recover . {founder} --accept-loss --wait 200")).contains("goes on from")
+        })
+    });
+    fleet.succeeds("status . --ready --wait 120");
+}
+
+fn said_by(fleet: &Fleet, words: &str) -> String {
+    String::from_utf8(becalm(fleet.dir.path(), words).output().unwrap().stdout).unwrap()
+}
+
+fn shell(fleet: &Fleet, script: &str) {
+    assert!(Command::new("sh").args(["-ec", script]).current_dir(&fleet.dir).status().unwrap().success(), "{script}");
+}
