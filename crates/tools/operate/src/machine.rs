@@ -14,8 +14,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{DRAIN_LIMIT, MAP_FILE, Node, Storage, own_folder};
+use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
 /// Long enough for a node to find fault with its cluster file or its data folder.
@@ -62,10 +63,9 @@ impl Starter {
     /// Starts a node, unless it is running.
     pub fn spawn(&self, node: &Node) -> Result<Option<Child>> {
         let mut pid_file = open(&self.dir.join("pids").join(&node.name))?;
-        if is_locked(&pid_file)? {
+        if !take_emptied(&pid_file)? {
             return Ok(None);
         }
-        pid_file.set_len(0)?;
         let binary = self.bin.join(node.binary());
         let mut command = Command::new(&binary);
         command.arg("--cluster").arg(&self.cluster_file).args(["--name", &node.name]);
@@ -88,7 +88,7 @@ impl Starter {
 /// Stops the nodes that were started in `dir`, or only those `named`, and returns their names once they are gone. They
 /// drain first, unless they are to be killed `at_once`.
 pub fn stop(dir: &Path, named: &[String], at_once: bool) -> Result<Vec<String>> {
-    let mut running = Vec::new();
+    let (mut running, mut unnumbered) = (Vec::new(), None);
     let entries = dir.join("pids").read_dir().with_context(|| format!("nothing was started in {}", dir.display()))?;
     // Whoever can write there chooses which processes are killed.
     [dir, &dir.join("pids")].into_iter().try_for_each(own_folder)?;
@@ -96,8 +96,14 @@ pub fn stop(dir: &Path, named: &[String], at_once: bool) -> Result<Vec<String>> 
         let entry = entry?;
         let (name, pid_file) = (entry.file_name().to_string_lossy().into_owned(), open(&entry.path())?);
         if (named.is_empty() || named.contains(&name)) && is_locked(&pid_file)? {
-            let pid = pid_in(&entry.path())?.with_context(|| format!("`{name}` is still being started"))?;
-            kill_process(pid, if at_once { Signal::KILL } else { Signal::TERM })?;
+            let Some(pid) = pid_in(&entry.path())? else {
+                unnumbered = Some(name);
+                continue;
+            };
+            match kill_process(pid, if at_once { Signal::KILL } else { Signal::TERM }) {
+                Err(Errno::SRCH) if !is_locked(&pid_file)? => {}
+                signalled => signalled.with_context(|| format!("cannot signal `{name}`"))?,
+            }
             running.push((name, pid, pid_file));
         }
     }
@@ -113,6 +119,9 @@ pub fn stop(dir: &Path, named: &[String], at_once: bool) -> Result<Vec<String>> 
             std::thread::sleep(Duration::from_millis(5));
         }
     }
+    if let Some(name) = unnumbered {
+        bail!("`{name}` is still being started");
+    }
     let mut stopped: Vec<_> = running.into_iter().map(|(name, ..)| name).collect();
     stopped.sort();
     Ok(stopped)
@@ -122,11 +131,31 @@ fn pid_in(file: &Path) -> Result<Option<Pid>> {
     Ok(fs::read_to_string(file)?.trim().parse().ok().and_then(Pid::from_raw))
 }
 
-/// Whether someone else has locked the file. If nobody has, this call takes the lock.
+/// Whether a node has the file's lock. Only a node's is exclusive, so no command that looks passes for one.
 fn is_locked(file: &File) -> Result<bool> {
-    match file.try_lock() {
-        Ok(()) => Ok(false),
-        Err(TryLockError::WouldBlock) => Ok(true),
+    let is_free = is_granted(file.try_lock_shared())?;
+    file.unlock()?;
+    Ok(!is_free)
+}
+
+/// Takes the file's lock for a node, unless one has it. The last node's number is gone by then.
+fn take_emptied(file: &File) -> Result<bool> {
+    let deadline = Instant::now() + DRAIN_LIMIT;
+    while is_granted(file.try_lock_shared())? {
+        file.set_len(0).and_then(|()| file.unlock())?;
+        if is_granted(file.try_lock())? {
+            return Ok(true);
+        }
+        ensure!(Instant::now() < deadline, "another command keeps its file of process ids locked");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    Ok(false)
+}
+
+fn is_granted(attempt: Result<(), TryLockError>) -> Result<bool> {
+    match attempt {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
         Err(TryLockError::Error(error)) => Err(error.into()),
     }
 }
@@ -142,13 +171,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_node_that_has_ended_does_not_seem_to_run_while_a_command_still_watches_it() {
+        let home = tempfile::tempdir().unwrap();
+        let dir = home.path().join("run");
+        let mut watched = open(&dir.join("pids/node")).unwrap();
+        writeln!(watched, "{}", i32::MAX).unwrap();
+        assert!(!is_locked(&watched).unwrap());
+        assert!(stop(&dir, &[], true).unwrap().is_empty());
+    }
+
+    #[test]
     fn stop_returns_although_an_agent_has_started_the_node_again() {
         let home = tempfile::tempdir().unwrap();
         let dir = home.path().join("run");
         own_folder(&dir).unwrap();
         // This lock is never released, as it seems to `stop` when the agent takes it first.
         let mut pid_file = open(&dir.join("pids/node")).unwrap();
-        assert!(!is_locked(&pid_file).unwrap());
+        assert!(take_emptied(&pid_file).unwrap());
         let mut node = Command::new("sleep").arg("600").stdout(std::process::Stdio::piped()).spawn().unwrap();
         writeln!(pid_file, "{}", node.id()).unwrap();
 
