@@ -57,7 +57,7 @@ pub fn run(Args { target, out }: Args) -> Result<()> {
     let files = match target {
         Target::Systemd { cluster, agents: Some(list) } => {
             let cluster = cluster.load()?;
-            crate::scale::read_list(&list)?.iter().map(|(machine, _)| systemd::agent(&cluster, machine)).collect()
+            crate::scale::read_list(&list)?.iter().flat_map(|(machine, _)| systemd::agent(&cluster, machine)).collect()
         }
         Target::Systemd { cluster, .. } | Target::Kubernetes { cluster, .. } if cluster.load()?.map.is_some() => {
             anyhow::bail!(

@@ -4,12 +4,13 @@ use becalm_cluster::{Cluster, Machine, Node};
 
 use super::{File, fill};
 
-/// The one unit of a machine whose agent runs its nodes.
-pub fn agent(cluster: &Cluster, machine: &Machine) -> File {
+/// The units of a machine whose agent runs its nodes: the agent's, and one that stops the nodes.
+pub fn agent(cluster: &Cluster, machine: &Machine) -> [File; 2] {
     // The agent may be given a node like any other, and its nodes inherit its capabilities.
     let capabilities = capabilities(cluster.nodes.iter().flat_map(ports).chain(cluster.agent_port));
     let values = [("cluster", &*cluster.name), ("address", &machine.address), ("capabilities", capabilities)];
-    (format!("{}/becalm-agent.service", machine.name), fill(include_str!("agent.service"), &values))
+    [("agent", include_str!("agent.service")), ("nodes", include_str!("nodes.service"))]
+        .map(|(name, unit)| (format!("{}/becalm-{name}.service", machine.name), fill(unit, &values)))
 }
 
 pub fn files(cluster: &Cluster) -> Vec<File> {
@@ -45,4 +46,19 @@ fn ports(node: &Node) -> impl Iterator<Item = u16> {
 /// What a unit's unprivileged user needs in order to listen on these ports.
 fn capabilities(mut ports: impl Iterator<Item = u16>) -> &'static str {
     if ports.any(|port| port < 1024) { "CAP_NET_BIND_SERVICE" } else { "" }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_nodes_outlast_their_agent_and_are_stopped_after_it_at_a_shutdown() {
+        let cluster = Cluster::parse(crate::status::tests::THREE_NODES).unwrap();
+        let [(_, agent), (name, nodes)] = agent(&cluster, &cluster.machines[0]);
+        let has = |unit: &str, key: &str, value| unit.lines().any(|line| line.starts_with(key) && line.contains(value));
+        let name = name.strip_prefix("m1/").unwrap();
+        assert!(has(&agent, "KillMode=", "process") && has(&agent, "Wants=", name) && has(&agent, "After=", name));
+        assert!(has(&nodes, "RemainAfterExit=", "yes") && has(&nodes, "ExecStop=", "becalm stop"));
+    }
 }
