@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use becalm_cluster::{Cluster, Map, Node};
-use becalm_node::{ClosedCut, NodeId};
+use becalm_node::{ClosedCut, NodeId, Version};
 use becalm_operate::admin::Admin;
 use becalm_server::backup::Standing;
 use chrono::{DateTime, Utc};
@@ -119,14 +119,38 @@ fn map_of(admin: &Admin, cluster: &Cluster, node: &Node) -> Result<Map> {
 
 fn program_of(admin: &Admin) -> Result<Program> {
     let all = Vec::from_iter(admin.deployed().into_iter().filter_map(|(node, deployed)| Some((node, deployed?))));
-    let (node, first) = all.first().context("no node answers")?;
-    if let Some((other, _)) = all.iter().find(|(_, it)| (&it.carries, it.serves) != (&first.carries, first.serves)) {
-        bail!("an edit is being rolled out: `{}` and `{}` differ in their program", node.name, other.name);
-    }
+    let versions = Vec::from_iter(all.iter().map(|(node, it)| (*node, &it.carries[..], it.serves)));
+    let (node, first) = &all[representative(&versions)?];
     let versions = first.carries.iter().map(|&version| Ok((version, admin.source(node, version)?)));
     Ok(Program { name: first.name.clone(), serves: first.serves, versions: versions.collect::<Result<_>>()? })
 }
 
+/// Given what each node carries and serves, finds the index of one whose program is the cluster's. All must carry the same
+/// versions. Only gateways and fronts need be restarted to serve another, so where any answers, only they must agree on that.
+fn representative(all: &[(&Node, &[Version], Version)]) -> Result<usize> {
+    let index = (0..all.len()).min_by_key(|&index| all[index].0.http.is_none()).context("no node answers")?;
+    let (node, carries, serves) = all[index];
+    let is_alike = |other: &Node| other.http.is_some() == node.http.is_some();
+    if let Some((other, ..)) = all.iter().find(|it| it.1 != carries || it.2 != serves && is_alike(it.0)) {
+        bail!("an edit is being rolled out: `{}` and `{}` differ in their program", node.name, other.name);
+    }
+    Ok(index)
+}
+
 fn names(cluster: &Cluster, ids: &[NodeId]) -> String {
     Vec::from_iter(ids.iter().map(|&id| &*cluster.nodes[id as usize].name)).join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_edit_is_out_once_every_node_carries_it_and_every_gateway_serves_it() {
+        let (replica, both) = (&Node::default(), &[2, 1][..]);
+        let gateway = &Node { http: "127.0.0.1:80".parse().ok(), ..Node::default() };
+        assert_eq!(representative(&[(replica, both, 1), (gateway, both, 2), (replica, both, 2)]).unwrap(), 1);
+        representative(&[(replica, both, 2), (gateway, both, 2), (gateway, both, 1)]).unwrap_err();
+        representative(&[(replica, &[1], 1), (gateway, both, 1)]).unwrap_err();
+    }
 }
