@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
+use std::path::Component::{CurDir, Normal};
 
 use anyhow::{Result, ensure};
 use becalm_agent::plan::new_name;
@@ -40,7 +41,9 @@ pub fn on_machines(
     let is_front = |tier: &&Tier| living().any(|node| node.is_front() && tier.includes(&node.role));
     let fronts = Fronts::Of(tiers.iter().filter(is_front).map(|tier| tier.name.clone()).collect());
 
-    let tls = (!backup.file.trust_network).then(|| backup.file.tls.clone().unwrap_or("certificates".into()));
+    // A folder that is not below the cluster file's would be the old cluster's own, with its keys.
+    let below = backup.file.tls.clone().filter(|it| it.components().all(|it| matches!(it, Normal(_) | CurDir)));
+    let tls = (!backup.file.trust_network).then(|| below.unwrap_or("certificates".into()));
     let agent_port = backup.file.agent_port.filter(|_| backup.of_up.is_none());
     let mut fresh = Cluster { machines, nodes: Vec::new(), tls, agent_port, ..backup.file.clone() };
     place(&mut fresh, &roles, &tiers, &counts, Some(&fronts), ports)?;

@@ -158,6 +158,14 @@ fn plan(args: Plan) -> Result<()> {
     let ports = args.ports.chosen();
     let cluster = replan::on_machines(&backup, &new_id(&backup), parse_machines(&list)?, &args.nodes, ports)?;
     let cluster = Cluster { secrets: secrets.file_name().map(PathBuf::from), ..cluster };
+    if let Some(authority) =
+        cluster.tls.as_ref().map(|it| args.out.with_file_name(it).join("ca.pem")).filter(|it| it.exists())
+    {
+        anyhow::bail!(
+            "{} exists, and a restored cluster needs new certificates: work in a new folder",
+            authority.display()
+        );
+    }
 
     Secrets::create_with_seed(&secrets, backup.hash_seed)
         .with_context(|| format!("cannot write {}", secrets.display()))?;
