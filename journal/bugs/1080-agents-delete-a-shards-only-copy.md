@@ -18,5 +18,3 @@ The same mistake deleted the folder of a replaced machine after its shard had be
 **Tests.** `faults/inheriting.rs` restores folders from before two recuts, forces a recovery, and then follows the manual until the carts are back. It also moves folders just after a commit. `leftovers/tests.rs` has each chain of foundings.
 
 **Cost.** Space is freed only once the agents of a majority of each new shard answer. If most machines have lost their sources after a commit, the heirs now wait for `becalm prepare --node`. Kept folders use space, and keep erased data, until an operator deletes them.
-
-**Also.** An agent whose ledger had been deleted, as its own error advises, refused a folder to which a replica had been moved. It compared the folder with the cluster file, and now does so with the map.

@@ -39,8 +39,8 @@ pub struct Entries {
 }
 
 impl Ledger {
-    /// `cluster` is as the folder's own map has it.
-    pub fn open(Setup { dir, machine, hosts_all, .. }: &Setup, cluster: &Cluster) -> Result<Ledger> {
+    /// `views` are the cluster as its file has it, and as each map does that the agent knows.
+    pub fn open(Setup { dir, machine, hosts_all, .. }: &Setup, views: &[&Cluster]) -> Result<Ledger> {
         ensure!(dir.is_dir(), "there is no folder {}: mount its volume, or make it", dir.display());
         own_folder(dir)?;
         let lock = File::options().write(true).create(true).truncate(false).mode(0o600).open(dir.join(LOCK_FILE))?;
@@ -49,9 +49,12 @@ impl Ledger {
         let entries: Entries = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 // The agent would take this for what a move has left behind.
-                let is_foreign =
-                    |node: &&Node| node.machine != machine.name && Storage::under(dir, &node.name).data.exists();
-                if let Some(node) = cluster.nodes.iter().find(is_foreign).filter(|_| !hosts_all) {
+                let nodes = || views.iter().flat_map(|cluster| &cluster.nodes);
+                let is_foreign = |node: &&Node| {
+                    Storage::under(dir, &node.name).check().is_ok()
+                        && !nodes().any(|it| it.name == node.name && it.machine == machine.name)
+                };
+                if let Some(node) = nodes().find(is_foreign).filter(|_| !hosts_all) {
                     bail!("{} has the data of `{}`, which is not on `{}`", dir.display(), node.name, machine.name);
                 }
                 Entries { machine: machine.name.clone(), ..Entries::default() }

@@ -53,6 +53,10 @@ pub struct Setup {
     pub cluster: Cluster,
     /// The machine that the agent runs on, at its present address. It need not be in the cluster yet.
     pub machine: Machine,
+    /// Whether the operator has given that address as a new one, which the map is to take.
+    pub claims_address: bool,
+    /// The latest map that any agent had as this one started.
+    pub latest: Option<Arc<Map>>,
     /// Whether all of the cluster's machines are this computer, as under `becalm up`.
     pub hosts_all: bool,
     /// The folder of the nodes' data and anchors.
@@ -94,7 +98,9 @@ impl Agent {
             Some(map) => setup.cluster.following(map.into())?,
             None => setup.cluster.clone(),
         };
-        let (ledger, agents) = (Ledger::open(&setup, &cluster)?, Agents::new(&setup.cluster)?);
+        let latest = setup.latest.clone().map(|map| setup.cluster.following(map)).transpose()?;
+        let ledger = Ledger::open(&setup, &Vec::from_iter([&setup.cluster, &cluster].into_iter().chain(&latest)))?;
+        let agents = Agents::new(&setup.cluster)?;
         let endpoint = setup.machine.endpoint(agents.port);
         let listener = TcpListener::bind(&endpoint).with_context(|| format!("cannot listen on {endpoint}"))?;
         let door = channel::Door::new(&setup.cluster, &setup.machine.name)?;
@@ -114,8 +120,8 @@ impl Agent {
         let agent = Arc::new(Agent { setup, agents, throttle, state: Mutex::new(state), changed: Condvar::new() });
         agent.spawn("agent-port", move |agent| agent.listen(&listener, &Arc::new(door)));
         // The map may have changed while this machine was down, and its nodes be elsewhere.
-        if let Some(latest) = (!agent.setup.hosts_all).then(|| agent.agents.latest(&agent.cluster())).flatten() {
-            agent.learn(&mut agent.state(), &latest)?;
+        if let Some(latest) = &agent.setup.latest {
+            agent.learn(&mut agent.state(), latest)?;
         }
         agent.spawn("agent-tending", |agent| agent.tend_for_ever());
         agent.spawn("agent-planner", |agent| agent.plan_for_ever());

@@ -87,9 +87,15 @@ impl Agent {
                     let fetched = self.agents.fetch(source, &Request::File { of, file }, file.bytes);
                     Ok(self.throttled(&file, fetched.map_err(|error| io::Error::other(format!("{error:#}")))?))
                 })?;
-                Ok((manifest.position, offer.incarnation))
+                anyhow::Ok((manifest.position, offer.incarnation))
             };
-            fetch(Request::Image { of, extends_the_last: false })?;
+            if let Err(error) = fetch(Request::Image { of, extends_the_last: false }) {
+                // What was copied before the source got a new disk is of no use, and the receiver takes no image beside it.
+                if error.downcast_ref().is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::AlreadyExists) {
+                    folders::delete(&staged)?;
+                }
+                return Err(error);
+            }
             for _ in 0..MOST_TAILS {
                 let began = Instant::now();
                 fetch(Request::Image { of, extends_the_last: true })?;

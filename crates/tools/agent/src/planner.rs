@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use becalm_cluster::{Duty, Map, OpenRecut};
 use becalm_node::{NodeId, RecutState};
 use becalm_operate::admin::Admin;
@@ -62,7 +62,15 @@ impl Agent {
     /// Tells the map of the address that this agent was started with, if it has another.
     fn claim_address(&self) -> Result<()> {
         let (cluster, own) = (self.cluster(), &self.setup.machine);
-        if cluster.machines.iter().any(|machine| machine.name == own.name && machine.address != own.address) {
+        if let Some(listed) = cluster.machines.iter().find(|it| it.name == own.name && it.address != own.address) {
+            ensure!(
+                self.setup.claims_address,
+                "the map has `{}` at {}, so no node starts here. If this is that machine, start its agent with \
+                 `--address {}`. If it is a new one, empty its folder and start the agent again",
+                own.name,
+                listed.address,
+                own.address
+            );
             let base = self.agents.latest_or_first(&cluster)?;
             let mut edited = base.clone();
             let members = edited.members.iter_mut().filter(|member| member.machine.name == own.name);

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::path::{PathBuf, absolute};
 use std::process::Child;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use becalm_agent::{Agent, Setup};
+use anyhow::{Result, ensure};
+use becalm_agent::{Agent, Agents, Setup};
 use becalm_cluster::{Cluster, MAP_FILE, Machine, Node};
 use becalm_operate::machine::{Starter, stop};
-use becalm_operate::place::parse_machines;
+use becalm_operate::place::{machine_at, named_apart};
 
 use crate::cluster::Existing;
 
@@ -47,13 +47,25 @@ pub fn run(args: Args) -> Result<()> {
         ensure!(bin.join(&binary).is_file(), "{} has no binary `{binary}`, and any machine may need it", bin.display());
     }
     let known = Cluster::load_with_map(&cluster_file, &map_file)?;
-    let machine = args.machine(&known)?;
+    let latest = Agents::new(&cluster)?.latest(&known).map(Arc::new);
+    let machine = args.machine(&latest.clone().map_or(Ok(known.clone()), |map| cluster.following(map))?)?;
     // Nodes that still listen at an earlier address could not be told of the new one.
-    if known.machines.iter().any(|it| it.name == machine.name && *it != machine) && dir.join("pids").exists() {
+    if known.machines.iter().any(|it| it.name == machine.name && it.address != machine.address)
+        && dir.join("pids").exists()
+    {
         stop(&dir, &[], false)?;
     }
     let (name, log) = (machine.name.clone(), Mutex::new(Box::new(std::io::stderr()) as _));
-    let agent = Agent::start(Setup { cluster, machine, hosts_all: false, dir: dir.clone(), map_file, log })?;
+    let agent = Agent::start(Setup {
+        cluster,
+        machine,
+        claims_address: args.address.is_some(),
+        latest,
+        hosts_all: false,
+        dir: dir.clone(),
+        map_file,
+        log,
+    })?;
     agent.log(format_args!("the agent of `{name}` has started"));
     let starter = Starter { cluster_file, bin, logs: args.logs.unwrap_or(dir.join("logs")), dir };
     let (mut keeper, mut seen) = (Keeper { agent: &agent, starter, children: Vec::new(), tried: BTreeMap::new() }, 0);
@@ -66,7 +78,12 @@ pub fn run(args: Args) -> Result<()> {
 impl Args {
     fn machine(&self, cluster: &Cluster) -> Result<Machine> {
         let listed = cluster.machines.iter().find(|it| it.name == self.machine || it.address == self.machine).cloned();
-        let machine = listed.or(parse_machines(&self.machine)?.pop()).context("--machine is empty")?;
+        let machine = match listed {
+            Some(machine) => machine,
+            // A machine that has changed its address may still go by its first.
+            None if self.address.is_some() => machine_at(&self.machine)?,
+            None => named_apart(machine_at(&self.machine)?, &cluster.machines),
+        };
         Ok(Machine { address: self.address.clone().unwrap_or(machine.address), ..machine })
     }
 }

@@ -15,11 +15,11 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let mut cluster = args.cluster.load()?;
     let listed = args.machines.as_deref().map(crate::scale::read_list).transpose()?.unwrap_or_default();
-    let is_new = |it: &becalm_cluster::Machine| {
-        cluster.machines.iter().all(|known| known.name != it.name && known.address != it.address)
-    };
-    let new = Vec::from_iter(listed.into_iter().map(|(machine, _)| machine).filter(is_new));
-    cluster.machines.extend(new);
+    for (machine, _) in listed {
+        if cluster.machines.iter().all(|known| known.address != machine.address) {
+            cluster.machines.push(becalm_operate::place::named_apart(machine, &cluster.machines));
+        }
+    }
     cluster.validate()?;
     let folder =
         cluster.tls.as_ref().context("the cluster file names no folder for them: add `tls = \"certificates\"`")?;

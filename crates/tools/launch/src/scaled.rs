@@ -21,6 +21,8 @@ pub fn start_agent(cluster: &Cluster, dir: &Path) -> Result<Arc<Agent>> {
     Agent::start(Setup {
         cluster: Cluster::load_file(&path)?,
         machine: cluster.map.as_ref().map_or(&cluster.machines[0], |map| &map.members[0].machine).clone(),
+        claims_address: false,
+        latest: None,
         hosts_all: true,
         dir: dir.into(),
         map_file: Cluster::map_beside(&path),

@@ -13,6 +13,7 @@ pub mod founding;
 mod halt;
 pub mod key;
 pub mod machine;
+mod machine_list;
 pub mod place;
 pub mod reconcile;
 pub mod rollout;

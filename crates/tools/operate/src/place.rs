@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::num::NonZeroU16;
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node, Sizing, Tier, node_stem, suggested_hubs};
+
+pub use crate::machine_list::{machine_at, named_apart, parse_machines, parse_with_spares};
 
 /// A machine's first node takes `first` and `first + 1`, and its first gateway or front takes `http`. Later ones
 /// count up.
@@ -13,32 +14,6 @@ use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node, Sizing, Tier,
 pub struct Ports {
     pub first: u16,
     pub http: u16,
-}
-
-/// No machine is believed to have more cores than this.
-const MOST_CORES: u16 = 1024;
-
-/// One machine a line: `ADDRESS [ZONE] [cores=N]`. A machine without a zone is a zone of its own. `#` starts a comment.
-pub fn parse_machines(text: &str) -> Result<Vec<Machine>> {
-    let mut machines = Vec::new();
-    for (line, number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
-        let mut words = Vec::from_iter(line.split('#').next().unwrap_or_default().split_whitespace());
-        let cores = words.pop_if(|word| word.to_ascii_lowercase().starts_with("cores=")).map(|word| {
-            let cores = word["cores=".len()..].parse().ok().filter(|cores: &NonZeroU16| cores.get() <= MOST_CORES);
-            cores.with_context(|| format!("line {number} of the list of machines needs 1 to {MOST_CORES} in `{word}`"))
-        });
-        let (address, zone) = match words[..] {
-            [] if cores.is_none() => continue,
-            [address] => (address, address),
-            [address, zone] => (address, zone),
-            _ => bail!("line {number} of the list of machines is not like `ADDRESS [ZONE] [cores=N]`"),
-        };
-        let host =
-            if address.parse::<IpAddr>().is_ok() { address } else { address.split('.').next().unwrap_or(address) };
-        let (name, cores) = (host.replace(['.', ':'], "-"), cores.transpose()?);
-        machines.push(Machine { name, address: address.into(), zone: zone.into(), cores });
-    }
-    Ok(machines)
 }
 
 /// Adds nodes to a cluster that has only machines. `roles` are the program's, each with its number of replicas, and

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use becalm_cluster::{Duty, GATEWAY, Goal, HUB, Machine, Map, Member, Node, Sizing};
 use becalm_node::Shard;
-use becalm_operate::place::parse_machines;
+use becalm_operate::place::{named_apart, parse_with_spares};
 
 use super::nodes::living;
 use super::targets::{MOST_PER_MACHINE, Targets};
@@ -26,18 +26,8 @@ pub struct Wish {
 
 /// One machine a line, as for `becalm cluster`. The line of a spare ends with the word `spare`.
 pub fn parse_list(text: &str) -> Result<Vec<(Machine, Duty)>> {
-    let mut list: Vec<(Machine, Duty)> = Vec::new();
-    for (line, number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
-        let mut words = Vec::from_iter(line.split('#').next().unwrap_or_default().split_whitespace());
-        let is_spare = words.extract_if(words.len().min(1).., |word| word.eq_ignore_ascii_case("spare")).count() > 0;
-        let parsed = parse_machines(&words.join(" ")).ok();
-        for machine in
-            parsed.with_context(|| format!("line {number} is not like `ADDRESS [ZONE] [cores=N] [spare]`"))?
-        {
-            ensure!(list.iter().all(|(it, _)| it.name != machine.name), "line {number} names `{}` again", machine.name);
-            list.push((machine, if is_spare { Duty::Spare } else { Duty::Serving }));
-        }
-    }
+    let duty = |(machine, is_spare)| (machine, if is_spare { Duty::Spare } else { Duty::Serving });
+    let list = Vec::from_iter(parse_with_spares(text)?.into_iter().map(duty));
     if let Some((machine, _)) = list.iter().find(|(machine, _)| machine.cores.is_none()) {
         let are_all_so = list.iter().all(|(machine, _)| machine.cores.is_none());
         ensure!(are_all_so, "give `cores=N` for every machine or for none: {} has none", machine.address);
@@ -117,11 +107,12 @@ impl Wish {
         for (machine, duty) in list {
             let at_address = |member: &&mut Member| member.machine.address == machine.address;
             if !map.members.iter_mut().any(|member| at_address(&member)) {
-                let clash = map.member(&machine.name).map(|member| &member.machine.address);
-                clash.map_or(Ok(()), |other| {
-                    Err(anyhow::anyhow!("{} would have the name of the machine at {other}", machine.address))
-                })?;
-                map.members.push(Member { machine: machine.clone(), duty: Duty::Gone, ledger: None });
+                let known = Vec::from_iter(map.members.iter().map(|member| member.machine.clone()));
+                map.members.push(Member {
+                    machine: named_apart(machine.clone(), &known),
+                    duty: Duty::Gone,
+                    ledger: None,
+                });
             }
             let member =
                 map.members.iter_mut().filter(at_address).min_by_key(|it| it.duty == Duty::Gone).expect("it is there");

@@ -1,4 +1,4 @@
-//! Splits that meet moved folders, restored folders and taken ports. Acknowledged data is served, or else stays on the disks.
+//! Changes that meet moved, restored and lost folders, and taken ports. Acknowledged data is served, or else stays on the disks.
 
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
@@ -78,6 +78,55 @@ fn heirs_are_not_given_ports_on_which_another_program_listens() {
         fleet.succeeds("scale . --shards 2");
         assert!(fleet.succeeds("status . --ready --wait 120").contains("9 of 9 nodes"));
         assert_carts(fleet);
+    });
+}
+
+#[test]
+fn a_move_ends_although_its_source_gets_a_new_disk_and_its_destination_then_loses_its_ledger() {
+    with_carts(|fleet| {
+        fleet.succeeds("scale . --shards 2");
+        fleet.list(&[2, 3, 4], &[]);
+        fleet.start(4, "");
+        // The replicas' images arrive, and no anchor can be made for them.
+        shell(fleet, "ln -s nowhere m4/anchors");
+        let command = spawn(fleet.dir.path(), "scale . --machines machines");
+        await_that(|| fleet.log(1).contains("for its move"));
+        stop(fleet, &[1]);
+        drop(command);
+        shell(fleet, "rm -r m1");
+        fleet.start(1, "");
+        await_map(&fleet.dir.path().join("m1/machine.map"), |_| true);
+        fleet.succeeds(&format!("prepare . --machine {} --dir m1", fleet.address(1)));
+        shell(fleet, "rm m4/anchors");
+        fleet.succeeds("scale .");
+
+        stop(fleet, &[4]);
+        shell(fleet, "rm m4/agent.ledger");
+        fleet.start(4, "");
+        assert!(fleet.succeeds("status . --ready --wait 120").contains("9 of 9 nodes"));
+        assert_carts(fleet);
+    });
+}
+
+#[test]
+fn a_new_machine_can_have_the_address_that_another_has_given_up() {
+    with_carts(|fleet| {
+        stop(fleet, &[3]);
+        shell(fleet, "mv m3 m33");
+        let (name, address) = (fleet.address(3).replace('.', "-"), fleet.address(33));
+        fleet.start_as(33, &name, &format!("--address {address}"));
+        await_map(&fleet.dir.path().join("m1/machine.map"), |map| map.members[2].machine.address == address);
+        fleet.succeeds("scale .");
+        fleet.list(&[1, 2, 3], &[]);
+        fleet.start(3, "");
+        fleet.succeeds("scale . --machines machines");
+        assert!(fleet.log(3).contains(&format!("the agent of `{name}-n2`")));
+
+        // It has a replica that the cluster file places elsewhere.
+        stop(fleet, &[3]);
+        shell(fleet, "rm m3/agent.ledger");
+        fleet.start(3, "");
+        assert!(fleet.succeeds("status . --ready --wait 120").contains("6 of 6 nodes"));
     });
 }
 

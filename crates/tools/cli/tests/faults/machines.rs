@@ -322,11 +322,14 @@ impl Fleet {
     }
 
     pub fn start(&self, machine: usize, options: &str) {
-        let (dir, address, starts) =
-            (self.dir.path(), self.address(machine), self.log(machine).matches("has started").count());
+        self.start_as(machine, &self.address(machine), options)
+    }
+
+    pub fn start_as(&self, machine: usize, name: &str, options: &str) {
+        let (dir, starts) = (self.dir.path(), self.log(machine).matches("has started").count());
         fs::create_dir_all(dir.join(format!("m{machine}"))).unwrap();
         let log = File::options().create(true).append(true).open(dir.join(format!("agent-{machine}.log"))).unwrap();
-        let mut agent = becalm(dir, &format!("agent . --machine {address} --bin bin --dir m{machine} {options}"));
+        let mut agent = becalm(dir, &format!("agent . --machine {name} --bin bin --dir m{machine} {options}"));
         self.agents.lock().unwrap().insert(machine, agent.stderr(log).process_group(0).spawn().unwrap());
         await_that(|| self.log(machine).matches("has started").count() > starts);
     }
