@@ -44,7 +44,7 @@ The code is in [notes.rs](../crates/tools/backup/src/notes.rs). This replaces th
 | --- | --- | --- |
 | A manifest that lands late | Checking the lock again after writing it | The command may be dead by then, and the backup is listed meanwhile. |
 | A deletion that lands late | Writing the file again under its name | The deletion may land after that. |
-| Who reads shared files? | `backup` too, on S3 | It would double the reads that are paid for. In a folder it does read them, and mends what it finds. |
+| Who reads shared files? | `backup` too, on S3 | It would double the reads that are paid for. There it reads only those that a drop has noted as damaged. In a folder it reads all. It mends what it finds. |
 | A place that takes no writes | A spare object to make room | A bucket can be over its quota by any amount. `--no-lock` writes nothing, on the operator's word that it is alone. |
 
 **What is open.** A request that is over seven days late. A second copy of a manifest's request that lands after that backup has been dropped lists it again.

@@ -4,12 +4,14 @@
 //! PLACE/backups/ID          a backup's manifest, which is written last
 //! PLACE/files/NODE/SUM.N    a piece of a file of some replica's image. Backups share these
 //! PLACE/locks/              who is adding a backup, or dropping some
+//! PLACE/notes/              which files are about to be needed, or deleted
 //! ```
 //!
 //! | Step | Where |
 //! | --- | --- |
 //! | Has a replica open a cut, and chooses the images that count | `cut` |
 //! | Copies what the place lacks of those | `take` |
+//! | Chooses the files' names, and lists the backup | `upload` |
 //! | Verifies backups, and drops them | `tend` |
 //! | Places a backup's nodes on other machines | `replan` |
 //! | Writes their data folders, and recovers their shards | `restore` |
@@ -21,6 +23,7 @@ extern crate anstream;
 mod cut;
 mod lock;
 mod manifest;
+mod notes;
 mod pieces;
 mod place;
 mod progress;
@@ -28,12 +31,23 @@ pub mod replan;
 pub mod restore;
 pub mod take;
 pub mod tend;
+#[cfg(test)]
+mod tests;
+mod upload;
 
 use std::sync::Mutex;
 
 pub use manifest::{Backup, Program};
 pub use place::Place;
 pub use progress::mebibytes;
+
+/// How many requests are sent to a place at once.
+const THREADS: usize = 8;
+
+/// Whether a name is so many hexadecimal digits, as this crate writes them.
+fn is_hex(name: &str, digits: usize) -> bool {
+    name.len() == digits && name.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'))
+}
 
 /// Does the work for each item, on up to this many threads. After a failure no other item is begun.
 fn in_parallel<T: Send>(

@@ -6,16 +6,20 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use becalm_cluster::{Cluster, Map};
+use becalm_cluster::{Cluster, Map, name_restore};
 use becalm_node::{DISK, NodeId, Version};
-use becalm_server::image::Manifest;
+use becalm_server::image::{ImageFile, Manifest};
 use chrono::{DateTime, NaiveDateTime, TimeDelta, Utc};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Place;
+use crate::notes::Names;
+use crate::pieces::{StoredFile, folder_of};
 
 pub(crate) const BACKUPS: &str = "backups";
+/// About the size of the manifest of a large cluster.
+const LARGE_MANIFEST: u64 = 8 << 20;
 const ID_FORMAT: &str = "%Y-%m-%dT%H-%M-%SZ";
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +38,34 @@ pub struct Backup {
     pub of_up: Option<String>,
     /// Those of a majority of each shard, or more.
     pub(crate) images: BTreeMap<NodeId, Manifest>,
+    /// The [`StoredFile::copy`] of each file that is not under its first name, by the stem of that.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) copies: BTreeMap<String, u64>,
+}
+
+/// Tells one cluster from another, and from each restore of itself.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Owner {
+    name: String,
+    restore: Option<String>,
+    hash_seed: u64,
+}
+
+impl Owner {
+    pub fn new(cluster: &Cluster, hash_seed: u64) -> Owner {
+        Owner { name: cluster.name.clone(), restore: cluster.restore.clone(), hash_seed }
+    }
+}
+
+impl std::fmt::Display for Owner {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "`{}` ({})", self.name, name_restore(self.restore.as_deref()))
+    }
+}
+
+/// The whole name of the manifest of the backup with this id.
+pub(crate) fn name_of(id: &str) -> String {
+    format!("{BACKUPS}/{id}")
 }
 
 /// What the nodes' build carried.
@@ -54,15 +86,16 @@ struct Versioned {
 impl Backup {
     /// The ids of a place's backups, oldest first.
     pub fn ids(place: &Place) -> Result<Vec<String>> {
-        let ids = place.list(BACKUPS)?.into_keys().map(|name| name[BACKUPS.len() + 1..].to_owned());
+        let ids = place.list(BACKUPS)?.into_keys();
         Ok(ids.filter(|id| NaiveDateTime::parse_from_str(id, ID_FORMAT).is_ok()).collect())
     }
 
     /// The id of a backup that began at this time. It follows every other, even if a clock has gone back.
-    pub(crate) fn next_id(place: &Place, began: DateTime<Utc>) -> Result<String> {
+    pub(crate) fn next_id(place: &Place, began: DateTime<Utc>, doomed: &Names) -> Result<String> {
         let last = Backup::ids(place)?.pop().and_then(|id| NaiveDateTime::parse_from_str(&id, ID_FORMAT).ok());
         let time = last.map(|it| it + TimeDelta::seconds(1)).into_iter().fold(began.naive_utc(), Ord::max);
-        Ok(time.format(ID_FORMAT).to_string())
+        let mut ids = (0..).map(|later| (time + TimeDelta::seconds(later)).format(ID_FORMAT).to_string());
+        Ok(ids.find(|id| !doomed.contains(&name_of(id))).expect("there is always another second"))
     }
 
     /// Reads the one that has this id, or else the latest.
@@ -71,9 +104,14 @@ impl Backup {
             Some(id) => id.to_owned(),
             None => Backup::ids(place)?.pop().with_context(|| format!("{place} has no finished backup"))?,
         };
-        let bytes = place.get(&format!("{BACKUPS}/{id}"))?;
-        let bytes = bytes.with_context(|| format!("{place} has no backup `{id}`. `becalm backups` lists them"))?;
-        Backup::decode(&bytes, &id).with_context(|| format!("cannot use the backup `{id}`"))
+        Backup::read(place, &id)?
+    }
+
+    /// The outer error is the place's, and says nothing of the backup.
+    pub(crate) fn read(place: &Place, id: &str) -> Result<Result<Backup>> {
+        let bytes = place.get(&name_of(id), LARGE_MANIFEST)?;
+        let bytes = bytes.with_context(|| format!("{place} has no backup `{id}`. `becalm backups` lists them"));
+        Ok(bytes.and_then(|bytes| Backup::decode(&bytes, id).with_context(|| format!("cannot use the backup `{id}`"))))
     }
 
     fn decode(bytes: &[u8], id: &str) -> Result<Backup> {
@@ -96,7 +134,7 @@ impl Backup {
     }
 
     pub(crate) fn save(&self, place: &Place) -> Result<()> {
-        place.put(&format!("{BACKUPS}/{}", self.id), with_checksum(&serde_json::to_vec(self)?))
+        place.put(&name_of(&self.id), with_checksum(&serde_json::to_vec(self)?))
     }
 
     /// Does without the images of these replicas, which then start blank.
@@ -116,6 +154,29 @@ impl Backup {
             ensure!(2 * present > replicas.len(), "that leaves no majority of the shard of {names}");
         }
         Ok(())
+    }
+
+    pub(crate) fn owner(&self) -> Owner {
+        Owner::new(&self.file, self.hash_seed)
+    }
+
+    pub(crate) fn stored<'a>(&self, node: &'a str, file: &ImageFile) -> StoredFile<'a> {
+        let first = StoredFile { node, file: *file, copy: 0 };
+        StoredFile { copy: self.copies.get(&first.stem()).copied().unwrap_or(0), ..first }
+    }
+
+    pub(crate) fn files(&self) -> impl Iterator<Item = StoredFile<'_>> {
+        self.images.values().flat_map(|image| image.files().map(|file| self.stored(image.node(), file)))
+    }
+
+    /// Counts the files of one of its images of which the place lacks any piece.
+    pub(crate) fn count_lacking(&self, place: &Place, image: &Manifest) -> Result<usize> {
+        let listing = place.list(&folder_of(image.node()))?;
+        Ok(image.files().filter(|file| !self.stored(image.node(), file).is_in(&listing)).count())
+    }
+
+    pub(crate) fn has_all_files(&self, place: &Place) -> Result<bool> {
+        Ok(self.images.values().map(|image| self.count_lacking(place, image)).sum::<Result<usize>>()? == 0)
     }
 
     /// The replicas of which it has no image.

@@ -4,24 +4,35 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::fs;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures_util::TryStreamExt;
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
 
 /// For how long a request to S3 is repeated.
 const RETRY_FOR: Duration = Duration::from_secs(60);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// The seconds that a request is given at first, and by what factor that grows each time that it is not enough.
+const FIRST_LIMIT: u64 = 30;
+const LIMIT_GROWTH: u64 = 3;
+/// A request that carries fewer bytes a second than this is given up.
+const SLOWEST_RATE: u64 = 16 << 10;
 
 pub struct Place {
     name: String,
     folder: Option<PathBuf>,
     store: Box<dyn ObjectStore>,
     runtime: tokio::runtime::Runtime,
+    /// The longest limit that a request has needed for its size.
+    sufficient_seconds: AtomicU64,
+    /// Is given each request's verb and name, and may hold it up or fail it.
+    #[cfg(test)]
+    pub(crate) before_request: crate::tests::Hook,
 }
 
 impl Place {
@@ -37,7 +48,15 @@ impl Place {
             }
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(Place { name: name.trim_end_matches('/').into(), folder, store, runtime })
+        Ok(Place {
+            name: name.trim_end_matches('/').into(),
+            folder,
+            store,
+            runtime,
+            sufficient_seconds: FIRST_LIMIT.into(),
+            #[cfg(test)]
+            before_request: Box::new(|_, _| Ok(())),
+        })
     }
 
     /// Also makes the folder, but none above it: that may be a volume which is not mounted.
@@ -53,30 +72,78 @@ impl Place {
 
     /// Writes an object durably, and all at once.
     pub(crate) fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        let written = self.runtime.block_on(self.store.put(&name.into(), bytes.into()));
-        written.map(drop).with_context(|| format!("cannot write {self}/{name}"))
+        let (size, payload) = (bytes.len() as u64, PutPayload::from(bytes));
+        self.request("write", name, size, async |path| self.store.put(path, payload.clone()).await.map(drop))
     }
 
-    pub(crate) fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        match self.runtime.block_on(async { self.store.get(&name.into()).await?.bytes().await }) {
+    /// `size` is about how many bytes the object has.
+    pub(crate) fn get(&self, name: &str, size: u64) -> Result<Option<Vec<u8>>> {
+        self.request("read", name, size, async |path| match self.store.get(path).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
-            read => Ok(Some(read.with_context(|| format!("cannot read {self}/{name}"))?.into())),
-        }
+            found => Ok(Some(found?.bytes().await?.into())),
+        })
     }
 
     pub(crate) fn delete(&self, name: &str) -> Result<()> {
-        match self.runtime.block_on(self.store.delete(&name.into())) {
+        self.request("delete", name, 0, async |path| match self.store.delete(path).await {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
-            deleted => deleted.with_context(|| format!("cannot delete {self}/{name}")),
+            deleted => deleted,
+        })
+    }
+
+    /// The objects that are directly in a folder, by their names there. The empty object by which some tools mark a folder in
+    /// S3 is not one of them.
+    pub(crate) fn list(&self, folder: &str) -> Result<BTreeMap<String, ObjectMeta>> {
+        let listed = self.request("list", folder, 0, async |path| self.store.list_with_delimiter(Some(path)).await)?;
+        let named = |object: ObjectMeta| {
+            let (parent, name) = object.location.as_ref().rsplit_once('/')?;
+            Some(((parent == folder).then(|| name.to_owned())?, object))
+        };
+        Ok(listed.objects.into_iter().filter_map(named).collect())
+    }
+
+    /// Makes a request that carries about so many bytes.
+    ///
+    /// Nothing tells a request to S3 that is lost from one on a slow link. So one that takes too long is sent again with a
+    /// longer limit, and later requests begin with the limit that has sufficed.
+    fn request<T>(
+        &self,
+        verb: &str,
+        name: &str,
+        bytes: u64,
+        send: impl AsyncFn(&Path) -> object_store::Result<T>,
+    ) -> Result<T> {
+        #[cfg(test)]
+        (self.before_request)(verb, name)?;
+        let (path, failure) = (Path::from(name), || format!("cannot {verb} {self}/{name}"));
+        if self.is_folder() {
+            return self.runtime.block_on(send(&path)).with_context(failure);
+        }
+        let longest = RETRY_FOR.as_secs().max(bytes / SLOWEST_RATE);
+        let mut limit = self.sufficient_seconds.load(Relaxed).min(LIMIT_GROWTH * longest);
+        loop {
+            let limited = async { tokio::time::timeout(Duration::from_secs(limit), send(&path)).await };
+            let timeout = match self.runtime.block_on(limited) {
+                Ok(Ok(answer)) => {
+                    self.sufficient_seconds.fetch_max(limit.min(bytes / SLOWEST_RATE), Relaxed);
+                    return Ok(answer);
+                }
+                // S3 gives this with the status 400, which the library does not repeat.
+                Ok(Err(error)) if error.to_string().contains("<Code>RequestTimeout</Code>") => {
+                    anyhow::Error::from(error)
+                }
+                Ok(Err(error)) => return Err(error).with_context(failure),
+                Err(_) => anyhow!("it has not succeeded within {limit} s"),
+            };
+            if limit > longest {
+                return Err(timeout.context(failure()));
+            }
+            limit *= LIMIT_GROWTH;
         }
     }
 
-    /// The objects under a prefix, by their whole names.
-    pub(crate) fn list(&self, prefix: &str) -> Result<BTreeMap<String, ObjectMeta>> {
-        let named = |object: ObjectMeta| (object.location.to_string(), object);
-        let listed =
-            self.runtime.block_on(async { self.store.list(Some(&prefix.into())).map_ok(named).try_collect().await });
-        listed.with_context(|| format!("cannot list {self}/{prefix}"))
+    pub(crate) fn is_folder(&self) -> bool {
+        self.folder.is_some()
     }
 
     /// The folder that has the objects under a prefix, unless they are in S3.
@@ -110,6 +177,15 @@ fn bucket(address: &str) -> Result<impl ObjectStore> {
     // It fails only if there is one already.
     #[allow(deprecated, reason = "the nodes have no post-quantum key exchange either")]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let retry = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
-    Ok(PrefixStore::new(builder.with_retry(retry).build()?, Path::parse(prefix)?))
+    Ok(PrefixStore::new(with_patience(builder).build()?, Path::parse(prefix)?))
 }
+
+/// Has the library repeat a request for all of [`RETRY_FOR`], and leave its time limit to [`Place::request`].
+fn with_patience(builder: AmazonS3Builder) -> AmazonS3Builder {
+    let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, ..BackoffConfig::default() };
+    let retry = RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: RETRY_FOR };
+    builder.with_retry(retry).with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1 day")
+}
+
+#[cfg(test)]
+mod tests;

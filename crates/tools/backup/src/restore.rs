@@ -14,11 +14,8 @@ use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::founding::{Stall, force_recovery, shards};
 use becalm_server::image::{Contents, Receiver};
 
-use crate::pieces::{lacking, reader};
 use crate::progress::Progress;
-use crate::{Backup, Place, in_parallel};
-
-const THREADS: usize = 8;
+use crate::{Backup, Place, THREADS, in_parallel};
 
 /// A new id for a restore of this backup. It begins with the backup's, so that every machine restores the same.
 pub fn new_id(backup: &Backup) -> String {
@@ -59,7 +56,7 @@ pub fn write_folders(place: &Place, backup: &Backup, restore: &str, replicas: Ve
         if let Some(path) = in_the_way {
             bail!("{} has other data, and a restore never writes over any. Nothing was changed", path.display());
         } else if let Some(image) = image {
-            let (node, missing) = (image.node(), lacking(place, image)?.len());
+            let (node, missing) = (image.node(), backup.count_lacking(place, image)?);
             ensure!(
                 missing == 0,
                 "the backup is not whole: {missing} of the files of `{node}` are missing or cut short"
@@ -78,7 +75,7 @@ pub fn write_folders(place: &Place, backup: &Backup, restore: &str, replicas: Ve
             };
             let write = || {
                 let mut receiver = Receiver::open(&storage.data)?;
-                receiver.receive(&image, |file| Ok(reader(place, image.node(), file, progress)))?;
+                receiver.receive(&image, |file| Ok(backup.stored(image.node(), file).reader(place, progress)))?;
                 receiver.install(&storage.anchor)
             };
             write().with_context(|| format!("cannot restore `{}` from the backup `{}`", image.node(), backup.id))

@@ -5,17 +5,17 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use becalm_cluster::{Cluster, Node, name_restore};
+use becalm_cluster::{Cluster, Node};
 use becalm_node::{DISK, NodeId};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_server::image::{ImageFile, Manifest};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::cut::{self, Cut, for_each, release, standing};
-use crate::lock::Lock;
-use crate::pieces::{lacking, pieces};
+use crate::manifest::Owner;
 use crate::progress::Progress;
-use crate::{Backup, Place, Program, in_parallel, while_ticking};
+use crate::upload::Upload;
+use crate::{Backup, Place, Program, in_parallel, lock, while_ticking};
 
 /// This is far less than [`becalm_server::backup::LEASE`].
 const KEEP_EVERY: Duration = Duration::from_secs(2);
@@ -45,16 +45,10 @@ pub trait Source {
 
 /// Returns the backup, and how many bytes were copied for it.
 pub fn take(source: &dyn Source, place: &Place, options: &Options) -> Result<(Backup, u64)> {
-    // A drill's copy, or what is left of a cluster that was restored, must not write the other's latest backup.
-    let whose = |it: Cluster| format!("`{}` ({})", it.name, name_restore(it.restore.as_deref()));
-    if let Some(last) = Backup::ids(place)?.iter().rev().find_map(|id| Backup::load(place, Some(id)).ok()) {
-        let (own, other) = (whose(source.cluster()?), whose(last.file));
-        ensure!(other == own, "{place} has the backups of {other}: give {own} a place of its own");
-    }
     let (mut copied, mut cuts) = (0, BTreeSet::new());
     for _ in 0..MOST_CUTS {
-        let attempt = |lock: &Lock| attempt(source, place, lock, options, &mut copied, &mut cuts);
-        match Lock::hold(place, options.patience, attempt)? {
+        let attempt = || attempt(source, place, options, &mut copied, &mut cuts);
+        match lock::hold(place, options.patience, None, attempt)? {
             Ok(backup) => return Ok((backup, copied)),
             Err(setback) => eprintln!("Taking another cut, since {setback:#}."),
         }
@@ -66,27 +60,27 @@ pub fn take(source: &dyn Source, place: &Place, options: &Options) -> Result<(Ba
 fn attempt(
     source: &dyn Source,
     place: &Place,
-    lock: &Lock,
     options: &Options,
     copied: &mut u64,
     cuts: &mut BTreeSet<u64>,
 ) -> Result<Result<Backup>> {
+    let cluster = source.cluster()?;
+    let hash_seed = cluster.load_secrets()?.hash_seed;
+    let upload = Upload::begin(place, &Owner::new(&cluster, hash_seed))?;
     let (cluster, cut) = await_cut(source, options.patience, cuts)?;
     let images = Progress::show("Copied", |progress| {
-        let images = copy_images(&cluster, &cut, place, options, progress);
+        let images = copy_images(&cluster, &cut, &upload, options, progress);
         *copied += progress.done();
         images
     })?;
-    let (Cut { began, map, program, .. }, hash_seed) = (cut, cluster.load_secrets()?.hash_seed);
-    let ((file, of_up), id) = (source.without_secrets(&program)?, Backup::next_id(place, began)?);
-    let began = began.to_rfc3339_opts(chrono::SecondsFormat::Secs, true);
-    let backup = Backup { format: DISK, id, began, file, map, hash_seed, program, of_up, images };
-    if let Err(setback) = backup.check_majorities() {
-        return Ok(Err(setback));
-    } else if !lock.is_held() {
-        return Ok(Err(anyhow!("the lock on {place} has lapsed, so files may have been dropped meanwhile")));
+    let Cut { began, map, program, .. } = cut;
+    let ((file, of_up), id, copies) = (source.without_secrets(&program)?, String::new(), BTreeMap::new());
+    let shown = began.to_rfc3339_opts(chrono::SecondsFormat::Secs, true);
+    let backup = Backup { format: DISK, id, began: shown, file, map, hash_seed, program, of_up, images, copies };
+    match backup.check_majorities() {
+        Ok(()) => upload.finish(backup, began),
+        Err(setback) => Ok(Err(setback)),
     }
-    backup.save(place).map(|()| Ok(backup))
 }
 
 fn await_cut(source: &dyn Source, patience: Duration, cuts: &mut BTreeSet<u64>) -> Result<(Cluster, Cut)> {
@@ -109,7 +103,7 @@ fn await_cut(source: &dyn Source, patience: Duration, cuts: &mut BTreeSet<u64>) 
 fn copy_images(
     cluster: &Cluster,
     cut: &Cut,
-    place: &Place,
+    upload: &Upload,
     options: &Options,
     progress: &Progress,
 ) -> Result<BTreeMap<NodeId, Manifest>> {
@@ -119,7 +113,7 @@ fn copy_images(
     let copy = |id: NodeId| {
         let node = &cluster.nodes[id as usize];
         let copied =
-            Replica { admin, node, number, rate: options.rate, due: Instant::now() }.copy_to(place, progress)?;
+            Replica { admin, node, number, rate: options.rate, due: Instant::now() }.copy_to(upload, progress)?;
         match copied {
             Ok(image) => _ = images.lock().expect("no holder panics").insert(id, image),
             Err(why) => eprintln!("Leaving `{}` out: {why:#}.", node.name),
@@ -152,18 +146,18 @@ struct Replica<'a> {
 
 impl Replica<'_> {
     /// The inner error is the replica's, and the outer one the place's.
-    fn copy_to(&mut self, place: &Place, progress: &Progress) -> Result<Result<Manifest>> {
+    fn copy_to(&mut self, upload: &Upload, progress: &Progress) -> Result<Result<Manifest>> {
         let image = match self.manifest() {
             Ok(image) => image,
             failure => return Ok(failure),
         };
-        let files = lacking(place, &image)?;
-        progress.expect(files.iter().map(|(file, _)| file.bytes).sum());
-        for (file, index) in files {
+        let files = upload.wanted(&image)?;
+        progress.expect(files.iter().map(|(stored, _)| stored.file.bytes).sum());
+        for (stored, index) in files {
             let (mut offset, mut sum) = (0, Xxh3Default::new());
-            for (name, bytes) in pieces(image.node(), file) {
-                match self.piece((file, index), offset..offset + bytes, &mut sum) {
-                    Ok(piece) => place.put(&name, piece)?,
+            for (name, bytes) in stored.pieces() {
+                match self.piece((&stored.file, index), offset..offset + bytes, &mut sum) {
+                    Ok(piece) => upload.place.put(&name, piece)?,
                     Err(why) => return Ok(Err(why)),
                 }
                 offset += bytes;

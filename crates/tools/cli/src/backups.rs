@@ -4,8 +4,8 @@ use std::io::Write;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use becalm_backup::tend::{drop_backups, verify};
+use anyhow::{Result, ensure};
+use becalm_backup::tend::{Choice, Company, IF_UNSOUND, drop_backups, verify};
 use becalm_backup::{Backup, Place, mebibytes};
 
 use crate::terminal::printable;
@@ -21,7 +21,7 @@ pub struct Args {
     /// Read all of this backup, and compare it with its checksums [default: the latest]
     #[arg(long, value_name = "ID", conflicts_with_all = ["keep", "drop"])]
     verify: Option<Option<String>>,
-    /// Drop all but the latest N
+    /// Drop all but the latest N, once the latest has been verified
     #[arg(long, value_name = "N", conflicts_with = "drop")]
     keep: Option<NonZeroUsize>,
     /// Drop this backup. May be repeated
@@ -30,6 +30,11 @@ pub struct Args {
     /// How long to wait for a backup that is being taken, before any is dropped
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
+    /// Write nothing while dropping, since the place is full. No other command may be using it
+    // This frees a place that cannot take even a lock. It is off because a backup that is taken meanwhile can lose files.
+    // There is no gain to measure. See `journal/deleting-on-proof.md`.
+    #[arg(long, conflicts_with = "verify")]
+    no_lock: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -39,12 +44,9 @@ pub fn run(args: Args) -> Result<()> {
     } else if args.keep.is_none() && args.drop.is_empty() {
         return list(&place);
     }
-    let choose = |ids: &[String]| match (args.keep, args.drop.iter().find(|id| !ids.contains(id))) {
-        (Some(keep), _) => Ok(ids[..ids.len().saturating_sub(keep.get())].to_vec()),
-        (None, Some(id)) => bail!("{place} has no backup `{id}`, so nothing was dropped"),
-        (None, None) => Ok(args.drop.clone()),
-    };
-    let (dropped, freed) = drop_backups(&place, Duration::from_secs(args.wait.into()), choose)?;
+    let choice = args.keep.map_or(Choice::These(args.drop), |count| Choice::AllButTheLatest(count.get()));
+    let company = if args.no_lock { Company::Alone } else { Company::Shared(Duration::from_secs(args.wait.into())) };
+    let (dropped, freed) = drop_backups(&place, company, &choice)?;
     dropped.iter().for_each(|id| println!("Dropped {id}."));
     println!("Freed {}.", mebibytes(freed));
     Ok(())
@@ -82,12 +84,8 @@ fn list(place: &Place) -> Result<()> {
 
 fn check(place: &Place, backup: &Backup) -> Result<()> {
     let faults = verify(place, backup)?;
-    faults.iter().for_each(|fault| eprintln!("{}", printable(fault)));
-    ensure!(
-        faults.is_empty(),
-        "the backup `{}` is not sound. Later backups may share its files, so delete any that is damaged, and take a new backup",
-        backup.id
-    );
+    faults.values().for_each(|fault| eprintln!("{}", printable(fault)));
+    ensure!(faults.is_empty(), "the backup `{}` is not sound. {IF_UNSOUND}", backup.id);
     println!("All {} of the backup {} are sound.", mebibytes(backup.bytes()), backup.id);
     Ok(())
 }
