@@ -1,14 +1,12 @@
 //! Makes the certificates with which nodes know each other.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io;
 use std::path::Path;
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 
-use crate::{Cluster, certificate_name, machine_certificate};
+use crate::{Cluster, certificate_name, machine_certificate, write_durably};
 
 impl Cluster {
     /// Makes whatever `folder` lacks: the authority (`ca.pem` and `ca.key`), and `NODE.pem` and `NODE.key` for each
@@ -23,7 +21,7 @@ impl Cluster {
                 node.name
             )));
         }
-        crate::own_folder(folder)?;
+        crate::own_folder(folder).and_then(|()| crate::sync_name(folder))?;
         let issuer = self.authority(folder)?;
         let mut made = 0;
         let of_nodes = self.nodes.iter().filter(|it| it.generation.is_of_the_file()).map(|it| it.name.clone());
@@ -61,8 +59,7 @@ fn new_key() -> io::Result<KeyPair> {
 }
 
 fn save(folder: &Path, name: &str, key: &KeyPair, certificate: &str) -> io::Result<()> {
-    let mut private = File::options();
-    private.write(true).create(true).truncate(true).mode(0o600);
-    private.open(folder.join(format!("{name}.key")))?.write_all(key.serialize_pem().as_bytes())?;
-    fs::write(folder.join(format!("{name}.pem")), certificate)
+    // The certificate goes last, since it is taken to show that both are there.
+    write_durably(&folder.join(format!("{name}.key")), key.serialize_pem().as_bytes(), 0o600)?;
+    write_durably(&folder.join(format!("{name}.pem")), certificate.as_bytes(), 0o666)
 }

@@ -1,6 +1,6 @@
 //! The folders in which the tools keep binaries, data and keys. Whoever can write to one can swap what is in it.
 
-use std::fs::DirBuilder;
+use std::fs::{DirBuilder, Metadata};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -17,15 +17,40 @@ pub fn own_folder(path: &Path) -> io::Result<()> {
     made.map_err(|error| io::Error::new(error.kind(), format!("cannot make {shown}: {error}")))?;
 
     let (link, folder, user) = (path.symlink_metadata()?, path.metadata()?, geteuid().as_raw());
-    // Many systems give each user a group of their own, with their number, and let it write to every new folder.
-    let has_own_group = folder.gid() == user && getegid().as_raw() == user;
-    let others_write = if has_own_group { 0o002 } else { 0o022 };
     let problem = if folder.uid() != user || ![user, 0].contains(&link.uid()) {
         "belongs to another user, who could swap what is in it: use a folder of your own"
-    } else if folder.mode() & others_write != 0 {
+    } else if others_can_write(&folder) {
         "can be written to by other users, who could swap what is in it: use a new folder, or `chmod go-w` this one"
     } else {
         return Ok(());
     };
     Err(io::Error::new(io::ErrorKind::PermissionDenied, format!("{shown} {problem}")))
+}
+
+/// Refuses a file that is to be run or trusted, if other users can write to it or replace it in its folder. It may belong to
+/// another user, such as the one who installs releases. The folders further up are trusted.
+pub fn check_unswappable(file: &Path) -> io::Result<()> {
+    for path in [std::path::absolute(file)?, file.canonicalize()?] {
+        let above = path.parent().unwrap_or(&path);
+        let (entry, folder) = (path.symlink_metadata()?, above.metadata()?);
+        // In a sticky folder only an entry's owner can replace it, but anybody could have made it.
+        let is_guarded = folder.mode() & 0o1000 != 0 && [geteuid().as_raw(), 0].contains(&entry.uid());
+        let exposed = match () {
+            () if others_can_write(&folder) && !is_guarded => above,
+            () if others_can_write(&entry) && !entry.is_symlink() => &path,
+            () => continue,
+        };
+        let shown = exposed.display();
+        let problem =
+            format!("{shown} can be written to by other users, who could so take the nodes over: `chmod go-w` it");
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, problem));
+    }
+    Ok(())
+}
+
+fn others_can_write(entry: &Metadata) -> bool {
+    // Many systems give each user a group of their own, with their number, and let it write to every new folder.
+    let is_ours = entry.uid() == geteuid().as_raw();
+    let has_own_group = entry.gid() == entry.uid() && (!is_ours || getegid().as_raw() == entry.gid());
+    entry.mode() & if has_own_group { 0o002 } else { 0o022 } != 0
 }

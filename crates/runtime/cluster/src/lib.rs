@@ -52,6 +52,7 @@ mod cells;
 mod certificates;
 mod clauses;
 mod deployed;
+mod durable;
 mod error;
 mod fingerprint;
 #[cfg(feature = "folders")]
@@ -88,15 +89,15 @@ pub use becalm_node::{Bound, MAX_GROUPS, Secret};
 pub use cells::Cell;
 pub use clauses::Clauses;
 pub use deployed::Deployed;
+pub use durable::{create_durably, sync_name, write_durably};
 pub use error::Error;
 pub use fingerprint::differences;
 #[cfg(feature = "folders")]
-pub use folder::own_folder;
+pub use folder::{check_unswappable, own_folder};
 pub use https::Https;
 pub use hubs::suggested_hubs;
 pub use map::{
     Duty, Generation, Goal, MAP_FILE, Map, MapStage, Member, Move, OpenRecut, Target, Verdict, name_restore,
-    replace_durably,
 };
 pub use metrics::metric_help;
 pub use orders::{Handover, Order, Standing};

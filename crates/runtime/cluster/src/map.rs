@@ -4,9 +4,9 @@
 //! machines and nodes. The agents agree on each version, and every machine keeps a copy. It holds no secret.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::Arc;
 
 use becalm_node::{Layout, NodeId, Partition, Recut};
@@ -177,7 +177,7 @@ impl Map {
     }
 
     pub fn save(&self, path: &Path) -> io::Result<()> {
-        replace_durably(path, &serde_json::to_vec(self).expect("plain data"))
+        crate::write_durably(path, &serde_json::to_vec(self).expect("plain data"), 0o666)
     }
 
     /// The present layout, without its seed.
@@ -258,13 +258,4 @@ impl Cluster {
 /// Names a cluster by its [`Cluster::restore`], in a message.
 pub fn name_restore(restore: Option<&str>) -> String {
     restore.map_or("the original cluster".into(), |id| format!("the restore `{id}`"))
-}
-
-/// Replaces a file all at once, so that a power cut leaves the old contents or the new.
-pub fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let draft = PathBuf::from(format!("{}.draft-{}", path.display(), std::process::id()));
-    let mut file = File::create(&draft)?;
-    file.write_all(bytes).and_then(|()| file.sync_all())?;
-    fs::rename(&draft, path)?;
-    File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
 }

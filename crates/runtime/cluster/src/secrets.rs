@@ -3,9 +3,7 @@
 //! They are separate so that each can go where the others must not, and so that the keys can be changed after a leak,
 //! which the seed cannot.
 
-use std::fs::File;
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use ring::digest::{SHA256, digest};
@@ -78,10 +76,7 @@ impl Secrets {
     /// The same for a restored cluster, which has new keys and its old seed.
     pub fn create_with_seed(path: &Path, hash_seed: u64) -> io::Result<()> {
         let secrets = Secrets { hash_seed, peer_key: Key(nonce()), admin_key: Key(nonce()) };
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(toml::to_string(&secrets).expect("a table of plain values").as_bytes())?;
-        file.sync_all()?;
-        File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
+        crate::create_durably(path, toml::to_string(&secrets).expect("a table of plain values").as_bytes(), 0o600)
     }
 
     /// Tells seeds apart, and is too short to give the seed away.

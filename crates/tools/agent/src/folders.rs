@@ -14,7 +14,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use becalm_cluster::{Generation, LOCK_FILE, Map, Node, Storage, nonce, replace_durably};
+use becalm_cluster::{Generation, LOCK_FILE, Map, Node, Storage, nonce, write_durably};
 use becalm_node::NodeId;
 
 use crate::heirs::Estate;
@@ -115,7 +115,11 @@ pub fn has_any(storage: &Storage) -> bool {
 
 pub fn note_history(storage: &Storage, founding: u64) -> io::Result<()> {
     let (path, note) = (storage.data.join(HISTORY_FILE), format!("{founding:016x}\n"));
-    if fs::read(&path).is_ok_and(|it| it == note.as_bytes()) { Ok(()) } else { replace_durably(&path, note.as_bytes()) }
+    if fs::read(&path).is_ok_and(|it| it == note.as_bytes()) {
+        Ok(())
+    } else {
+        write_durably(&path, note.as_bytes(), 0o600)
+    }
 }
 
 pub fn history(storage: &Storage) -> io::Result<History> {

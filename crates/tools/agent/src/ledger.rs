@@ -7,7 +7,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, Generation, Node, Storage, nonce, own_folder, replace_durably};
+use becalm_cluster::{Cluster, Generation, Node, Storage, nonce, own_folder, write_durably};
 use becalm_node::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -81,7 +81,7 @@ impl Ledger {
         let mut entries = self.entries.clone();
         change(&mut entries);
         if entries != self.entries {
-            let written = replace_durably(&self.path, &serde_json::to_vec(&entries)?);
+            let written = write_durably(&self.path, &serde_json::to_vec(&entries)?, 0o600);
             written.with_context(|| format!("cannot write {}", self.path.display()))?;
             self.entries = entries;
         }

@@ -159,8 +159,9 @@ pub fn run(args: Args) -> Result<()> {
     cluster.groups.get_or_insert(default_groups(&tiers));
     place(&mut cluster, &roles, &tiers, &args.nodes, args.shape.fronts.as_ref(), args.ports.chosen())?;
     Secrets::create(&secrets).with_context(|| format!("cannot write {}", secrets.display()))?;
-    // Unlike `exists`, this also sees a link that someone has left there.
-    let written = File::create_new(&args.out).and_then(|mut file| file.write_all(cluster.to_toml().as_bytes()));
+    let written = becalm_cluster::create_durably(&args.out, cluster.to_toml().as_bytes(), 0o666);
+    // Nothing has used the secrets, and they would be in the next attempt's way.
+    let written = written.inspect_err(|_| _ = std::fs::remove_file(&secrets));
     written.with_context(|| format!("cannot write {}", args.out.display()))?;
     print_places(&cluster, &roles)
 }

@@ -5,9 +5,6 @@ use crate::load::load_leniently;
 use anyhow::{Context, Result};
 use becalm_cluster::Size;
 use becalm_operate::deploy::{kubernetes, prometheus, systemd};
-use std::fs::File;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -82,8 +79,7 @@ pub fn run(Args { target, out }: Args) -> Result<()> {
         let path = out.join(name);
         let mode = if name == prometheus::TOKEN_FILE { 0o600 } else { 0o666 };
         let written = std::fs::create_dir_all(path.parent().unwrap_or(&out))
-            .and_then(|()| File::options().write(true).create(true).truncate(true).mode(mode).open(&path))
-            .and_then(|mut file| file.write_all(text.as_bytes()));
+            .and_then(|()| becalm_cluster::write_durably(&path, text.as_bytes(), mode));
         written.with_context(|| format!("cannot write {}", path.display()))?;
     }
     println!("Wrote {} files in {}. docs/operations/deploy.md says what to do with them.", files.len(), out.display());

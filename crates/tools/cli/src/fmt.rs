@@ -2,7 +2,8 @@
 
 use crate::load::Source;
 use anyhow::{Context, ensure};
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,10 +26,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         } else if args.check {
             untidy.push(path.to_string());
         } else {
-            std::fs::write(&source.path, formatted).with_context(|| format!("cannot write {path}"))?;
+            replace(&source.path, &formatted).with_context(|| format!("cannot write {path}"))?;
             println!("formatted {path}");
         }
     }
     ensure!(untidy.is_empty(), "not formatted: {}", untidy.join(", "));
     Ok(())
+}
+
+/// A full disk or a power cut must not cost the program its text. The file keeps its mode, and a link to it stays a link.
+fn replace(path: &Path, text: &str) -> std::io::Result<()> {
+    let path = path.canonicalize()?;
+    let old = std::fs::File::options().write(true).open(&path)?.metadata()?;
+    becalm_cluster::write_durably(&path, text.as_bytes(), old.mode())?;
+    // Only root can give a file back to another user.
+    _ = std::os::unix::fs::chown(&path, Some(old.uid()), Some(old.gid()));
+    std::fs::set_permissions(&path, old.permissions())
 }

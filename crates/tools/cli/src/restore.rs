@@ -1,7 +1,6 @@
 //! `becalm restore`: makes a new cluster from a backup, on any machines or in a folder for `up`.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -171,7 +170,7 @@ fn plan(args: Plan) -> Result<()> {
         .with_context(|| format!("cannot write {}", secrets.display()))?;
     cluster.map.iter().try_for_each(|it| it.save(&map))?;
     let program = write_program(&backup, &program, false)?;
-    File::create_new(&args.out)?.write_all(cluster.to_toml().as_bytes())?;
+    becalm_cluster::create_durably(&args.out, cluster.to_toml().as_bytes(), 0o666)?;
     println!("node\trole\tmachine\thttp");
     for node in cluster.nodes.iter().filter(|node| !node.is_retired) {
         let http = node.http.map_or("-".into(), |http| cluster.machine_of(node).endpoint(http.port()));
@@ -237,11 +236,13 @@ fn write_program(Backup { program, .. }: &Backup, folder: &Path, is_of_the_serve
     for (version, text) in &program.versions {
         let path =
             folder.join(if *version == main { format!("{name}.calm") } else { format!("carried/{version:016x}.calm") });
-        fs::create_dir_all(path.with_file_name("")).and_then(|()| fs::write(&path, text))?;
+        fs::create_dir_all(path.with_file_name(""))?;
+        becalm_cluster::write_durably(&path, text.as_bytes(), 0o666)?;
         if *version != main {
             arguments += &format!(" --keep {}", path.display());
         }
     }
+    [&folder.join("carried"), folder].into_iter().try_for_each(becalm_cluster::sync_name)?;
     Ok(arguments)
 }
 

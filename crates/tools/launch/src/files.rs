@@ -16,27 +16,26 @@ const PRIVATE_FOLDER: u32 = 0o700;
 
 /// Replaces a file all at once. One that is already right keeps its time, so that cargo sees no change.
 pub fn write(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
-    replace(path, contents, mode, |_| Ok(()))
-}
-
-/// Writes a file so that it survives a power cut. This is for files without which the nodes' data would be of no use.
-pub fn write_durably(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
-    replace(path, contents, mode, File::sync_all)?;
-    Ok(File::open(path.parent().context("a file is in a folder")?)?.sync_all()?)
-}
-
-fn replace(path: &Path, contents: &[u8], mode: u32, finish: fn(&File) -> std::io::Result<()>) -> Result<()> {
     if fs::read(path).is_ok_and(|old| old == contents) {
         return Ok(());
     }
     let draft = path.with_extension(format!("draft-{}", std::process::id()));
     let attempt = || {
-        let mut file = open(&draft, OpenOptions::new().write(true).truncate(true).mode(mode))?;
-        file.write_all(contents)?;
-        finish(&file)?;
+        open(&draft, OpenOptions::new().write(true).truncate(true).mode(mode))?.write_all(contents)?;
         anyhow::Ok(fs::rename(&draft, path)?)
     };
     attempt().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The same, so that the file survives a power cut. This is for files without which the nodes' data would be of no use.
+pub fn write_durably(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
+    create_folder(path.parent().context("a file is in a folder")?)?;
+    let written = match fs::read(path).is_ok_and(|old| old == contents) {
+        // Whoever wrote it may have been killed before it was synced.
+        true => File::open(path).and_then(|file| file.sync_all()).and_then(|()| becalm_cluster::sync_name(path)),
+        false => becalm_cluster::write_durably(path, contents, mode),
+    };
+    written.with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Creates the file and its folder, if need be.

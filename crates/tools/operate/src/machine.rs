@@ -15,7 +15,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{DRAIN_LIMIT, MAP_FILE, Node, Storage, own_folder};
+use becalm_cluster::{DRAIN_LIMIT, MAP_FILE, Node, Storage, check_unswappable, own_folder};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -79,6 +79,9 @@ impl Starter {
         // The node never reads its standard input, but by having it open keeps the lock.
         let log = open(&self.log(node))?;
         command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
+        for file in [&binary, &self.cluster_file] {
+            check_unswappable(file).with_context(|| format!("cannot run {}", binary.display()))?;
+        }
         let child = command.spawn().with_context(|| format!("cannot run {}", binary.display()))?;
         writeln!(pid_file, "{}", child.id())?;
         Ok(Some(child))
@@ -178,6 +181,29 @@ mod tests {
         writeln!(watched, "{}", i32::MAX).unwrap();
         assert!(!is_locked(&watched).unwrap());
         assert!(stop(&dir, &[], true).unwrap().is_empty());
+    }
+
+    #[test]
+    fn no_node_is_started_from_files_that_other_users_can_swap() {
+        use std::os::unix::fs::PermissionsExt;
+        let home = tempfile::tempdir().unwrap();
+        let at = |name: &str| home.path().join(name);
+        let set_mode = |name, mode| fs::set_permissions(at(name), fs::Permissions::from_mode(mode)).unwrap();
+        ["bin", "etc"].into_iter().for_each(|name| own_folder(&at(name)).unwrap());
+        std::os::unix::fs::symlink("/bin/true", at("bin/gateway")).unwrap();
+        open(&at("etc/cluster.toml")).unwrap();
+        let starter =
+            Starter { cluster_file: at("etc/cluster.toml"), bin: at("bin"), dir: at("run"), logs: at("logs") };
+        let start = |name: &str| {
+            starter.spawn(&Node { name: name.replace('/', "-"), role: "gateway".into(), ..Node::default() })
+        };
+        for name in ["bin", "etc", "etc/cluster.toml"] {
+            set_mode(name, 0o777);
+            assert!(format!("{:#}", start(name).unwrap_err()).contains(&format!("{name} can be written to")));
+            set_mode(name, 0o755);
+        }
+        set_mode("etc", 0o1777);
+        assert!(start("sticky").unwrap().unwrap().wait().unwrap().success());
     }
 
     #[test]
