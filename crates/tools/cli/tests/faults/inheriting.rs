@@ -152,7 +152,7 @@ fn served(fleet: &Fleet, request: &str, body: &str) -> String {
     let headers =
         format!("Host: shop\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: {}", body.len());
     let ask = || {
-        let mut gateway = TcpStream::connect((fleet.address(1), 16680))?;
+        let mut gateway = TcpStream::connect((fleet.address(2), 16680))?;
         write!(gateway, "{request} HTTP/1.1\r\n{headers}\r\n\r\n{body}")?;
         std::io::read_to_string(gateway)
     };
