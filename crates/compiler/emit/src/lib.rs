@@ -74,7 +74,8 @@ pub struct Package {
 /// One binary for each role, one for the gateway, and one for nodes that roles share. Each also carries its part of the `earlier` versions, whose
 /// clauses it must cover: a role to run their workflows, and the gateway to serve one of them if it is told to.
 /// The gateway's code is in the library, because a role's node runs it too if it is a front.
-pub fn package(source: Source, earlier: &[Source]) -> Package {
+/// `terms` is the text that each binary hands to `becalm_server::main`.
+pub fn package(source: Source, earlier: &[Source], terms: String) -> Package {
     let plan = source.plan();
     let mut emitter = Emitter { knows_all_payloads: true, ..Emitter::new(source, &plan) };
     emitter.earlier = (1..=earlier.len()).map(|age| format_ident!("earlier_{age}")).collect();
@@ -100,7 +101,8 @@ pub fn package(source: Source, earlier: &[Source]) -> Package {
     let mains: Vec<_> = parts.iter().map(|part| format!("src/bin/{}.rs", part.name)).collect();
     let documents = documents.iter().map(|name| format!("../{name}"));
     let openapi = quote!(&[#(include_str!(#documents)),*]);
-    let main = quote!(fn main() -> std::process::ExitCode { becalm_server::main(&PROGRAM, #openapi) });
+    files.push(("src/terms.json".into(), terms));
+    let main = quote!(fn main() -> std::process::ExitCode { becalm_server::main(&PROGRAM, #openapi, include_str!("../terms.json")) });
     for (Module { role, items, .. }, path) in parts.iter().zip(&mains) {
         let (header, gap) = (emitter.header(*role), emitter.printer.gap());
         let mut body = quote!(use shared::*; #items);

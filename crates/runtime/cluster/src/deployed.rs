@@ -4,6 +4,7 @@ use becalm_node::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::Clauses;
+use crate::guards::Guards;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Deployed {
@@ -13,4 +14,8 @@ pub struct Deployed {
     pub serves: Version,
     /// Those of the node's data folder, if it has one.
     pub clauses: Clauses,
+    #[serde(default)]
+    pub guards: Guards,
+    /// See [`crate::guards::BuildTerms::consent`].
+    pub consent: Option<String>,
 }

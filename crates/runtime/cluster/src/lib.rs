@@ -57,6 +57,7 @@ mod error;
 mod fingerprint;
 #[cfg(feature = "folders")]
 mod folder;
+pub mod guards;
 mod https;
 mod hubs;
 mod layout;

@@ -144,6 +144,7 @@ impl Admin {
             let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             status.gauges.push(("clock_seconds".into(), wall_clock.as_secs()));
             status.gauges.extend(peers.gauges().map(|(name, size)| (name.into(), size)));
+            peers.keeper().report(&mut status);
             disk.inspect(|disk| disk.add_metrics(&mut status));
             status
         };
@@ -167,7 +168,7 @@ impl Admin {
                     self.guard.sign(&request, Response::json(200, body))
                 }
                 ("GET", target) if let Some(rest) = target.strip_prefix("/program") => {
-                    self.guard.sign(&request, self.versions.answer(rest, disk))
+                    self.guard.sign(&request, self.versions.answer(rest, disk, peers.keeper()))
                 }
                 _ if let Some(answer) = self.orders.answer(now, node.as_deref(), &request) => {
                     self.guard.sign(&request, answer)

@@ -22,7 +22,7 @@ pub fn run(setup: &NodeSetup) -> Result<Infallible> {
     os::raise_file_limit();
     os::avoid_huge_pages();
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1024));
-    let mut peers = Peers::start(setup, None, poll.registry())?;
+    let mut peers = Peers::start(setup, None, Default::default(), poll.registry())?;
     let mut admin = Admin::listen(setup, poll.registry())?;
     // A hub beside its leaves spaces its writes to other machines, and so need not keep what arrives from them waiting.
     let longest_ms = match setup.cluster.has_leaves_beside(setup.node()) {

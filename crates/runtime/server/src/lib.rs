@@ -20,10 +20,10 @@ mod disk;
 mod drain;
 mod driver;
 mod gateway;
+mod guards;
 mod http;
 mod hub;
 mod json_file;
-mod lifetimes;
 mod mailbox;
 mod net;
 mod os;
@@ -59,7 +59,8 @@ static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// Runs the node that the command line names, until the process is told to stop. There is an `openapi` document
 /// for each of [`Program::versions`], and a gateway or a front gives that of the version which it serves at `/openapi.json`.
-pub fn main(program: &'static Program, openapi: &[&'static str]) -> ExitCode {
+/// `terms` is the JSON of the build's [`BuildTerms`](becalm_cluster::guards::BuildTerms).
+pub fn main(program: &'static Program, openapi: &[&'static str], terms: &str) -> ExitCode {
     let args = match Args::from_env() {
         Ok(args) => args,
         Err(error) => {
@@ -71,7 +72,8 @@ pub fn main(program: &'static Program, openapi: &[&'static str]) -> ExitCode {
     tracing::info!("becalm {}", Release::this());
     os::exit_on_signals();
     allocator::reuse_freed_blocks();
-    let setup = NodeSetup::find(program, &args).map(|setup| &*Box::leak(Box::new(setup)));
+    let terms = serde_json::from_str(terms).expect("the compiler wrote them");
+    let setup = NodeSetup::find(program, terms, &args).map(|setup| &*Box::leak(Box::new(setup)));
     let Err(error) = setup.and_then(|setup| match setup.node().is_hub() {
         true => hub::run(setup),
         false => Driver::start(setup, &args, openapi.get(setup.served).copied())?.run(),

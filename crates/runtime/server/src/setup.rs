@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use becalm_cluster::guards::BuildTerms;
 use becalm_cluster::{ALL_ROLES, Clauses, Cluster, Endpoint, GATEWAY, Secrets};
 use becalm_node::{Config, Layout, NodeId, Part, Program, Reader, Schema, Tuning, WIRE};
 use serde::{Deserialize, Serialize};
@@ -17,13 +18,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::activation::{self, Carried, CarriedVersion};
 use crate::args::Args;
 use crate::disk::image::Share;
-use crate::{calls, lifetimes, net, os, pairings};
+use crate::{calls, net, os, pairings};
 
 const DEFAULT_MEMORY: u64 = 1 << 30;
 const LEAST_MEMORY: u64 = 16 << 20;
 
 pub struct NodeSetup {
     pub program: &'static Program,
+    pub terms: BuildTerms,
     pub cluster: Cluster,
     pub secrets: Secrets,
     pub id: NodeId,
@@ -68,7 +70,7 @@ pub struct ClusterIdentity {
 }
 
 impl NodeSetup {
-    pub fn find(program: &'static Program, args: &Args) -> Result<NodeSetup> {
+    pub fn find(program: &'static Program, terms: BuildTerms, args: &Args) -> Result<NodeSetup> {
         let schema = program.schema;
         let map = args.map.clone().unwrap_or(Cluster::map_beside(&args.cluster));
         let cluster = Cluster::load_with_map(&args.cluster, &map)?.with_copy_in(args.data.as_deref())?;
@@ -124,6 +126,7 @@ impl NodeSetup {
         let ip = own_address(&cluster.machine_of(node).endpoint(node.peer_port))?;
         Ok(NodeSetup {
             program,
+            terms,
             cluster,
             secrets,
             id,
@@ -195,31 +198,16 @@ impl NodeSetup {
 
     /// How soon erased bytes must leave this node's files, if it can have any.
     pub fn erased_within(&self) -> Option<std::time::Duration> {
-        self.erased_within_under(self.program, &self.settings)
-    }
-
-    fn erased_within_under(&self, program: &Program, settings: &[Vec<String>]) -> Option<std::time::Duration> {
         let (shard, _) = self.layout.shard_and_index(self.id)?;
-        let lifetimes = becalm_node::Lifetimes::new(program, None, settings);
+        let lifetimes = becalm_node::Lifetimes::new(self.program, None, &self.settings);
         lifetimes.erased_within(|role| self.layout.hosts(shard, role)).map(std::time::Duration::from_micros)
     }
 
-    pub fn remember_lifetimes(&self, data: &Path) -> Result<()> {
+    /// The value of a setting of the version that is served.
+    pub fn served_setting(&self, name: &str) -> Option<String> {
         let schema = self.program.versions().nth(self.served).expect("it is carried").schema;
-        let value = |index: usize| self.settings[self.served][index].parse().expect("settings are checked at start-up");
-        let deleting = schema.lifetimes.iter().filter(|it| !matches!(it.of, becalm_node::Expiring::ErasedBytes(_)));
-        let settings = deleting.filter_map(|it| it.setting).map(|it| (schema.settings[it].name, value(it)));
-        let served = Program { schema, part: self.program.part, earlier: &[] };
-        let purges = self.erased_within().map(|within| lifetimes::Purges {
-            within: within.as_secs(),
-            promised: self.erased_within_under(&served, &self.settings[self.served..]).map(|it| it.as_secs()),
-        });
-        lifetimes::remember(
-            data,
-            &Vec::from_iter(settings),
-            purges,
-            &std::env::var(lifetimes::VARIABLE).unwrap_or_default(),
-        )
+        let index = schema.settings.iter().position(|setting| setting.name == name)?;
+        Some(self.settings[self.served][index].clone())
     }
 
     /// Only a role that has workflows makes calls.

@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf, absolute};
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, Deployed, Node, SettingValue};
+use becalm_cluster::guards::{Consents, Guards, Shortfall};
+use becalm_cluster::{Cluster, Deployed, Duty, Machine, Node, SettingValue};
+use becalm_launch::{PRIVATE, write_durably};
 use becalm_operate::admin::Admin;
 
 use crate::cluster::Existing;
@@ -28,6 +30,13 @@ pub struct Args {
     /// How long to wait for the cluster to be ready, after each restart
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     wait: u32,
+}
+
+/// A folder of binaries.
+pub struct Build {
+    bin: PathBuf,
+    newest: u64,
+    consent: Option<String>,
 }
 
 /// What the nodes that answer run.
@@ -53,6 +62,16 @@ impl<'a> Running<'a> {
 
     pub fn served(&self) -> BTreeSet<u64> {
         self.nodes.iter().map(|(_, it)| it.serves).collect()
+    }
+
+    pub fn guards(&self) -> Guards {
+        self.nodes.iter().map(|(_, it)| &it.guards).collect()
+    }
+
+    /// Where a version would promise less than the cluster has, if it were served from a build with this `consent`.
+    pub fn shortfalls(&self, cluster: &Cluster, version: &Loaded, consent: Option<String>) -> Vec<Shortfall> {
+        let terms = becalm_launch::terms::under(version.to_emit(), |name| cluster.settings.get(name).cloned());
+        self.guards().shortfalls(&terms, &Consents::given(consent))
     }
 
     /// Fetches a version that some node carries.
@@ -122,48 +141,65 @@ impl Args {
             .with_context(|| format!("cannot change {}", file.display()))
     }
 
-    /// Gives the folder with the binaries that carry these versions, the newest first. They are built only once.
-    pub fn build(&self, versions: &[Loaded]) -> Result<PathBuf> {
+    /// Gives the binaries that carry these versions, the newest first. They are built only once.
+    pub fn build(&self, versions: &[Loaded], consent: Option<String>) -> Result<Build> {
         let builds = absolute(self.dir.clone().unwrap_or(self.cluster.file()?.with_file_name("builds")))?;
         becalm_cluster::own_folder(&builds)?;
         let dir = builds.join(format!("{:016x}", version_of(&versions[0])));
         let listing: String = versions.iter().map(|it| format!("{:016x}\n", version_of(it))).collect();
-        let (listing, record) = (format!("{}\n{listing}", becalm_operate::Release::this()), dir.join("built"));
+        let (listing, record) =
+            (format!("{}\n{listing}{consent:?}\n", becalm_operate::Release::this()), dir.join("built"));
         if fs::read_to_string(&record).ok().as_ref() != Some(&listing) {
             println!("Building in {}", dir.display());
-            becalm_cluster::own_folder(&dir).and_then(|()| fs::write(&record, ""))?;
+            becalm_cluster::own_folder(&dir)?;
+            write_durably(&record, b"", PRIVATE)?;
             becalm_launch::build(
                 versions[0].to_emit(),
                 &Vec::from_iter(versions[1..].iter().map(Loaded::to_emit)),
+                consent.clone(),
                 &dir,
             )?;
-            fs::write(&record, listing)?;
+            write_durably(&record, listing.as_bytes(), PRIVATE)?;
         }
-        Ok(dir.join("bin"))
+        Ok(Build { bin: dir.join("bin"), newest: version_of(&versions[0]), consent })
     }
 
-    /// Makes every node run the binaries in `bin`, whose `newest` version is given, and serve the version `served`.
-    pub fn pass(&self, admin: &Admin, bin: &Path, newest: u64, served: u64) -> Result<()> {
-        let file = fs::canonicalize(self.cluster.file()?)?;
+    /// Makes every node run the binaries, and serve the version `served`. Spares come last, so that a dead one holds up no rollback.
+    pub fn pass(&self, admin: &Admin, cluster: &Cluster, build: &Build, served: u64) -> Result<()> {
         self.rewrite(|text| with_serve(text, served))?;
-        let is_wanted = |it: &Deployed| it.carries.first() == Some(&newest) && it.serves == served;
+        let is_wanted = |it: &Deployed| {
+            it.carries.first() == Some(&build.newest) && it.consent == build.consent && it.serves == served
+        };
         admin.roll(is_wanted, Duration::from_secs(self.wait.into()), &mut |machine, nodes| {
             let names = Vec::from_iter(nodes.iter().map(|node| node.name.as_str())).join(" ");
             println!("  restarting {}: {names}", machine.name);
-            let mut command = Command::new("sh");
-            command.args(["-c", &self.restart]).env("BECALM_BIN", bin).env("BECALM_CLUSTER", &file);
-            command
-                .env("BECALM_MACHINE", &machine.name)
-                .env("BECALM_ADDRESS", &machine.address)
-                .env("BECALM_NODES", names);
-            let status = command.status().context("cannot run `sh`")?;
+            let status = self.run_script(build, machine, &names)?;
             ensure!(
                 status.success(),
                 "the restart of `{}` failed ({status}). Put that right, and run this again",
                 machine.name
             );
             Ok(())
-        })
+        })?;
+        for spare in cluster.map.iter().flat_map(|map| &map.members).filter(|it| it.duty == Duty::Spare) {
+            let name = &spare.machine.name;
+            println!("  updating the spare {name}");
+            let status = self.run_script(build, &spare.machine, "")?;
+            ensure!(
+                status.success(),
+                "the script failed for the spare `{name}` ({status}), which has no nodes. Put that right, or take the spare out \
+                 with `becalm scale`, and run this again"
+            );
+        }
+        Ok(())
+    }
+
+    fn run_script(&self, build: &Build, machine: &Machine, nodes: &str) -> Result<ExitStatus> {
+        let mut command = Command::new("sh");
+        command.args(["-c", &self.restart]).env("BECALM_BIN", &build.bin).env("BECALM_NODES", nodes);
+        command.env("BECALM_CLUSTER", fs::canonicalize(self.cluster.file()?)?);
+        command.env("BECALM_MACHINE", &machine.name).env("BECALM_ADDRESS", &machine.address);
+        command.status().context("cannot run `sh`")
     }
 }
 
@@ -175,7 +211,8 @@ fn replace(file: &Path, text: &str) -> Result<()> {
     written.set_permissions(permissions)?;
     std::io::Write::write_all(&mut written, text.as_bytes())?;
     written.sync_all()?;
-    Ok(fs::rename(draft, file)?)
+    fs::rename(draft, file)?;
+    Ok(fs::File::open(file.with_file_name("."))?.sync_all()?)
 }
 
 /// Leaves every other line as it is. `serve` is a key of the top level, so it comes before the first table.

@@ -19,6 +19,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    // A rollout's script is run for spares too, whose agents have started nothing.
+    if args.dir.join(becalm_agent::LOCK_FILE).exists() && !args.dir.join("pids").exists() {
+        return Ok(());
+    }
     becalm_operate::machine::stop(&args.dir, &args.node, args.kill)?.iter().for_each(|name| println!("{name} stopped"));
     Ok(())
 }

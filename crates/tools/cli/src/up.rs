@@ -69,6 +69,7 @@ pub fn run(
         placement,
         memory,
         quiet_seconds,
+        accepts_expiry: build.consent.terms().accepts_expiry,
         provenance: moved.then_some(Provenance::Moved).or(restored.then_some(Provenance::Restored)),
     };
     let earlier = build.earlier(&loaded, true)?;

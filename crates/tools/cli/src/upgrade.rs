@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::Cluster;
+use becalm_cluster::{Cluster, Deployed};
 use becalm_edits::Terms;
 use becalm_operate::admin::{Admin, TIMEOUT};
 
@@ -33,27 +33,51 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
         [old] => Some(old),
         _ => bail!("the nodes serve several other versions: finish that upgrade first, or run `becalm rollback`"),
     };
-    let begun = running.nodes.iter().find(|(_, it)| it.carries[0] == new);
+    let own = |(_, it): &&(_, Deployed)| it.carries[0] == new;
+    // After a rollback to this version, the nodes' build has a newer one too.
+    let begun = running.nodes.iter().find(own).or(running.nodes.first().filter(|_| old.is_none())).map(|(_, it)| it);
+    let terms = consent.terms();
+    let consent = choose_consent(&running, &cluster, &edited, begun, terms.accepts_expiry);
+    let mut shortfalls = running.shortfalls(&cluster, &edited, consent.clone());
+    // The nodes' own environment may accept a setting, and without that they lose nothing by it.
+    shortfalls.retain(|it| it.is_up_to_the_build || !it.term.is_a_duration());
     let versions = match (begun, old) {
-        (Some((_, deployed)), _) => deployed.carries.iter().map(|&it| running.load(it)).collect::<Result<_>>()?,
-        (None, Some(old)) => plan(&running, edited, old, consent.terms())?,
-        (None, None) => {
+        (Some(deployed), None) if deployed.carries[0] != new && deployed.consent == consent => {
             println!("The nodes serve version {new:016x} already.");
             return Ok(());
         }
+        (Some(deployed), _) => deployed.carries.iter().map(|&it| running.load(it)).collect::<Result<_>>()?,
+        (None, old) => plan(&running, edited, old.expect("another version is served"), terms)?,
     };
     old.iter().chain([&new]).try_for_each(|&served| check_settings(&cluster, &versions, served))?;
     check_new_roles(&cluster, &versions[0])?;
+    becalm_launch::terms::refuse(&shortfalls)?;
     old.iter().try_for_each(|&old| rollout.note_way_back(old))?;
-    let bin = rollout.build(&versions)?;
+    let build = rollout.build(&versions, consent)?;
     if let Some(old) = old.filter(|_| !running.served().contains(&new)) {
         println!("Giving every node version {new:016x}, while {old:016x} is served");
-        rollout.pass(&admin, &bin, new, old)?;
+        rollout.pass(&admin, &cluster, &build, old)?;
     }
     println!("Having every node serve version {new:016x}");
-    rollout.pass(&admin, &bin, new, new)?;
+    rollout.pass(&admin, &cluster, &build, new)?;
     println!("Every node serves version {new:016x}.");
     Ok(())
+}
+
+/// The consent for the build. An upgrade that has `begun` keeps its own for as long as that will do, and so its binaries.
+fn choose_consent(
+    running: &Running,
+    cluster: &Cluster,
+    edited: &Loaded,
+    begun: Option<&Deployed>,
+    accepts_expiry: bool,
+) -> Option<String> {
+    let will_do =
+        |it: &Deployed| running.shortfalls(cluster, edited, it.consent.clone()).iter().all(|it| !it.is_up_to_the_build);
+    match begun {
+        Some(deployed) if !accepts_expiry || will_do(deployed) => deployed.consent.clone(),
+        _ => accepts_expiry.then(|| running.guards().fresh_consent(version_of(edited))),
+    }
 }
 
 /// Judges the edit, and gives the versions to build: the edited one, the `old` one that is served, and earlier ones.

@@ -15,7 +15,7 @@ fn with_source<T>(name: &str, text: &str, emit: impl FnOnce(Source) -> T) -> T {
 #[test]
 fn a_small_program_reads_well() {
     let text = include_str!("emitted/raffle.calm");
-    let files = with_source("raffle", text, |source| becalm_emit::package(source, &[])).files;
+    let files = with_source("raffle", text, |source| becalm_emit::package(source, &[], String::new())).files;
     let rust = files.iter().filter(|(path, _)| path.ends_with(".rs"));
     insta::assert_snapshot!(rust.fold(text.to_owned(), |all, (path, text)| format!("{all}\n==== {path}\n\n{text}")));
 }

@@ -96,7 +96,9 @@ impl Cache {
             let of_binary = messages.iter().filter(|it| it["target"]["name"] == package.cargo_binary(name));
             let built =
                 of_binary.filter_map(|it| it["executable"].as_str()).next().context("cargo left out a binary")?;
-            files::write(&out.join(name), &fs::read(built)?, files::EXECUTABLE)?;
+            // Cargo syncs nothing, and after a power cut would pass off what is left of a binary as up to date.
+            File::open(built)?.sync_all()?;
+            files::write_durably(&out.join(name), &fs::read(built)?, files::EXECUTABLE)?;
             Ok(out.join(name))
         };
         package.binaries.iter().map(copy).collect()

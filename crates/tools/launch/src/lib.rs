@@ -22,17 +22,19 @@ mod sample;
 mod scaled;
 mod settings;
 mod stub;
+pub mod terms;
 mod up;
 mod usable;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use becalm_cluster::guards::BuildTerms;
 use becalm_emit::{Pass, Passes, Source};
 
 pub use cache::{Cache, Package};
 pub use examples::{example_names, write_example};
-pub use files::private_folder;
+pub use files::{PRIVATE, private_folder, write_durably};
 pub use latest::Provenance;
 pub use layout::Endpoints;
 pub use nodes::CLUSTER_FILE;
@@ -41,8 +43,11 @@ pub use up::{Options, SERVED_FILE, up};
 pub use usable::{Values, usable};
 
 /// Emits and compiles a program into `dir`, and gives the binary of each role, the gateway's, and then the one for all roles.
-pub fn build(source: Source, earlier: &[Source], dir: &Path) -> Result<Vec<PathBuf>> {
-    let becalm_emit::Package { files, mains, all_roles } = becalm_emit::package(source, earlier);
+/// See [`BuildTerms::consent`].
+pub fn build(source: Source, earlier: &[Source], consent: Option<String>, dir: &Path) -> Result<Vec<PathBuf>> {
+    let versions = [&source].into_iter().chain(earlier).map(|&version| terms::terms_of(version)).collect();
+    let terms = serde_json::to_string_pretty(&BuildTerms { versions, consent })?;
+    let becalm_emit::Package { files, mains, all_roles } = becalm_emit::package(source, earlier, terms);
     let roles = source.program.roles.iter().map(|role| role.name.as_str()).chain([becalm_cluster::GATEWAY]);
     let binaries = roles.map(becalm_cluster::binary_name).zip(mains);
     let binaries = binaries.chain(all_roles.map(|main| (becalm_cluster::ALL_ROLES.into(), main))).collect();

@@ -8,7 +8,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, Fronts, Https, LOCK_FILE, Node, Placement, SECRETS_FILE, Secrets, Size, Storage};
+use becalm_cluster::guards::Consents;
+use becalm_cluster::{
+    Cluster, Fronts, Https, LOCK_FILE, Node, Placement, SECRETS_FILE, Secrets, SettingValue, Size, Storage,
+};
 use becalm_emit::Source;
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::founding::{Init, Stall, force_recovery, shards};
@@ -24,7 +27,7 @@ use crate::past::{Backup, Past, Record};
 use crate::settings::{Settings, new_cluster_name, secret_file};
 use crate::stub::Placed;
 use crate::usable::Values;
-use crate::{Cache, files, restored, sample, scaled};
+use crate::{Cache, files, restored, sample, scaled, terms};
 
 const POLL: Duration = Duration::from_millis(50);
 /// The time between asking the processes to stop and killing them.
@@ -57,6 +60,7 @@ pub struct Options {
     pub quiet_seconds: Option<std::num::NonZeroU32>,
     /// What the user says of a folder that may be a copy.
     pub provenance: Option<Provenance>,
+    pub accepts_expiry: bool,
 }
 
 pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
@@ -91,9 +95,10 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let stand_ins = stubs.iter().flat_map(|placed| placed.stub.services(program)).map(str::to_owned).collect();
     settings.complete(program, &demo, dir)?;
     settings.bind_secrets(program, &past.used, &stand_ins)?;
+    let consent = keep_promises(source, &settings, dir, options.accepts_expiry)?;
 
     eprintln!("Building {}", source.name);
-    let binaries = crate::build(source, earlier, dir)?;
+    let binaries = crate::build(source, earlier, consent, dir)?;
     addresses.release();
     let group = Group::new()?;
     let stubs = stubs.iter().map(|it| it.start(&group, &options.folder, dir)).collect::<Result<_>>()?;
@@ -158,6 +163,15 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         witness.count(true)?;
     }
     Ok(())
+}
+
+/// Refuses a program or a setting that promises less than the folder's cluster has. Gives the consent that the build needs, if any.
+fn keep_promises(source: Source, settings: &Settings, dir: &Path, accepts_expiry: bool) -> Result<Option<String>> {
+    let own = terms::under(source, |name| settings.get(name).map(|value| SettingValue::Text(value.into())));
+    let guards = terms::guards_in(dir);
+    let is_needed = guards.shortfalls(&own, &Consents::default()).iter().any(|it| it.is_up_to_the_build);
+    let consent = (is_needed && accepts_expiry).then(|| guards.fresh_consent(own.version));
+    terms::refuse(&guards.shortfalls(&own, &Consents::given(consent.clone()))).map(|()| consent)
 }
 
 /// Keeps any other `up` out of the folder, for as long as the result lives.

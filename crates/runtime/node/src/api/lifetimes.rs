@@ -1,6 +1,7 @@
 //! How long a program keeps its keys and answers.
 
-use crate::{Micros, Program, RoleId, SECOND, Settings, StepId, TableId, Version};
+pub use crate::stored::Expiring;
+use crate::{Micros, Program, Restraints, RoleId, SECOND, Settings, StepId, TableId, Version};
 
 /// One duration that the program declares.
 #[derive(Debug)]
@@ -13,25 +14,23 @@ pub struct Lifetime {
     pub setting: Option<usize>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Expiring {
-    /// A lattice's open keys, or ordered values, from their last change.
-    IdleKeys(TableId),
-    SealedKeys(TableId),
-    /// The answers of the `once` at this step.
-    Answers(StepId),
-    /// What is left in the nodes' files of a key that was erased at this role. Unlike the others, it may go sooner.
-    ErasedBytes(RoleId),
-}
-
 /// The lifetimes that are in force on a node.
 #[derive(Clone, Default)]
 pub struct Lifetimes {
-    durations: Vec<(&'static Lifetime, Micros)>,
+    durations: Vec<Duration>,
     /// The role of each `once` that this node has in any version.
     onces: Vec<(StepId, RoleId)>,
-    /// Each role that can have erased bytes under any version, with the time within which they must go.
-    purged: Vec<(RoleId, Micros)>,
+    /// Each role that can have erased bytes under any version, with the role that erases them.
+    purged: Vec<(RoleId, RoleId)>,
+}
+
+#[derive(Clone, Copy)]
+struct Duration {
+    lifetime: &'static Lifetime,
+    /// What this node's program and settings say.
+    own: Micros,
+    /// That, or what the cluster has promised if that is safer.
+    in_force: Micros,
 }
 
 impl Lifetimes {
@@ -48,7 +47,7 @@ impl Lifetimes {
                 let duration = (lifetime.seconds)(settings) * SECOND;
                 let outlasts_its_version = match lifetime.of {
                     Expiring::ErasedBytes(role) => {
-                        all.purged.extend(roles_erased_by(version, role).map(|it| (it, duration)));
+                        all.purged.extend(roles_erased_by(version, role).map(|it| (it, role)));
                         true
                     }
                     Expiring::Answers(step) => {
@@ -58,20 +57,37 @@ impl Lifetimes {
                     Expiring::IdleKeys(_) | Expiring::SealedKeys(_) => false,
                 };
                 if outlasts_its_version || std::ptr::eq(version, served) {
-                    all.durations.push((lifetime, duration));
+                    all.durations.push(Duration { lifetime, own: duration, in_force: duration });
                 }
             }
         }
         all
     }
 
-    /// How long these things are kept, unless that is for ever.
+    /// Gives each lifetime the safer of its own duration and the promised one. What has no lifetime here gets none.
+    pub(crate) fn restrain(&mut self, restraints: &Restraints) {
+        for Duration { lifetime, own, in_force } in &mut self.durations {
+            let promised = restraints.durations.iter().find(|it| it.0 == lifetime.of).map_or(*own, |it| it.1);
+            *in_force = match lifetime.of {
+                Expiring::ErasedBytes(_) => promised.min(*own),
+                _ if restraints.keeps_everything => Micros::MAX,
+                _ => promised.max(*own),
+            };
+        }
+    }
+
+    /// The least that any of these durations may come to while the node runs, by which its sweeps are paced.
+    pub(crate) fn shortest(&self, counts: impl Fn(&Lifetime) -> bool) -> Option<Micros> {
+        self.durations.iter().filter(|it| counts(it.lifetime)).map(|it| it.own.min(it.in_force)).min()
+    }
+
+    /// How long these things are kept, unless this node's program gives them no lifetime.
     pub fn of(&self, things: Expiring) -> Option<Micros> {
         self.iter().find(|(lifetime, _)| lifetime.of == things).map(|(_, duration)| duration)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&'static Lifetime, Micros)> {
-        self.durations.iter().copied()
+        self.durations.iter().map(|it| (it.lifetime, it.in_force))
     }
 
     pub(crate) fn role_of_once(&self, step: StepId) -> Option<RoleId> {
@@ -85,7 +101,8 @@ impl Lifetimes {
 
     /// How soon erased bytes must leave the files of a node that `hosts` some roles, if it can have any.
     pub fn erased_within(&self, hosts: impl Fn(RoleId) -> bool) -> Option<Micros> {
-        self.purged.iter().filter(|it| hosts(it.0)).map(|it| it.1).min()
+        let reaches_here = |eraser| self.purged.iter().any(|&(role, by)| by == eraser && hosts(role));
+        self.erasures().filter(|&(eraser, _)| reaches_here(eraser)).map(|(_, within)| within).min()
     }
 }
 

@@ -14,6 +14,7 @@ mod program;
 mod recut;
 mod release;
 mod response;
+mod restraints;
 mod status;
 mod work;
 
@@ -33,5 +34,6 @@ pub use program::*;
 pub use recut::*;
 pub use release::*;
 pub use response::*;
+pub use restraints::Restraints;
 pub use status::*;
 pub use work::*;

@@ -57,6 +57,12 @@ pub struct Status {
     pub identity: u64,
     /// A digest of where the node's cluster file says that the replicas are. The host fills it in.
     pub addresses: u64,
+    /// Where the node's program or settings promise less than the cluster's guards, in words. The host fills it in.
+    #[serde(default)]
+    pub shortfalls: Vec<String>,
+    /// The same for the durations of an earlier version, which a rollout or a rollback may serve.
+    #[serde(default)]
+    pub kept_durations: Vec<String>,
     /// The replicas of this node's shard, itself included; none for a gateway.
     pub shard: Vec<NodeId>,
     /// How many Raft groups the shard has, each of which needs a leader, and the indexes of those that this node leads.
@@ -121,7 +127,7 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 22] {
+    pub fn problems(&self) -> [(&'static str, u64); 23] {
         [
             ("disk_failed", self.disk_failed.into()),
             ("disk_unreadable", self.disk_unreadable.into()),
@@ -142,6 +148,7 @@ impl Status {
             ("lacks_version", self.lacks_version.is_some().into()),
             ("lacks_key", self.lacks_key.into()),
             ("unpaired_secrets", self.unpaired_secrets.len() as u64),
+            ("shortfalls", self.shortfalls.len() as u64),
             ("rules_stopped", self.rules_stopped.into()),
             ("workflows_unexamined", self.workflows_unexamined.into()),
             ("stuck_calls", self.stuck_calls.len() as u64),

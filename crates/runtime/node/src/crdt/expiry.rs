@@ -26,13 +26,17 @@ impl Expiry {
     pub(super) fn new(env: &mut Env, disk: &Disk) -> Expiry {
         let (shard, _) = env.shard_and_index(env.config.node).expect("a replica is in a shard");
         let tables = env.schema.tables.iter().filter(|table| matches!(table.kind, TableKind::Lattice { .. }));
-        let tables = tables.filter(|table| env.config.layout.hosts(shard, table.role)).map(|table| {
-            let things = [Expiring::IdleKeys(table.id), Expiring::SealedKeys(table.id)];
-            (table.id, things.map(|it| env.lifetimes.of(it).unwrap_or(Micros::MAX)))
-        });
-        let tables = Vec::from_iter(tables.filter(|it| it.1 != [Micros::MAX; 2]));
-        let shortest = tables.iter().flat_map(|it| it.1).min();
+        let tables = tables.filter(|table| env.config.layout.hosts(shard, table.role)).map(|table| table.id);
+        let shortest_of = |table| env.lifetimes.shortest(|lifetime| lifetime.of.table() == Some(table));
+        let shortest = tables.clone().filter_map(shortest_of).min();
+        let tables = tables.filter(|&table| shortest_of(table).is_some());
+        let tables = tables.map(|table| (table, lifetimes_of(env, table))).collect();
         Expiry { tables, sweep: shortest.map(|it| Sweep::new(env, Space::Lattice, disk.keys.hashes(), it)) }
+    }
+
+    /// Takes the durations that are now in force.
+    pub fn follow_lifetimes(&mut self, env: &Env) {
+        self.tables.iter_mut().for_each(|(table, lifetimes)| *lifetimes = lifetimes_of(env, *table));
     }
 
     /// The stamp for a key that changes now. One that is kept for ever has none, so that none is ever out of date.
@@ -43,6 +47,10 @@ impl Expiry {
     pub fn next_timer(&self) -> Option<Time> {
         self.sweep.as_ref().map(|sweep| sweep.step_at)
     }
+}
+
+fn lifetimes_of(env: &Env, table: TableId) -> [Micros; 2] {
+    [Expiring::IdleKeys(table), Expiring::SealedKeys(table)].map(|it| env.lifetimes.of(it).unwrap_or(Micros::MAX))
 }
 
 fn lifetimes_at(tables: &[(TableId, [Micros; 2])], key: &[u8]) -> Option<[Micros; 2]> {

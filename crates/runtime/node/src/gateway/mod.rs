@@ -39,6 +39,8 @@ pub struct Gateway {
     readers: Option<[crate::Edition; 2]>,
     pub version: Version,
     route: RouteFn,
+    /// See [`crate::Restraints::closed_requests`].
+    closed: Vec<String>,
     settings: Rc<Settings>,
     /// The requests in flight, each with its deadline, so that a tick need not look into the tasks.
     tasks: HashMap<RequestId, (Time, Box<Task>)>,
@@ -99,6 +101,7 @@ impl Gateway {
             version: schema.version,
             readers: (schema.version != program.schema.version).then(|| [schema, program.schema].map(|it| it.edition)),
             route: part.route(),
+            closed: Vec::new(),
             settings: settings.clone(),
             tasks: env.new_map(),
             probing: Vec::new(),
@@ -120,6 +123,14 @@ impl Gateway {
         }
     }
 
+    /// Refuses these requests from now on. Those in flight end too, since they may have come before the gateway had any peer.
+    pub fn close_requests(&mut self, env: &mut Env, caller: &mut Caller, names: Vec<String>) {
+        for (id, (_, task)) in self.tasks.extract_if(|_, (_, task)| names.iter().any(|name| name == task.name)) {
+            task.give_up(env, caller, id, closed);
+        }
+        self.closed = names;
+    }
+
     fn is_for_a_newer_version(&self, request: &Request) -> bool {
         self.readers.is_some_and(|[served, newest]| (newest.values_read)(request) > (served.values_read)(request))
     }
@@ -136,6 +147,10 @@ impl Gateway {
             );
         }
         let routed = match (self.route)(cx.clone(), request) {
+            Ok(routed) if self.closed.iter().any(|name| name == routed.name) => {
+                env.timings.record_request(routed.name, 503, waited);
+                return respond(env, id, closed());
+            }
             Ok(routed) => routed,
             Err(reply) => {
                 env.timings.record_request("", reply.status, waited);
@@ -460,6 +475,12 @@ fn no_majority() -> Reply {
 fn held() -> Reply {
     covered("refused by a held shard");
     Reply::refused("The service is being recovered. This attempt stored nothing; send the same request again later.")
+}
+
+fn closed() -> Reply {
+    Reply::refused(
+        "This node cannot check this route's token as the service requires. Nothing was stored; try another.",
+    )
 }
 
 fn too_late() -> Reply {

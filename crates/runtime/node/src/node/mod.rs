@@ -9,6 +9,7 @@ mod operator;
 mod packets;
 mod prefetching;
 mod reconcile;
+mod restraints;
 
 use std::cell::Cell;
 

@@ -4,7 +4,19 @@ use serde::{Deserialize, Serialize};
 
 use super::key::Space;
 use crate::bytes::{encode, put, try_decode, undecodable};
-use crate::{Bytes, FencingToken, Micros, SECOND};
+use crate::{Bytes, FencingToken, Micros, RoleId, SECOND, StepId, TableId};
+
+/// What a lifetime is of. A data folder names its guards by this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Expiring {
+    /// A lattice's open keys, or ordered values, from their last change.
+    IdleKeys(TableId),
+    SealedKeys(TableId),
+    /// The answers of the `once` at this step.
+    Answers(StepId),
+    /// What is left in the nodes' files of a key that was erased at this role. Unlike the others, it may go sooner.
+    ErasedBytes(RoleId),
+}
 
 /// When something last changed, in whole seconds of the count that belongs to its data: a replica's sure time for a
 /// lattice, and a group's elapsed time for the rest. It is negative if the thing is older than that count.

@@ -31,7 +31,7 @@ mod value;
 pub use answer::Answer;
 pub use checkpoint::{DIGEST_PARTS, Entries, Meta, SavedSweep};
 pub use dedup::DedupTable;
-pub use expiry::{GONE, Marker, OrderedValue, Stamp};
+pub use expiry::{Expiring, GONE, Marker, OrderedValue, Stamp};
 pub use group::{CalendarState, Change, Recoveries, Resident, ResidentHead};
 pub use names::{Counter, DedupRecord, Findings, Name, Pairing, TakeRecords};
 pub use operation::{OperationId, Sender, Senders, Watermark};

@@ -4,21 +4,27 @@ use becalm_cluster::Deployed;
 use becalm_node::Schema;
 
 use crate::disk::Disk;
+use crate::guards::Keeper;
 use crate::http::Response;
 use crate::setup::NodeSetup;
 
 pub struct Versions {
     schemas: Vec<&'static Schema>,
     served: usize,
+    consent: Option<String>,
 }
 
 impl Versions {
     pub fn of(setup: &NodeSetup) -> Versions {
-        Versions { schemas: setup.program.versions().map(|it| it.schema).collect(), served: setup.served }
+        Versions {
+            schemas: setup.program.versions().map(|it| it.schema).collect(),
+            served: setup.served,
+            consent: setup.terms.consent.clone(),
+        }
     }
 
     /// `rest` is what follows `/program` in the request's target.
-    pub fn answer(&self, rest: &str, disk: Option<&Disk>) -> Response<'static> {
+    pub fn answer(&self, rest: &str, disk: Option<&Disk>, keeper: &Keeper) -> Response<'static> {
         let body = match self.schemas.iter().find(|it| rest == format!("/{:016x}", it.version)) {
             Some(schema) => serde_json::to_vec(schema.edition.source),
             None if rest.is_empty() => serde_json::to_vec(&Deployed {
@@ -26,6 +32,8 @@ impl Versions {
                 carries: self.schemas.iter().map(|it| it.version).collect(),
                 serves: self.schemas[self.served].version,
                 clauses: disk.map(|disk| disk.clauses().0).unwrap_or_default(),
+                guards: keeper.guards(),
+                consent: self.consent.clone(),
             }),
             None => return Response::problem(404, "not_found", "This node's build has no such version."),
         };

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result, bail};
+use becalm_cluster::guards::Memory;
 use becalm_cluster::{Clauses, LOCK_FILE};
 use becalm_node::{DISK, Position};
 
@@ -83,11 +84,24 @@ impl Folder {
         self.label.lock().expect("no holder panics")
     }
 
-    /// Gives the folder other clauses, unless it has been quarantined.
     pub fn save_clauses(&self, clauses: &Clauses) -> io::Result<()> {
+        self.relabel(|label| *label = label.with_clauses(clauses))
+    }
+
+    pub fn save_guards(&self, memory: &Memory) -> io::Result<()> {
+        if self.locked_label().promised != *memory {
+            self.relabel(|label| label.promised = memory.clone())?;
+            unless_missing(fs::remove_file(self.path.join(crate::guards::old_file::FILE)))?;
+        }
+        Ok(())
+    }
+
+    /// Changes the folder's label, unless it has been quarantined.
+    fn relabel(&self, change: impl FnOnce(&mut Label)) -> io::Result<()> {
         let mut label = self.locked_label();
         fs::metadata(self.path.join("identity"))?;
-        let next = label.with_clauses(clauses);
+        let mut next = label.clone();
+        change(&mut next);
         self.replace_identity(&next).map(|()| *label = next)
     }
 

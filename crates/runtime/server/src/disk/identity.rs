@@ -6,6 +6,7 @@
 use std::io;
 
 use becalm_cluster::Clauses;
+use becalm_cluster::guards::Memory;
 use becalm_node::{DISK, NodeId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -33,6 +34,9 @@ pub struct Label {
     /// Absent in format 18.
     #[serde(skip_serializing_if = "Option::is_none")]
     owner: Option<u64>,
+    /// Absent before format 22.
+    #[serde(default, skip_serializing_if = "Memory::is_empty")]
+    pub promised: Memory,
 }
 
 /// What an intact file says.
@@ -46,7 +50,8 @@ pub enum Found {
 impl Identity {
     /// The label of a folder that this node starts empty.
     pub fn first_label(&self) -> Label {
-        let label = Label { identity: self.in_format(DISK), owner: Some(self.first_owner()) };
+        let label =
+            Label { identity: self.in_format(DISK), owner: Some(self.first_owner()), promised: Memory::default() };
         self.cluster_identity.carried.served().map_or(label.clone(), |clauses| label.with_clauses(clauses))
     }
 
@@ -60,7 +65,7 @@ impl Identity {
     /// The digest that format 18 computed at each start. A node that has lost its folder takes it again, so that it still
     /// knows its anchor, and a backup of its data. This function must never change.
     fn first_owner(&self) -> u64 {
-        xxh3_64(&Label { identity: self.in_format(OLDEST_DISK), owner: None }.encode())
+        xxh3_64(&Label { identity: self.in_format(OLDEST_DISK), owner: None, promised: Memory::default() }.encode())
     }
 
     fn in_format(&self, format: u32) -> Identity {
@@ -94,14 +99,14 @@ impl Label {
 
     /// The same label in this release's format, after which earlier releases refuse the folder.
     pub fn upgraded(&self) -> Label {
-        Label { identity: self.identity.in_format(DISK), owner: Some(self.owner()) }
+        Label { identity: self.identity.in_format(DISK), owner: Some(self.owner()), ..self.clone() }
     }
 
     /// The same label in the cluster that a restore has given this id.
     pub fn restored(&self, restore: &str) -> Label {
         let mut identity = self.identity.clone();
         identity.cluster_identity.restore = Some(restore.into());
-        Label { identity, owner: Some(self.owner()) }
+        Label { identity, owner: Some(self.owner()), ..self.clone() }
     }
 
     pub fn clauses(&self) -> &Clauses {
@@ -110,7 +115,11 @@ impl Label {
 
     pub fn with_clauses(&self, clauses: &Clauses) -> Label {
         let cluster_identity = self.identity.cluster_identity.with_clauses(clauses);
-        Label { identity: Identity { cluster_identity, ..self.identity.clone() }, owner: Some(self.owner()) }
+        Label {
+            identity: Identity { cluster_identity, ..self.identity.clone() },
+            owner: Some(self.owner()),
+            ..self.clone()
+        }
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -46,6 +46,9 @@ impl Purges {
     }
 
     pub fn advance(&mut self, disk: &DiskState) -> io::Result<()> {
+        if let Some(within) = disk.purge_within.lock().expect("no holder panics").take() {
+            (self.within, self.due_after) = (within, interval(within));
+        }
         let age = self.last.0 + self.last.1.elapsed();
         let is_late = age > self.within / 2;
         if disk.metrics.purge_late.swap(is_late.into(), Relaxed) == 0 && is_late {

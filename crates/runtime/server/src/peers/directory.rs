@@ -12,12 +12,14 @@ use super::refusal;
 use super::tls::Tls;
 use crate::activation::Activation;
 use crate::disk::Disk;
+use crate::guards::Keeper;
 use crate::setup::{ClusterIdentity, NodeSetup};
 use crate::{net, os};
 
 pub struct PeerDirectory {
     pub(super) hello: Hello,
     pub(super) activation: Activation,
+    pub(super) keeper: Arc<Keeper>,
     pub(super) address: SocketAddr,
     pub(super) members: Vec<Arc<Member>>,
     pub(super) map: Option<Arc<Map>>,
@@ -53,6 +55,9 @@ pub(super) struct Hello {
     /// The digests of the clauses of the versions that the sender accepts.
     #[serde(default)]
     pub accepts: Vec<u64>,
+    /// The digest of the sender's guards.
+    #[serde(default)]
+    pub guards: u64,
     /// The version of the sender's map.
     #[serde(default)]
     pub map: u64,
@@ -71,7 +76,7 @@ impl Hello {
 }
 
 impl PeerDirectory {
-    pub fn new(setup: &NodeSetup, disk: Option<&Disk>) -> anyhow::Result<PeerDirectory> {
+    pub fn new(setup: &NodeSetup, disk: Option<&Disk>, keeper: Arc<Keeper>) -> anyhow::Result<PeerDirectory> {
         let cluster = &setup.cluster;
         let nodes =
             cluster.nodes.iter().map(|node| (node.name.clone(), cluster.machine_of(node).endpoint(node.peer_port)));
@@ -79,6 +84,7 @@ impl PeerDirectory {
         let (address, key) = (setup.address(setup.node().peer_port), setup.secrets.peer_key.clone());
         let mut directory = PeerDirectory::of(nodes, setup.id, address, setup.cluster_identity.clone(), key, tls);
         directory.activation = Activation::new(&setup.cluster_identity.carried, disk.map(Disk::clauses));
+        directory.keeper = keeper;
         directory.follow(cluster, &setup.layout);
         Ok(directory)
     }
@@ -127,6 +133,7 @@ impl PeerDirectory {
         let hello = Hello {
             cluster_identity: cluster_identity.without_program(),
             accepts: Vec::new(),
+            guards: 0,
             id,
             name: members[id as usize].name.clone(),
             process: os::random(),
@@ -135,7 +142,17 @@ impl PeerDirectory {
             verdicts: 0,
             generations: Vec::new(),
         };
-        PeerDirectory { hello, activation, address, members, map: None, key, tls, resolver: None }
+        PeerDirectory {
+            hello,
+            activation,
+            keeper: Arc::default(),
+            address,
+            members,
+            map: None,
+            key,
+            tls,
+            resolver: None,
+        }
     }
 
     /// Where a node was last known to be. A host name is looked up again for next time, as its machine may have moved.

@@ -34,6 +34,7 @@ impl Handshake {
         let hello = Hello {
             nonce: becalm_cluster::nonce(),
             accepts: directory.activation.accepted(),
+            guards: directory.keeper.digest(),
             ..directory.hello.clone()
         };
         Handshake { dialed, ends, our_hello: serde_json::to_vec(&hello).expect("plain data"), their_hello: None }

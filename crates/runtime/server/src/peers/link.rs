@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use becalm_cluster::guards::Guards;
 use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Time};
 use mio::net::TcpStream;
 use mio::{Registry, Token};
@@ -11,6 +12,7 @@ use socket2::{Domain, SockRef, Type};
 
 use super::directory::{Hello, PeerDirectory};
 use super::frame::{self, MAX_PACKET};
+use super::guards::GUARDS;
 use super::handshake::{Handshake, Step};
 use super::maps::{ABOUT_THE_MAP, Said};
 use super::tls::Session;
@@ -51,6 +53,7 @@ pub struct Link {
     handshake: Option<Box<Handshake>>,
     /// The hello of a peer that has proved who it is, for as long as only its own, later map has it.
     pub parked: Option<Box<Hello>>,
+    pub parked_guards: Guards,
     pub maps: Said,
     /// The start of a frame.
     input: Vec<u8>,
@@ -90,6 +93,7 @@ impl Link {
             session: None,
             handshake: None,
             parked: None,
+            parked_guards: Guards::default(),
             maps: Said::default(),
             input: Vec::new(),
         })
@@ -171,6 +175,7 @@ impl Link {
             while let Some(frame) = frame::take(&mut rest, MAX_PACKET + envelope::OVERHEAD)? {
                 match (frame, self.stage) {
                     ([ABOUT_THE_MAP, word @ ..], _) => self.handle_word(word, directory)?,
+                    ([GUARDS, guards @ ..], _) => self.receive_guards(guards, directory)?,
                     ([ANNOUNCEMENT, accepted @ ..], Stage::Open(from)) => {
                         let accepted = Vec::from_iter(accepted.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it)));
                         directory.agree_on_program(&directory.members[from as usize].name, &accepted)?;
@@ -197,6 +202,8 @@ impl Link {
             return Ok(hello);
         }
         directory.agree_on_program(&hello.name, &hello.accepts)?;
+        directory.keeper.learn(&std::mem::take(&mut self.parked_guards));
+        directory.keeper.greet(hello.guards).iter().try_for_each(|guards| self.send_guards(guards))?;
         self.stage = Stage::Open(hello.id);
         // The handshake took at least a round trip.
         let limit = Duration::from_micros(SILENCE_LIMIT + (4 * (now - self.began)).min(2 * SECOND));

@@ -9,6 +9,7 @@ mod directory;
 mod envelope;
 mod failure_detector;
 pub mod frame;
+mod guards;
 mod handshake;
 #[cfg(test)]
 mod hub_tests;
@@ -23,6 +24,7 @@ mod tls;
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
 use becalm_cluster::Cluster;
 use becalm_node::{Layout, MILLISECOND, Micros, NodeId, SECOND, Time};
@@ -31,6 +33,7 @@ use mio::net::TcpListener;
 use mio::{Interest, Registry};
 use slab::Slab;
 
+use crate::guards::Keeper;
 use crate::net::{self, LISTENER, Socket, Source};
 use crate::os;
 use crate::setup::NodeSetup;
@@ -109,9 +112,14 @@ fn refusal(reason: impl Into<String>) -> io::Error {
 }
 
 impl Peers {
-    pub fn start(setup: &NodeSetup, disk: Option<&crate::disk::Disk>, registry: &Registry) -> anyhow::Result<Peers> {
+    pub fn start(
+        setup: &NodeSetup,
+        disk: Option<&crate::disk::Disk>,
+        keeper: Arc<Keeper>,
+        registry: &Registry,
+    ) -> anyhow::Result<Peers> {
         let map = Map::of(&setup.cluster, &setup.layout, setup.id);
-        Peers::listen(PeerDirectory::new(setup, disk)?, map, setup.cluster.hub_batch(), registry)
+        Peers::listen(PeerDirectory::new(setup, disk, keeper)?, map, setup.cluster.hub_batch(), registry)
     }
 
     /// How many of a process's `files` are set aside for callers that have yet to prove who they are. That is enough for
@@ -211,6 +219,7 @@ impl Peers {
     pub fn flush(&mut self, now: Time, registry: &Registry) {
         self.next_attempt = Time::MAX;
         self.announce_activation(now);
+        self.announce_guards(now);
         self.ask_for_the_map(now);
         let (mut waiting, mut unreached) = (std::mem::take(&mut self.router.waiting), 0);
         waiting.retain(|&to| {

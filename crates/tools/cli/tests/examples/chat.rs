@@ -130,4 +130,16 @@ fn a_token_can_be_rolled_out_but_not_back() {
         assert_eq!(fleet.client(machine).send(r#"POST /diary {"user": "ann", "text": ""}"#).1["code"], "unauthorized");
     }
     assert!(!is_done && said.contains("request `write` no longer needs a signed token"), "{said}");
+
+    // By hand, `serve` is set back to the version that `upgrade` has noted.
+    let file = std::fs::read_to_string(fleet.path("cluster.toml")).unwrap();
+    let (_, rest) = file.split_once('\n').unwrap();
+    let before = rest.lines().next().unwrap().rsplit(' ').next().unwrap();
+    std::fs::write(fleet.path("cluster.toml"), format!("serve = \"{before}\"\n{rest}")).unwrap();
+    let bin = fleet.path("builds").read_dir().unwrap().next().unwrap().unwrap().path().join("bin");
+    crate::guards::restart_on(fleet, bin.to_str().unwrap());
+    for machine in MACHINES {
+        assert_eq!(fleet.client(machine).attempt(r#"POST /diary {"user": "ann", "text": ""}"#).0, 503);
+    }
+    assert!(fleet.fails("status .").contains("request `write` no longer needs a signed token"));
 }

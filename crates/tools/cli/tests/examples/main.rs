@@ -24,6 +24,8 @@ mod fleet;
 #[cfg(target_os = "linux")]
 mod fronts;
 #[cfg(target_os = "linux")]
+mod guards;
+#[cfg(target_os = "linux")]
 mod half_done;
 mod http_rules;
 mod https;

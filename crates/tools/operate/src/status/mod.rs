@@ -46,6 +46,8 @@ pub struct Report {
     /// The machines whose clocks are far from the others'. They do not make the cluster unhealthy, because a shard
     /// tolerates one wrong clock.
     pub wrong_clocks: Vec<WrongClock>,
+    /// Where nodes keep to the cluster's guards, and not to their own program or settings: the words, and those nodes.
+    pub kept_promises: BTreeMap<String, Vec<String>>,
     /// The time that counters cover. Without it, they are since each node's start.
     pub seconds: Option<f64>,
     pub roles: Vec<Role>,
@@ -172,7 +174,11 @@ impl Report {
         let answered = || nodes.iter().zip(answers).filter_map(|(node, answer)| Some((node, answer.as_ref().ok()?)));
 
         let (mut hot_keys, mut stuck_calls) = (Vec::new(), Vec::new());
+        let mut kept_promises = BTreeMap::<_, Vec<_>>::new();
         for (node, status) in answered() {
+            for words in status.shortfalls.iter().chain(&status.kept_durations) {
+                kept_promises.entry(words.clone()).or_default().push(node.name.clone());
+            }
             for (state, hex, takes_per_s) in status.hot_keys.iter().cloned() {
                 let key = key::show(program, key::Of::State(&state), &hex);
                 hot_keys.push(HotKey { state, key, takes_per_s, node: node.name.clone() });
@@ -210,6 +216,7 @@ impl Report {
             obstacles,
             healthy: ready && problems.is_empty(),
             problems,
+            kept_promises,
             wrong_clocks: clocks::find(&nodes),
             seconds: baseline.map(|baseline| baseline.seconds_ago),
             roles: Role::all(&nodes),

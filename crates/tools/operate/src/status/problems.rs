@@ -117,6 +117,11 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "A service's secret has changed without its address, or the reverse, so new calls are withheld",
             super::secrets::ADVICE,
         ),
+        "shortfalls" => (
+            "Nodes have a program or a setting that promises less than the cluster has",
+            "They keep data for as long as was promised, and give 503 where they cannot check a token. Restart them as the \
+             list of promises says.",
+        ),
         "stuck_calls" => (
             "Calls are stuck",
             "Fix the external service, or the secret of one that is withheld. If a response is final but fits no \
@@ -169,6 +174,7 @@ mod tests {
             (Status { lacks_key: true, ..well() }, "the same secrets"),
             (Status { unreachable_shards: 1, ..well() }, "mend the network"),
             (Status { unpaired_secrets: vec!["key".into()], ..well() }, "replaces=OLD_KEY"),
+            (Status { shortfalls: vec!["less".into()], ..well() }, "promises less"),
             (Status { rules_stopped: true, ..well() }, "tries those keys again"),
             (Status { awaiting_version: vec![1, 2], ..well() }, "store-1: 2"),
             (Status { forgotten_takes: vec![1], ..well() }, "whether they were sold"),

@@ -84,6 +84,8 @@ impl Display for Report {
             self.wrong_clocks.iter().map(describe_clock),
             IF_WRONG_CLOCK,
         )?;
+        let kept = self.kept_promises.iter().map(|(words, nodes)| format!("{}: {words}.", nodes.join(", ")));
+        list(out, "Promises that nodes keep in spite of their program or settings", kept)?;
         list(out, "Lagging", shards().flat_map(|shard| shard.lagging.clone()))?;
         if shards().count() <= LINES_SHOWN {
             list(out, "Leaders", shards().filter_map(describe_leaders))?;

@@ -25,8 +25,7 @@ pub struct Elapsed {
 
 impl Elapsed {
     pub fn resume(env: &Env, proposer: &mut Proposer, shard: Shard, logged: Micros) -> Elapsed {
-        let own = env.lifetimes.iter().filter(|(lifetime, _)| env.config.layout.hosts(shard, lifetime.role));
-        let shortest_lifetime = own.map(|(_, duration)| duration).min();
+        let shortest_lifetime = env.lifetimes.shortest(|lifetime| env.config.layout.hosts(shard, lifetime.role));
         let counts_from = env.clocks.sure.passed() + MOST_OVERCOUNTED;
         let mut elapsed = Elapsed { inherited: logged, counts_from, logged, shortest_lifetime, awaited: 0 };
         if shortest_lifetime.is_some() {

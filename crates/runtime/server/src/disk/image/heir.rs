@@ -113,7 +113,8 @@ impl Heir {
     /// Makes the folder a node's, with a log of these batches, and returns the end of that. `anchor` must be missing or
     /// blank. It is left blank unless there is an `incarnation` for it to vouch for.
     pub fn finish(self, batches: &[Vec<u8>], anchor: &Path, incarnation: Option<Incarnation>) -> io::Result<Position> {
-        let Heir { tree, label, sources, position, draft, .. } = self;
+        let Heir { tree, mut label, sources, position, draft, .. } = self;
+        sources.iter().for_each(|source| label.promised.inherit(&source.manifest.label.promised));
         let mark = Mark { position: position + 1, segment: Mark::origin(label.owner()).segment.successor(Position(0)) };
         let own = [(FORMAT_KEY, vec![TAG]), (MARK_KEY, mark.encode(label.owner()))];
         tree.put(mark.position, own.into_iter(), u64::MAX)?;

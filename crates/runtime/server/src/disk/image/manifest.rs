@@ -38,7 +38,7 @@ pub struct Manifest {
     pub(super) log: Vec<ImageFile>,
     /// The data folder's file of [pairings](crate::pairings), if it had one.
     pub(super) pairings: Option<Vec<u8>>,
-    /// Its file of [lifetimes](crate::lifetimes), if it had one.
+    /// Its file of [lifetimes](crate::guards::old_file), which only earlier formats had.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) lifetimes: Option<Vec<u8>>,
 }

@@ -29,7 +29,7 @@ use super::super::{Disk, DiskState, manifest, scrub, sums};
 use super::log_copy::Cursor;
 use super::manifest::{ImageFile, LOG, Manifest, Name, TABLES};
 use super::{Image, MANIFEST_FILE};
-use crate::{lifetimes, os, pairings};
+use crate::{os, pairings};
 
 const IMAGES: &str = "images";
 const DISK_FAILED: &str = "cannot pin an image: the node's disk has failed";
@@ -239,7 +239,7 @@ impl DiskState {
                     || io::Error::new(ErrorKind::NotFound, "the image that it extends was deleted; pin a new one");
                 let Kept { image, cursor, .. } = pinned.get(&base).ok_or_else(deleted)?;
                 image.manifest.files().try_for_each(|it| fs::hard_link(it.path(&image.folder), it.path(folder)))?;
-                (image.manifest.clone(), *cursor)
+                (Manifest { label: self.folder.label(), ..image.manifest.clone() }, *cursor)
             }
             Start::Checkpoint(mark, store, runs) => {
                 let link = |run: &Vec<Table>| run.iter().map(|table| self.link_table(table, folder)).collect();
@@ -254,7 +254,7 @@ impl DiskState {
                     runs: runs.iter().map(link).collect::<io::Result<_>>()?,
                     log: Vec::new(),
                     pairings: unless_missing(fs::read(self.options.storage.data.join(pairings::FILE)))?,
-                    lifetimes: unless_missing(fs::read(self.options.storage.data.join(lifetimes::FILE)))?,
+                    lifetimes: None,
                 };
                 (manifest, Cursor::at(mark))
             }

@@ -1,0 +1,62 @@
+//! A cluster keeps data for as long as it has promised, whatever its nodes are restarted with.
+
+use std::fs;
+
+use crate::fleet::{Fleet, MACHINES};
+use crate::live_edits::roll;
+use crate::operations::wait_for;
+
+const PROMISED: &str = include_str!("promised.calm");
+
+/// Stops every node, so that only the data folders remember anything, and starts them with these binaries.
+pub fn restart_on(fleet: &Fleet, bin: &str) {
+    MACHINES.into_iter().for_each(|machine| fleet.stop(machine));
+    for machine in MACHINES {
+        fleet.ok(&format!("start . --machine {} --bin {bin} --dir m{machine}", fleet.address(machine)));
+    }
+    fleet.ok("status . --ready --wait 60");
+}
+
+/// Waits until a new draft has expired. An older note with a shorter lifetime would have gone by then.
+fn assert_the_note_outlives_a_draft(fleet: &Fleet, draft: &str) {
+    let client = fleet.client(1);
+    client.ok(&format!("PUT /drafts/{draft} {{}}"));
+    wait_for(|| (client.send(&format!("GET /drafts/{draft}")).0 == 410).then_some(()));
+    assert_eq!((client.ok("GET /notes/a"), client.ok("PUT /notes/a {}")), (1.into(), true.into()));
+}
+
+#[test]
+fn a_lifetime_outlasts_a_rollback_an_old_build_and_a_new_disk_until_the_operator_consents() {
+    let fleet = &Fleet::plan_named("promised");
+    fleet.launch();
+    let succeeds = |words| {
+        let (is_done, said) = roll(fleet, words, r#"[ -e short-bin ] || cp -r "$BECALM_BIN" short-bin"#);
+        assert!(is_done, "{said}");
+        said
+    };
+    fs::write(fleet.path("short"), PROMISED.replace("30 days", "1 seconds")).unwrap();
+    fs::write(fleet.path("long"), PROMISED.replace("30 days", "31 days")).unwrap();
+    succeeds("upgrade . short --accept-expiry");
+    succeeds("upgrade . long");
+    fleet.client(1).ok("PUT /notes/a {}");
+
+    let said = succeeds("rollback .");
+    assert_the_note_outlives_a_draft(fleet, "rollback");
+    assert!(said.contains("`31 days`") && fleet.ok("status . --wait 60").contains("`31 days`"), "{said}");
+
+    // This build still has its consent, which has been used.
+    fleet.stop(3);
+    ["m3/data", "m3/anchors"].iter().for_each(|folder| fs::remove_dir_all(fleet.path(folder)).unwrap());
+    fleet.prepare(3);
+    restart_on(fleet, "short-bin");
+    assert_the_note_outlives_a_draft(fleet, "old-build");
+    assert!(fleet.fails("status .").contains("the idle keys of `notes` were promised the lifetime `31 days`"));
+
+    let (is_done, said) = roll(fleet, "upgrade . short", "");
+    assert!(!is_done && said.contains("--accept-expiry"), "{said}");
+    succeeds("upgrade . short --accept-expiry");
+    for request in ["GET /notes/a", "PUT /notes/a {}"] {
+        wait_for(|| (fleet.client(1).send(request).0 == 410).then_some(()));
+    }
+    fleet.await_health();
+}

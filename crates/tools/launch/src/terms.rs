@@ -1,0 +1,118 @@
+//! Works out a program's [terms](becalm_cluster::guards::Terms), and judges them by a cluster's guards before they go out.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use becalm_cluster::SettingValue;
+use becalm_cluster::guards::{FOR_EVER, Guards, Memory, Promise, Shortfall, Term, Terms};
+use becalm_emit::Source;
+use becalm_ir::{Count, Duration, ExprKind, Op, Program, Request, Segment, SettingId};
+use becalm_node::Expiring;
+
+/// A program's terms under the settings that are `given`, and the defaults of the others.
+pub fn under(source: Source, given: impl Fn(&str) -> Option<SettingValue>) -> Terms {
+    terms_of(source).with_settings(|name| match given(name) {
+        // Only a node can read its own files and environment.
+        Some(SettingValue::File { .. } | SettingValue::Env { .. }) => None,
+        Some(value) => value.read().ok(),
+        None => source.program.settings.iter().find(|setting| setting.name == name)?.default.clone(),
+    })
+}
+
+/// Their settings have yet to be filled in.
+pub(crate) fn terms_of(source: Source) -> Terms {
+    let program = source.program;
+    let of_requests = program.requests.iter().flat_map(|request| tokens(program, request));
+    Terms { version: becalm_emit::version(source), all: durations(program).into_iter().chain(of_requests).collect() }
+}
+
+fn unfilled(program: &Program, setting: SettingId) -> Option<(String, String)> {
+    Some((program.settings[setting].name.clone(), String::new()))
+}
+
+fn durations(program: &Program) -> Vec<Term> {
+    let mut all = Vec::new();
+    let mut add = |of: Expiring, subject: String, duration: Option<Duration>| {
+        let guard = match of {
+            Expiring::IdleKeys(table) => format!("idle keys of table {table}"),
+            Expiring::SealedKeys(table) => format!("sealed keys of table {table}"),
+            Expiring::Answers(step) => format!("answers of step {step}"),
+            Expiring::ErasedBytes(role) => format!("erased bytes of role {role}"),
+        };
+        let (seconds, setting) = match duration {
+            None => (FOR_EVER, None),
+            Some(Duration { count: Count::Literal(count), unit, .. }) => ((count * unit.seconds()) as u64, None),
+            Some(Duration { count: Count::Setting(id), unit, .. }) => (unit.seconds() as u64, unfilled(program, id)),
+        };
+        all.push(Term { guard, subject, promise: Promise::Seconds(of, seconds), setting });
+    };
+    for state in &program.states {
+        let (name, idle) = (&state.name, state.expiry.idle.as_ref().map(|idle| idle.after));
+        add(Expiring::IdleKeys(state.table), format!("the idle keys of `{name}`"), idle);
+        add(Expiring::SealedKeys(state.table), format!("the sealed keys of `{name}`"), state.expiry.sealed);
+    }
+    for request in &program.requests {
+        for once in request.flow.all_steps().into_iter().filter(|step| matches!(step.op, Op::Once { .. })) {
+            add(Expiring::Answers(once.id), format!("the answers of `{}`", request.name), once.op.kept_for());
+        }
+    }
+    for (role, within) in program.erasures() {
+        let subject = format!("the keys that are erased at `{}`", program.roles[role].name);
+        add(Expiring::ErasedBytes(role as becalm_node::RoleId), subject, Some(within));
+    }
+    all
+}
+
+/// A request is guarded under its first name, by which its answers are stored, and under its route, by which clients know it.
+fn tokens(program: &Program, request: &Request) -> Vec<Term> {
+    let (issuer, setting) = match request.token.map(|token| &program.tokens[token].issuer.kind) {
+        None => (Promise::Nothing, None),
+        Some(ExprKind::Text(text)) => (Promise::Issuer(text.to_string()), None),
+        Some(&ExprKind::Setting(id)) => (Promise::Issuer(String::new()), unfilled(program, id)),
+        Some(_) => unreachable!("an issuer is a literal or a setting"),
+    };
+    let claim = |claim: Option<&str>| claim.map_or(Promise::Nothing, |claim| Promise::Claim(claim.into()));
+    let user = claim(request.claims.iter().map(|(_, claim)| claim.as_str()).find(|&claim| claim == "sub"));
+    let mut aspects = vec![("issuer".to_owned(), issuer, setting), ("user".to_owned(), user, None)];
+    for &param in &request.params {
+        let aspect = format!("parameter `{}`", program.first_name_of_param(param));
+        aspects.push((aspect, claim(request.claim_of(param)), None));
+    }
+    let owners = [format!("request `{}`", program.first_name_of_request(request)), route_of(request)];
+    let terms = owners.iter().flat_map(|owner| {
+        aspects.iter().cloned().map(move |(aspect, promise, setting)| Term {
+            guard: format!("{aspect} of {owner}"),
+            subject: request.name.clone(),
+            promise,
+            setting,
+        })
+    });
+    terms.collect()
+}
+
+/// A request's method and path, without the names of its parameters.
+pub fn route_of(request: &Request) -> String {
+    let segment = |segment: &Segment| match segment {
+        Segment::Literal(literal) => format!("/{literal}"),
+        Segment::Param(_) => "/{}".into(),
+    };
+    format!("{} {}", request.method.name(), String::from_iter(request.path.iter().map(segment)))
+}
+
+/// The guards in the data folders under `dir`. A folder whose identity cannot be read is set aside by its node.
+pub(crate) fn guards_in(dir: &Path) -> Guards {
+    let read = |folder: std::fs::DirEntry| {
+        let text = std::fs::read_to_string(folder.path().join("identity")).ok()?;
+        let mut identity: serde_json::Value = serde_json::from_str(text.lines().next()?).ok()?;
+        serde_json::from_value::<Memory>(identity.get_mut("promised")?.take()).ok()
+    };
+    let memories = Vec::from_iter(dir.join("data").read_dir().into_iter().flatten().flatten().filter_map(read));
+    memories.iter().map(|memory| &memory.guards).collect()
+}
+
+/// Fails if there are any shortfalls.
+pub fn refuse(shortfalls: &[Shortfall]) -> Result<()> {
+    let lines = Shortfall::lines(shortfalls);
+    ensure!(lines.is_empty(), "nothing was changed, because the cluster has promised more:\n- {}", lines.join("\n- "));
+    Ok(())
+}
