@@ -34,7 +34,7 @@ fn with_edit<T>((old, new): (&str, &str), judge: impl FnOnce(Source, Source) -> 
 
 /// The code of the version before this edit, in a build that carries it, without its blanks.
 fn carried(edit: (&str, &str)) -> String {
-    let files = with_edit(edit, |old, new| becalm_emit::package(new, &[old]).files);
+    let files = with_edit(edit, |old, new| becalm_emit::package(new, &[old], String::new()).files);
     files.into_iter().find(|it| it.0 == "src/earlier_1.rs").unwrap().1.replace(char::is_whitespace, "")
 }
 
