@@ -48,6 +48,16 @@ impl Storage {
         Err(io::Error::new(ErrorKind::NotFound, format!("{missing}. {advice}")))
     }
 
+    /// Whether the data folder has anything but what `prepare` and a node's lock leave there.
+    pub fn has_been_used(&self) -> io::Result<bool> {
+        if !self.find()?.0 {
+            return Ok(false);
+        }
+        let entries = self.data.read_dir().and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let entries = entries.map_err(|error| with_path("list", &self.data, &error))?;
+        Ok(entries.iter().any(|it| it.file_name() != MARKER_FILE && it.file_name() != LOCK_FILE))
+    }
+
     /// Makes a blank data folder if there is none, and a blank anchor if there is none. Returns the paths that it made.
     /// Nothing is synced here, because a node syncs both before it relies on them.
     pub fn prepare(&self) -> io::Result<Vec<&Path>> {

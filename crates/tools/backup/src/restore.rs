@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, Node, Storage};
 use becalm_node::{NodeId, Status};
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_operate::founding::{Stall, force_recovery, shards};
+use becalm_operate::founding::shards;
 use becalm_server::image::{Contents, Receiver};
 
 use crate::progress::Progress;
@@ -89,19 +89,8 @@ pub fn recover_shards(cluster: &Cluster, patience: Duration) -> Result<bool> {
     loop {
         let answers = admin.ask_all();
         let says = |id: NodeId, test: fn(&Status) -> bool| answers[id as usize].as_ref().is_ok_and(test);
-        let stalled = shards(&answers).into_iter().filter_map(|shard| Some((shard, Stall::of(shard, &answers)?)));
-        in_parallel(stalled.collect(), THREADS, |(shard, stall)| {
-            let name = &cluster.nodes[stall.founder as usize].name;
-            ensure!(
-                shard.iter().all(|&id| says(id, |it| it.data_missing || it.held.is_some())),
-                "the shard of `{name}` has served since it was restored, and has lost data since: see `becalm status`"
-            );
-            ensure!(
-                2 * shard.iter().filter(|&&id| says(id, |it| !it.blank)).count() > shard.len(),
-                "no majority of the shard of `{name}` has the backup's data. Stop its blank replicas, delete their data \
-                 folders, and run `becalm restore data` for them"
-            );
-            force_recovery(&admin, stall.founder, deadline.saturating_duration_since(Instant::now()))
+        in_parallel(shards(&answers).into_iter().collect(), THREADS, |shard| {
+            admin.recover_restored(shard, &answers, deadline.saturating_duration_since(Instant::now()))
         })?;
         let is_awaited = |&(node, id): &(&Node, NodeId)| node.keeps_data() && !says(id, |it| it.ready);
         let Some((node, id)) = cluster.nodes.iter().zip(0..).filter(is_awaited).min_by_key(|it| says(it.1, |_| true))

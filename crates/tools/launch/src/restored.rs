@@ -6,7 +6,8 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{Cluster, SECRETS_FILE, Secrets, SettingValue};
+use becalm_cluster::{Cluster, SECRETS_FILE, Secrets, SettingValue, Storage};
+use becalm_ir::Program;
 
 use crate::files;
 use crate::nodes::CLUSTER_FILE;
@@ -95,6 +96,29 @@ pub(crate) fn awaits_recovery(dir: &Path) -> Result<bool> {
     let is_whole = !is_restored || dir.join(CLUSTER_FILE).exists();
     ensure!(is_whole, "a restore into {} was cut short: run `becalm restore` again", dir.display());
     Ok(is_restored)
+}
+
+/// Fails unless a majority of each shard has its data folder. A copy may have been cut short, or a volume not be mounted.
+pub(crate) fn check_whole(dir: &Path, program: &Program) -> Result<()> {
+    let cluster = Cluster::load(&dir.join(CLUSTER_FILE))?;
+    ensure!(
+        crate::scaled::in_mid_switch(&cluster.nodes, dir).next().is_none(),
+        "this copy was made as a shard was being replaced by its heirs, and cannot be restored: use another"
+    );
+    let layout = cluster.layout(&Vec::from_iter(program.roles.iter().map(|it| (&*it.name, it.replicas))))?;
+    for replicas in layout.shards().map(|shard| layout.replicas(shard)) {
+        let mut missing = Vec::new();
+        for storage in replicas.iter().map(|&id| Storage::under(dir, &cluster.nodes[id as usize].name)) {
+            missing.extend((!storage.has_been_used()?).then(|| storage.data.display().to_string()));
+        }
+        ensure!(
+            2 * missing.len() < replicas.len(),
+            "nothing was restored, since most of a shard has no data: {}. Mount their volume, or copy them again. If they \
+             are lost, see docs/up.md",
+            missing.join(", ")
+        );
+    }
+    Ok(())
 }
 
 pub(crate) fn note_recovery(dir: &Path) -> Result<()> {

@@ -14,7 +14,7 @@ use becalm_cluster::{
 };
 use becalm_emit::Source;
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_operate::founding::{Init, Stall, force_recovery, shards};
+use becalm_operate::founding::{Init, shards};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::cores::{Cores, Tenant};
@@ -85,6 +85,9 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         None => witness.judge()?,
         said => said,
     };
+    if provenance == Some(Provenance::Restored) {
+        restored::check_whole(dir, program)?;
+    }
     let (mut settings, listen) = (Settings::new(program, &options.settings, &past), options.listen.or(past.listen()));
     let endpoints = options.endpoints.or(past.endpoints());
     let mut addresses = Addresses::of(&cluster.name, endpoints);
@@ -121,9 +124,6 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     match provenance {
         Some(Provenance::Moved) => {
             storages.chain(scaled::in_mid_switch(placed, dir)).try_for_each(|it| it.adopt_anchor())?
-        }
-        Some(Provenance::Restored) if scaled::in_mid_switch(placed, dir).next().is_some() => {
-            bail!("this copy was made as a shard was being replaced by its heirs, and cannot be restored: use another")
         }
         Some(Provenance::Restored) => storages.try_for_each(|it| it.prepare().and_then(|_| it.erase_anchor()))?,
         None => {}
@@ -299,15 +299,13 @@ impl Running {
         })
     }
 
-    /// Does what `becalm force-recover` does, for every shard. False if a signal came first.
+    /// Does what `becalm restore finish` does. False if a signal came first.
     fn recover_shards(&mut self, dir: &Path) -> Result<bool> {
         let cluster = Cluster::load(&dir.join(CLUSTER_FILE))?;
         let admin = Admin::new(&cluster, TIMEOUT)?;
         let is_recovered = self.wait(dir, |_| {
             let answers = admin.ask_all();
-            for stall in shards(&answers).into_iter().filter_map(|shard| Stall::of(shard, &answers)) {
-                force_recovery(&admin, stall.founder, RECOVERY_TIMEOUT)?;
-            }
+            shards(&answers).into_iter().try_for_each(|it| admin.recover_restored(it, &answers, RECOVERY_TIMEOUT))?;
             let mut replicas = cluster.nodes.iter().zip(&answers).filter(|(node, _)| node.keeps_data());
             Ok(replicas.all(|(_, answer)| answer.as_ref().is_ok_and(|it| it.ready && it.held.is_some())))
         })?;

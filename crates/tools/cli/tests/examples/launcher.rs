@@ -236,3 +236,31 @@ fn the_latest_copy_of_a_stopped_folder_is_served_and_an_old_one_is_held_until_it
     let cluster = up("believed", &["--moved"]);
     assert_eq!(Client(cluster.address).ok(&book("ada")), booked);
 }
+
+#[test]
+fn a_copy_that_lacks_most_of_a_shard_is_not_restored() {
+    let (dir, settings) = (tempdir().unwrap(), [format!("admin_token={TOKEN}")]);
+    let mut cluster = Cluster::up_with(&example("seats"), dir.path(), &settings, &["--nodes=booking=3"]);
+    Client(cluster.address).ok(r#"POST /sections/box/seats {"id": "a", "seats": 1}"#);
+    Client(cluster.address).ok(r#"PUT /bookings/ada {"seats": {"box": 1}}"#);
+    let booked = Client(cluster.address).ok("GET /bookings/ada");
+    assert!(cluster.stop("TERM").success());
+
+    let path = |name: &str| dir.path().join(name);
+    let anchors = || ["anchors/booking-1", "anchors/booking-3"].map(|name| fs::read(path(name)).unwrap());
+    let before = anchors();
+    fs::rename(path("data/booking-1"), path("unmounted")).unwrap();
+    fs::remove_dir_all(path("data/booking-2")).unwrap();
+    fs::create_dir(path("data/booking-2")).unwrap();
+    // An `up` that serves never ends, so its output is not awaited.
+    let mut command = up_command(&example("seats"), dir.path(), &settings);
+    let mut up = command.arg("--restored").stderr(Stdio::piped()).spawn().unwrap();
+    let said = BufReader::new(up.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    up.kill().and_then(|()| up.wait()).unwrap();
+    assert!(said.contains("data/booking-1") && said.contains("data/booking-2"), "{said}");
+    assert!(anchors() == before && !path("data/booking-1").exists(), "the refusal has changed the folder");
+
+    fs::rename(path("unmounted"), path("data/booking-1")).unwrap();
+    let cluster = Cluster::up_with(&example("seats"), dir.path(), &settings, &["--restored"]);
+    assert_eq!(Client(cluster.address).ok("GET /bookings/ada"), booked);
+}

@@ -2,6 +2,7 @@
 
 mod in_flight;
 mod obstacles;
+mod restored;
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
