@@ -3,6 +3,7 @@
 mod output;
 
 use crate::cluster::Existing;
+use crate::terminal::printable;
 use anyhow::{Context, Result};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::export::{END_OF_EXPORT, Export, line};
@@ -35,14 +36,22 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let cluster = args.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
-    let program = &crate::deployed::program(&admin, args.program.as_deref())?.program;
+    let loaded = crate::deployed::program(&admin, args.program.as_deref())?;
+    let program = &loaded.program;
     let state = program.states.iter().find(|state| state.name == args.state).with_context(|| {
         let names = Vec::from_iter(program.states.iter().map(|state| format!("`{}`", state.name)));
         format!("the program has no state `{}`. It has: {}", args.state, names.join(", "))
     })?;
 
-    // A position is a hash, so it means something only under the same seed.
-    let subject = format!("`{}` of `{}` ({})", state.name, cluster.name, cluster.load_secrets()?.seed_fingerprint());
+    // A position is a hash, so it means something only under the same seed. A restore keeps that, and the name.
+    let subject = format!(
+        "`{}` of `{}` ({}, version {:016x}{})",
+        state.name,
+        cluster.name,
+        cluster.load_secrets()?.seed_fingerprint(),
+        becalm_emit::version(loaded.to_emit()),
+        cluster.restore.as_ref().map_or(String::new(), |id| format!(", restore {id}"))
+    );
     let (mut output, mut progress) = match &args.to {
         Some(file) => Output::resume(file, subject).map(|(output, progress)| (Some(output), progress))?,
         None => (None, Progress::default()),
@@ -50,35 +59,39 @@ pub fn run(args: Args) -> Result<()> {
     if progress.hash > 0 {
         eprintln!("Going on after {} keys.", progress.keys);
     }
-    let (mut export, shows_progress) =
-        (Export::of(&admin, state.table), output.is_some() && std::io::stderr().is_terminal());
+    let shows_progress = output.is_some() && std::io::stderr().is_terminal();
     let unreadable = match args.program {
         Some(_) => "the cluster has a value that this version cannot read whole: leave out `--program`",
         None => "the cluster has a value that is not of the state's type",
     };
     while progress.hash < END_OF_EXPORT {
-        let page = export.page(progress.hash, Duration::from_secs(args.wait.into()));
-        if let (Err(_), Some(output)) = (&page, &mut output) {
-            output.save(progress)?;
-        }
-        let advice = if output.is_some() { "; run it again to go on" } else { "" };
-        let page = page.with_context(|| format!("the export is unfinished{advice}"))?;
-        let mut lines = String::new();
-        for (key, outcome) in &page.keys {
-            lines += &line(program, state, key, outcome).context(unreadable)?;
-            lines.push('\n');
-        }
-        progress = Progress {
-            hash: page.end,
-            keys: progress.keys + page.keys.len() as u64,
-            bytes: progress.bytes + lines.len() as u64,
-        };
-        match &mut output {
-            Some(output) => output.append(&lines, progress)?,
-            None => std::io::stdout().write_all(lines.as_bytes()).context("cannot write to standard output")?,
-        }
-        if shows_progress {
-            eprint!("{}%, {} keys\r", progress.hash * 100 / END_OF_EXPORT, progress.keys);
+        let cluster = args.cluster.load()?;
+        let admin = Admin::new(&cluster, TIMEOUT)?;
+        let mut export = Export::of(&admin, state.table);
+        while progress.hash < END_OF_EXPORT {
+            let page = export.page(progress.hash, Duration::from_secs(args.wait.into()), || args.cluster.load());
+            if let (Err(_), Some(output)) = (&page, &mut output) {
+                output.save(progress)?;
+            }
+            let advice = if output.is_some() { "; run it again to go on" } else { "" };
+            let Some(page) = page.with_context(|| format!("the export is unfinished{advice}"))? else { break };
+            let mut lines = String::new();
+            for (key, outcome) in &page.keys {
+                lines += &printable(&line(program, state, key, outcome).context(unreadable)?);
+                lines.push('\n');
+            }
+            progress = Progress {
+                hash: page.end,
+                keys: progress.keys + page.keys.len() as u64,
+                bytes: progress.bytes + lines.len() as u64,
+            };
+            match &mut output {
+                Some(output) => output.append(&lines, progress)?,
+                None => std::io::stdout().write_all(lines.as_bytes()).context("cannot write to standard output")?,
+            }
+            if shows_progress {
+                eprint!("{}%, {} keys\r", progress.hash * 100 / END_OF_EXPORT, progress.keys);
+            }
         }
     }
     output.map_or(Ok(()), Output::finish)?;

@@ -151,7 +151,7 @@ fn counters(bulk: &Bulk) -> Result<()> {
     let mut rows = vec![[key_name, "seen".into(), "unsold".into()]];
     admin.correct(&[], &Vec::from_iter(lines.iter().map(|line| line.correction.clone())), |index, finding| {
         let Finding::Shown { units } = finding else { bail!("a node has not shown a counter: {finding:?}") };
-        rows.push([lines[index].cells[0].clone(), units.to_string(), String::new()]);
+        rows.push([sheet::inert(&lines[index].cells[0], &lines[index].shown), units.to_string(), String::new()]);
         Ok(())
     })?;
     let mut out = csv::Writer::from_writer(std::io::stdout().lock());

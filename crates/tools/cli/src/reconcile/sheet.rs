@@ -3,6 +3,7 @@
 //! A row that is skipped or misread lets a payment or a sale happen again. So a file that can be read in two ways is refused.
 
 use super::records::{self, Record};
+use crate::terminal::printable;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use becalm_interpret::Value;
 use becalm_ir::{Program, Type};
@@ -219,6 +220,11 @@ fn is_rounded(cell: &str) -> bool {
     cell.split_once("E+").is_some_and(|(digits, exponent)| is_number(digits) && is_number(exponent))
 }
 
+/// How to print a cell that a client chose: as its value's `json`, if a spreadsheet or a terminal would take it for a command.
+pub fn inert(cell: &str, json: &str) -> String {
+    if cell.starts_with(['=', '+', '-', '@']) || printable(cell) != cell { printable(json) } else { cell.into() }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -260,6 +266,15 @@ mod tests {
         ];
         for (text, cause) in cases {
             assert!(read(text).as_ref().is_err_and(|error| error.contains(cause)), "{text:?}: {:?}", read(text));
+        }
+    }
+
+    #[test]
+    fn a_key_that_is_printed_is_no_command_and_is_read_back_as_it_was() {
+        for key in ["tea", "=1+1", "@a", "\u{9b}2J", "\u{1b}[2J"] {
+            let cell = inert(key, &serde_json::json!(key).to_string());
+            assert!(cell == "tea" || cell.starts_with('"') && !cell.contains(char::is_control), "{cell:?}");
+            assert_eq!(value(&Program::default(), &Type::Text(None), &cell).unwrap().text(), key);
         }
     }
 

@@ -290,3 +290,29 @@ fn backups_are_kept_in_s3_as_they_are_in_a_folder() {
     archive.variables.push(("AWS_SECRET_ACCESS_KEY", "test-secret".into()));
     increments_and_dropping(&archive, "s3://bucket/shop/backups");
 }
+
+#[test]
+fn an_export_outlasts_a_split_and_sends_no_control_character() {
+    let archive = Archive::with_texts(40);
+    Client(archive.cluster.address).ok(r#"POST /texts/odd {"text": "\u009b2J"}"#);
+    let mut export = archive.command("export live texts").spawn().unwrap();
+    // The rest does not fit in the pipe, so the export waits here.
+    std::io::Read::read_exact(export.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    archive.expect("scale live --shards 2", true, "");
+    let output = export.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let lines = String::from_utf8(output.stdout).unwrap();
+    assert!(lines.lines().count() == 41 && lines.contains(r"\u009b2J"));
+}
+
+#[test]
+fn an_export_does_not_go_on_from_that_of_a_restored_copy() {
+    let archive = Archive::with_texts(1);
+    archive.expect("backup live --to place", true, "");
+    archive.expect("restore folder --from place --dir copy", true, "");
+    let copy = archive.expect_restored("copy", 1);
+    let majority = copy.nodes.iter().filter(|it| it["name"] == "shelf-1" || it["name"] == "shelf-2");
+    majority.for_each(|node| assert!(signal("KILL", &node["pid"])));
+    archive.expect("export copy texts --program copy/program --to texts.jsonl --wait 1", false, "unfinished");
+    archive.expect("export live texts --to texts.jsonl", false, "texts.jsonl.partial is an export of");
+}

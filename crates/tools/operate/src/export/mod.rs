@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use becalm_cluster::Node;
+use becalm_cluster::{Cluster, Node};
 use becalm_node::TableId;
 pub use becalm_node::{END_OF_EXPORT, ExportPage};
 pub use line::line;
@@ -34,13 +34,21 @@ impl<'a> Export<'a> {
         Export { admin, table, replicas: replicas.into_iter().map(|it| it.0).collect(), id: new_id() }
     }
 
-    /// The page that begins at this hash. Replicas are tried in turn, until `patience` has passed.
-    pub fn page(&mut self, from: u64, patience: Duration) -> Result<ExportPage> {
+    /// The page that begins at this hash. Replicas are tried in turn, until `patience` has passed. It is `None` if one has
+    /// failed, and the cluster's `latest` map is another, since a split or a merge retires every replica of its shards.
+    pub fn page(
+        &mut self,
+        from: u64,
+        patience: Duration,
+        latest: impl Fn() -> Result<Cluster>,
+    ) -> Result<Option<ExportPage>> {
         let (deadline, mut turn) = (Instant::now() + patience, TIME_FOR_A_REPLICA);
+        let version = |cluster: &Cluster| cluster.map.as_ref().map(|map| map.version);
         loop {
             let replica = *self.replicas.first().context("the cluster has no replica")?;
             match self.fetch(replica, from, deadline.min(Instant::now() + turn)) {
-                Ok(page) => return Ok(page),
+                Ok(page) => return Ok(Some(page)),
+                Err(_) if version(&latest()?) > version(self.admin.cluster) => return Ok(None),
                 Err(error) if Instant::now() >= deadline => {
                     let advice = "Each shard needs a majority, and a key that is frozen may need its workflow to end. See \
                                   `becalm status`";
