@@ -23,7 +23,9 @@ pub fn describe(summary: &WorkflowSummary, program: Option<&Program>) -> Vec<Str
     let takes =
         summary.takes.iter().zip(1..).map(|(keys, number)| format!("holds take {number}: {}", list(keys, "of")));
     let seals = summary.seals.iter().map(|keys| format!("holds a seal on {}", list(keys, "")));
-    effects.chain(takes).chain(seals).collect()
+    let taking = summary.pending_take.iter().map(|keys| format!("is taking, and may hold, {}", list(keys, "of")));
+    let adding = summary.next_increment.iter().map(|keys| format!("has yet to add {}", list(keys, "to")));
+    effects.chain(takes).chain(seals).chain(taking).chain(adding).collect()
 }
 
 /// `joiner` stands between an amount and its counter. A client chose each key, so that stays JSON.

@@ -288,6 +288,13 @@ pub struct WorkflowSummary {
     /// The holds that it has, in the order in which it took them.
     pub takes: Vec<ListedKeys>,
     pub seals: Vec<ListedKeys>,
+    /// The take that it has begun, which may hold units at some of its counters already.
+    pub pending_take: Option<ListedKeys>,
+    /// What it was about to add, if it was left to an operator at an increment.
+    pub next_increment: Option<ListedKeys>,
+    /// Whether it is from before a forced recovery, and has begun a change to a counter that a recount must wait for.
+    #[serde(default)]
+    pub is_changing_a_counter: bool,
     /// Names those effects and holds, if it has any such effects.
     pub effects_digest: Option<String>,
     /// Whether an operator may cancel the workflow: it is waiting, and has no lasting effects.

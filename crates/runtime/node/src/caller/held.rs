@@ -3,13 +3,13 @@
 //! Each of its packets says that it is held. So a workflow's step is never ended by what such a shard has said, whichever
 //! replica said it, and however old the caller's own news was.
 
-use super::work::{Exchange, SubRequest};
+use super::work::{Exchange, SubRequest, by_group};
 use super::{Caller, RpcId, Work};
 use crate::bytes::decode;
 use crate::env::Env;
 use crate::sim_hooks::covered;
-use crate::wire::{CorrelationId, LeaderRequest};
-use crate::{Correction, Corrections, GroupId, Op, Outcome, RoleId, TableKind};
+use crate::wire::{CorrelationId, LeaderRequest, OperationId};
+use crate::{Bytes, Correction, Corrections, GroupId, Increment, Op, Outcome, RoleId, TableId, TableKind};
 
 /// What a piece of work does when it is answered by a held shard.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,6 +37,20 @@ impl Work {
             return None;
         };
         Some(Work::for_leaders(env, [(exchange.group(), LeaderRequest::Inquire { step, key, identity })]))
+    }
+
+    /// Gives `Done` if no counter's recount can have its increment already.
+    pub fn confirm_increments(env: &Env, table: TableId, increments: &[Increment]) -> Work {
+        let ask = |increment: Increment| {
+            (env.group_of(table, &increment.key), LeaderRequest::ConfirmIncrement { table, increment })
+        };
+        Work::for_leaders(env, increments.iter().cloned().map(ask))
+    }
+
+    /// Releases a take at the counters that are held. Gives `Busy` if some other keeps its units.
+    pub fn undo_in_doubt(env: &Env, operation_id: OperationId, table: TableId, keys: Vec<Bytes>) -> Work {
+        let undo = |(group, keys)| (group, LeaderRequest::UndoInDoubt { operation_id, table, keys });
+        Work::for_leaders(env, by_group(keys, |key| env.group_of(table, key)).map(undo))
     }
 
     /// Takes each correction to its leader. Gives `Values`, each of which is an encoded [`crate::Finding`].

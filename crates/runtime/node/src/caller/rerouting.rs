@@ -107,6 +107,10 @@ fn route_again(env: &Env, exchange: &LeaderExchange) -> Option<Work> {
         LeaderRequest::Settle { operation_id, table, keys, commit } => {
             return Some(Work::settle(env, operation_id, table, keys, commit));
         }
+        LeaderRequest::UndoInDoubt { operation_id, table, keys } => {
+            return Some(Work::undo_in_doubt(env, operation_id, table, keys));
+        }
+        LeaderRequest::ConfirmIncrement { ref increment, .. } => of_key(&increment.key),
         LeaderRequest::Confirm(ref take) => of_key(&take.key),
         LeaderRequest::Reconcile { ref correction, .. } => correction.group(env)?,
         LeaderRequest::Watermark { of, .. } => of.group(layout),

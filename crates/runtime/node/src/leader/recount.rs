@@ -3,12 +3,15 @@
 //! A count is true of one moment, and increments go on while a shard is held. So each line says how many units the counter
 //! had before it was counted, and is refused if that has changed. A counter whose last line was refused may have units
 //! that are sold. The group stores how many such counters it has, and its shard is not resumed while there are any.
+//!
+//! A count also has what workflows added in what was forgotten. So a counter remembers for good that it was recounted, and
+//! those workflows ask it before they add to it.
 
 use super::Context;
 use super::counters::{counter, put_counter};
 use crate::consensus::{Counter, Name};
 use crate::sim_hooks::covered;
-use crate::{Bytes, Finding, Partition, TableId};
+use crate::{Bytes, Finding, Increment, Outcome, Partition, TableId};
 
 pub(super) struct Recount {
     /// The group's first partition.
@@ -35,6 +38,7 @@ impl Recount {
         let Some(founding) = founding.filter(|&it| cx.env.held == Some(it)) else {
             return Finding::NotHeld { units: units(cx, table, key) };
         };
+        cx.proposer.put(Name::Recounted(key).key(cx.disk, table), &true);
         let finding = carry_out(cx, founding, (table, key), seen, to);
         let is_refused = matches!(finding, Finding::Changed { .. } | Finding::TooManyHeld { .. });
         let flag = Name::RefusedLine { key, founding }.key(cx.disk, table);
@@ -44,6 +48,16 @@ impl Recount {
             cx.proposer.put(Name::RefusedLines(self.home, founding).key(cx.disk, 0), &self.refused);
         }
         finding
+    }
+}
+
+/// Gives `Done` unless a count may have this increment, and the counter would take it for a new one.
+pub(super) fn confirm_increment(cx: &Context, table: TableId, increment: &Increment) -> Outcome {
+    let has = |name: Name| cx.proposer.read_once(cx.disk, &name.key(cx.disk, table)).unwrap_or(false);
+    if has(Name::Recounted(&increment.key)) && !has(Name::Increment(increment)) {
+        Outcome::HoldLost
+    } else {
+        Outcome::Done
     }
 }
 

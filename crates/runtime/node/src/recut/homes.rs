@@ -60,6 +60,7 @@ fates! {
     Erased ERASED => FollowsItsPartition,
     Lowered LOWERED => FollowsItsPartition,
     RefusedLine REFUSED_LINE => FollowsItsPartition,
+    Recounted RECOUNTED => FollowsItsPartition,
     // The heir's first leader refills the calendar from the directory.
     Due DUE => Dropped,
     DueCount DUE_COUNT => Dropped,

@@ -77,6 +77,8 @@ pub enum Name<'a> {
     Marker(#[serde(skip)] Partition, [u8; 10]),
     /// That a role's key is erased. Only its marker is ever stored.
     Erased(crate::RoleId, &'a [u8]),
+    /// That an operator has recounted this counter, after some forced recovery.
+    Recounted(&'a Bytes),
 }
 
 /// A service's key and the base of its address, as a node has had them together. Each is a digest.
@@ -128,6 +130,7 @@ impl Name<'_> {
     pub const SUSPENDED_FOLDS: u8 = 20;
     pub const MARKER: u8 = 21;
     pub const ERASED: u8 = 22;
+    pub const RECOUNTED: u8 = 23;
 
     pub fn key(&self, keys: &impl AsRef<Keys>, table: TableId) -> Key {
         let keys = keys.as_ref();
@@ -137,6 +140,7 @@ impl Name<'_> {
             | Name::Answer { key, .. }
             | Name::Lowered { key, .. }
             | Name::RefusedLine { key, .. }
+            | Name::Recounted(key)
             | Name::Hold(_, key)
             | Name::Folded(_, key)
             | Name::LargeOutcome(_, key) => keys.partition(key),

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::stored::journal::SecretDigest;
 use crate::stored::{OperationId, Sender, Senders};
 use crate::{
-    Bytes, Correction, Op, OpenTake, OperationNumber, Partition, StepId, TableId, TierId, Version, WorkflowNumber,
+    Bytes, Correction, Increment, Op, OpenTake, OperationNumber, Partition, StepId, TableId, TierId, Version,
+    WorkflowNumber,
 };
 
 /// The indexes of a group of the sender's shard, and of one of the receiver's.
@@ -47,6 +48,11 @@ pub enum LeaderRequest {
     Watermark { of: Sender, tier: TierId, partitions: Range<Partition> },
     /// Asks for the counters or the ordered values from a hash on. Gives an encoded `ExportPage` as its one value.
     ListValues { table: TableId, from: u64 },
+    /// Asks whether a workflow from before a forced recovery may make this increment. Gives `Done`, or else `HoldLost` if an
+    /// operator's count may have it already. A held shard lets the caller wait.
+    ConfirmIncrement { table: TableId, increment: Increment },
+    /// Undoes a take whose units may have been sold. A shard that is not held keeps its hold, and gives `Busy` if it has one.
+    UndoInDoubt { operation_id: OperationId, table: TableId, keys: Vec<Bytes> },
 }
 
 /// Which effect of which workflow an operation is, and the version of that workflow, which has a fold's update.

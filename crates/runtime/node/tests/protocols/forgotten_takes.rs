@@ -142,3 +142,28 @@ fn a_new_leader_never_seems_well_while_a_take_whose_settlement_was_forgotten_is_
     assert_eq!(cluster.status(cluster.leader(FLOWS)).forgotten_takes.len(), 1);
     assert!(!successor_ever_seems_well(&mut cluster), "the new leader seems well");
 }
+
+#[test]
+fn a_leader_with_more_takes_than_it_can_list_never_seems_to_have_none_left() {
+    const TAKES: usize = 1100;
+    let mut cluster = Cluster::new();
+    (0..TAKES).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
+    cluster.cut_off.insert(FLOWS[2]);
+    cluster.wait(3 * SECOND);
+    for n in 0..TAKES {
+        cluster.send(&format!("book k{n} 1"));
+        cluster.wait(SECOND / 20);
+    }
+    assert_eq!(cluster.ask("count u"), "Units([0])");
+    recover(&mut cluster, FLOWS);
+    loop {
+        let leader = cluster.leader(FLOWS);
+        let status = cluster.status(leader);
+        if status.forgotten_takes.is_empty() && !status.workflows_unexamined {
+            break;
+        }
+        status.forgotten_takes.into_iter().for_each(|workflow| cluster.input(leader, Input::Cancel { workflow }));
+        cluster.wait(SECOND / 10);
+    }
+    assert_eq!(cluster.ask("count u"), format!("Units([{TAKES}])"));
+}

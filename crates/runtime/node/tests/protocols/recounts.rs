@@ -1,9 +1,12 @@
 //! A recount takes away only what was sold, and a counter that it could not lower is reported until it has been.
+//! No workflow from before the recovery undoes it, or puts a unit on sale that no recount would take back.
 
 use becalm_node::*;
 
 use crate::cluster::{Cluster, FLOWS, UNITS};
-use crate::reconciling::{bar, lower, recover_and_hold, seen};
+use crate::program::{role, ship, show};
+use crate::reconciling::{bar, lower, recover_and_hold, resume, seen};
+use crate::steps_after_a_call::running;
 use crate::stocked;
 
 /// What a new leader reports.
@@ -49,4 +52,148 @@ fn a_counter_of_which_too_many_are_held_is_reported_until_the_same_line_has_lowe
     cluster.wait(5 * SECOND);
     assert_eq!(refused_counts(&mut cluster), 1, "the unit that was given back is sold");
     assert_eq!((lower(&mut cluster, 3, 0), refused_counts(&mut cluster)), (Finding::Lowered { from: 1 }, 0));
+}
+
+static DEPOT: Program = role(1, &[(0, 1, depot)]);
+
+/// Each letter of the key is a step. `t` takes a unit of `u`, which `c` commits and `r` releases. `w` waits until the key's set has
+/// something. `u` adds to that counter, `v` to another, and `b` to both.
+fn depot(cx: Cx, event: &[u8]) -> Flow {
+    let key = Bytes::from(event);
+    Box::pin(async move {
+        let increment = |name: &u8| Increment { key: [*name][..].into(), identity: key.clone(), amount: 1 };
+        let add_to = |names: &[u8]| Op::Increment { table: 1, increments: names.iter().map(increment).collect() };
+        for (step, letter) in (1..).zip(key.iter()) {
+            let op = match letter {
+                b't' => Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 1)] },
+                b'c' => Op::Settle { holds: vec![(1, Verdict::Commit { payload: Bytes::default() })] },
+                b'r' => Op::Settle { holds: vec![(1, Verdict::Release)] },
+                b'b' => add_to(b"vu"),
+                b'w' => {
+                    ship(cx.clone(), &key).await?;
+                    continue;
+                }
+                &name => add_to(&[name]),
+            };
+            match cx.perform(step, op).await {
+                Outcome::Done => {}
+                failure => return show(failure),
+            }
+        }
+        show(Outcome::Done)
+    })
+}
+
+fn listed(cluster: &mut Cluster) -> Vec<WorkflowSummary> {
+    cluster.workflows(cluster.leader(FLOWS))
+}
+
+/// The counter holds a unit for the workflow of the key `tc`, which has not heard that.
+fn with_a_pending_take() -> Cluster {
+    let mut cluster = running(&DEPOT);
+    cluster.disconnect(&UNITS, &FLOWS);
+    cluster.send("buy tc 1");
+    cluster.wait(SECOND);
+    assert_eq!(cluster.ask("count u"), "Units([1])");
+    cluster
+}
+
+#[test]
+fn a_workflow_from_before_a_recovery_adds_nothing_to_a_recounted_counter_however_late_it_comes() {
+    for (key, unsold, wait) in [("wu", 0, SECOND), ("wu", 2, 100 * SECOND), ("wb", 3, SECOND)] {
+        let mut cluster = running(&DEPOT);
+        assert_eq!(cluster.ask(&format!("buy {key} 1")), "504");
+        recover_and_hold(&mut cluster, &[UNITS, FLOWS]);
+        lower(&mut cluster, 2, unsold);
+        resume(&mut cluster);
+        cluster.wait(wait);
+        assert_eq!(cluster.ask(&format!("add {key} a")), "Done");
+        for _ in 0..2 {
+            assert_eq!(cluster.ask(&format!("buy {key} 1")), "504");
+            cluster.wait(60 * SECOND);
+            assert_eq!((seen(&mut cluster), cluster.ask("count v")), (unsold.min(2), "Units([0])".into()));
+            let listed = listed(&mut cluster);
+            assert!(listed[0].waits_for == WaitsFor::Operator && listed[0].may_be_abandoned, "{listed:?}");
+            assert!(listed[0].next_increment.as_ref().is_some_and(|it| it.keys.contains(&("75".into(), Some(1)))));
+            FLOWS.into_iter().chain(UNITS).for_each(|node| cluster.start(node));
+            cluster.wait(10 * SECOND);
+        }
+        assert_eq!((cluster.ask("buy u 1"), seen(&mut cluster)), ("Done".into(), unsold.min(2) + 1), "this is new");
+    }
+}
+
+#[test]
+fn an_increment_goes_on_if_no_count_can_have_it_twice() {
+    for (key, shards, is_sent_again) in
+        [("wv", &[UNITS, FLOWS][..], false), ("wu", &[UNITS, FLOWS], true), ("wu", &[UNITS], false)]
+    {
+        let mut cluster = running(&DEPOT);
+        assert_eq!(cluster.ask(&format!("buy {key} 1")), "504");
+        recover_and_hold(&mut cluster, shards);
+        if is_sent_again {
+            assert_eq!(cluster.ask("increment u wu"), "Done");
+        }
+        let units = seen(&mut cluster);
+        assert_eq!(lower(&mut cluster, units, 1), Finding::Lowered { from: units });
+        resume(&mut cluster);
+        assert_eq!([format!("add {key} a"), format!("buy {key} 1")].map(|it| cluster.ask(&it)), ["Done"; 2]);
+        assert_eq!(seen(&mut cluster), if shards.contains(&FLOWS) { 1 } else { 2 });
+    }
+}
+
+#[test]
+fn units_that_an_increment_has_passed_on_are_committed_before_the_count() {
+    let mut cluster = running(&DEPOT);
+    assert_eq!(cluster.ask("buy twvc 1"), "504");
+    cluster.disconnect(&FLOWS, &UNITS);
+    assert_eq!(cluster.ask("add twvc a"), "Done");
+    cluster.wait(2 * SECOND);
+    recover_while_units_are_silent(&mut cluster);
+    assert!(listed(&mut cluster)[0].is_changing_a_counter);
+    recover_and_hold(&mut cluster, &[UNITS]);
+    assert_eq!((seen(&mut cluster), cluster.ask("count v")), (1, "Units([1])".into()));
+    assert_eq!(lower(&mut cluster, 1, 1), Finding::NotLowered { units: 1 });
+    resume(&mut cluster);
+    assert_eq!(["buy twvc 1", "count u"].map(|it| cluster.ask(it)), ["Done", "Units([1])"]);
+}
+
+#[test]
+fn a_barred_workflow_leaves_its_pending_take_to_an_operator_at_a_counter_that_is_not_held() {
+    let mut cluster = with_a_pending_take();
+    recover_while_units_are_silent(&mut cluster);
+    assert_eq!(cluster.ask("count u"), "Units([1])", "it has given up before it could be barred");
+    assert_eq!(listed(&mut cluster)[0].pending_take.as_ref().unwrap().keys, [("75".into(), Some(1))]);
+    assert_eq!(bar(&mut cluster, 0, "tc", "1"), Finding::Done);
+    cluster.wait(5 * SECOND);
+    cluster.cut_links.clear();
+    resume(&mut cluster);
+    FLOWS.into_iter().for_each(|node| cluster.start(node));
+    cluster.wait(40 * SECOND);
+    assert_eq!(["buy tc 1", "count u"].map(|it| cluster.ask(it)), ["500", "Units([1])"]);
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).forgotten_takes.len(), 1);
+}
+
+fn recover_while_units_are_silent(cluster: &mut Cluster) {
+    cluster.leaves_held = true;
+    FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Default::default()));
+    cluster.found(FLOWS[2]);
+    cluster.wait(20 * SECOND);
+}
+
+#[test]
+fn a_workflow_releases_no_take_until_it_could_have_been_barred() {
+    for is_barred in [false, true] {
+        let mut cluster = running(&DEPOT);
+        assert_eq!(cluster.ask("buy twr 1"), "504");
+        recover_and_hold(&mut cluster, &[FLOWS]);
+        assert_eq!(["add twr a", "buy twr 1", "count u"].map(|it| cluster.ask(it)), ["Done", "504", "Units([1])"]);
+        if is_barred {
+            assert_eq!(bar(&mut cluster, 0, "twr", "1"), Finding::Done);
+        }
+        resume(&mut cluster);
+        let expected = if is_barred { ["504", "Units([1])"] } else { ["Done", "Units([2])"] };
+        assert_eq!(["buy twr 1", "count u"].map(|it| cluster.ask(it)), expected);
+        let waiting = Vec::from_iter(listed(&mut cluster).iter().map(|it| (it.waits_for, it.takes.len())));
+        assert_eq!(waiting, Vec::from_iter(is_barred.then_some((WaitsFor::Operator, 1))));
+    }
 }

@@ -9,11 +9,12 @@ use crate::cluster::Existing;
 use crate::load::Loaded;
 use crate::terminal::printable;
 use anyhow::{Result, bail, ensure};
+use becalm_ir::Program;
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::reconcile::{Correction, Finding, Obstacle, Waivers};
-use becalm_operate::{founding, key};
+use becalm_operate::{effects, founding, key};
 use corrections::Line;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::PathBuf;
 
@@ -180,6 +181,7 @@ fn correct(
         held = obstacles.held;
     }
     let (mut out, mut totals, mut failed) = (std::io::stdout().lock(), BTreeMap::<_, usize>::new(), 0);
+    let mut overheld = BTreeSet::new();
     writeln!(out, "line\tvalues\tresult\tdetail")?;
     admin.correct(&held, &corrections, |index, finding| {
         let Line { number, shown, correction, .. } = &lines[index];
@@ -187,13 +189,29 @@ fn correct(
             finding,
             Finding::TooManyHeld { .. } | Finding::Changed { .. } | Finding::HasCalled { .. } | Finding::NotHeld { .. }
         ));
+        if let (Finding::TooManyHeld { .. }, Correction::Lower { key, .. }) = (&finding, correction) {
+            overheld.insert(&key[..]);
+        }
         let (result, detail) = describe(correction, finding);
         *totals.entry(result).or_default() += 1;
         Ok(writeln!(out, "{number}\t{}\t{result}\t{}", printable(shown), printable(&detail))?)
     })?;
     let totals = Vec::from_iter(totals.iter().map(|(result, count)| format!("{count} {result}")));
     eprintln!("Lines: {}.", totals.join(", "));
+    if !overheld.is_empty() {
+        name_holders(&admin, &loaded.program, &bulk.name, &overheld)?;
+    }
     ensure!(failed == 0, "some lines could not be carried out ({failed}). Each says why, and all others are done");
+    Ok(())
+}
+
+fn name_holders(admin: &Admin, program: &Program, state: &str, counters: &BTreeSet<&[u8]>) -> Result<()> {
+    for (leader, it) in admin.holders(state, counters)? {
+        let key = key::show(Some(program), key::Of::Role(&leader.role), &it.key);
+        let (workflow, leader, words) = (it.workflow, &leader.name, effects::describe(&it, Some(program)).join("; "));
+        let holder = format!("Workflow {workflow} at {leader}, of the key {key} and the identity {}", it.identity);
+        eprintln!("{}", printable(&format!("{holder}: {words}.")));
+    }
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
 pub use becalm_node::{Correction, Finding, ResolveRefusal};
-use becalm_node::{Corrections, MAX_BODY, NodeId, Version};
+use becalm_node::{Corrections, ListedKeys, MAX_BODY, NodeId, Version, WorkflowSummary};
 pub use in_flight::Answered;
 pub use obstacles::{Obstacle, Obstacles, Waivers};
 
@@ -115,6 +115,19 @@ impl Admin<'_> {
             );
             std::thread::sleep(20 * BETWEEN_LOOKS);
         }
+    }
+
+    /// The workflows that hold units of these counters of a state, or may, each with its leader.
+    pub fn holders(&self, state: &str, keys: &BTreeSet<&[u8]>) -> Result<Vec<(&Node, WorkflowSummary)>> {
+        let keys =
+            BTreeSet::from_iter(keys.iter().map(|key| String::from_iter(key.iter().map(|it| format!("{it:02x}")))));
+        // A long take is listed with only its first keys.
+        let may_hold = |take: &ListedKeys| {
+            take.state == state && (take.more > 0 || take.keys.iter().any(|it| keys.contains(&it.0)))
+        };
+        let mut workflows = self.listing()?.workflows;
+        workflows.retain(|(_, it)| it.takes.iter().chain(&it.pending_take).any(may_hold));
+        Ok(workflows)
     }
 
     /// Resumes the held shards, all of which these foundings must name. Returns those shards.

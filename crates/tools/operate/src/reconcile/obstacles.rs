@@ -48,6 +48,11 @@ pub enum Obstacle {
         workflow: u64,
         waits_for: WaitsFor,
     },
+    /// The workflow is from before the recovery, and a count may have the change that it is making.
+    ChangeUnderWay {
+        leader: String,
+        workflow: u64,
+    },
 }
 
 /// What an operator accepts, because it cannot end until a held shard is resumed.
@@ -81,6 +86,9 @@ impl Display for Obstacle {
                 let advice = advice(*waits_for);
                 write!(out, "Workflow {workflow} at {leader} holds a take that its counter has forgotten: {advice}.")
             }
+            Obstacle::ChangeUnderWay { leader, workflow } => {
+                write!(out, "Workflow {workflow} at {leader} is changing a counter: wait, and see `becalm status`.")
+            }
             Obstacle::SaleUnderWay { leader, workflow, waits_for } => {
                 let advice = advice(*waits_for);
                 write!(out, "Workflow {workflow} at {leader} may yet sell units of a held counter: {advice}.")
@@ -99,7 +107,9 @@ fn advice(waits_for: WaitsFor) -> &'static str {
 impl Obstacles {
     pub fn but_for(mut self, waivers: Waivers) -> Obstacles {
         self.all.retain(|it| match it {
-            Obstacle::UncountedTake { .. } | Obstacle::SaleUnderWay { .. } => !waivers.open_takes,
+            Obstacle::UncountedTake { .. } | Obstacle::SaleUnderWay { .. } | Obstacle::ChangeUnderWay { .. } => {
+                !waivers.open_takes
+            }
             Obstacle::UnpromotedReservations(_) => !waivers.unpromoted_reservations,
             Obstacle::NotReady
             | Obstacle::Passing(_)
@@ -133,20 +143,26 @@ impl Admin<'_> {
             std::thread::sleep(BETWEEN_LOOKS);
         };
         let held = held_shards(&answers);
-        if all.iter().all(|it| matches!(it, Obstacle::UnpromotedReservations(_))) && !held.is_empty() {
-            for (leader, status) in
-                self.cluster.nodes.iter().zip(&answers).filter_map(|it| Some((it.0, it.1.as_ref().ok()?)))
-            {
-                let (leader, count) = (&leader.name, status.forgotten_takes.len());
-                all.extend((count > 0).then(|| Obstacle::ForgottenTakes { leader: leader.clone(), count }));
-                let count = status.refused_counts;
-                all.extend((count > 0).then(|| Obstacle::RefusedCounts { leader: leader.clone(), count }));
-            }
+        if held.is_empty() {
+            return Ok(Obstacles { held, all });
+        }
+        let can_list = all.iter().all(|it| matches!(it, Obstacle::UnpromotedReservations(_)));
+        for (leader, status) in
+            self.cluster.nodes.iter().zip(&answers).filter_map(|it| Some((it.0, it.1.as_ref().ok()?)))
+        {
+            let (leader, count) = (&leader.name, status.forgotten_takes.len());
+            // These come first, since a leader with more than it can list has not examined all until they are settled.
+            all.splice(..0, (count > 0).then(|| Obstacle::ForgottenTakes { leader: leader.clone(), count }));
+            let count = status.refused_counts;
+            all.extend((count > 0).then(|| Obstacle::RefusedCounts { leader: leader.clone(), count }));
+        }
+        if can_list {
+            let is_final = |found: &Vec<_>| !found.iter().any(|it| matches!(it, Obstacle::ChangeUnderWay { .. }));
             // A recovered shard's founder hands its groups back just now, which spoils a listing.
             all.extend(loop {
-                match self.open_takes(&held) {
-                    Err(_) if Instant::now() < deadline => std::thread::sleep(BETWEEN_LOOKS),
-                    found => break found?,
+                match self.workflows_in_the_way(&held) {
+                    found if found.as_ref().is_ok_and(is_final) || Instant::now() >= deadline => break found?,
+                    _ => std::thread::sleep(BETWEEN_LOOKS),
                 }
             });
         }
@@ -171,13 +187,19 @@ impl Admin<'_> {
     }
 
     /// A held shard gives no new take, so these only grow fewer.
-    fn open_takes(&self, held: &[HeldShard]) -> Result<Vec<Obstacle>> {
-        let mut takers = BTreeMap::new();
+    fn workflows_in_the_way(&self, held: &[HeldShard]) -> Result<Vec<Obstacle>> {
+        let (mut takers, mut found) = (BTreeMap::new(), BTreeMap::new());
         // A list misses a workflow that is suspended between two of its pages.
         for _ in 0..2 {
             let listing = self.listing()?;
             ensure!(listing.leaderless.is_empty(), "{}", Obstacle::NotReady);
-            for (leader, it) in listing.workflows.into_iter().filter(|(_, it)| !it.open_takes.is_empty()) {
+            for (leader, it) in listing.workflows.iter().filter(|(_, it)| it.is_changing_a_counter) {
+                let obstacle = Obstacle::ChangeUnderWay { leader: leader.name.clone(), workflow: it.workflow };
+                found.insert((&leader.name, it.workflow), obstacle);
+            }
+            for (leader, it) in
+                listing.workflows.into_iter().filter(|(_, it)| !it.open_takes.is_empty() && !it.is_changing_a_counter)
+            {
                 let is_leader = |&id: &NodeId| self.cluster.nodes[id as usize].name == leader.name;
                 let is_held = held.iter().any(|shard| shard.replicas.iter().any(is_leader));
                 // A held shard commits only what a call has paid for.
@@ -187,7 +209,6 @@ impl Admin<'_> {
         }
         let takes = takers.iter().flat_map(|(&taker, (.., takes))| takes.iter().map(move |take| (taker, take)));
         let (owners, questions): (Vec<_>, Vec<_>) = takes.map(|it| (it.0, Correction::LookFor(it.1.clone()))).unzip();
-        let mut found = BTreeMap::new();
         self.correct(held, &questions, |index, finding| {
             let (owner, (waits_for, may_commit, _)) = (owners[index], &takers[&owners[index]]);
             let (leader, workflow, waits_for) = (owner.0.clone(), owner.1, *waits_for);

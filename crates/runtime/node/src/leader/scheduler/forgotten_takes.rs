@@ -46,8 +46,10 @@ struct Audit {
     /// When the next round begins, or `Time::MAX` while one is under way.
     due: Time,
     has_seen_a_hold: bool,
-    /// Whether the takes that were forgotten when it began are listed, which needs two rounds if there are any.
+    /// Whether all takes that were forgotten when it began are listed, which needs two rounds if there are any.
     has_reported: bool,
+    /// Whether this round has found more holds than can be listed.
+    is_cut_short: bool,
     /// The holds without an owner: of this round so far, of the last round, and of both of the last two.
     found: Holds,
     found_before: Holds,
@@ -126,6 +128,9 @@ impl WorkflowSummary {
             calls: Vec::new(),
             effects: Vec::new(),
             takes: Vec::new(),
+            pending_take: None,
+            next_increment: None,
+            is_changing_a_counter: false,
             seals: Vec::new(),
             effects_digest: None,
             may_be_cancelled: true,
@@ -137,7 +142,7 @@ impl WorkflowSummary {
 }
 
 impl Scheduler {
-    /// Audits every group that has counters, since this one has been forced to recover.
+    /// Audits every group that has counters.
     pub(super) fn audit_all_counters(&mut self, env: &Env) {
         let layout = &env.config.layout;
         let shards = Vec::from_iter(layout.shards().filter(|&shard| has_counters(env, shard)));
@@ -160,6 +165,7 @@ impl Scheduler {
             due: Time::MIN,
             has_seen_a_hold: false,
             has_reported: false,
+            is_cut_short: false,
             found: Holds::new(),
             found_before,
             listed,
@@ -175,7 +181,7 @@ impl Scheduler {
             layout.groups_over(retired.shard.tier, layout.partitions_of(retired)).for_each(|heir| self.audit(heir));
         }
         for (&number, audit) in self.forgotten_takes.audits.iter_mut().filter(|it| it.1.due <= now) {
-            (audit.due, audit.has_seen_a_hold) = (Time::MAX, false);
+            (audit.due, audit.has_seen_a_hold, audit.is_cut_short) = (Time::MAX, false, false);
             ask(cx, &self.shared, number, audit.group, 0);
         }
     }
@@ -189,6 +195,7 @@ impl Scheduler {
         let Some(audit) = self.forgotten_takes.audits.get_mut(&number) else { return };
         audit.has_seen_a_hold |= has_seen_a_hold;
         let room = MAX_REPORTED.saturating_sub(audit.found.len());
+        audit.is_cut_short |= holds.len() > room;
         audit.found.extend(holds.into_iter().take(room).map(|(sender, hold)| ((hold.take, sender), hold)));
         match next {
             Some(from) => ask(cx, &self.shared, number, audit.group, from),
@@ -244,9 +251,9 @@ impl Audit {
         let found = std::mem::take(&mut self.found);
         self.listed = std::mem::replace(&mut self.found_before, found);
         self.listed.retain(|number, _| self.found_before.contains_key(number));
-        self.has_reported |= !self.listed.is_empty() || self.found_before.is_empty();
-        self.due =
-            now + if self.listed.len() < self.found_before.len() { BEFORE_A_SECOND_LOOK } else { BETWEEN_ROUNDS };
+        let lists_all = !self.is_cut_short && self.listed.len() == self.found_before.len();
+        self.has_reported = lists_all || self.has_reported && !self.is_cut_short;
+        self.due = now + if lists_all { BETWEEN_ROUNDS } else { BEFORE_A_SECOND_LOOK };
     }
 }
 

@@ -3,7 +3,7 @@
 use super::Scheduler;
 use crate::consensus::{Answer, Name};
 use crate::leader::Context;
-use crate::leader::workflow::{bar_of, is_barred, was_sealed};
+use crate::leader::workflow::{Workflow, bar_of, is_barred, was_sealed};
 use crate::sim_hooks::covered;
 use crate::storage::key::{Key, partition_of};
 use crate::wire::{CorrelationId, FromReplica, Message};
@@ -66,6 +66,7 @@ impl Scheduler {
             _ => {
                 covered("request barred");
                 cx.proposer.put(bar_of(cx, &name), &true);
+                id.into_iter().for_each(|id| self.with_any(cx, id, Workflow::give_up_take_in_doubt));
                 Finding::Done
             }
         }

@@ -9,6 +9,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::call::idempotency_key;
+use super::obligations::NamedTake;
 use super::{SchedulerState, Workflow, abridged};
 use crate::bytes::encode;
 use crate::consensus::Name;
@@ -55,6 +56,15 @@ impl Keys {
         keys
     }
 
+    pub fn of_take((_, table, amounts): NamedTake) -> Keys {
+        Keys::new(table, amounts.iter().map(|(key, amount)| (key, Some(*amount))))
+    }
+
+    pub fn of_increment(op: &Op) -> Option<Keys> {
+        let Op::Increment { table, increments } = op else { return None };
+        Some(Keys::new(*table, increments.iter().map(|it| (&it.key, Some(it.amount)))))
+    }
+
     pub fn listed(&self, env: &Env) -> ListedKeys {
         let keys = self.first.iter().map(|(key, amount)| (abridged(key), *amount)).collect();
         let state = env.table(self.table).map_or_else(|| format!("retired state {}", self.table), |it| it.name.into());
@@ -78,9 +88,7 @@ impl Done {
                 let kind = if *outcome == Outcome::Done { LastingEffect::Merge } else { LastingEffect::PartialMerge };
                 (kind, Keys::new(*table, writes.iter().map(|(key, _)| (key, None))))
             }
-            Op::Increment { table, increments } => {
-                (LastingEffect::Increment, Keys::new(*table, increments.iter().map(|it| (&it.key, Some(it.amount)))))
-            }
+            Op::Increment { .. } => (LastingEffect::Increment, Keys::of_increment(op)?),
             Op::Fold { table, key, .. } if !matches!(outcome, Outcome::RuntimeError | Outcome::Expired) => {
                 (LastingEffect::Fold, Keys::new(*table, [(key, None)]))
             }

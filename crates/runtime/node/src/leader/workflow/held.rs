@@ -1,6 +1,6 @@
 //! What a workflow does about holds after forced recoveries, and about what an operator has said during one.
 //!
-//! A workflow of a held shard only finishes what it has begun, releases, and commits what a call has paid for. Anything else
+//! A workflow of a held shard only finishes what it has begun, releases seals, and settles what a call has led to. Anything else
 //! may repeat or contradict something that was forgotten, so it waits until the shard is resumed. By then an operator may
 //! have barred the request, or marked its key as sealed, and it is then left for an operator to cancel.
 //!
@@ -58,10 +58,15 @@ impl SchedulerState {
 }
 
 impl Workflow {
-    /// Whether this operation only ends what the workflow has been authorised to do.
-    fn only_settles(&self, op: &Op) -> bool {
+    /// Whether this operation only ends what the workflow has been authorised to do. [`super::recounts`] says why a take is
+    /// treated as it is.
+    fn only_settles(&self, env: &Env, op: &Op) -> bool {
         let Op::Settle { holds } = op else { return matches!(op, Op::EarlyAnswer(_)) && self.has_called() };
-        self.has_called() || self.obligations.is_cancelled || holds.iter().all(|hold| hold.1 == Verdict::Release)
+        let is_harmless = |(step, verdict): &(StepId, Verdict)| match self.obligations.is_seal(*step) {
+            true => *verdict == Verdict::Release,
+            false => *verdict != Verdict::Release && self.obligations.has_just_added && env.held.is_some(),
+        };
+        self.has_called() || self.obligations.is_cancelled || holds.iter().all(is_harmless)
     }
 
     pub fn has_called(&self) -> bool {
@@ -74,7 +79,7 @@ impl Workflow {
         let is_subject = match op {
             Op::Read { .. } | Op::LeaderRead { .. } | Op::Poll => false,
             Op::Call { .. } => true,
-            _ => !self.has_called() && !self.only_settles(op),
+            _ => !self.has_called() && !self.only_settles(cx.env, op),
         };
         is_subject && self.is_barred_or_marked(cx, shared)
     }
@@ -93,13 +98,13 @@ impl Workflow {
 
     /// Whether the workflow may not begin this operation now, and must [stand still](Workflow::stand_still).
     pub(super) fn may_not_begin(&self, cx: &Context, shared: &SchedulerState, op: &Op) -> bool {
-        cx.env.held.is_some() && !self.only_settles(op) || self.is_forbidden(cx, shared, op)
+        cx.env.held.is_some() && !self.only_settles(cx.env, op) || self.is_forbidden(cx, shared, op)
     }
 
     pub(super) fn stand_still(&mut self, cx: &mut Context, shared: &mut SchedulerState, step: StepId, op: Op) {
         if self.is_forbidden(cx, shared, &op) {
             covered("workflow stopped by a reconciliation");
-            return self.leave_to_operator(cx, shared);
+            return self.leave_to_operator_at(cx, shared, &op);
         }
         covered("workflow waited for its shard to be resumed");
         self.try_later(cx, step, op);

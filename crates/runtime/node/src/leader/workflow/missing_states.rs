@@ -45,7 +45,9 @@ impl PendingSettlement {
             PendingSettlement::SealDecision { fence, .. } | PendingSettlement::Reopen(fence) => {
                 (fence.table, Work::none)
             }
-            PendingSettlement::Settle { reservation, .. } => (reservation.table, Work::none),
+            PendingSettlement::Settle { reservation, .. } | PendingSettlement::Undo(reservation) => {
+                (reservation.table, Work::none)
+            }
         };
         env.lacks_table(table).then(work)
     }

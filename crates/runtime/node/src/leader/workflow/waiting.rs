@@ -1,6 +1,7 @@
 //! Workflows that wait for something that may never come: how they leave memory, and what an operator can do.
 
 use super::call::{Attempt, idempotency_key};
+use super::effects::Keys;
 use super::steps::GIVE_UP;
 use super::{Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
 use crate::consensus::Answer;
@@ -104,7 +105,7 @@ impl Workflow {
     pub fn lose_patience(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         covered("no time given to a dead shard");
         match self.state {
-            State::Working { give_up_at: Some(_), .. } => self.give_up(cx, shared),
+            State::Working { give_up_at: Some(_), .. } if !self.must_await_bars(cx, shared) => self.give_up(cx, shared),
             _ => self.wait.is_in_vain = true,
         }
     }
@@ -301,6 +302,9 @@ impl Workflow {
             effects: self.listed_effects(env, shared),
             takes: self.obligations.takes().map(|keys| keys.listed(env)).collect(),
             seals: self.obligations.seals().map(|keys| keys.listed(env)).collect(),
+            pending_take: self.obligations.pending_take().map(|it| Keys::of_take(it).listed(env)),
+            next_increment: self.next_increment.as_ref().map(|keys| keys.listed(env)),
+            is_changing_a_counter: self.is_changing_a_counter(shared),
             effects_digest: self.effects_digest(shared),
             may_be_cancelled: may_be_ended && !self.has_effects(shared),
             may_be_abandoned: may_be_ended && self.has_effects(shared),

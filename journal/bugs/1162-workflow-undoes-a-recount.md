@@ -1,0 +1,19 @@
+# 1162. A workflow in flight undid a recount
+
+## Who found it
+Independent testing of backups: `backups/recount_is_undone_by_a_workflow_in_flight`.
+
+## How it showed
+`seats` was backed up during cancellations, sold out, restored, and recounted as 0. After `resume` some seats were free, and one more booking was confirmed.
+
+## Cause
+A cancellation had folded, and had yet to return its seats. The lost cluster finished it, so the count had them. The restored workflow waited for `resume`, and added them again.
+
+## Fix
+[A recounted counter stops such an increment](../recounts.md), and leaves its workflow to an operator. The same search found that a transfer in `ledger` committed its debit after the count. That commit is now made before it.
+
+## Test
+`a_workflow_from_before_a_recovery_adds_nothing_to_a_recounted_counter_however_late_it_comes` and `units_that_an_increment_has_passed_on_are_committed_before_the_count`.
+
+## Cost
+One stored key for each recounted counter, and one round trip for each increment of a workflow from before a recovery. An operator must end each workflow that is stopped.
