@@ -45,7 +45,7 @@ impl Resolver {
         let (method, span) = (endpoint.method, endpoint.target.span);
         let path = self.path(&endpoint.target)?;
         for (param, written) in params.iter().zip(&endpoint.params) {
-            if !method.has_body() && !is_optional_scalar(&self.type_of(*param)) {
+            if !method.has_body() && written.claim.is_none() && !is_optional_scalar(&self.type_of(*param)) {
                 let label = "must be `Text`, `Int`, `Bool`, or an `Option` of one";
                 let error = Diagnostic::new("this cannot be read from a query string", written.ty.span, label);
                 return self.fail(error.hint("use POST, whose parameters are read from a JSON body"));

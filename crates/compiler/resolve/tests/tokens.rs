@@ -7,6 +7,13 @@ me |> reply user
 "#;
 
 #[test]
+fn a_claim_may_have_a_type_that_no_query_string_can() {
+    let with_roles = |source: &str| TOKEN.replace("id: Int", &format!("id: Int, roles: List<Text>{source}"));
+    assert!(becalm_resolve::resolve(&with_roles(r#" from "roles""#)).is_ok());
+    assert!(becalm_resolve::resolve(&with_roles("")).is_err());
+}
+
+#[test]
 fn each_misuse_of_a_token_has_its_own_error() {
     assert!(becalm_resolve::resolve(TOKEN).is_ok());
     for (old, new, title) in [
