@@ -30,4 +30,41 @@ impl dyn Schedule + '_ {
     pub(crate) fn index(&mut self, length: usize) -> Option<usize> {
         if length > 1 { Some(self.pick(length)) } else { length.checked_sub(1) }
     }
+
+    /// An index of which `is_ready` holds, if there is one. It looks at the others only if its first choice is not ready.
+    pub(crate) fn ready_index(&mut self, length: usize, mut is_ready: impl FnMut(usize) -> bool) -> Option<usize> {
+        self.index(length).filter(|&index| is_ready(index)).or_else(|| {
+            let ready = Vec::from_iter((0..length).filter(|&index| is_ready(index)));
+            Some(ready[self.index(ready.len())?])
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct First;
+
+    impl Schedule for First {
+        fn pick(&mut self, _: usize) -> usize {
+            0
+        }
+
+        fn allows(&mut self, _: Anomaly) -> bool {
+            false
+        }
+    }
+
+    #[test]
+    fn a_turn_looks_at_one_part_of_a_step_unless_that_must_wait() {
+        let (schedule, mut looked_at): (&mut dyn Schedule, _) = (&mut First, Vec::new());
+        let is_ready = |index| {
+            looked_at.push(index);
+            true
+        };
+        assert_eq!((schedule.ready_index(12_000, is_ready), looked_at), (Some(0), vec![0]));
+        assert_eq!(schedule.ready_index(9, |index| index == 7), Some(7));
+        assert_eq!(schedule.ready_index(9, |_| false), None);
+    }
 }

@@ -160,16 +160,17 @@ impl<'p> World<'p> {
         }
         self.waiting.remove(&id);
         let mut step = self.in_flight.remove(&id).unwrap_or_else(|| self.split(id, action));
-        let ready: Vec<_> = (0..step.parts.len()).filter(|&index| !self.must_wait(&step.parts[index])).collect();
+        let mut has_moved = false;
         if !step.parts.is_empty() && gives_up(event, schedule) {
             self.give_up(id, &mut step);
-        } else if let Some(index) = schedule.index(ready.len()) {
-            let part = step.parts.remove(ready[index]);
+        } else if let Some(index) = schedule.ready_index(step.parts.len(), |it| !self.must_wait(&step.parts[it])) {
+            let part = step.parts.swap_remove_front(index).expect("the step has this part");
             self.do_part(id, &mut step, part, schedule);
+            has_moved = true;
         }
         if !step.parts.is_empty() {
             self.in_flight.insert(id, step);
-            return !ready.is_empty();
+            return has_moved;
         }
         if step.outcome == Outcome::Full && !step.has_merged && self.running.contains_key(&id) {
             step.outcome = Outcome::AllFull;

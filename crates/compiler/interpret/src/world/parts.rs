@@ -1,6 +1,6 @@
 //! How a step is split into parts, one for each key, and how their outcomes make that of the step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use becalm_ir::{StateId, StateKind};
 
@@ -13,7 +13,7 @@ use crate::{Action, Facts, Held, Outcome, Schedule, Value};
 #[derive(Clone, Debug)]
 pub struct InFlight {
     /// The parts that are still to do. They are done in any order.
-    pub parts: Vec<Part>,
+    pub parts: VecDeque<Part>,
     /// The combined outcome of the parts that are done.
     pub outcome: Outcome,
     /// Whether some key of a `merge` has taken its facts.
@@ -58,7 +58,7 @@ impl World<'_> {
     }
 
     /// The facts for one key of a lattice arrive together. Each increment to a bounded counter arrives by itself.
-    fn split_merge(&self, state: StateId, facts: &BTreeMap<Value, Facts>) -> Vec<Part> {
+    fn split_merge(&self, state: StateId, facts: &BTreeMap<Value, Facts>) -> VecDeque<Part> {
         let pieces =
             |facts: &Facts| if self.is_lattice(state) { vec![facts.clone()] } else { facts.singly().collect() };
         let parts = |(key, facts): (&Value, _)| {
@@ -103,7 +103,7 @@ impl World<'_> {
             Part::BeginRead(address) => {
                 let stored_value = self.stored_value_mut(&address);
                 stored_value.readers.insert(id, stored_value.facts.clone());
-                step.parts.push(Part::EndRead(address));
+                step.parts.push_back(Part::EndRead(address));
             }
             Part::EndRead(address) => step.learn(self.end_read(id, address)),
             Part::Look(address) if self.stored_value(&address).phase == Phase::Gone => step.learn(Outcome::Expired),
