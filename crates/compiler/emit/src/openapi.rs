@@ -60,7 +60,8 @@ fn operation(program: &Program, request: &Request, spelled: &[VarId]) -> Value {
     } else if !others.is_empty() {
         let body = Type::Record(others.iter().map(variable).map(|it| (it.name.clone(), it.ty.clone())).collect());
         let content = json!({ "application/json": { "schema": schemas.of(&body) } });
-        operation["requestBody"] = json!({ "required": true, "content": content });
+        let is_required = others.iter().map(variable).any(|it| !matches!(it.ty, Type::Option(_)));
+        operation["requestBody"] = json!({ "required": is_required, "content": content });
     }
     operation["parameters"] = params.into();
     if let Some(scheme) = scheme_of(program, request) {

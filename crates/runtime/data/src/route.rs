@@ -3,6 +3,7 @@
 //! Refusals come in this order: 404 `not_found`, 401 `unauthorized`, 413 `too_large`, 400 `invalid`.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use becalm_node::{Cx, Flow, MAX_BODY, Reply, Request, Routed};
 use constant_time_eq::constant_time_eq;
@@ -53,7 +54,8 @@ pub fn route(routes: &[Route], cx: Cx, request: &Request) -> Result<Routed, Repl
         return Err(problem(413, "too_large", format!("The body must be at most {MAX_BODY} bytes.").as_bytes()));
     };
 
-    route.parse(path, query, body, &mut params).map_err(|detail| problem(400, "invalid", detail.as_bytes()))?;
+    let parsed = route.parse_path(path, &mut params).and_then(|()| route.parse_fields(query, body, &mut params));
+    parsed.map_err(|detail| problem(400, "invalid", detail.as_bytes()))?;
     Ok(Routed {
         name: route.name,
         flow: (route.start)(cx, &mut Decoder::of_transcoded(&params)),
@@ -70,41 +72,58 @@ fn find<'r>(routes: &'r [Route], method: &str, path: &str) -> Option<&'r Route> 
     plain.or_else(|| candidates().find(|route| route.fits(path, means)))
 }
 
-/// How many values these routes find in a request, or `None` if they refuse it for anything but its token.
-pub fn values_read(routes: &[Route], request: &Request) -> Option<usize> {
+/// The places in a request's body or query at which these routes find values, or `None` if they refuse it for anything but
+/// its token. A route that fits has read all of the path, whether as fixed segments or as parameters.
+pub fn values_read(routes: &[Route], request: &Request) -> Option<BTreeSet<Vec<&'static str>>> {
     let (path, query) = split_before(request.target, b'?');
     let route = find(routes, request.method, path)?;
-    let mut params = Vec::new();
-    route.parse(path, query, request.body?, &mut params).ok()?;
-    let in_path = route.path.iter().filter_map(|it| if let Segment::Param(_, shape) = it { Some(shape) } else { None });
-    let input = &mut Decoder::of_transcoded(&params);
-    Some(in_path.chain(route.fields.iter().map(|(_, shape)| shape)).map(|shape| count_values(shape, input)).sum())
+    let (mut fields, mut places) = (Vec::new(), Places::default());
+    route.parse_path(path, &mut Vec::new()).ok()?;
+    route.parse_fields(query, request.body?, &mut fields).ok()?;
+    let input = &mut Decoder::of_transcoded(&fields);
+    route.fields.iter().for_each(|(name, shape)| places.pass_member(name, shape, input));
+    Some(places.found)
 }
 
-/// Passes one transcoded value, and counts it and all that are in it. A `none` is no value.
-fn count_values(shape: &Shape, input: &mut Decoder) -> usize {
-    let mut items = |shapes: &[&Shape]| {
-        let item = || input.take::<bool>().then(|| shapes.iter().map(|it| count_values(it, input)).sum::<usize>());
-        std::iter::from_fn(item).sum::<usize>()
-    };
-    match shape {
-        Shape::List(item) | Shape::Set(item) => 1 + items(&[item]),
-        Shape::Map(key, value) => 1 + items(&[key, value]),
-        Shape::Option(item) if input.take() => count_values(item, input),
-        Shape::Option(_) => 0,
-        Shape::Record(fields) => 1 + fields.iter().map(|(_, shape)| count_values(shape, input)).sum::<usize>(),
-        Shape::Enum(variants) => {
-            1 + variants[input.take::<i64>() as usize].1.as_ref().map_or(0, |it| count_values(it, input))
-        }
-        Shape::Bool => one::<bool>(input),
-        Shape::Int { .. } => one::<i64>(input),
-        Shape::Text { .. } => one::<crate::Text>(input),
+/// A place is the names of the fields and variants that lead to a value. The items of a collection all have its place.
+#[derive(Default)]
+struct Places {
+    present: Vec<&'static str>,
+    found: BTreeSet<Vec<&'static str>>,
+}
+
+impl Places {
+    fn pass_member(&mut self, name: &'static str, shape: &Shape, input: &mut Decoder) {
+        self.present.push(name);
+        self.pass(shape, input);
+        self.present.pop();
     }
-}
 
-fn one<T: Value>(input: &mut Decoder) -> usize {
-    input.take::<T>();
-    1
+    /// Passes one transcoded value, and notes its place and those of all that are in it. A `none` is no value.
+    fn pass(&mut self, shape: &Shape, input: &mut Decoder) {
+        let mut items = |shapes: &[&Shape]| {
+            while input.take() {
+                shapes.iter().for_each(|shape| self.pass(shape, input));
+            }
+        };
+        match shape {
+            Shape::List(item) | Shape::Set(item) => items(&[item]),
+            Shape::Map(key, value) => items(&[key, value]),
+            Shape::Option(item) if input.take() => self.pass(item, input),
+            Shape::Option(_) => return,
+            Shape::Record(fields) => fields.iter().for_each(|(name, shape)| self.pass_member(name, shape, input)),
+            Shape::Enum(variants) => {
+                let (name, payload) = &variants[input.take::<i64>() as usize];
+                payload.iter().for_each(|shape| self.pass_member(name, shape, input));
+            }
+            Shape::Bool => _ = input.take::<bool>(),
+            Shape::Int { .. } => _ = input.take::<i64>(),
+            Shape::Text { .. } => _ = input.take::<crate::Text>(),
+        }
+        if !self.found.contains(&self.present) {
+            self.found.insert(self.present.clone());
+        }
+    }
 }
 
 /// The next segment of a path, and the rest.
@@ -125,7 +144,7 @@ impl Route {
         rest.is_some_and(str::is_empty)
     }
 
-    fn parse(&self, mut path: &str, query: &str, body: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
+    fn parse_path(&self, mut path: &str, out: &mut Vec<u8>) -> Result<(), String> {
         for segment in self.path {
             let (given, rest) = next_segment(path).expect("the path fits");
             if let Segment::Param(name, shape) = segment {
@@ -133,10 +152,15 @@ impl Route {
             }
             path = rest;
         }
+        Ok(())
+    }
+
+    fn parse_fields(&self, query: &str, body: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
         match self.method {
             "GET" | "DELETE" => self.fields.iter().try_for_each(|(name, shape)| parse_query(shape, name, query, out)),
             _ if self.fields.is_empty() => Ok(()),
-            _ => transcode(&Shape::Record(self.fields), body, out),
+            // Clients that sent no body go on doing so when the route gains its first `Option` field.
+            _ => transcode(&Shape::Record(self.fields), if body.is_empty() { b"{}" } else { body }, out),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use becalm_data::{Decoder, List, Map, Route, Segment, Set, Shape, Text, Value, flow, route, variants};
-use becalm_node::{Coroutine, Cx, Flow, Next, Request};
+use becalm_node::{Coroutine, Cx, Edition, Flow, Next, Request};
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Size {
@@ -145,4 +145,23 @@ fn a_field_that_is_left_out_is_reported_as_work() {
     };
     assert_eq!(work("[{}, {}, {}]"), 3 * becalm_data::budget::UNIT);
     assert_eq!(work(r#"[{"a": true}]"#), 0);
+}
+
+#[test]
+fn a_version_reads_more_of_a_request_only_if_the_other_would_refuse_it_or_ignore_a_field() {
+    const MAYBE: Shape = Shape::Option(&Shape::TEXT);
+    static OLD: &[Route] = &[Route { path: &[Segment::Literal("usd")], fields: &[("client", MAYBE)], ..OPEN }];
+    static NEW: &[Route] = &[Route { path: &[Segment::Param("currency", NAME)], fields: &[("link", MAYBE)], ..OPEN }];
+    let old = Edition { values_read: |request| becalm_data::values_read(OLD, request), ..Edition::NONE };
+    let new = Edition { values_read: |request| becalm_data::values_read(NEW, request), ..Edition::NONE };
+    for (target, body, is_newer) in [
+        ("/usd", r#"{"client": "app", "link": "here"}"#, true),
+        ("/usd", r#"{"client": "app", "link": null}"#, false),
+        ("/usd", "{}", false),
+        ("/eur", "{}", true),
+        ("/EUR", "{}", false),
+    ] {
+        let request = Request { method: "POST", target, authorization: None, body: Some(body.as_bytes()) };
+        assert_eq!(new.reads_more_than(&old, &request), is_newer, "{target} {body}");
+    }
 }

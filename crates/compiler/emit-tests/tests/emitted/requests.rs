@@ -37,7 +37,8 @@ fn odd_bodies_get_the_documented_answers() {
         (400, "\u{feff}{}"),
         (400, "{} {}"),
         (400, "null"),
-        (400, ""),
+        (200, ""),
+        (400, " "),
     ];
     let mut twins = twins!(echo);
     for (status, body) in cases {
@@ -45,6 +46,7 @@ fn odd_bodies_get_the_documented_answers() {
     }
     assert_eq!(twins.send("POST", "/body", None, b"{\"x\": \"\xFF\"}").status, 400);
     assert_eq!(twins.send("POST", "/", None, b"not JSON").status, 200);
+    assert_eq!(twins.send("PUT", "/body", None, b"").status, 400);
 }
 
 #[test]

@@ -8,8 +8,8 @@ pub struct Edition {
     pub clauses: &'static [(&'static str, &'static str, Bound, u64)],
     /// A digest of the rules, or 0 if there are none.
     pub rules: u64,
-    /// How many values this version finds in a request, or `None` if it refuses it for anything but its token.
-    pub values_read: fn(&Request) -> Option<usize>,
+    /// Where this version finds values in a request's body or query, or `None` if it refuses it for anything but its token.
+    pub values_read: fn(&Request) -> Option<Places>,
     /// The program's text.
     pub source: &'static str,
     /// Each step that the runtime carries out.
@@ -25,9 +25,17 @@ pub struct NamedStep {
     pub words: &'static str,
 }
 
+/// Each place is the names of the fields and variants that lead to a value.
+type Places = std::collections::BTreeSet<Vec<&'static str>>;
+
 impl Edition {
     /// For a program that no compiler wrote.
     pub const NONE: Edition = Edition { clauses: &[], rules: 0, values_read: |_| None, source: "", steps: &[] };
+
+    /// Whether this version accepts a request which the `other` would refuse, or of which it would ignore some value.
+    pub fn reads_more_than(&self, other: &Edition, request: &Request) -> bool {
+        (self.values_read)(request).is_some_and(|own| (other.values_read)(request).is_none_or(|it| !own.is_subset(&it)))
+    }
 }
 
 /// What a later version must do about a clause.

@@ -132,7 +132,7 @@ impl Gateway {
     }
 
     fn is_for_a_newer_version(&self, request: &Request) -> bool {
-        self.readers.is_some_and(|[served, newest]| (newest.values_read)(request) > (served.values_read)(request))
+        self.readers.is_some_and(|[served, newest]| newest.reads_more_than(&served, request))
     }
 
     pub fn request(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, request: &Request, waited: Micros) {

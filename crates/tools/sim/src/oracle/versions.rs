@@ -3,10 +3,11 @@
 //! Each run is replayed in its own version. Stored bytes are decoded only in the newest version, whose types have every field,
 //! and an older one must then have seen that value less what it does not know. A retired state is left out of the ledger.
 
+use std::collections::BTreeSet;
+
 use becalm_interpret::{Context, Event, Routed, Value};
-use becalm_ir::{Op, Program, StateId, Type};
+use becalm_ir::{Op, Program, Segment, StateId, Type, VarId};
 use becalm_node::TableId;
-use serde_json::Value as Json;
 
 use super::Judge;
 use super::wire::Wire;
@@ -72,16 +73,33 @@ fn narrowed(value: &Value, ty: &Type, program: &Program) -> Option<Value> {
     }
 }
 
-/// How many values a version has found in a request. A `none` is no value.
-pub fn values_found(Context { program, .. }: Context, routed: &Routed) -> usize {
-    fn count(json: &Json) -> usize {
-        match json {
-            Json::Null => 0,
-            Json::Array(items) => 1 + items.iter().map(count).sum::<usize>(),
-            Json::Object(fields) => 1 + fields.values().map(count).sum::<usize>(),
-            _ => 1,
+/// The names that lead to each value which a version has found in a request's body or query. A `none` is no value.
+pub fn values_found(Context { program, .. }: Context, routed: &Routed) -> BTreeSet<String> {
+    let request = &program.requests[routed.request];
+    let is_field = |id: VarId| request.claim_of(id).is_none() && !request.path.contains(&Segment::Param(id));
+    let fields = request.params.iter().zip(&routed.args).filter(|(id, _)| is_field(**id));
+    fields
+        .flat_map(|(&id, value)| places(&program.variables[id].name, value, &program.variables[id].ty, program))
+        .collect()
+}
+
+fn places(place: &str, value: &Value, ty: &Type, program: &Program) -> Vec<String> {
+    let parts = match (value, ty) {
+        (Value::Variant(_, None), Type::Option(_)) => return Vec::new(),
+        (_, Type::Option(item) | Type::List(item) | Type::Set(item)) => {
+            value.elements().into_iter().map(|it| (place.to_owned(), it, &**item)).collect()
         }
-    }
-    let params = program.requests[routed.request].params.iter().zip(&routed.args);
-    params.map(|(&id, value)| count(&value.to_json(&program.variables[id].ty, program))).sum()
+        (Value::Map(entries), Type::Map(key, item)) => {
+            entries.iter().flat_map(|(k, v)| [(place.to_owned(), k, &**key), (place.to_owned(), v, &**item)]).collect()
+        }
+        (Value::Record(values), Type::Record(fields)) => {
+            values.iter().zip(fields).map(|(it, (name, ty))| (format!("{place}.{name}"), it, ty)).collect()
+        }
+        (Value::Variant(index, Some(payload)), Type::Enum(id)) => {
+            let (name, ty) = &program.enums[*id].variants[*index];
+            ty.iter().map(|ty| (format!("{place}.{name}"), &**payload, ty)).collect()
+        }
+        _ => Vec::new(),
+    };
+    parts.iter().flat_map(|(place, value, ty)| places(place, value, ty, program)).chain([place.to_owned()]).collect()
 }

@@ -92,10 +92,10 @@ impl Replay<'_, '_, '_> {
         });
         let is_turned_away = steps.is_empty() && reply.is_none_or(is_refusal);
         // The reference reads no further than a wrong token.
-        if [served, newest].contains(&Err(401)) {
+        if served == Err(401) || newest == Err(401) {
             return Ok(is_turned_away && !self.judge.variant.mixes_freely());
         }
-        let is_newer = newest.ok() > served.ok();
+        let is_newer = newest.is_ok_and(|newest| !served.is_ok_and(|served| newest.is_subset(&served)));
         require!(is_turned_away || !is_newer, "no request is served in part", "{http:?} got {reply:?}");
         self.counts.add("edit: request that only a newer version understood", u64::from(is_newer));
         Ok(is_newer)
