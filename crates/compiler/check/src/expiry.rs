@@ -1,22 +1,10 @@
 //! Expiry: it is marked, it shares a key's lock with the seals, and it never leaves a workflow to an operator.
 
-use std::collections::BTreeSet;
-
-use becalm_ir::{Flow, Op, Outcome, Span, Step, VarId};
+use becalm_ir::{Flow, Op, Outcome, Past, Span, Step};
 use becalm_syntax::Diagnostic;
 
 use crate::Checker;
 use crate::marks::ADD_MARK;
-
-/// What decides, at one point of one path, whether the event can be ended there as by a runtime error.
-#[derive(Clone, Default)]
-struct Path {
-    call: Option<Span>,
-    early_answer: Option<Span>,
-    /// The first step since the `once` that may have changed some state.
-    change: Option<Span>,
-    holds: BTreeSet<VarId>,
-}
 
 impl Checker<'_> {
     /// Comes after every request has been checked, so that the locks are known.
@@ -50,37 +38,16 @@ impl Checker<'_> {
             self.errors.push(error);
         }
         for request in &self.program.requests {
-            self.expired_arms(&request.flow, Path::default());
-        }
-    }
-
-    fn expired_arms(&mut self, flow: &Flow, mut path: Path) {
-        for step in &flow.steps {
-            // These two have their effect whichever way they are left.
-            match step.op {
-                Op::Call { .. } => _ = path.call.get_or_insert(step.span),
-                Op::Merge(_) if step.op.has_several_keys() => _ = path.change.get_or_insert(step.span),
-                _ => {}
-            }
-            match step.arm(&Outcome::Expired) {
+            request.flow.visit_with_past(Past::default(), &mut |step, past| match step.arm(&Outcome::Expired) {
                 Some(arm) => self.only_settles(&arm.flow, arm.span),
-                None => self.may_be_ended(step, &path),
-            }
-            step.arms.iter().for_each(|arm| self.expired_arms(&arm.flow, path.clone()));
-            path.go_on_from(step);
+                None => self.may_be_ended(step, past),
+            });
         }
     }
 
-    fn may_be_ended(&mut self, step: &Step, path: &Path) {
+    fn may_be_ended(&mut self, step: &Step, past: &Past) {
         let Some(state) = self.program.expiring_state(&step.op) else { return };
-        let (effect, label) = match (path.call, path.change, path.holds.first()) {
-            (Some(call), ..) => (call, "by then this call has been made".to_owned()),
-            _ if let Some(answer) = path.early_answer => (answer, "by then the client has been answered".to_owned()),
-            (None, Some(change), Some(&hold)) => {
-                (change, format!("this may have taken effect, and `{}` is still held", self.variable_name(hold)))
-            }
-            _ => return,
-        };
+        let Some((effect, label)) = past.lasting_effect(self.program) else { return };
         let missing = format!("a key of `{}` may have expired", self.state_name(state));
         let error = Diagnostic::new("this step has no arm for `expired`", step.span, missing)
             .also(effect, label)
@@ -100,22 +67,5 @@ impl Checker<'_> {
             .explain("Such an arm can be added to a program that has data, so it may bring no new use of a state or a service.")
             .hint("use only `let`, `if`, `commit` and `release` before its answer");
         self.errors.push(error);
-    }
-}
-
-impl Path {
-    fn go_on_from(&mut self, step: &Step) {
-        match &step.op {
-            Op::Once { .. } => self.change = None,
-            Op::Early(_) => self.early_answer = Some(step.span),
-            Op::Merge(_) | Op::Fold { .. } | Op::Erase { .. } => _ = self.change.get_or_insert(step.span),
-            Op::Seal { name, .. } | Op::Take { name, .. } => _ = self.holds.insert(*name),
-            Op::Commit { holds } => {
-                self.change.get_or_insert(step.span);
-                holds.iter().for_each(|(hold, _)| _ = self.holds.remove(&hold.name));
-            }
-            Op::Release { holds } => holds.iter().for_each(|hold| _ = self.holds.remove(&hold.name)),
-            _ => {}
-        }
     }
 }

@@ -208,7 +208,7 @@ impl Clauses<'_> {
         });
     }
 
-    /// A workflow's version has only the names of its enums, and its journal only the numbers of their variants.
+    /// A workflow's former version has only the names of its enums, and its journal only the numbers of their variants.
     fn enums_of_workflow(&mut self, request: &Request, version: u64, span: Span) {
         let (program, mut enums) = (self.program, BTreeSet::new());
         let (mut pending, mut called) = (Vec::new(), BTreeSet::new());

@@ -1,10 +1,11 @@
 //! An expiry that is new or shorter deletes data, and no rollback brings that back. One that is retired would leave data.
 
-use becalm_ir::{Count, Duration, Program, Type};
+use becalm_ir::{Count, Duration, Op, Outcome, Past, Program, Type};
 use becalm_syntax::Diagnostic;
 
 use crate::Edition;
 use crate::clauses::subject_of_state;
+use crate::mixing::state_of;
 
 pub const KEEP_THE_STATE: &str = "keep its declaration, with `expires after`; no request needs to use it";
 
@@ -41,6 +42,30 @@ pub fn retired(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
         )
         .explain("What a retired state has stays on disk for good.")
         .hint(KEEP_THE_STATE)
+    });
+    errors.collect()
+}
+
+/// A `live` workflow that has a lasting effect, and no `expired` arm, would wait for an operator at a key that has gone.
+pub fn stranded(old: &Edition, new: &Edition, live: &[&Op]) -> Vec<Diagnostic> {
+    let mut unready = Vec::new();
+    for request in &old.program.requests {
+        request.flow.visit_with_past(Past::default(), &mut |step, past| {
+            let lacks_arm = past.lasting_effect(old.program).is_some() && step.arm(&Outcome::Expired).is_none();
+            unready.extend((lacks_arm && live.iter().any(|&op| std::ptr::eq(op, &step.op))).then_some(step));
+        });
+    }
+    let errors = unready.into_iter().filter_map(|step| {
+        let table = old.program.states[state_of(&step.op)?].table;
+        let state = new.program.states.iter().find(|it| it.table == table)?;
+        let idle = state.expiry.idle.as_ref();
+        let mut lifetimes = idle.map(|it| it.after).into_iter().chain(state.expiry.sealed);
+        let erasure = new.program.erasures().find(|(role, _)| idle.is_some_and(|it| it.role == *role));
+        let cause = lifetimes.find(|&it| seconds(new.program, it)[0] < Duration::MAX_SECONDS).or(erasure.map(|it| it.1))?;
+        let title = format!("a workflow of the old version has no `expired` arm for `{}`", state.name);
+        let error = Diagnostic::new(title, cause.span, "this can end a key while that workflow is in flight")
+            .explain("It has had a lasting effect by then, so it could only wait for an operator.");
+        Some(error.hint("take two edits: first give the state a lifetime of `100 years`, add the `expired` arms, and roll that out; then shorten the lifetime, or add the `erase`"))
     });
     errors.collect()
 }

@@ -8,8 +8,10 @@
 mod changes;
 mod clauses;
 mod expiry;
+mod identities;
 mod meaning;
 mod mixing;
+mod onces;
 mod refusals;
 mod repeats;
 mod requests;
@@ -25,6 +27,7 @@ use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 pub use changes::changes;
 pub use clauses::{Bound, Clause};
+pub use repeats::hazards as repeats;
 pub use services::lent_answers;
 pub use tokens::opened_routes;
 
@@ -38,8 +41,9 @@ pub struct Edition<'a> {
 }
 
 impl<'a> Edition<'a> {
-    pub fn new(plan: &Plan<'a>, workflows: BTreeMap<StepId, u64>) -> Edition<'a> {
-        Edition { program: plan.program, clauses: clauses::of(plan, &workflows), workflows }
+    /// Clauses name each workflow by its `former` version, which formats 18 to 21 gave it.
+    pub fn new(plan: &Plan<'a>, workflows: BTreeMap<StepId, u64>, former: &BTreeMap<StepId, u64>) -> Edition<'a> {
+        Edition { program: plan.program, clauses: clauses::of(plan, former), workflows }
     }
 
     /// Differs between versions whose rules differ. It is 0 for a program with none.
@@ -77,10 +81,12 @@ pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
     if errors.is_empty() {
         errors.extend(refusals::new_roles(old, new));
         errors.extend(mixing::conflicts(old, new, terms.is_at_once));
+        errors.extend(identities::reused(old, new));
+        errors.extend(onces::displaced(old, new));
         errors.extend(repeats::taken_routes(old, new));
         errors.extend(opened_routes(old, new).into_iter().filter(|_| !terms.is_bygone));
-        errors.extend(repeats::hazards(old, new).into_iter().filter(|_| !terms.accepts_repeats));
         errors.extend(services::unwary_answers(old.program, new.program).into_iter().filter(|_| !terms.is_bygone));
+        errors.extend(repeats::hazards(old, new, |_| true).into_iter().filter(|_| !terms.accepts_repeats));
         errors.extend(expiry::retired(old, new));
         errors.extend(expiry::shortened(old, new).into_iter().filter(|_| !terms.accepts_expiry));
     }

@@ -56,6 +56,7 @@ pub fn conflicts(old: &Edition, new: &Edition, is_at_once: bool) -> Vec<Diagnost
         });
     }
     errors.extend(new.clauses.iter().filter_map(|clause| dropped(old, new, clause, &live)));
+    errors.extend(crate::expiry::stranded(old, new, &live));
     errors.extend(unerased(old, new).filter(|_| !is_at_once));
     errors
 }
@@ -64,7 +65,7 @@ fn steps(program: &Program) -> impl Iterator<Item = &becalm_ir::Step> {
     program.requests.iter().flat_map(|request| request.flow.all_steps())
 }
 
-/// The first of two edits may have declared a `?` field, and left a fold that builds its record afresh, without it.
+/// The first of two edits may have declared a `?` field, and left a fold that builds its record afresh in some branch, without it.
 fn dropped(old: &Edition, new: &Edition, clause: &crate::Clause, live: &[&Op]) -> Option<Diagnostic> {
     let (Topic::OptionalField(ty, index), Topic::OptionalField(old_ty, _)) =
         (&clause.topic, &old.clause_like(clause)?.topic)
@@ -81,9 +82,11 @@ fn dropped(old: &Edition, new: &Edition, clause: &crate::Clause, live: &[&Op]) -
     let fold = steps(new.program).filter(|it| is_ours(&it.op)).find(|fold| {
         let before = steps(old.program).find(|it| it.id == fold.id && live.iter().any(|&op| std::ptr::eq(op, &it.op)));
         let values = before.map_or(Vec::new(), |it| values_in_fold(old.program, &it.op, old_ty, *index));
-        !values.is_empty()
-            && values.iter().all(|it| matches!(it.kind, ExprKind::Variant(0, None)))
-            && values_in_fold(new.program, &fold.op, ty, *index).into_iter().any(|it| keeps(it, ty))
+        let dropping = values.iter().filter(|it| matches!(it.kind, ExprKind::Variant(0, None))).count();
+        let now = values_in_fold(new.program, &fold.op, ty, *index);
+        let keeping = now.iter().filter(|it| keeps(it, ty)).count();
+        // A record that both versions build afresh is new, or is meant to replace the old one.
+        dropping > 0 && (keeping > values.len() - dropping || now.len() - keeping < dropping)
     })?;
     let source =
         source_of_field(new.program, ty, *index).filter(|_| source_of_field(old.program, old_ty, *index).is_none())?;
@@ -154,7 +157,7 @@ fn live_steps<'a>(old: &Edition<'a>, new: &Edition, is_at_once: bool) -> Vec<&'a
     live
 }
 
-fn state_of(op: &Op) -> Option<StateId> {
+pub fn state_of(op: &Op) -> Option<StateId> {
     let (Op::Merge(Merge { state, .. })
     | Op::Read { state, .. }
     | Op::Close { state, .. }

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use becalm_ir::{ExprKind, Lattice, Merge, Op, PathPart, Program, Request, Span, StateKind, Step, StepId};
 use becalm_syntax::Diagnostic;
 
+use crate::identities::kind_of_identity;
 use crate::meaning::{Meanings, node, text};
-use crate::requests::{Declared, Pair, pairs, same_route};
+use crate::requests::{Declared, Pair, compared, pairs, same_route};
 use crate::{Edition, once_on, walk};
 
 const NEW_REQUEST: &str = "declare a new request, with another name and path";
@@ -75,12 +76,12 @@ fn is_effect(op: &Op) -> bool {
     matches!(op, Op::Once { .. } | Op::Merge(_))
 }
 
-/// How a repeat of a request could take effect twice, or be refused after it has taken effect.
+/// How a repeat of an old request that passes `only` could take effect twice, or be refused after it has taken effect.
 ///
-/// Only the requests that the old version understands are considered. A gateway that serves it gives 503 to the others.
-pub fn hazards(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
+/// Only the bytes that the old version understands are considered. A gateway that serves it gives 503 to the others.
+pub fn hazards(old: &Edition, new: &Edition, only: impl Fn(&Request) -> bool) -> Vec<Diagnostic> {
     let mut errors = Vec::new();
-    for (pair, before, after) in compared(old, new) {
+    for (pair, before, after) in compared(old.program, new.program, effects).filter(|it| only(it.0.old.request)) {
         if let Some(error) = usurped(pair).or_else(|| refused_repeat(pair)) {
             errors.push(error);
             continue;
@@ -90,16 +91,6 @@ pub fn hazards(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
         errors.extend(changed.into_iter().chain(renumbered_calls(&before, &after)));
     }
     errors
-}
-
-/// Each pair of requests, with what the old one and the new one do.
-fn compared<'a>(old: &Edition<'a>, new: &Edition<'a>) -> impl Iterator<Item = (Pair<'a>, Effects, Effects)> {
-    let (mut before, mut after) = (Meanings::simplifying(old.program), Meanings::simplifying(new.program));
-    pairs(old.program, new.program).map(move |pair| {
-        pair.digest_old(&mut before);
-        pair.digest_new(&mut after);
-        (pair, effects(pair.old, &mut before), effects(pair.new, &mut after))
-    })
 }
 
 fn refused_repeat(pair: Pair) -> Option<Diagnostic> {
@@ -129,7 +120,7 @@ fn changed_once(before: &Effects, after: &Effects) -> Option<Diagnostic> {
 fn changed_merges<'a>(before: &'a Effects, after: &'a Effects) -> impl Iterator<Item = Diagnostic> + 'a {
     let lacks = |effects: &Effects, merge: &Effect| effects.merges.iter().all(|it| it.digest != merge.digest);
     let replaces = move |new: &Effect, old: &Effect| {
-        let is_protected = old.once.is_some() && old.once == new.once && old.is_own && new.is_own;
+        let is_protected = after.has_once_of(old) && before.has_once_of(new) && old.is_own && new.is_own;
         old.target == new.target && lacks(after, old) && !is_protected
     };
     let changed =
@@ -181,10 +172,14 @@ fn changed_ways(before: &Effects, after: &Effects) -> Option<Diagnostic> {
 }
 
 impl Effects {
+    /// Whether this version has the `once` that a merge of the other follows.
+    fn has_once_of(&self, merge: &Effect) -> bool {
+        self.onces.iter().any(|it| Some(it.target) == merge.once.map(u64::from))
+    }
+
     /// The steps that a repeat under the `other` version can meet: all but those after a `once` that both have.
     fn repeated_by(&self, other: &Effects) -> Vec<&Effect> {
-        let is_shared = |once: StepId| other.onces.iter().any(|it| it.target == u64::from(once));
-        self.onces.iter().chain(&self.merges).filter(|it| !it.once.is_some_and(is_shared)).collect()
+        self.onces.iter().chain(&self.merges).filter(|it| !other.has_once_of(it)).collect()
     }
 }
 
@@ -245,7 +240,7 @@ fn effects(Declared { program, request }: Declared, meanings: &mut Meanings) -> 
 
 /// Any step that can end an event keeps it from the answer that a `once` has stored. A merge has no answer to lose, so
 /// a step that it has passed counts only if it is a test, or if its arms have effects of their own.
-fn guards(effect: &Step, way: &[(&Step, Option<usize>)], meanings: &Meanings) -> Guards {
+pub fn guards(effect: &Step, way: &[(&Step, Option<usize>)], meanings: &Meanings) -> Guards {
     let turns = way.iter().filter(|&&(step, arm)| match step.op {
         Op::If { .. } | Op::Narrow { .. } => meanings.verdict(step) != Some(arm.is_some()),
         _ if arm.is_some() => true,
@@ -256,13 +251,6 @@ fn guards(effect: &Step, way: &[(&Step, Option<usize>)], meanings: &Meanings) ->
         (node(&format!("{:?}", arm.map(|it| &step.arms[it].outcome)), [meanings.steps[&step.id]]), step.span)
     };
     turns.map(guard).collect()
-}
-
-fn kind_of_identity(merge: &Merge) -> Option<i64> {
-    let identity = merge.identity.as_ref()?;
-    let ExprKind::Record(parts) = &identity.kind else { return None };
-    // The compiler has written this record, so its parts have no places of their own.
-    if let ExprKind::Int(kind) = parts.first().filter(|it| it.span == identity.span)?.kind { Some(kind) } else { None }
 }
 
 fn is_into_set(program: &Program, merge: &Merge) -> bool {

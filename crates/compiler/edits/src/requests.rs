@@ -39,6 +39,20 @@ pub fn pairs<'a>(old: &'a Program, new: &'a Program) -> impl Iterator<Item = Pai
     pairs.filter(|pair| pair.overlaps || pair.has_one_name())
 }
 
+/// Each of the [`pairs`], with a `summary` of the old request and of the new one, for the bytes that come to both.
+pub fn compared<'a, T>(
+    old: &'a Program,
+    new: &'a Program,
+    summary: impl Fn(Declared<'a>, &mut Meanings) -> T,
+) -> impl Iterator<Item = (Pair<'a>, T, T)> {
+    let (mut before, mut after) = (Meanings::simplifying(old), Meanings::simplifying(new));
+    pairs(old, new).map(move |pair| {
+        pair.digest_old(&mut before);
+        pair.digest_new(&mut after);
+        (pair, summary(pair.old, &mut before), summary(pair.new, &mut after))
+    })
+}
+
 /// Whether two routes are spelt alike, but for the names of their parameters.
 pub fn same_route(one: &Request, other: &Request) -> bool {
     one.method == other.method && one.path.iter().map(literal).eq(other.path.iter().map(literal))
@@ -166,7 +180,7 @@ impl<'a> Pair<'a> {
     }
 
     /// Digests the steps of the old request, for the bytes that come to both.
-    pub fn digest_old(self, meanings: &mut Meanings) {
+    fn digest_old(self, meanings: &mut Meanings) {
         let Pair { old, new, overlaps } = self;
         meanings.request_with(old.request, |meanings, id| {
             let (place, ty) = (old.place_of(id, overlaps), old.type_of(id));
@@ -178,7 +192,7 @@ impl<'a> Pair<'a> {
     }
 
     /// Digests the steps of the new request, for the same bytes.
-    pub fn digest_new(self, meanings: &mut Meanings) {
+    fn digest_new(self, meanings: &mut Meanings) {
         let Pair { old, new, overlaps } = self;
         meanings.request_with(new.request, |meanings, id| {
             let (place, ty) = (new.place_of(id, overlaps), new.type_of(id));

@@ -20,6 +20,8 @@ pub struct Constants {
     steps: Module<StepId>,
     /// The version of each workflow, by its `once`.
     versions: Module<StepId>,
+    /// Those that formats 18 to 21 gave them, where they differ.
+    former_versions: BTreeMap<StepId, u64>,
     /// Each of `steps`, with its request, its words and the offset of its text.
     step_names: Vec<(StepId, String, String, usize)>,
 }
@@ -33,15 +35,20 @@ impl Constants {
             settings: Module::new("setting", quote!(usize)),
             steps: Module::new("step", quote!(becalm_node::StepId)),
             versions: Module::new("version", quote!(becalm_node::Version)),
+            former_versions: BTreeMap::new(),
             step_names: Vec::new(),
         };
         program.roles.iter().enumerate().for_each(|(id, it)| all.roles.add(id, &it.name, number(id)));
         program.states.iter().enumerate().for_each(|(id, it)| all.tables.add(id, &it.name, print::id(it.table)));
         program.settings.iter().enumerate().for_each(|(id, it)| all.settings.add(id, &it.name, number(id)));
         plan.gateway.iter().for_each(|handler| all.add_steps(plan, &handler.request.name, &handler.body));
-        let versions = fingerprint::versions(program);
+        let (versions, former) = (fingerprint::versions(program), fingerprint::former_versions(program));
         for workflow in plan.roles.iter().flat_map(|role| &role.workflows) {
-            all.versions.add(workflow.once.id, &workflow.request.name, hexadecimal(versions[&workflow.once.id]));
+            let (once, name) = (workflow.once.id, &workflow.request.name);
+            all.versions.add(once, name, hexadecimal(versions[&once]));
+            if former[&once] != versions[&once] {
+                all.former_versions.insert(once, former[&once]);
+            }
         }
         all
     }
@@ -88,6 +95,12 @@ impl Constants {
 
     pub fn version(&self, once: &Step) -> TokenStream {
         self.versions.path(once.id)
+    }
+
+    /// Each version under which a journal may know this workflow.
+    pub fn stored_versions(&self, once: &Step) -> Vec<TokenStream> {
+        let former = self.former_versions.get(&once.id).map(|&it| hexadecimal(it)).map(|it| quote!(#it));
+        [self.version(once)].into_iter().chain(former).collect()
     }
 
     /// The entries of `Edition::steps`, for the program with this text.

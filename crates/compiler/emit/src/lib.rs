@@ -53,12 +53,16 @@ pub struct Source<'a> {
 impl<'a> Source<'a> {
     /// The program as [`becalm_edits`] compares it with its other versions.
     pub fn edition(self) -> becalm_edits::Edition<'a> {
-        becalm_edits::Edition::new(&self.plan(), fingerprint::versions(self.program))
+        edition(&self.plan())
     }
 
     pub fn plan(self) -> Plan<'a> {
         becalm_plan::plan(self.program, self.checked, self.passes)
     }
+}
+
+fn edition<'a>(plan: &Plan<'a>) -> becalm_edits::Edition<'a> {
+    becalm_edits::Edition::new(plan, fingerprint::versions(plan.program), &fingerprint::former_versions(plan.program))
 }
 
 /// The sources of a cargo package, which needs `becalm-data`, `becalm-node` and `becalm-server`.
@@ -147,12 +151,16 @@ pub fn settings_of_replicas(program: &Program) -> Vec<becalm_ir::SettingId> {
     Uses::new(program).settings_of_rules().into_iter().chain(of_expiry).collect()
 }
 
-/// The version of each workflow, with the name of its request.
+/// The version of each workflow, with the name of its request. If formats 18 to 21 gave it another, that follows.
 pub fn workflow_versions(program: &Program) -> Vec<(&str, u64)> {
-    let versions = fingerprint::versions(program);
+    let (versions, former) = (fingerprint::versions(program), fingerprint::former_versions(program));
     let steps = program.requests.iter().flat_map(|it| it.flow.all_steps().into_iter().map(move |step| (it, step)));
     let onces = steps.filter(|(_, step)| matches!(step.op, Op::Once { .. }));
-    onces.map(|(request, once)| (request.name.as_str(), versions[&once.id])).collect()
+    let mut all = Vec::from_iter(
+        onces.flat_map(|(request, once)| [&versions, &former].map(|it| (request.name.as_str(), it[&once.id]))),
+    );
+    all.dedup();
+    all
 }
 
 /// The version of a whole program, by which a cluster file selects it.

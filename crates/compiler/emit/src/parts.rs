@@ -183,21 +183,19 @@ impl Emitter<'_> {
         (function, item)
     }
 
-    /// The workflow's entry in its role's `PROGRAM`, and its flow.
+    /// The workflow's entries in its role's `PROGRAM`, and its flow.
     fn workflow(&mut self, Workflow { request, once, event, body }: &Workflow) -> (TokenStream, TokenStream) {
         let name = format!("{} once", request.name);
         let (function, item) = self.function_scope(None, |this| this.flow_function(&name, once.span, event, body));
-        let (step, version) = (self.constants.step(once), self.constants.version(once));
+        let (step, versions) = (self.constants.step(once), self.constants.stored_versions(once));
         let args = event.iter().map(|_| quote!(event.given(&cx)));
         let event = if event.is_empty() { quote!(_) } else { quote!(event) };
         let budget = self.budget();
-        let entry = quote!((#step, #version, |cx, event| {
-            flow::resume(#budget, event, |#event| #function(cx.clone(), #(#args),*))
-        }));
-        (entry, item)
+        let start = quote!(|cx, event| { flow::resume(#budget, event, |#event| #function(cx.clone(), #(#args),*)) });
+        (quote!(#((#step, #versions, #start)),*), item)
     }
 
-    /// The update's entry in its role's `PROGRAM`, and its function.
+    /// The update's entries in its role's `PROGRAM`, and its function.
     fn update(&mut self, update: &Update) -> (TokenStream, TokenStream) {
         let state = self.globals.states[update.state].clone();
         let function = self.types.names.claim(&format!("fold {state}"), Case::Snake);
@@ -216,7 +214,7 @@ impl Emitter<'_> {
                 }
             }
         });
-        let (step, version) = (self.constants.step(update.fold), self.constants.version(update.once));
-        (quote!((#step, #version, #function)), item)
+        let (step, versions) = (self.constants.step(update.fold), self.constants.stored_versions(update.once));
+        (quote!(#((#step, #versions, #function)),*), item)
     }
 }

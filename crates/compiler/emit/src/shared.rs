@@ -50,7 +50,7 @@ impl<'a> Emitter<'a> {
             };
             quote!(Table { id: #id, name: #name, role: #role, kind: TableKind::#kind, sealed_at: #sealed_at })
         });
-        let edition = becalm_edits::Edition::new(self.plan, fingerprint::versions(program));
+        let edition = crate::edition(self.plan);
         let clauses = edition.clauses.iter().map(|clause| {
             let (subject, aspect, value) = (&clause.subject, &clause.aspect, hexadecimal(clause.value));
             let bound = quote::format_ident!("{}", format!("{:?}", clause.bound));

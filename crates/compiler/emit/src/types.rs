@@ -42,23 +42,27 @@ pub fn is_copy(ty: &Type) -> bool {
     matches!(ty, Type::Bool | Type::Int(_))
 }
 
+/// The type of a state's value, and that of its seals' notes.
+pub fn stored_types(state: &State) -> Vec<Type> {
+    match &state.kind {
+        StateKind::Lattice { lattice, seal_note, .. } => {
+            seal_note.iter().cloned().chain([lattice.value_type()]).collect()
+        }
+        StateKind::Ordered { ty, .. } => vec![ty.clone()],
+        StateKind::Bounded => Vec::new(),
+    }
+}
+
 /// Whether `version` has every `?` field that `newest` may have stored inside an enum. Stored types only grow, so it is
 /// enough to count them.
 pub fn knows_all_payloads(version: &Program, newest: &Program) -> bool {
     let count = |program: &Program, state: &State| {
-        let (mut count, types) = (
-            0,
-            match &state.kind {
-                StateKind::Lattice { lattice, seal_note, .. } => [Some(lattice.value_type()), seal_note.clone()],
-                StateKind::Ordered { ty, .. } => [Some(ty.clone()), None],
-                StateKind::Bounded => [None, None],
-            },
-        );
+        let mut count = 0;
         let mut add_fields = |part: &Type| {
             count += if let Type::Record(_) = part { program.marked_members(part) } else { 0 };
             false
         };
-        for ty in types.iter().flatten() {
+        for ty in &stored_types(state) {
             program.any_part(ty, &mut |part| matches!(part, Type::Enum(_)) && program.any_part(part, &mut add_fields));
         }
         count

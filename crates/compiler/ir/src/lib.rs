@@ -10,6 +10,7 @@ mod expr;
 mod flow;
 mod history;
 mod injective;
+mod past;
 mod types;
 mod walk;
 
@@ -17,6 +18,7 @@ pub use expiry::*;
 pub use expr::*;
 pub use flow::*;
 pub use history::*;
+pub use past::Past;
 pub use types::*;
 pub use walk::{entry_keys, expressions, expressions_after};
 

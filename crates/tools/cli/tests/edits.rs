@@ -1,5 +1,9 @@
 //! Which edits a program with data may have, and what the author is told to write instead of the others.
 
+#[path = "edits/in_flight.rs"]
+mod in_flight;
+#[path = "edits/numbers.rs"]
+mod numbers;
 #[path = "edits/repeats.rs"]
 mod repeats;
 

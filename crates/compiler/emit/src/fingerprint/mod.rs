@@ -21,12 +21,12 @@
 mod expr;
 mod flow;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_check::Checked;
 use becalm_ir::{
-    Answer, BodyTest, Enum, Evidence, Function, Lattice, Limit, Program, Request, Role, Rule, Segment, Service,
-    Setting, SettingId, State, StateId, StateKind, StepId, TextRule, Token, Type, VarId, Variable,
+    Answer, BodyTest, Enum, EnumId, Evidence, Function, Lattice, Limit, Op, Program, Request, Role, Rule, Segment,
+    Service, Setting, SettingId, State, StateId, StateKind, StepId, TextRule, Token, Type, VarId, Variable,
 };
 use becalm_plan::Uses;
 use xxhash_rust::xxh3::xxh3_64;
@@ -46,8 +46,33 @@ pub fn of(program: &Program, checked: &Checked) -> Fingerprint {
 }
 
 /// The version of each workflow, by its `once`.
+///
+/// A journal has only the numbers of variants. An enum that a state has can only gain some, so its name is enough, and a
+/// workflow goes on under the code that knows them. Any other is covered whole.
 pub fn versions(program: &Program) -> BTreeMap<StepId, u64> {
-    let mut digester = Digester::new(program, Cover::Everything);
+    let mut unstored = BTreeSet::from_iter(0..program.enums.len());
+    let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
+    let identities =
+        steps.filter_map(|step| if let Op::Merge(merge) = &step.op { merge.identity.as_ref() } else { None });
+    let values = program.states.iter().flat_map(crate::types::stored_types);
+    for ty in values.chain(identities.map(|it| it.ty.clone())).chain(program.roles.iter().map(|it| it.key.clone())) {
+        program.any_part(&ty, &mut |part| {
+            if let Type::Enum(id) = part {
+                unstored.remove(id);
+            }
+            false
+        });
+    }
+    versions_with(program, unstored)
+}
+
+/// The versions in journals of formats 18 to 21, which have only the names of enums.
+pub fn former_versions(program: &Program) -> BTreeMap<StepId, u64> {
+    versions_with(program, BTreeSet::new())
+}
+
+fn versions_with(program: &Program, whole_enums: BTreeSet<EnumId>) -> BTreeMap<StepId, u64> {
+    let mut digester = Digester { whole_enums, ..Digester::new(program, Cover::Everything) };
     digester.declarations();
     digester.workflows
 }
@@ -63,6 +88,8 @@ enum Cover {
 struct Digester<'a> {
     program: &'a Program,
     cover: Cover,
+    /// The enums whose variants are covered wherever their names are.
+    whole_enums: BTreeSet<EnumId>,
     /// What stands for each variable: the digest of its value if a `let` binds it, and otherwise of where it is bound.
     /// A `VarId` would not do, because an edit of any expression may move all later ones.
     variables: Vec<u64>,
@@ -80,9 +107,9 @@ struct Digester<'a> {
 
 impl<'a> Digester<'a> {
     fn new(program: &'a Program, cover: Cover) -> Digester<'a> {
-        let (bound_at, functions, services, workflows, steps, binding) = Default::default();
+        let (whole_enums, bound_at, functions, services, workflows, steps, binding) = Default::default();
         let variables = vec![0; program.variables.len()];
-        Digester { program, cover, variables, bound_at, functions, services, workflows, steps, binding }
+        Digester { program, cover, whole_enums, variables, bound_at, functions, services, workflows, steps, binding }
     }
 
     fn declarations(&mut self) -> Fingerprint {
@@ -257,7 +284,11 @@ impl<'a> Digester<'a> {
     fn ty(&self, ty: &Type) -> u64 {
         let (digest, marked) = (self.unmarked_type(ty), self.program.marked_members(ty) as u64);
         match ty {
-            Type::Enum(id) if marked > 0 || self.program.members(ty).iter().any(|it| it.was.is_some()) => {
+            Type::Enum(id)
+                if marked > 0
+                    || self.whole_enums.contains(id)
+                    || self.program.members(ty).iter().any(|it| it.was.is_some()) =>
+            {
                 list([self.enumeration(&self.program.enums[*id]), marked])
             }
             _ if marked > 0 => list([digest, marked]),

@@ -1,0 +1,82 @@
+//! A workflow that is in flight across an edit ends as it began, and harms nothing that the new version stores.
+
+use becalm_edits::Terms;
+
+use crate::{edited, refusals};
+
+const PROGRAM: &str = r#"
+enum Action { ship, hold, refund }
+enum Rank { low, high }
+type Profile = { visits: Int, rank: Rank, email?: Text }
+role User by user: Text, replicas 3
+state profile at User: Ordered<Profile> = { visits: 0, rank: low }
+state receipts at User: Set<Int>
+state tries at User: Set<Int>
+service charge(id: Int) = POST "http://bank/charge" { json { id } retry for 23 hours answer 200 paid: {} }
+request visit(user: Text, id: Int, action: Action) = POST "/{user}"
+visit
+  |> once id at User[user] ordered "the first counts"
+  |> merge id into tries[user]
+  |> fold profile[user] from old to new = if id > 9 then { ..old, visits: 1 } else { visits: id, rank: low } ordered "any"
+  |> call charge(id) as paid
+  |> merge id into receipts[user]
+  |> reply action
+"#;
+
+fn at_once() -> Terms {
+    Terms { accepts_expiry: true, is_at_once: true, ..Terms::default() }
+}
+
+#[test]
+fn a_field_gets_no_values_while_one_branch_of_a_live_fold_drops_it() {
+    let setter = r#"request mail(user: Text, email: Text) = PUT "/{user}"
+        mail |> once email at User[user] |> fold profile[user] from a to b = { ..a, email: some(email) } ordered "any" |> reply b"#;
+    for mend in [("{ visits: id, rank: low }", "{ ..old, visits: id }"), ("{ visits: id, rank: low }", "old")] {
+        let kept = edited(PROGRAM, mend);
+        assert!(refusals(PROGRAM, &(kept.clone() + setter), at_once()).contains("would drop `email`"), "{mend:?}");
+        assert_eq!(refusals(PROGRAM, &kept, at_once()) + &refusals(&kept, &(kept.clone() + setter), at_once()), "");
+    }
+}
+
+#[test]
+fn a_state_that_a_workflow_uses_after_a_call_gets_its_lifetime_in_two_edits() {
+    let expiring = |state: &str, lifetime: &str| {
+        let declaration = format!("{state} at User: Set<Int>");
+        PROGRAM.replace(&declaration, &format!("{declaration} expires after {lifetime} at User ordered \"a race\""))
+    };
+    let handled = |lifetime| {
+        edited(
+            &expiring("receipts", lifetime),
+            ("receipts[user]", "receipts[user] else expired => error 409 \"gone\" \"Paid.\""),
+        )
+    };
+    let (first, second) = (handled("100 years"), handled("1 day"));
+    let erasing = first.clone()
+        + r#"request forget(user: Text) = DELETE "/{user}"
+             forget |> once user at User[user] for 1 day |> erase User[user] within 1 day ordered "a race" |> reply {}"#;
+    let erasing = edited(
+        &erasing,
+        (
+            "rank: low }\n;;User[user] ordered \"the",
+            "rank: low } expires after 1 day at User ordered \"a race\"\n;;User[user] for 1 day ordered \"the",
+        ),
+    );
+    for after in [&second, &erasing] {
+        assert!(refusals(PROGRAM, after, at_once()).contains("take two edits"), "{after}");
+    }
+    assert_eq!(refusals(PROGRAM, &first, at_once()) + &refusals(&first, &second, at_once()), "");
+    assert_eq!(refusals(PROGRAM, &expiring("tries", "1 day"), at_once()), "");
+}
+
+#[test]
+fn a_workflows_version_has_the_whole_of_each_enum_that_no_state_has() {
+    let versions = |text: &str| {
+        let program = becalm_resolve::resolve(text).unwrap();
+        Vec::from_iter(becalm_emit::workflow_versions(&program).into_iter().map(|it| it.1))
+    };
+    for variants in ["cancel, ship, hold, refund", "ship, hold", "ship, hold, refund(Int)"] {
+        assert!(!versions(&edited(PROGRAM, ("ship, hold, refund", variants))).contains(&versions(PROGRAM)[0]));
+    }
+    assert_eq!(versions(&edited(PROGRAM, ("low, high", "low, high, top"))), versions(PROGRAM));
+    assert!(versions(PROGRAM).contains(&0x0df3_8191_ab67_1350), "release 0.4.0 gave its journals this version");
+}
