@@ -12,6 +12,7 @@ A version has the whole of each enum that no state has. One that a state has, in
 so that `up` can still add a variant in one edit, and let unchanged workflows go on under the new code.
 
 Each workflow is also listed under its former version, so journals of formats 18 to 21 find their code.
+If two programs of a build have one version, the first leaves it to the other unless it has all of that one's variants. After a rollback the older comes first.
 
 ## Test
 `a_workflows_version_has_the_whole_of_each_enum_…`, in `cli/tests/edits/in_flight.rs`. It failed before.
@@ -20,7 +21,9 @@ Each workflow is also listed under its former version, so journals of formats 18
 Adding a variant to an enum that no state has now changes the versions of its workflows, so the build must carry the old program until they end.
 
 ## Still open
-A workflow that an earlier release admitted has its former version, which is guarded for one edit only, as before.
+A workflow that an earlier release admitted has its former version, which another enum can still take in a build that no longer carries its program.
 
-## Wrong guess
+## Wrong guesses
+That new numbers were enough. The clauses of the former version then made the third build drop the first program, and its workflow got 504.
+
 That every enum could go into the version. That would have changed the frozen versions of two examples, and made `up` ask for two edits where it promises one.

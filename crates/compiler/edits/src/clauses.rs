@@ -82,6 +82,10 @@ pub(crate) fn subject_of_state(program: &Program, state: StateId) -> String {
     format!("state `{}`", program.first_name_of_state(state))
 }
 
+pub(crate) fn subject_of_workflow(former_version: u64) -> String {
+    format!("workflow {former_version:016x}")
+}
+
 pub(crate) struct Clauses<'a> {
     pub program: &'a Program,
     meanings: Meanings<'a>,
@@ -232,7 +236,7 @@ impl Clauses<'_> {
                 pending.extend(called.insert(id).then_some(&program.functions[id].body));
             }
         }
-        self.subject = format!("workflow {version:016x}");
+        self.subject = subject_of_workflow(version);
         let first = self.all.len();
         enums.into_iter().for_each(|id| self.value(&program.enums[id].name, &Type::Enum(id), Growth::Nowhere, span));
         self.all[first..].iter_mut().for_each(|clause| clause.bound = Bound::WhileUsed);

@@ -52,6 +52,13 @@ impl<'a> Edition<'a> {
         rules.fold(0, |sum, clause| sum.wrapping_add(clause.value))
     }
 
+    /// Whether the workflow with this former version has each variant here that it has in the `other` edition.
+    pub fn has_variants_of(&self, other: &Edition, former_version: u64) -> bool {
+        let subject = clauses::subject_of_workflow(former_version);
+        let mut theirs = other.clauses.iter().filter(|it| it.subject == subject);
+        theirs.all(|it| self.clause_like(it).is_some_and(|own| own.value == it.value))
+    }
+
     fn clause_like(&self, other: &Clause) -> Option<&Clause> {
         self.clauses.binary_search_by(|it| it.name().cmp(&other.name())).ok().map(|index| &self.clauses[index])
     }
@@ -76,13 +83,13 @@ pub struct Terms {
 
 /// Why `new` may not follow `old`, as errors in the text of `new`. There are none if it may.
 pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
-    let mut errors = refusals::uncovered(old, new);
+    let mut errors = refusals::uncovered(old, new, terms.is_bygone);
     // The other tests take it that types have only grown.
     if errors.is_empty() {
         errors.extend(refusals::new_roles(old, new));
         errors.extend(mixing::conflicts(old, new, terms.is_at_once));
-        errors.extend(identities::reused(old, new));
-        errors.extend(onces::displaced(old, new));
+        errors.extend(identities::reused(old, new).into_iter().filter(|_| !terms.is_bygone));
+        errors.extend(onces::displaced(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(repeats::taken_routes(old, new));
         errors.extend(opened_routes(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(services::unwary_answers(old.program, new.program).into_iter().filter(|_| !terms.is_bygone));

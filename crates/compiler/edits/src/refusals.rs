@@ -17,11 +17,12 @@ const STILL_ERASING: &str =
     "A replica may still have the bytes of a key that was erased, and only this makes it delete them in time.";
 const NEW_REQUEST: &str = "put it back; or declare a new request with another name and path, and retire this one";
 
-pub fn uncovered(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
+/// No folder still has the clauses of a bygone version's workflows, and a build leaves those workflows to that version.
+pub fn uncovered(old: &Edition, new: &Edition, is_bygone: bool) -> Vec<Diagnostic> {
     let subjects = BTreeSet::from_iter(new.clauses.iter().map(|it| &it.subject));
     let retired = BTreeSet::from_iter(new.clauses.iter().filter(|it| it.bound == Bound::Retired).map(|it| &it.subject));
     let is_covered = |was: &Clause| match (new.clause_like(was), was.bound) {
-        _ if retired.contains(&was.subject) => true,
+        _ if retired.contains(&was.subject) || is_bygone && parts(&was.subject).0 == "workflow" => true,
         (Some(now), Bound::AtLeast) => now.value >= was.value,
         (Some(now), _) => now.value == was.value,
         (None, bound) => bound == Bound::WhileUsed && !subjects.contains(&was.subject),

@@ -76,12 +76,12 @@ fn is_effect(op: &Op) -> bool {
     matches!(op, Op::Once { .. } | Op::Merge(_))
 }
 
-/// How a repeat of an old request that passes `only` could take effect twice, or be refused after it has taken effect.
+/// How a repeat that comes to a new request which passes `only` could take effect twice, or be refused after it has taken effect.
 ///
 /// Only the bytes that the old version understands are considered. A gateway that serves it gives 503 to the others.
 pub fn hazards(old: &Edition, new: &Edition, only: impl Fn(&Request) -> bool) -> Vec<Diagnostic> {
     let mut errors = Vec::new();
-    for (pair, before, after) in compared(old.program, new.program, effects).filter(|it| only(it.0.old.request)) {
+    for (pair, before, after) in compared(old.program, new.program, effects).filter(|it| only(it.0.new.request)) {
         if let Some(error) = usurped(pair).or_else(|| refused_repeat(pair)) {
             errors.push(error);
             continue;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use becalm_ir::{Program, RoleId, SettingId, StateId, Step, StepId};
 use becalm_plan::{Action, Block, Operation, Plan, Verdict};
 use proc_macro2::{Ident, Literal, TokenStream};
-use quote::{format_ident, quote};
+use quote::{ToTokens, format_ident, quote};
 
 use crate::fingerprint;
 use crate::names::{Case, Namespace};
@@ -20,8 +20,8 @@ pub struct Constants {
     steps: Module<StepId>,
     /// The version of each workflow, by its `once`.
     versions: Module<StepId>,
-    /// Those that formats 18 to 21 gave them, where they differ.
-    former_versions: BTreeMap<StepId, u64>,
+    /// The same numbers, each with the one that formats 18 to 21 gave its workflow.
+    stored_versions: BTreeMap<StepId, [u64; 2]>,
     /// Each of `steps`, with its request, its words and the offset of its text.
     step_names: Vec<(StepId, String, String, usize)>,
 }
@@ -35,7 +35,7 @@ impl Constants {
             settings: Module::new("setting", quote!(usize)),
             steps: Module::new("step", quote!(becalm_node::StepId)),
             versions: Module::new("version", quote!(becalm_node::Version)),
-            former_versions: BTreeMap::new(),
+            stored_versions: BTreeMap::new(),
             step_names: Vec::new(),
         };
         program.roles.iter().enumerate().for_each(|(id, it)| all.roles.add(id, &it.name, number(id)));
@@ -46,9 +46,7 @@ impl Constants {
         for workflow in plan.roles.iter().flat_map(|role| &role.workflows) {
             let (once, name) = (workflow.once.id, &workflow.request.name);
             all.versions.add(once, name, hexadecimal(versions[&once]));
-            if former[&once] != versions[&once] {
-                all.former_versions.insert(once, former[&once]);
-            }
+            all.stored_versions.insert(once, [versions[&once], former[&once]]);
         }
         all
     }
@@ -97,10 +95,12 @@ impl Constants {
         self.versions.path(once.id)
     }
 
-    /// Each version under which a journal may know this workflow.
-    pub fn stored_versions(&self, once: &Step) -> Vec<TokenStream> {
-        let former = self.former_versions.get(&once.id).map(|&it| hexadecimal(it)).map(|it| quote!(#it));
-        [self.version(once)].into_iter().chain(former).collect()
+    /// Each version under which a journal may know this workflow. One that is `yielded` becomes 0, which no journal has.
+    pub fn stored_versions(&self, once: &Step, yielded: &[u64]) -> Vec<TokenStream> {
+        let [present, former] = self.stored_versions[&once.id];
+        let former = (former != present).then(|| (former, hexadecimal(former).into_token_stream()));
+        let all = [(present, self.version(once))].into_iter().chain(former);
+        all.map(|(number, tokens)| if yielded.contains(&number) { quote!(0) } else { tokens }).collect()
     }
 
     /// The entries of `Edition::steps`, for the program with this text.

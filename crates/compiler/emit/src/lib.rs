@@ -81,18 +81,20 @@ pub struct Package {
 /// `terms` is the text that each binary hands to `becalm_server::main`.
 pub fn package(source: Source, earlier: &[Source], terms: String) -> Package {
     let plan = source.plan();
-    let mut emitter = Emitter { knows_all_payloads: true, ..Emitter::new(source, &plan) };
+    let yielded = yielded_versions(source, earlier);
+    let mut emitter = Emitter { knows_all_payloads: true, yielded, ..Emitter::new(source, &plan) };
     emitter.earlier = (1..=earlier.len()).map(|age| format_ident!("earlier_{age}")).collect();
     emitter.earlier_roles = earlier.iter().map(|it| it.program.roles.len()).collect();
     let ((parts, shared), names) = (emitter.modules(), emitter.earlier.clone());
     let mut files =
         vec![("src/lib.rs".to_owned(), emitter.printer.file(quote!(#shared pub mod gateway; #(pub mod #names;)*)))];
-    for (name, &source) in names.iter().zip(earlier) {
+    for (index, (name, &source)) in names.iter().zip(earlier).enumerate() {
+        let yielded = yielded_versions(source, &earlier[index + 1..]);
         let knows_all_payloads = types::knows_all_payloads(source.program, emitter.program);
         let newer_services = emitter.answers_lent_to(source.program);
         files.push((
             format!("src/{name}.rs"),
-            Emitter { newer_services, knows_all_payloads, ..Emitter::new(source, &source.plan()) }.library(),
+            Emitter { newer_services, knows_all_payloads, yielded, ..Emitter::new(source, &source.plan()) }.library(),
         ));
     }
     let documents: Vec<_> = ["openapi.json".to_owned()]
@@ -124,6 +126,20 @@ pub fn package(source: Source, earlier: &[Source], terms: String) -> Package {
         files.push((path.clone(), emitter.printer.file(quote!(#items #main))));
     }
     Package { files, mains, all_roles }
+}
+
+/// The versions of workflows that one of the `next` programs in the build has too, with variants that this one would misread.
+/// A node takes the first program that has a version.
+fn yielded_versions(source: Source, next: &[Source]) -> Vec<u64> {
+    let (own, mut yielded) = (source.edition(), Vec::new());
+    let (present, former) = (fingerprint::versions(source.program), fingerprint::former_versions(source.program));
+    for other in next {
+        let (edition, theirs) = (other.edition(), workflow_versions(other.program));
+        let misread = former.iter().filter(|&(_, &it)| !own.has_variants_of(&edition, it));
+        let versions = misread.flat_map(|(once, &it)| [present[once], it]);
+        yielded.extend(versions.filter(|&version| theirs.iter().any(|it| it.1 == version)));
+    }
+    yielded
 }
 
 /// The whole program as the contents of one module, for running all of its roles in one process.
@@ -194,6 +210,8 @@ struct Emitter<'a> {
     newer_services: Vec<service::Lent<'a>>,
     /// Whether no later version has given a `?` field to a stored enum's payload.
     knows_all_payloads: bool,
+    /// The versions of workflows that this program leaves to another in the build.
+    yielded: Vec<u64>,
 }
 
 impl<'a> Emitter<'a> {
@@ -216,6 +234,7 @@ impl<'a> Emitter<'a> {
             earlier_roles,
             newer_services,
             knows_all_payloads: false,
+            yielded: Vec::new(),
         }
     }
 

@@ -187,7 +187,7 @@ impl Emitter<'_> {
     fn workflow(&mut self, Workflow { request, once, event, body }: &Workflow) -> (TokenStream, TokenStream) {
         let name = format!("{} once", request.name);
         let (function, item) = self.function_scope(None, |this| this.flow_function(&name, once.span, event, body));
-        let (step, versions) = (self.constants.step(once), self.constants.stored_versions(once));
+        let (step, versions) = (self.constants.step(once), self.constants.stored_versions(once, &self.yielded));
         let args = event.iter().map(|_| quote!(event.given(&cx)));
         let event = if event.is_empty() { quote!(_) } else { quote!(event) };
         let budget = self.budget();
@@ -214,7 +214,8 @@ impl Emitter<'_> {
                 }
             }
         });
-        let (step, versions) = (self.constants.step(update.fold), self.constants.stored_versions(update.once));
+        let (step, versions) =
+            (self.constants.step(update.fold), self.constants.stored_versions(update.once, &self.yielded));
         (quote!(#((#step, #versions, #function)),*), item)
     }
 }

@@ -1,6 +1,7 @@
 //! A workflow that is in flight across an edit ends as it began, and harms nothing that the new version stores.
 
 use becalm_edits::Terms;
+use becalm_emit::{Passes, Source};
 
 use crate::{edited, refusals};
 
@@ -79,4 +80,25 @@ fn a_workflows_version_has_the_whole_of_each_enum_that_no_state_has() {
     }
     assert_eq!(versions(&edited(PROGRAM, ("low, high", "low, high, top"))), versions(PROGRAM));
     assert!(versions(PROGRAM).contains(&0x0df3_8191_ab67_1350), "release 0.4.0 gave its journals this version");
+}
+
+#[test]
+fn of_two_carried_programs_with_one_version_of_a_workflow_the_one_with_more_variants_runs_it() {
+    let grown = edited(PROGRAM, ("low, high", "low, high, top"));
+    let texts = [edited(&grown, ("reply action", "reply id")), PROGRAM.to_owned(), grown];
+    let programs = texts.each_ref().map(|text| becalm_resolve::resolve(text).unwrap());
+    let checked = programs.each_ref().map(|program| becalm_check::check(program).unwrap());
+    let [newest, earlier @ ..] = [0, 1, 2].map(|n| Source {
+        name: "p",
+        text: &texts[n],
+        program: &programs[n],
+        checked: &checked[n],
+        passes: Passes::ALL,
+    });
+    let files = becalm_emit::package(newest, &earlier, String::new()).files;
+    let entries = |name: &str| {
+        let code = String::from_iter(files.iter().find(|it| it.0 == name).unwrap().1.split_whitespace());
+        code.matches("version::VISIT,|cx").count() + code.matches("version::VISIT,fold_").count()
+    };
+    assert_eq!(["src/earlier_1.rs", "src/earlier_2.rs"].map(entries), [0, 2]);
 }
