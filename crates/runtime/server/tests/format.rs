@@ -21,10 +21,11 @@ const ONLY_SENT: [&str; 3] = ["node/src/wire/", "node/src/last_seen.rs", "server
 
 /// What is encoded by hand: a file, and names in it.
 const BY_HAND: &[(&str, &[&str])] = &[
-    ("data/src/collections.rs", &["encode"]),
-    ("data/src/encoding.rs", &["encode"]),
+    ("data/src/collections.rs", &["write"]),
+    ("data/src/encoding.rs", &["write"]),
     ("data/src/lattice.rs", &["at", "entry", "element", "max", "min", "flag", "count", "finish"]),
     ("data/src/macros.rs", &["record", "variants"]),
+    ("data/src/optional.rs", &["in_record", "in_enum", "short_tag", "long_tag", "put", "encode"]),
     ("data/src/text.rs", &["encode_text"]),
     ("node/src/api/layout.rs", &["new", "group_of", "partition_of_hash"]),
     ("node/src/bytes.rs", &["put_varint"]),
