@@ -21,6 +21,8 @@ pub struct Path {
     pub holds: Vec<HoldState>,
     /// The racy reads that decided that the event comes this way, each with the test that looked at it.
     pub control: BTreeMap<RacyRead, Span>,
+    /// The waits whose `late` arms lead here. Each has found that something was missing, which may have come since.
+    pub shortfalls: Vec<RacyRead>,
     /// The steps before `once` at which a retry could have gone another way.
     pub forks: Vec<Fork>,
     /// The merge that turned the event's facts away, unless something was stored since.
@@ -54,6 +56,7 @@ impl<'a> Checker<'a> {
             stream: StreamType::of_request(request),
             holds: Vec::new(),
             control: BTreeMap::new(),
+            shortfalls: Vec::new(),
             forks: Vec::new(),
             refused: None,
             merged: None,
@@ -87,6 +90,7 @@ impl<'a> Checker<'a> {
             }
             path.merged = path.merged.or(matches!(step.op, Op::Merge(_)).then_some(step.span));
             path.go_on_from(step);
+            assert!(!self.values.growth.has_guards(), "a guard does not outlast its step");
             self.streams.insert(step.id, path.stream.clone());
         }
         self.end(&flow.end, &path);
@@ -270,11 +274,15 @@ impl<'a> Checker<'a> {
     }
 
     fn arm(&mut self, step: &Step, arm: &'a Arm, inputs: &Inputs, mut path: Path) {
+        assert!(!self.values.growth.has_guards(), "a step's guard does not hold in its arms");
         if let Some(name) = arm.binds {
             self.values.bind(name, Shape::FIXED, inputs);
         }
         match (&step.op, &arm.outcome) {
             (Op::Merge(_), _) => path.refused = Some(step.span),
+            (&(Op::Read { state, name, .. } | Op::Close { state, name, .. }), Outcome::Late) => {
+                path.shortfalls.push(RacyRead { span: step.span, state, name })
+            }
             // Here, and only here, what was read is final.
             (Op::Read { state, key, name, .. }, Outcome::Sealed) => {
                 let open = self.values.replace(*name, Shape::FIXED, inputs);

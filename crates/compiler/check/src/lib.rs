@@ -36,7 +36,8 @@ pub use warnings::warnings;
 /// The further errors of a program that has passed [`check`]. A version that a build only carries is spared them, since
 /// its workflows are in flight already.
 pub fn errors_unless_deployed(program: &Program) -> Vec<Diagnostic> {
-    unmarked_settings(program).into_iter().chain(services::errors(program)).take(MAX_DIAGNOSTICS).collect()
+    let errors = [unmarked_settings(program), services::errors(program).collect(), merge::acts_on_shortfalls(program)];
+    errors.into_iter().flatten().take(MAX_DIAGNOSTICS).collect()
 }
 
 /// What was inferred about a program that passed.
@@ -54,6 +55,12 @@ pub struct Checked {
 
 /// Checks the whole program, and gives its errors, up to [`MAX_DIAGNOSTICS`], in the order of the text.
 pub fn check(program: &Program) -> Result<Checked, Vec<Diagnostic>> {
+    let (checked, errors) = infer(program);
+    if errors.is_empty() { Ok(checked) } else { Err(errors) }
+}
+
+/// What is inferred about a program, beside its errors. A version that has served must build whatever a later checker finds in it.
+pub fn infer(program: &Program) -> (Checked, Vec<Diagnostic>) {
     let mut checker = Checker::new(program);
     checker.sizes();
     checker.limits();
@@ -68,15 +75,12 @@ pub fn check(program: &Program) -> Result<Checked, Vec<Diagnostic>> {
     checker.expiries();
     let recursive_rules = checker.rules();
     let Checker { mut errors, streams, values, locks, .. } = checker;
-    if errors.is_empty() {
-        let sealed_at = locks.into_iter().filter_map(|(state, lock)| Some((state, lock.sealed_at()?))).collect();
-        return Ok(Checked { streams, shapes: values.growth.into_shapes(), recursive_rules, sealed_at });
-    }
+    let sealed_at = locks.into_iter().filter_map(|(state, lock)| Some((state, lock.sealed_at()?))).collect();
     errors.sort_by_key(|error| error.primary.span);
     // An arm for several outcomes is checked once for each.
     errors.dedup();
     errors.truncate(MAX_DIAGNOSTICS);
-    Err(errors)
+    (Checked { streams, shapes: values.growth.into_shapes(), recursive_rules, sealed_at }, errors)
 }
 
 /// What is known of the program as a whole. What is known of one path through a flow is in [`flow::Path`].
@@ -94,6 +98,8 @@ struct Checker<'a> {
     errors: Vec<Diagnostic>,
     /// The uses of settings in which a retry that saw another value would do harm.
     racy_settings: Vec<Diagnostic>,
+    /// The merges in `late` arms into the states that fell short.
+    acts_on_shortfalls: Vec<Diagnostic>,
 }
 
 impl<'a> Checker<'a> {
@@ -108,6 +114,7 @@ impl<'a> Checker<'a> {
             streams: BTreeMap::new(),
             errors: Vec::new(),
             racy_settings: Vec::new(),
+            acts_on_shortfalls: Vec::new(),
         }
     }
 

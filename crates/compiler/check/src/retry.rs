@@ -155,7 +155,7 @@ impl<'a> Checker<'a> {
             "One key that refuses is enough for this arm. The others keep what this try, or an earlier one, has added."
         } else if *outcome == Outcome::Full {
             "`full` speaks only for this try. An earlier one that got no answer may still arrive, and both would count."
-        } else if has_loop && self.values.growth.clauses(&merge.clauses) != Monotonicity::Fixed {
+        } else if has_loop && self.values.growth.rounds(&merge.clauses) != Monotonicity::Fixed {
             "An earlier try may have found fewer increments to make, and made them before the key was sealed."
         } else {
             return None;

@@ -86,10 +86,10 @@ impl Source {
         Ok(Source { path, text })
     }
 
-    /// `None` if this compiler no longer accepts it.
+    /// Loads a text that some compiler has accepted, and so does not judge it again. `None` if it does not resolve.
     pub fn load_quietly(self) -> Option<Loaded> {
         let program = becalm_resolve::resolve(&self.text).ok()?;
-        let checked = becalm_check::check(&program).ok()?;
+        let (checked, _) = becalm_check::infer(&program);
         Some(Loaded { source: self, program, checked })
     }
 

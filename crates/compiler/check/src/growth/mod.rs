@@ -228,6 +228,18 @@ impl<'a> Growth<'a> {
         clauses.iter().fold(Monotonicity::Fixed, |all, clause| all.join(self.clause(clause)))
     }
 
+    /// The same, but what their guards imply is forgotten at once.
+    pub fn rounds(&mut self, clauses: &[Clause]) -> Monotonicity {
+        let guards = self.sharpened.len();
+        let monotonicity = self.clauses(clauses);
+        self.drop_guards_after(guards);
+        monotonicity
+    }
+
+    pub fn has_guards(&self) -> bool {
+        !self.sharpened.is_empty()
+    }
+
     fn clause(&mut self, clause: &Clause) -> Monotonicity {
         match clause {
             Clause::Each(name, source) | Clause::EachEntry(_, name, source) => {

@@ -5,6 +5,7 @@ mod deadlines;
 mod early;
 mod examples;
 mod expiry;
+mod hidden_races;
 mod rejected_coordination;
 mod rejected_disguises;
 mod rejected_growth;

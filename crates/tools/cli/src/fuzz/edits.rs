@@ -34,7 +34,8 @@ pub fn apply(first: &Loaded, number: u64, tally: &mut Tally) -> Result<Vec<Loade
             let edit = if keeps_declarations || seed % 2 == 0 { edit } else { edit_a_declaration };
             let Some(Edit { kind, text }) = edit(&latest.source.text, &latest.program, seed) else { continue };
             let [accepted, refused, invalid] = tally.0.entry(kind).or_default();
-            match (Source { path: path.clone(), text }).load_quietly() {
+            let loaded = Source { path: path.clone(), text }.load_quietly();
+            match loaded.filter(|it| becalm_check::check(&it.program).is_ok()) {
                 Some(next) if is_accepted(&next) => (edited, *accepted) = (Some(next), *accepted + 1),
                 Some(_) => *refused += 1,
                 None => *invalid += 1,
