@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use becalm_node::Time;
+use becalm_node::{Micros, Time};
 
 /// Runs with the monotonic clock, and follows the wall clock only forwards. A machine that was suspended must see the
 /// time that it missed, or it would retry a call whose key has been forgotten.
@@ -10,17 +10,20 @@ pub struct Clock {
     started: Instant,
     /// The time at `started`, going by the latest that the wall clock has ever said.
     epoch: Duration,
+    /// How far the wall clock was behind at the last reading.
+    pub set_back: Micros,
 }
 
 impl Clock {
     pub fn new() -> Clock {
-        Clock { started: Instant::now(), epoch: Duration::ZERO }
+        Clock { started: Instant::now(), epoch: Duration::ZERO, set_back: 0 }
     }
 
     pub fn now(&mut self) -> Time {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let elapsed = self.started.elapsed();
         self.epoch = self.epoch.max(wall.saturating_sub(elapsed));
+        self.set_back = (self.epoch + elapsed).saturating_sub(wall).as_micros() as u64;
         Time((self.epoch + elapsed).as_micros() as u64)
     }
 }
@@ -40,5 +43,6 @@ mod tests {
         // Now it is set back by an hour.
         clock.epoch += HOUR;
         assert!(clock.now() >= began + HOUR.as_micros() as u64);
+        assert!(clock.set_back > HOUR.as_micros() as u64 / 2);
     }
 }

@@ -245,6 +245,11 @@ impl Node {
         self.env.grant.report_delay(self.env.now + delay, (delay - lost).max(delay / 4));
     }
 
+    /// Tells the node how far the wall clock is behind the times that it is given, which never go back.
+    pub fn report_clock_set_back(&mut self, by: Micros) {
+        self.env.clocks.set_back = by;
+    }
+
     /// Tells the node, once a second, for what percentage of that second it was ready to run and had no core.
     pub fn report_core_wait(&mut self, percent: u8) {
         self.env.starvation.report_second(percent);

@@ -1,8 +1,9 @@
 //! A clock that was ahead and has been corrected must not make an old call look young.
 
-use becalm_node::{Micros, NodeId, SECOND};
+use becalm_node::{Micros, NodeId, Part, Program, Reply, RouteFn, SECOND};
 
-use crate::cluster::{Cluster, FLOWS};
+use crate::cluster::{Cluster, FLOWS, GATE};
+use crate::program::SCHEMA;
 use crate::stocked;
 
 const HOURS: Micros = 5 * 3600 * SECOND;
@@ -83,6 +84,30 @@ fn two_corrected_clocks_do_not_make_an_old_call_young() {
     cluster.run_until(|cluster| cluster.calls.len() > calls);
     FLOWS.into_iter().for_each(|node| cluster.kill(node));
     (0..3).for_each(|_| cluster.wait(RETRY_FOR));
+    FLOWS.into_iter().for_each(|node| cluster.start(node));
+    cluster.wait(20 * SECOND);
+    assert_not_retried_late(&cluster, began);
+}
+
+/// Each clock is put right while its node runs, so the node's own time stays ahead until its next start.
+#[test]
+fn clocks_that_were_corrected_without_a_restart_count_a_later_outage() {
+    let mut cluster = stocked(1);
+    for id in [FLOWS[1], FLOWS[2]] {
+        cluster.fast.insert(id, HOURS);
+        cluster.wait(SECOND);
+        let mut node = cluster.swap(id, None).unwrap();
+        node.report_clock_set_back(HOURS);
+        cluster.swap(id, Some(node));
+        cluster.wait(5 * SECOND);
+    }
+    cluster.stuck = Some("k");
+    let began = cluster.now;
+    cluster.send("buy k 1");
+    cluster.wait(10 * SECOND);
+    FLOWS.into_iter().for_each(|node| cluster.kill(node));
+    (0..3).for_each(|_| cluster.wait(RETRY_FOR));
+    cluster.fast.clear();
     FLOWS.into_iter().for_each(|node| cluster.start(node));
     cluster.wait(20 * SECOND);
     assert_not_retried_late(&cluster, began);
