@@ -123,6 +123,28 @@ impl Existing {
     }
 }
 
+/// The cluster under a later map, if the first of these nodes to answer follows one. It fails unless an agent gives that map.
+pub fn with_the_map_of<'a>(
+    mut nodes: impl Iterator<Item = &'a becalm_cluster::Node>,
+    admin: &becalm_operate::admin::Admin,
+    cluster: &Cluster,
+) -> Result<Option<Cluster>> {
+    let own = cluster.map.as_ref().map_or(cluster.version, |map| map.version);
+    let Some(theirs) = nodes.find_map(|node| admin.layout(node).ok()).filter(|it| it.version > own) else {
+        return Ok(None);
+    };
+    let map = becalm_agent::Agents::new(cluster)?.latest(cluster).filter(|map| map.version >= theirs.version);
+    let map = map.with_context(|| {
+        format!(
+            "the nodes follow version {} of the map, this command has {own}, and no agent gives the later one: start an agent, \
+             or put a machine's `{}` beside the cluster file, with that file's name and the extension `map`",
+            theirs.version,
+            becalm_cluster::MAP_FILE
+        )
+    })?;
+    Ok(Some(cluster.following(map.into())?))
+}
+
 pub fn run(args: Args) -> Result<()> {
     ensure!(!args.out.exists(), "{} exists, and a new one would orphan its cluster's data", args.out.display());
     let loaded = load(&args.path)?;

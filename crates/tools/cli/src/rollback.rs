@@ -12,7 +12,7 @@ pub use crate::rollout::Args;
 use crate::rollout::{Running, check_settings};
 
 pub fn run(rollout: Args) -> Result<()> {
-    let cluster = rollout.cluster.load()?;
+    let cluster = rollout.load_cluster()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let running = Running::ask(&admin, &cluster)?;
     // An upgrade may have been interrupted. The latest build carries the newest version of every other.

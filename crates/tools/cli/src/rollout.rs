@@ -10,10 +10,11 @@ use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::guards::{Consents, Guards, Shortfall};
 use becalm_cluster::{Cluster, Deployed, Duty, Machine, Node, SettingValue};
 use becalm_launch::{PRIVATE, write_durably};
-use becalm_operate::admin::Admin;
+use becalm_operate::admin::{Admin, TIMEOUT};
 
-use crate::cluster::Existing;
+use crate::cluster::{Existing, with_the_map_of};
 use crate::load::{Loaded, Source};
+use crate::versions::version_of;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -84,10 +85,6 @@ impl<'a> Running<'a> {
     }
 }
 
-pub fn version_of(loaded: &Loaded) -> u64 {
-    becalm_emit::version(loaded.to_emit())
-}
-
 /// A node would refuse to start for any of these reasons, half way through the rollout. Only it can read its files and its environment.
 pub fn check_settings(cluster: &Cluster, versions: &[Loaded], served: u64) -> Result<()> {
     for version in versions {
@@ -123,6 +120,14 @@ pub fn check_settings(cluster: &Cluster, versions: &[Loaded], served: u64) -> Re
 const WAY_BACK: &str = "# Served before the last `becalm upgrade`: ";
 
 impl Args {
+    /// A rollout must reach every machine, so it needs the map that the nodes follow.
+    pub fn load_cluster(&self) -> Result<Cluster> {
+        let cluster = self.cluster.load()?;
+        let admin = Admin::new(&cluster, TIMEOUT)?;
+        let answering = admin.deployed().into_iter().filter_map(|(node, deployed)| deployed.map(|_| node));
+        Ok(with_the_map_of(answering, &admin, &cluster)?.unwrap_or_else(|| cluster.clone()))
+    }
+
     pub fn note_way_back(&self, version: u64) -> Result<()> {
         self.rewrite(|text| {
             let others = text.split_inclusive('\n').filter(|line| !line.starts_with(WAY_BACK));

@@ -55,7 +55,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (cluster, program) = (args.cluster.load()?, args.cluster.program(args.program.as_deref())?);
+    report_on(&args, args.cluster.load()?)
+}
+
+fn report_on(args: &Args, cluster: becalm_cluster::Cluster) -> Result<()> {
+    let program = args.cluster.program(args.program.as_deref())?;
     let seconds = |count: u32| Duration::from_secs(count.into());
     let (admin, deadline) = (Admin::new(&cluster, seconds(args.timeout))?, Instant::now() + seconds(args.wait));
     let passes = |report: &Report| if args.ready { report.ready } else { report.healthy };
@@ -78,6 +82,13 @@ pub fn run(args: Args) -> Result<()> {
         }
         sleep(BETWEEN_TRIES);
     };
+    // A cluster file alone lacks the machines that a change has added, so it cannot show that all is well.
+    if cluster.map.is_none()
+        && passes(&report_of(&answers, None, was_roll_called))
+        && let Some(later) = crate::cluster::with_the_map_of(cluster.nodes.iter(), &admin, &cluster)?
+    {
+        return report_on(args, later);
+    }
     let baseline = args.over.map(|over| {
         sleep(seconds(over).saturating_sub(asked.elapsed()));
         Baseline {

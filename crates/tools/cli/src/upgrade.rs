@@ -10,8 +10,8 @@ use becalm_edits::Terms;
 use becalm_operate::admin::{Admin, TIMEOUT};
 
 use crate::load::{Loaded, load};
-use crate::rollout::{self, Running, check_settings, version_of};
-use crate::versions::{self, BYGONE, REMEMBERED};
+use crate::rollout::{self, Running, check_settings};
+use crate::versions::{self, Bygone, Fate, REMEMBERED, version_of};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -25,7 +25,7 @@ pub struct Args {
 }
 
 pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
-    let (cluster, edited) = (rollout.cluster.load()?, load(&path)?);
+    let (cluster, edited) = (rollout.load_cluster()?, load(&path)?);
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let (running, new) = (Running::ask(&admin, &cluster)?, version_of(&edited));
     let old = match Vec::from_iter(running.served().into_iter().filter(|&it| it != new))[..] {
@@ -83,25 +83,10 @@ fn choose_consent(
 /// Judges the edit, and gives the versions to build: the edited one, the `old` one that is served, and earlier ones.
 fn plan(running: &Running, edited: Loaded, old: u64, terms: Terms) -> Result<Vec<Loaded>> {
     let served = running.load(old)?;
-    versions::allow_edit(&served, &edited, terms)?;
     let changes = becalm_edits::changes(&served.to_emit().edition(), &edited.to_emit().edition());
-    let (mut in_flight, mut versions) = (workflows_in_flight(running.admin)?, vec![edited, served]);
-    let workflows =
-        |it: &Loaded| Vec::from_iter(becalm_emit::workflow_versions(&it.program).into_iter().map(|it| it.1));
-    versions.iter().flat_map(workflows).for_each(|it| _ = in_flight.remove(&it));
-    let mut seen = BTreeSet::from_iter(versions.iter().map(version_of));
-    for &version in running.nodes.iter().flat_map(|(_, it)| &it.carries).filter(|&&it| seen.insert(it)) {
-        let earlier = running.load(version)?;
-        let is_needed = workflows(&earlier).iter().filter(|it| in_flight.remove(it)).count() > 0;
-        let clauses = versions::clauses(&earlier);
-        // What a version has declared stays, even if it has been rolled back.
-        if is_needed || running.nodes.iter().any(|(_, it)| it.clauses.clone().without_values() == clauses) {
-            versions::allow_edit(&earlier, &versions[0], BYGONE)?;
-        }
-        if is_needed || versions.len() <= REMEMBERED && versions::refusals(&earlier, &versions[0], BYGONE).is_empty() {
-            versions.push(earlier);
-        }
-    }
+    let bygone = bygone(running, &served)?;
+    let mut versions = versions::choose(&edited, vec![served], bygone, workflows_in_flight(running.admin)?, terms)?;
+    versions.insert(0, edited);
     let own = versions::clauses(&versions[0]);
     for (node, stored) in running.nodes.iter().map(|(node, it)| (node, it.clauses.clone().without_values())) {
         ensure!(
@@ -113,6 +98,24 @@ fn plan(running: &Running, edited: Loaded, old: u64, terms: Terms) -> Result<Vec
     }
     changes.iter().for_each(|change| println!("- {change}"));
     Ok(versions)
+}
+
+/// The other versions that the nodes carry.
+fn bygone(running: &Running, served: &Loaded) -> Result<Vec<Bygone>> {
+    let mut seen = BTreeSet::from([version_of(served)]);
+    let others = running.nodes.iter().flat_map(|(_, it)| &it.carries).filter(|&&it| seen.insert(it));
+    let builds = || running.nodes.iter().map(|(_, it)| it);
+    let describe = |(age, &name): (usize, &u64)| {
+        let version = running.load(name)?;
+        let clauses = versions::clauses(&version);
+        let fate = match builds().any(|it| it.carries[0] == name) {
+            _ if !builds().any(|it| it.clauses.covers(&clauses)) => Fate::Built,
+            true => Fate::RolledBack,
+            false => Fate::Replaced,
+        };
+        Ok(Bygone { version, fate, is_recent: age + 1 < REMEMBERED, has_its_settings: true })
+    };
+    others.enumerate().map(describe).collect()
 }
 
 fn workflows_in_flight(admin: &Admin) -> Result<BTreeSet<u64>> {

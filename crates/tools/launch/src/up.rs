@@ -158,7 +158,11 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         files::write_durably(&dir.join(SEEDED_FILE), b"", files::ORDINARY)?;
         let sample = [sample::request(program)];
         running.announce(source.name, &base, dir, if demo.tries.is_empty() { &sample } else { &demo.tries })?;
+        let has_earlier_workflows = crate::in_flight::note(source, earlier, dir);
         running.serve();
+        if has_earlier_workflows {
+            crate::in_flight::note(source, earlier, dir);
+        }
         drop(running);
         witness.count(true)?;
     }

@@ -79,29 +79,38 @@ fn a_cluster_lets_data_go_while_a_machine_is_away_and_that_machine_revives_nothi
     }
 }
 
-#[test]
+/// An agent, which leads a process group that has the nodes which it starts.
 #[cfg(target_os = "linux")]
-fn tombstones_and_ages_move_with_every_replica_to_new_machines() {
-    /// An agent, which leads a process group that has the nodes which it starts.
-    struct Agent(std::process::Child);
-    impl Drop for Agent {
-        fn drop(&mut self) {
-            _ = Command::new("sh").args(["-c", &format!("kill -KILL -{}", self.0.id())]).status();
-            _ = self.0.wait();
-        }
-    }
-    let fleet = crate::fleet::Fleet::plan_named("short_lived");
-    fleet.launch();
-    let list = String::from_iter((4..=6).map(|machine| format!("{} zone-{}\n", fleet.address(machine), machine - 3)));
-    std::fs::write(fleet.path("machines"), list).unwrap();
-    fleet.ok("certs . --machines machines");
-    let _agents = Vec::from_iter((1..=6).map(|machine| {
+pub struct Agent(std::process::Child);
+
+#[cfg(target_os = "linux")]
+impl Agent {
+    pub fn start(fleet: &crate::fleet::Fleet, machine: usize) -> Agent {
         std::fs::create_dir_all(fleet.path(&format!("m{machine}"))).unwrap();
         let words = format!("agent . --machine {} --bin bin --dir m{machine}", fleet.address(machine));
         let mut command = Command::new(env!("CARGO_BIN_EXE_becalm"));
         std::os::unix::process::CommandExt::process_group(&mut command, 0);
         Agent(command.args(words.split(' ')).current_dir(&fleet.dir).spawn().unwrap())
-    }));
+    }
+}
+
+#[cfg(target_os = "linux")]
+impl Drop for Agent {
+    fn drop(&mut self) {
+        _ = Command::new("sh").args(["-c", &format!("kill -KILL -{}", self.0.id())]).status();
+        _ = self.0.wait();
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn tombstones_and_ages_move_with_every_replica_to_new_machines() {
+    let fleet = crate::fleet::Fleet::plan_named("short_lived");
+    fleet.launch();
+    let list = String::from_iter((4..=6).map(|machine| format!("{} zone-{}\n", fleet.address(machine), machine - 3)));
+    std::fs::write(fleet.path("machines"), list).unwrap();
+    fleet.ok("certs . --machines machines");
+    let _agents = Vec::from_iter((1..=6).map(|machine| Agent::start(&fleet, machine)));
     let writes = |age| {
         [
             format!("PUT /pads/{age}/a {{}}"),

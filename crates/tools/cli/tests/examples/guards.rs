@@ -60,3 +60,23 @@ fn a_lifetime_outlasts_a_rollback_an_old_build_and_a_new_disk_until_the_operator
     }
     fleet.await_health();
 }
+
+#[test]
+fn an_upgrade_finds_the_map_and_gives_the_spare_its_binaries() {
+    let fleet = &Fleet::plan_named("promised");
+    fleet.launch();
+    let machines = fs::read_to_string(fleet.path("machines")).unwrap();
+    fs::write(fleet.path("machines"), format!("{machines}{} zone-1 spare\n", fleet.address(4))).unwrap();
+    fleet.ok("certs . --machines machines");
+    let _agents = Vec::from_iter((1..=4).map(|machine| crate::expiry::Agent::start(fleet, machine)));
+    fleet.ok("scale . --machines machines");
+    fs::remove_file(fleet.path("cluster.map")).unwrap();
+
+    fs::write(fleet.path("long"), PROMISED.replace("30 days", "31 days")).unwrap();
+    let becalm = env!("CARGO_BIN_EXE_becalm");
+    let script =
+        format!(r#"ln -s "$BECALM_BIN" new; mv -T new bin; cp cluster.toml $m/given; exec "{becalm}" stop --dir $m"#);
+    let (is_done, said) = roll(fleet, "upgrade . long", &script);
+    assert!(is_done, "{said}");
+    assert_eq!(fs::read(fleet.path("m4/given")).ok(), fs::read(fleet.path("cluster.toml")).ok(), "{said}");
+}

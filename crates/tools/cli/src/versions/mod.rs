@@ -1,17 +1,24 @@
 //! Judges an edit, and chooses the earlier versions that a build carries: to be served until the edit has gone out, and to
 //! finish the workflows that they began.
 
+mod choice;
+mod sources;
+#[cfg(test)]
+mod tests;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::Clauses;
+use anyhow::{Result, bail, ensure};
+use becalm_cluster::{Clauses, Cluster};
 use becalm_edits::Terms;
-use becalm_launch::{SERVED_FILE, private_folder};
+use becalm_launch::{CLUSTER_FILE, SERVED_FILE};
 
 use crate::load::{Loaded, Source, load_leniently};
+pub use choice::{Bygone, Fate, choose};
+use sources::{Sources, read_if_any};
 
-/// Each makes the build longer, and a workflow seldom outlasts more edits than this.
+/// So many earlier versions are carried even if no workflow is known to need them. Each makes the build longer.
 pub const REMEMBERED: usize = 3;
 
 // What an edit may do only with its operator's word. (Clap would show a documentation comment as the command's own.)
@@ -40,42 +47,44 @@ impl Consent {
     }
 }
 
-/// For a version of which only workflows are left.
+/// For a version of which only workflows are left. The guards have its lifetimes and tokens, and [`choose`] judges its repeats.
 pub const BYGONE: Terms = Terms { is_at_once: true, is_bygone: true, accepts_repeats: true, accepts_expiry: true };
 
-/// Returns the earlier versions: those that were `named`, the one that the data in `dir` was last used with, and the last few
-/// that were built there. It refuses an edit that may not follow the first two kinds, and otherwise records it for later builds.
+/// [Chooses](choose) among the versions that were `named`, those that the data in `dir` has been used with, and the last few that
+/// were built there. Unless that refuses the edit, it records it for later builds.
 pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path, terms: Terms) -> Result<Vec<Loaded>> {
-    let mut versions = named.iter().map(|path| load_leniently(path)).collect::<Result<Vec<_>>>()?;
-    versions.iter().try_for_each(|version| allow_edit(version, present, terms))?;
+    let mut served = named.iter().map(|path| load_leniently(path)).collect::<Result<Vec<_>>>()?;
     becalm_cluster::own_folder(dir)?;
-    let path = |age: usize| dir.join("versions").join(format!("{age}.calm"));
-    let read = |path: PathBuf| Source::read(&path).ok()?.load_quietly();
-    let mut remembered = Vec::from_iter((0..=REMEMBERED).map(path).filter_map(read));
-    let others = remembered.iter().map(|it| &it.source.text).filter(|&text| *text != present.source.text);
-    let texts = Vec::from_iter([&present.source.text].into_iter().chain(others.take(REMEMBERED)).cloned());
+    let (mut sources, stored) = (Sources::read(dir)?, Stored::in_folder(dir));
+    let load = |source: &Source| Source { path: source.path.clone(), text: source.text.clone() }.load_quietly();
+    let noted = read_if_any(&dir.join(SERVED_FILE))?.and_then(Source::load_quietly);
+    let last = stored
+        .as_ref()
+        .and_then(|stored| noted.or_else(|| sources.built.iter().filter_map(load).find(|it| stored.is_of(it))));
+    sources.add(&present.source, last.as_ref().map(|it| &it.source));
+    served.extend(last);
 
-    if let Some(stored) = Stored::in_folder(dir) {
-        let is_writer = |it: &Loaded| stored.is_of(it);
-        let last =
-            read(dir.join(SERVED_FILE)).or_else(|| Some(remembered.remove(remembered.iter().position(is_writer)?)));
-        last.iter().try_for_each(|last| allow_edit(last, present, terms))?;
-        stored.allow(present, dir)?;
-        versions.extend(last);
-    }
-    let declared =
-        Vec::from_iter(versions.iter().chain([present]).flat_map(|it| &it.program.settings).map(|it| &it.name));
-    remembered
-        .retain(|it| becalm_launch::needed_when_carried(&it.program).iter().all(|it| declared.contains(&&it.name)));
-    versions.extend(remembered.into_iter().filter(|it| refusals(it, present, BYGONE).is_empty()));
-    let mut seen = vec![present.source.text.clone()];
-    versions.retain(|it| (!seen.contains(&it.source.text)).then(|| seen.push(it.source.text.clone())).is_some());
+    // The folder's cluster file still has the settings of the versions that its last build carried.
+    let cluster = read_if_any(&dir.join(CLUSTER_FILE))?.and_then(|file| Cluster::parse(&file.text).ok());
+    let declared = served.iter().chain([present]).flat_map(|it| &it.program.settings).map(|it| it.name.clone());
+    let given = Vec::from_iter(declared.chain(cluster.into_iter().flat_map(|it| it.settings.into_keys())));
+    let has = |list: &[Source], source: &Source| list.iter().any(|it| it.text == source.text);
+    let unserved = sources.built.iter().filter(|source| !has(&sources.served, source));
+    let bygone = unserved.chain(&sources.served).filter_map(load).map(|version| Bygone {
+        fate: if has(&sources.served, &version.source) { Fate::Replaced } else { Fate::Built },
+        is_recent: has(sources.recent(), &version.source),
+        has_its_settings: becalm_launch::needed_when_carried(&version.program)
+            .iter()
+            .all(|it| given.contains(&it.name)),
+        version,
+    });
+    let versions = choose(present, served, bygone.collect(), becalm_launch::workflows_in_flight(dir)?, terms)?;
+    stored.iter().try_for_each(|stored| stored.allow(present, dir))?;
+    sources.save().map(|()| versions)
+}
 
-    private_folder(&dir.join("versions"))?;
-    for (age, text) in texts.iter().enumerate() {
-        fs::write(path(age), text).with_context(|| format!("cannot write {}", path(age).display()))?;
-    }
-    Ok(versions)
+pub fn version_of(loaded: &Loaded) -> u64 {
+    becalm_emit::version(loaded.to_emit())
 }
 
 pub fn refusals(before: &Loaded, after: &Loaded, terms: Terms) -> Vec<becalm_syntax::Diagnostic> {
@@ -84,9 +93,12 @@ pub fn refusals(before: &Loaded, after: &Loaded, terms: Terms) -> Vec<becalm_syn
 
 /// Prints why `after` may not follow `before`, and fails; unless it may.
 pub fn allow_edit(before: &Loaded, after: &Loaded, terms: Terms) -> Result<()> {
-    let errors = refusals(before, after, terms);
+    reject_edit(before, after, &refusals(before, after, terms))
+}
+
+fn reject_edit(before: &Loaded, after: &Loaded, errors: &[becalm_syntax::Diagnostic]) -> Result<()> {
     let Some(first) = errors.first() else { return Ok(()) };
-    after.source.reject(&errors);
+    after.source.reject(errors);
     bail!("this program cannot run on the data of {}: {}", before.source.path.display(), first.title)
 }
 

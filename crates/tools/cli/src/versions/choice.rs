@@ -1,0 +1,109 @@
+//! Judges an edit against every version that has served, and chooses those that its build carries. `up`, `build` and `upgrade`
+//! differ only in where they find them.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use becalm_edits::Terms;
+use becalm_ir::Request;
+
+use super::{BYGONE, allow_edit, clauses, refusals, reject_edit, version_of};
+use crate::load::Loaded;
+
+/// A version that is not served any more, if it ever was.
+pub struct Bygone {
+    pub version: Loaded,
+    pub fate: Fate,
+    /// Whether to carry it even if no workflow is known to need it.
+    pub is_recent: bool,
+    /// Whether the nodes will have the settings without which they cannot carry it.
+    pub has_its_settings: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fate {
+    /// It came after the version that is served now.
+    RolledBack,
+    Replaced,
+    /// It is not known to have served.
+    Built,
+}
+
+/// Gives the earlier versions to carry: all that are `served`, and then some that are `bygone`. Those come the latest first.
+/// `in_flight` has the version of each workflow that is known not to have ended.
+pub fn choose(
+    present: &Loaded,
+    mut served: Vec<Loaded>,
+    bygone: Vec<Bygone>,
+    mut in_flight: BTreeSet<u64>,
+    terms: Terms,
+) -> Result<Vec<Loaded>> {
+    served.iter().try_for_each(|version| allow_edit(version, present, terms))?;
+    allow_after(&served, &bygone, present, terms)?;
+
+    let mut seen = BTreeSet::from([version_of(present)]);
+    served.retain(|version| seen.insert(version_of(version)));
+    let workflows = |it: &Loaded| Vec::from_iter(becalm_emit::workflow_versions(&it.program).iter().map(|it| it.1));
+    served.iter().chain([present]).flat_map(workflows).for_each(|workflow| _ = in_flight.remove(&workflow));
+    let mut is_carried = Vec::new();
+    for (index, Bygone { version, is_recent, has_its_settings, .. }) in bygone.iter().enumerate() {
+        let is_wanted = *is_recent || workflows(version).iter().any(|workflow| in_flight.contains(workflow));
+        let is_new = seen.insert(version_of(version));
+        is_carried
+            .push(is_new && is_wanted && *has_its_settings && obstacle(index, &bygone, &served, present).is_none());
+        workflows(version).iter().filter(|_| is_carried[index]).for_each(|workflow| _ = in_flight.remove(workflow));
+    }
+    for (index, Bygone { version, .. }) in bygone.iter().enumerate() {
+        // If another version has shut it out already, refusing this one would not help its workflows.
+        if workflows(version).iter().any(|workflow| in_flight.contains(workflow))
+            && obstacle(index, &bygone, &served, present).is_some_and(|later| std::ptr::eq(later, present))
+        {
+            let name = version_of(version);
+            allow_edit(version, present, BYGONE).with_context(|| {
+                format!(
+                    "workflows of version {name:016x} are in flight: let them end, or cancel them, before this edit"
+                )
+            })?;
+        }
+    }
+    let carried = bygone.into_iter().zip(is_carried).filter(|(_, is_carried)| *is_carried);
+    Ok(served.into_iter().chain(carried.map(|(it, _)| it.version)).collect())
+}
+
+/// A client may repeat a request that no served version has. So each request is judged against every version back to the last
+/// that had it, which was judged against those before it. A version that was rolled back has had no successor.
+fn allow_after(served: &[Loaded], bygone: &[Bygone], present: &Loaded, terms: Terms) -> Result<()> {
+    fn names(Loaded { program, .. }: &Loaded) -> impl Iterator<Item = &str> {
+        program.requests.iter().map(|request| program.first_name_of_request(request))
+    }
+    let mut unjudged = BTreeSet::from_iter(names(present));
+    served.iter().flat_map(names).for_each(|name| _ = unjudged.remove(name));
+    for Bygone { version, fate, .. } in bygone {
+        match fate {
+            Fate::RolledBack => {
+                allow_edit(version, present, Terms { accepts_repeats: terms.accepts_repeats, ..BYGONE })?
+            }
+            Fate::Replaced if !terms.accepts_repeats && !unjudged.is_empty() => {
+                let (old, new) = (version.to_emit().edition(), present.to_emit().edition());
+                let is_unjudged = |request: &Request| unjudged.contains(present.program.first_name_of_request(request));
+                reject_edit(version, present, &becalm_edits::repeats(&old, &new, is_unjudged))?;
+                names(version).for_each(|name| _ = unjudged.remove(name));
+            }
+            Fate::Replaced | Fate::Built => {}
+        }
+    }
+    Ok(())
+}
+
+/// A later version that stores what the workflows of this bygone one cannot read or keep. The data may have that even after
+/// an edit has undone the later version.
+fn obstacle<'a>(index: usize, bygone: &'a [Bygone], served: &'a [Loaded], present: &'a Loaded) -> Option<&'a Loaded> {
+    let (Bygone { version, fate, .. }, own) = (&bygone[index], clauses(&bygone[index].version));
+    let has_served = |it: &'a Bygone| (it.fate != Fate::Built).then_some(&it.version);
+    let is_later = |other: &&Loaded| {
+        let theirs = clauses(other);
+        theirs.covers(&own) && (*fate == Fate::Replaced || !own.covers(&theirs))
+    };
+    let later = served.iter().chain(bygone[..index].iter().filter_map(has_served)).filter(is_later);
+    later.chain([present]).find(|later| !refusals(version, later, BYGONE).is_empty())
+}

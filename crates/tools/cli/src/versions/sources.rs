@@ -1,0 +1,82 @@
+//! The folder `versions`, which has the sources that a folder has served, and the last few that were built there.
+//!
+//! Each source is in a file of its own, named after its version, and two lists name them, the latest first. A source is
+//! durable before any list names it, so a full disk or a power cut loses none.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use becalm_launch::{PRIVATE, private_folder, write_durably};
+
+use super::REMEMBERED;
+use crate::load::Source;
+
+const BUILT: &str = "built";
+const SERVED: &str = "served";
+
+pub struct Sources {
+    folder: PathBuf,
+    pub built: Vec<Source>,
+    pub served: Vec<Source>,
+}
+
+impl Sources {
+    pub fn read(dir: &Path) -> Result<Sources> {
+        let folder = dir.join("versions");
+        let listed = |list: Source| list.text.lines().map(|name| Source::read(&folder.join(name))).collect();
+        let built: Result<_> = match read_if_any(&folder.join(BUILT))? {
+            Some(list) => listed(list),
+            // A restore names the sources by their ages, as releases before 0.5.0 did.
+            None => (0..).map_while(|age| read_if_any(&folder.join(format!("{age}.calm"))).transpose()).collect(),
+        };
+        let served = read_if_any(&folder.join(SERVED))?.map_or(Ok(Vec::new()), listed)?;
+        Ok(Sources { built: built?, served, folder })
+    }
+
+    /// Puts the `present` source first among those that were built, and the `last` one first among those that have served.
+    pub fn add(&mut self, present: &Source, last: Option<&Source>) {
+        for (list, source) in [(&mut self.built, Some(present)), (&mut self.served, last)] {
+            let Some(source) = source else { continue };
+            list.retain(|other| other.text != source.text);
+            list.insert(0, Source { path: source.path.clone(), text: source.text.clone() });
+        }
+    }
+
+    /// The present source, and the few that were built before it.
+    pub fn recent(&self) -> &[Source] {
+        &self.built[..self.built.len().min(1 + REMEMBERED)]
+    }
+
+    pub fn save(&self) -> Result<()> {
+        private_folder(&self.folder)?;
+        let path = |source: &Source| self.folder.join(name_of(source));
+        let mut unlisted = Vec::from_iter(self.built.iter().map(|source| source.path.clone()));
+        for (list, sources) in [(SERVED, &self.served[..]), (BUILT, self.recent())] {
+            let mut fresh = sources.iter().filter(|source| source.path != path(source));
+            fresh.try_for_each(|source| write_durably(&path(source), source.text.as_bytes(), PRIVATE))?;
+            let names = String::from_iter(sources.iter().map(|source| name_of(source) + "\n"));
+            write_durably(&self.folder.join(list), names.as_bytes(), PRIVATE)?;
+            unlisted.retain(|old| sources.iter().all(|source| path(source) != *old));
+        }
+        // The first is the user's own file. Any other that stays does no harm.
+        unlisted.iter().filter(|&old| *old != self.built[0].path).for_each(|old| _ = fs::remove_file(old));
+        Ok(())
+    }
+}
+
+fn name_of(source: &Source) -> String {
+    format!("{:016x}.calm", xxhash_rust::xxh3::xxh3_64(source.text.as_bytes()))
+}
+
+/// A file that cannot be read is an error, and is not taken to be absent.
+pub fn read_if_any(path: &Path) -> Result<Option<Source>> {
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        text => Ok(Some(Source {
+            path: path.into(),
+            text: text.with_context(|| format!("cannot read {}", path.display()))?,
+        })),
+    }
+}

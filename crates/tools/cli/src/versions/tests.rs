@@ -1,0 +1,124 @@
+//! Chains of edits in one folder, with no nodes.
+
+use std::fs;
+
+use super::*;
+
+const FUND: &str = r#"role Fund by fund: Text, replicas 3
+    state total at Fund: Counter
+    request show(fund: Text) = GET "/funds/{fund}"
+    show |> read total[fund] as cents |> reply so far cents
+"#;
+const PLEDGE: &str = r#"request pledge(fund: Text, id: Int) = POST "/funds/{fund}"
+    pledge |> merge 1 into total[fund] by id |> reply {}
+"#;
+const BADGES: &str = r#"role User by user: Text, replicas 3
+    enum Badge { bronze, silver }
+    state badges at User: Set<Badge>
+    request award(user: Text, badge: Badge) = POST "/badges/{user}"
+    request visit(user: Text) = POST "/visits/{user}"
+    award |> merge badge into badges[user] |> reply {}
+    visit |> once user at User[user] |> read badges[user] as all ordered "those of the moment"
+      |> reply [match badge { bronze => 1, silver => 2 } for badge in all]
+"#;
+
+fn loaded(text: &str) -> Loaded {
+    Source { path: "program.calm".into(), text: text.into() }.load_quietly().expect("it compiles")
+}
+
+struct Folder(tempfile::TempDir);
+
+impl Folder {
+    fn new() -> Folder {
+        Folder(tempfile::tempdir().unwrap())
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// Gives the texts that the build carries.
+    fn build(&self, text: &str, accepts_repeats: bool) -> Result<Vec<String>> {
+        let terms = Terms { is_at_once: true, accepts_repeats, ..Terms::default() };
+        Ok(earlier(&loaded(text), &[], self.0.path(), terms)?.into_iter().map(|it| it.source.text).collect())
+    }
+
+    fn up(&self, text: &str, accepts_repeats: bool) -> Result<Vec<String>> {
+        let carried = self.build(text, accepts_repeats)?;
+        let identity = serde_json::json!({"charter": {"clauses": clauses(&loaded(text))}});
+        fs::create_dir_all(self.path("data/node"))?;
+        fs::write(self.path("data/node/identity"), identity.to_string())?;
+        fs::write(self.path(SERVED_FILE), text)?;
+        Ok(carried)
+    }
+
+    fn leave_in_flight(&self, text: &str) {
+        let workflow = becalm_emit::workflow_versions(&loaded(text).program)[0].1;
+        fs::write(self.path("versions/in-flight"), format!("[{workflow}]")).unwrap();
+    }
+}
+
+#[test]
+fn a_request_that_is_put_back_changed_needs_consent_once_however_long_it_was_away() {
+    let (folder, changed) = (Folder::new(), FUND.to_owned() + &PLEDGE.replace("by id", "by id + 1"));
+    folder.up(&(FUND.to_owned() + PLEDGE), false).unwrap();
+    (0..6).for_each(|edit| _ = folder.up(&(FUND.to_owned() + &"\n".repeat(edit)), false).unwrap());
+    assert!(folder.up(&changed, false).unwrap_err().to_string().contains("counted twice"));
+    folder.up(&changed, true).unwrap();
+    folder.up(&changed, false).unwrap();
+    folder.up(&(changed + "\n"), false).unwrap();
+}
+
+#[test]
+fn an_edit_is_judged_against_the_version_that_was_rolled_back() {
+    let follows = |pledge: &str| {
+        let undone = Bygone {
+            version: loaded(&(FUND.to_owned() + PLEDGE)),
+            fate: Fate::RolledBack,
+            is_recent: true,
+            has_its_settings: true,
+        };
+        let present = loaded(&format!("{FUND}\n{pledge}"));
+        choose(&present, vec![loaded(FUND)], vec![undone], Default::default(), Terms::default()).is_ok()
+    };
+    assert!(follows(PLEDGE) && !follows(&PLEDGE.replace("by id", "by id + 1")));
+}
+
+#[test]
+fn a_version_that_cannot_read_the_data_holds_an_edit_back_while_it_has_workflows_and_never_returns() {
+    let declared = BADGES.replace("silver }", "silver, later gold }").replace("=> 2", "=> 2, gold => 3");
+    let (folder, used) = (Folder::new(), declared.replace("later gold", "gold"));
+    folder.up(BADGES, false).unwrap();
+    folder.up(&declared, false).unwrap();
+    folder.leave_in_flight(BADGES);
+    assert!(folder.up(&used, false).unwrap_err().to_string().contains("are in flight"));
+    fs::write(folder.path("versions/in-flight"), "[]").unwrap();
+    folder.up(&used, false).unwrap();
+    assert_eq!(folder.up(&declared, true).unwrap(), [used]);
+}
+
+#[test]
+fn a_version_is_carried_for_as_long_as_its_workflows_are_in_flight() {
+    let (folder, edit) = (Folder::new(), |points: usize| BADGES.replace("=> 2", &format!("=> {points}")));
+    folder.up(BADGES, false).unwrap();
+    folder.leave_in_flight(BADGES);
+    (3..10).for_each(|points| assert!(folder.up(&edit(points), false).unwrap().contains(&BADGES.into())));
+    fs::write(folder.path("versions/in-flight"), "[]").unwrap();
+    assert_eq!(folder.up(&edit(10), false).unwrap(), [9, 8, 7].map(edit));
+}
+
+#[test]
+fn no_source_is_written_in_place_and_a_build_that_cannot_write_loses_none() {
+    let (folder, [first, second, third]) = (Folder::new(), [0, 1, 2].map(|edit| FUND.to_owned() + &"\n".repeat(edit)));
+    fs::create_dir(folder.path("versions")).unwrap();
+    fs::write(folder.path("versions/0.calm"), &first).unwrap();
+    fs::hard_link(folder.path("versions/0.calm"), folder.path("link")).unwrap();
+    assert_eq!(folder.build(&second, false).unwrap(), [first.as_str()]);
+    assert_eq!(fs::read_to_string(folder.path("link")).unwrap(), first);
+
+    let obstacle = folder.path(&format!("versions/{:016x}.calm", version_of(&loaded(&third))));
+    fs::create_dir(&obstacle).unwrap();
+    assert!(folder.build(&third, false).is_err());
+    fs::remove_dir(obstacle).unwrap();
+    assert_eq!(folder.build(&third, false).unwrap(), [second, first]);
+}
