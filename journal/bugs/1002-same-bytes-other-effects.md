@@ -25,7 +25,10 @@ The new types must accept all that the old ones did. Of each `once` and each lat
 The same pairing stops a wider route from dropping a signed token. Two calls to one service may no longer change places, which would swap their idempotency keys.
 
 ## Test
-`cli/tests/edits/repeats.rs`. All 24 edits that need consent there were accepted before. Its 20 safe edits must still need none.
+`cli/tests/edits/repeats.rs`. The 24 edits that it first listed as needing consent were all accepted before. Its safe edits must still need none.
+
+`cli/tests/edits/same_bytes.rs` makes random edits, and sends the same bytes to both versions of each that is accepted. It found that a new route could take an old one's
+requests only to refuse their segment with 400. That needs consent too. It then passed 200,000 seeds.
 
 ## Cost
 More edits need `--accept-repeats`: a renamed body parameter, a narrower range, and a test that is removed, or added before a merge. Nothing changes at run time.

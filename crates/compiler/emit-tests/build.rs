@@ -45,8 +45,10 @@ fn main() {
         code += &module(&format!("frozen_{name}"), &text);
     }
     println!("cargo::rerun-if-env-changed=ROUND_TRIP_SEED");
-    let seed = env::var("ROUND_TRIP_SEED").map_or(0, |seed| seed.parse().expect("a seed is a number"));
-    code += &module("nested", &nested_types::program(seed));
+    // Each seed takes a build, so a search has more types for each.
+    let search = env::var("ROUND_TRIP_SEED").map(|seed| (seed.parse().expect("a seed is a number"), 100));
+    let (seed, types) = search.unwrap_or((0, 12));
+    code += &module("nested", &nested_types::program(seed, types));
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets this"));
     fs::write(out.join("programs.rs"), code).expect("the output can be written");
 }

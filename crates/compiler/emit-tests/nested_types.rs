@@ -2,13 +2,12 @@
 
 use fastrand::Rng;
 
-const TYPES: usize = 12;
 const DEEPEST: usize = 6;
 
-pub fn program(seed: u64) -> String {
+pub fn program(seed: u64, count: usize) -> String {
     let mut types = Types { rng: Rng::with_seed(seed), declarations: String::new(), names: 0 };
     let mut items = String::from("role Shelf by key: Int, replicas 3\n");
-    for n in 0..TYPES {
+    for n in 0..count {
         let ty = types.record(DEEPEST);
         items += &format!(
             r#"

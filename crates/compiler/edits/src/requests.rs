@@ -62,12 +62,12 @@ fn literal(segment: &Segment) -> Option<&str> {
     if let Segment::Literal(literal) = segment { Some(literal) } else { None }
 }
 
+/// Whether some request that the old route accepts comes to the new one.
 fn overlap(old: Declared, new: Declared) -> bool {
     let fit = |segments: (&Segment, &Segment)| match segments {
         (Segment::Literal(one), Segment::Literal(other)) => one == other,
-        (Segment::Literal(word), Segment::Param(id)) => constant(word, new.type_of(*id)).is_some(),
         (Segment::Param(id), Segment::Literal(word)) => constant(word, old.type_of(*id)).is_some(),
-        (Segment::Param(_), Segment::Param(_)) => true,
+        (_, Segment::Param(_)) => true,
     };
     let (one, other) = (old.request, new.request);
     one.method == other.method && one.path.len() == other.path.len() && one.path.iter().zip(&other.path).all(fit)
@@ -149,7 +149,8 @@ impl<'a> Pair<'a> {
     pub fn stricter_param(self) -> Option<VarId> {
         let Pair { old, new, overlaps } = self;
         new.request.params.iter().copied().find(|&id| match (new.place_of(id, overlaps), self.counterpart(id)) {
-            (Place::Moved(_), _) | (Place::Claim(_) | Place::Segment(_), None) => false,
+            (Place::Moved(_), _) | (Place::Claim(_), None) => false,
+            (place @ Place::Segment(_), None) => new.fixed_by(old, id, place).is_none(),
             (_, before) => !self.accepts(before.map(|id| old.type_of(id)), new.type_of(id)),
         })
     }

@@ -6,6 +6,8 @@ mod in_flight;
 mod numbers;
 #[path = "edits/repeats.rs"]
 mod repeats;
+#[path = "edits/same_bytes.rs"]
+mod same_bytes;
 
 use becalm_edits::Terms;
 use becalm_emit::{Passes, Source};

@@ -72,7 +72,6 @@ fn an_edit_after_which_the_same_bytes_do_the_same_needs_no_consent() {
             "\"a-z\")) =;;note\n",
             "\"a-z\"), hide: Option<Bool>) =;;note |> if hide == some(true) => merge \"\" into notes[fund] |> reply {}\n",
         ),
-        ("request pay(;;\npay\n;;/card/", "retired request pay\nrequest buy(year: Int, ;;\nbuy\n;;/{year}/"),
     ] {
         assert_eq!(refusals(PROGRAM, &edited(PROGRAM, edit), Terms::default()), "", "{edit:?}");
     }
@@ -89,6 +88,7 @@ fn an_edit_after_which_the_same_bytes_could_do_otherwise_needs_consent() {
             "retired request pay\nrequest buy(kind: Text, ;;\nbuy\n;;/{kind}/",
             "overlaps that of the request `pay`",
         ),
+        ("offer(;;/usd/", "offer(year: Int, ;;/{year}/", "could get 400"),
         ("1..9000", "1..2000", "could get 400 after it has taken effect <cents"),
         ("1..99, \"a-z\"", "1..98, \"a-z\"", "could get 400"),
         ("a-z", "a-y", "could get 400"),
