@@ -15,6 +15,7 @@ use becalm_cluster::{Endpoint, Key};
 use becalm_node::Secret;
 pub use format_18::check_against_format_18;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::json_file::{read, write};
 
@@ -28,6 +29,14 @@ struct Pairing {
     address: String,
 }
 
+/// An element of the file. Formats before 22 have no checksums.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Entry {
+    #[serde(flatten)]
+    pairing: Pairing,
+    checksum: Option<u64>,
+}
+
 /// Adds what the checked endpoints that are `served` show to what the data `folder` remembers. Returns, for each of those
 /// services that has a bare secret, the addresses that it is for. Likewise for the `coming` services, which only a newer
 /// version has, and which some gateway may serve already.
@@ -38,10 +47,11 @@ pub fn bare_addresses(
     coming: &[Endpoint],
 ) -> BTreeMap<String, Vec<String>> {
     let path = folder.join(FILE);
-    let before: BTreeSet<Pairing> = match read(&path) {
-        Ok(before) => before,
-        Err(error) => return without_addresses(served.iter().chain(coming), &path, &error),
-    };
+    let stored: io::Result<Vec<Entry>> = read(&path);
+    let before = stored.as_deref().ok().and_then(intact).unwrap_or_else(|| {
+        tracing::warn!("{} is damaged, so only this node's groups remember what each bare key is for", path.display());
+        BTreeSet::new()
+    });
     let (mut known, mut bare) = (before.clone(), BTreeMap::new());
     for (endpoint, is_served) in served.iter().map(|it| (it, true)).chain(coming.iter().map(|it| (it, false))) {
         let Some((setting, text)) = endpoint.secret else { continue };
@@ -69,8 +79,9 @@ pub fn bare_addresses(
         }
     }
     // A node whose disk is full must still start, and tries again at its next start.
-    if known != before
-        && let Err(error) = write(&path, &known)
+    let entries = entries_of(known);
+    if stored.ok().as_ref() != Some(&entries)
+        && let Err(error) = write(&path, &entries)
     {
         tracing::warn!(%error, "cannot write {}", path.display());
     }
@@ -78,6 +89,10 @@ pub fn bare_addresses(
 }
 
 impl Pairing {
+    fn checksum(&self) -> u64 {
+        xxh3_64(&serde_json::to_vec(self).expect("plain data"))
+    }
+
     /// Whether this is new, and either its service has had one half of it, or its key has been only at other addresses.
     fn is_disputed_by(&self, known: &BTreeSet<Pairing>) -> bool {
         let with_key = || known.iter().filter(|it| it.key == self.key);
@@ -87,30 +102,21 @@ impl Pairing {
     }
 }
 
-/// A node that cannot tell what it had remembered sends no bare key anywhere, and leaves the file for an operator.
-fn without_addresses<'a>(
-    endpoints: impl Iterator<Item = &'a Endpoint<'a>>,
-    path: &Path,
-    error: &io::Error,
-) -> BTreeMap<String, Vec<String>> {
-    tracing::error!(
-        %error,
-        "cannot read {}, so new calls with a bare secret are withheld. If each such secret is for its service's present \
-         address, delete that file and restart this node",
-        path.display()
-    );
-    let is_bare = |(_, text)| Secret::parse(text).expect("settings are checked at start-up").is_bare();
-    endpoints.filter(|it| it.secret.is_some_and(is_bare)).map(|it| (it.service.into(), Vec::new())).collect()
+fn entries_of(pairings: BTreeSet<Pairing>) -> Vec<Entry> {
+    pairings.into_iter().map(|pairing| Entry { checksum: Some(pairing.checksum()), pairing }).collect()
+}
+
+/// A damaged file counts for nothing, as if the disk were new.
+fn intact(entries: &[Entry]) -> Option<BTreeSet<Pairing>> {
+    let is_intact = |entry: &Entry| entry.checksum.is_none_or(|sum| sum == entry.pairing.checksum());
+    entries.iter().map(|entry| is_intact(entry).then(|| entry.pairing.clone())).collect()
 }
 
 /// The file for a node that takes over from those which had these files, if there are any.
 pub fn union<'a>(files: impl Iterator<Item = &'a [u8]>) -> io::Result<Option<Vec<u8>>> {
-    let mut known = BTreeSet::new();
-    for file in files {
-        let unreadable = |error| io::Error::other(format!("a source's file `{FILE}` cannot be read: {error}"));
-        known.extend(serde_json::from_slice::<Vec<Pairing>>(file).map_err(unreadable)?);
-    }
-    Ok((!known.is_empty()).then(|| serde_json::to_vec(&known).expect("plain data")))
+    let pairings = files.filter_map(|file| intact(&serde_json::from_slice::<Vec<Entry>>(file).ok()?));
+    let entries = entries_of(pairings.flatten().collect());
+    Ok((!entries.is_empty()).then(|| serde_json::to_vec(&entries)).transpose()?)
 }
 
 #[cfg(test)]
@@ -171,18 +177,18 @@ mod tests {
     }
 
     #[test]
-    fn a_bare_secret_is_for_no_address_while_the_file_cannot_be_read() {
+    fn no_flipped_bit_withholds_a_key_or_stops_an_heir() {
         let folder = tempfile::tempdir().unwrap();
         start(folder.path(), "http://a", "first");
         let (path, whole) = (folder.path().join(FILE), fs::read(folder.path().join(FILE)).unwrap());
-        for damaged in [&whole[..whole.len() - 1], &[]] {
+        for at in (0..whole.len()).step_by(9) {
+            let mut damaged = whole.clone();
+            damaged[at] ^= 1;
+            assert_eq!(union([&damaged[..], &whole].into_iter()).unwrap().unwrap(), whole);
             fs::write(&path, damaged).unwrap();
-            assert_eq!(start(folder.path(), "http://b", "first")["charge"], [""; 0]);
-            assert!(start(folder.path(), "http://b", "address=http://b key=second").is_empty());
-            assert_eq!(fs::read(&path).unwrap(), damaged);
+            assert_eq!(start(folder.path(), "http://a", "first")["charge"], ["http://a"]);
+            assert_eq!(fs::read(&path).unwrap(), whole);
         }
-        fs::remove_file(path).unwrap();
-        assert_eq!(start(folder.path(), "http://a", "first")["charge"], ["http://a"]);
     }
 
     #[test]
