@@ -2,7 +2,6 @@
 //!
 //! No event can read the clock. All that one can learn is that something is gone or late, and so that its duration has passed.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -76,8 +75,10 @@ impl World<'_> {
 
     /// Erases the key's answers, or else the key in one more state. Says whether there was any such thing left to do.
     pub(super) fn erase_a_part(&mut self, id: u64, role: ir::RoleId, key: &Value) -> bool {
-        if let Entry::Vacant(entry) = self.erased.entry((role, key.clone())) {
-            entry.insert(self.running[&id].0.clone());
+        let (erasers, own) = (self.erased.entry((role, key.clone())).or_default(), &self.running[&id].0);
+        // An early answer has gone with the first erasure.
+        if erasers.is_empty() || !erasers.contains(own) && matches!(self.answers.get(own), Some(Kept::Running)) {
+            erasers.push(own.clone());
             return true;
         }
         let mut addresses = self.context.program.erased_states(role).map(|state| (state, key.clone()));

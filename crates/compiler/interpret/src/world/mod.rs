@@ -28,8 +28,8 @@ pub struct World<'p> {
     /// The key of each event that is past its `once` and has not ended, and how long its answer will be kept.
     running: BTreeMap<u64, (OnceKey, Option<ir::Duration>)>,
     calendar: Calendar,
-    /// Each key that is erased at a role, with the `once` of the event that erased it first.
-    erased: BTreeMap<(ir::RoleId, Value), OnceKey>,
+    /// Each key that is erased at a role, with the `once` of each event that erased it and keeps its answer.
+    erased: BTreeMap<(ir::RoleId, Value), Vec<OnceKey>>,
     /// The step that each event is in the middle of.
     in_flight: BTreeMap<u64, InFlight>,
     tasks: Vec<Task>,
@@ -201,7 +201,8 @@ impl<'p> World<'p> {
     }
 
     fn once(&mut self, id: u64, event: &Event, role: ir::RoleId, once_key: OnceKey) -> Option<Outcome> {
-        let is_erased = self.erased.get(&(role, once_key.1.clone())).is_some_and(|eraser| *eraser != once_key);
+        let is_erased =
+            self.erased.get(&(role, once_key.1.clone())).is_some_and(|erasers| !erasers.contains(&once_key));
         match self.answers.get(&once_key) {
             Some(Kept::Running) => return None,
             _ if is_erased => return Some(Outcome::Expired),

@@ -36,7 +36,7 @@ impl Context<'_> {
     pub fn answer_in(&self, name: &Key, stored: Option<Answer>) -> Option<Answer> {
         match stored {
             Some(Answer::Stamped(_, reply, fences)) => Some(Answer::Given(reply, fences)),
-            None => self.marker(name).map(|_| Answer::Given(Fault::Expired.reply(), Vec::new())),
+            None => (self.marker(name)? == Marker::Gone).then(|| Answer::Given(Fault::Expired.reply(), Vec::new())),
             other => other,
         }
     }

@@ -10,8 +10,7 @@ use crate::consensus::Answer;
 use crate::consensus::journal::Intent;
 use crate::leader::Context;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::wire::Message;
-use crate::{Fault, Op, Outcome, Reply, StepId};
+use crate::{Op, Reply, StepId};
 
 impl Workflow {
     pub(super) fn begin_early_answer(&mut self, cx: &mut Context, shared: &mut SchedulerState, step: StepId, op: Op) {
@@ -44,21 +43,13 @@ impl Workflow {
     /// Tells the waiters the early answer, if its step has ended.
     pub(super) fn tell_early_answer(&mut self, cx: &mut Context, shared: &SchedulerState) {
         let Some(reply) = self.told_answer() else { return };
-        for &(node, correlation_id) in &self.waiters {
-            let outcome = shared.outcome_of(self.id.partition, reply.clone(), self.obligations.given_up.clone());
-            cx.env.outbox.send(node, &Message::Outcome(correlation_id, outcome));
-        }
+        self.waiters.iter().for_each(|&waiter| self.tell(cx, shared, waiter, reply, true));
         self.waiters.clear();
     }
 
     /// What a caller that comes now is told at once, if anything.
-    pub(super) fn outcome_for_a_repeat(&self, cx: &Context, shared: &SchedulerState) -> Option<Outcome> {
-        let reply = self.told_answer()?;
-        covered("early answer given again from memory");
-        Some(match cx.is_erased(&self.name) {
-            true => Outcome::Answer(Fault::Expired.reply()),
-            false => shared.outcome_of(self.id.partition, reply.clone(), self.obligations.given_up.clone()),
-        })
+    pub(super) fn answer_for_a_repeat(&self) -> Option<&Reply> {
+        self.told_answer().inspect(|_| covered("early answer given again from memory"))
     }
 
     /// What the workflow's name leads to while it is suspended, if it has answered.

@@ -27,7 +27,7 @@ impl Workflow {
         }
         covered("key erased");
         cx.env.counts.erased_keys += 1;
-        cx.erase_answers(*role, key, &self.name);
+        cx.erase_answers(*role, key, &self.name, self.has_answered_early());
         for &table in tables {
             if cx.env.known_table(table).kind == TableKind::Ordered && !planted(Bug::ErasureSparesOrderedValues) {
                 let value = Name::Value(key).key(cx.disk, table);

@@ -380,7 +380,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
     }
 
     /// Whether an attempt was rightly `told` 410 because its key is erased. One that began after an erasure must be, unless it
-    /// repeats the first to erase the key, or its workflow was admitted before that and was not yet over.
+    /// repeats a request that has erased the key too.
     fn is_answer_erased(&self, span: Span, admission: Admission, told: &Reply) -> Result<bool, Violation> {
         let ir::Op::Once { role, .. } = self.judge.under_test.step(admission.step).op else { unreachable!() };
         let Some(erasures) = self.erasures.get(&(role, admission.key)) else { return Ok(false) };
@@ -391,14 +391,8 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         let Some(erased) = of_others.map(|it| it.ended).min().filter(|&ended| ended < span.began) else {
             return Ok(false);
         };
-        let may_be_first = erasures.iter().any(|it| it.1.identity() == admission.identity() && it.0.began < erased);
-        let own = self.runs.workflows.values().find(|it| it.admission.identity() == admission.identity());
-        let was_running = own.is_some_and(|it| it.admitted < erased && it.finished > span.began);
-        require!(
-            may_be_first || was_running,
-            FOR_GOOD,
-            "{span:?} got {told:?}, though its key was erased by @{erased}"
-        );
+        let has_erased = erasures.iter().any(|it| it.1.identity() == admission.identity() && it.0.began < span.ended);
+        require!(has_erased, FOR_GOOD, "{span:?} got {told:?}, though its key was erased by @{erased}");
         Ok(false)
     }
 

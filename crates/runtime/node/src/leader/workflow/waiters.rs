@@ -1,0 +1,71 @@
+//! The callers that wait for a workflow's answer, and what each is told.
+//!
+//! An erasure ends every answer at its key, but a workflow that is under way runs to its end. A caller that was waiting by
+//! then gets its answer. One that comes later gets 410 in its place, unless the workflow has erased the key too.
+
+use super::{SchedulerState, Workflow};
+use crate::leader::Context;
+use crate::leader::proposer::Then;
+use crate::wire::{CorrelationId, FromReplica, Message};
+use crate::{Fault, NodeId, Outcome, Reply};
+
+/// The most callers that may wait for one workflow's answer. Beyond this the earliest are forgotten, and ask again.
+const MAX_WAITERS: usize = 64;
+
+#[derive(Clone, Copy)]
+pub struct Waiter {
+    pub node: NodeId,
+    correlation_id: CorrelationId,
+    came_after_erasure: bool,
+}
+
+impl Workflow {
+    /// Adds a caller to those that will be told the answer, which gives it its credits back. For a new workflow that
+    /// waits for the admission's commit, so that a group which cannot keep up is sent less. While steps are
+    /// queued for credits it waits for the caller to ask again, or workflows would be admitted faster than they finish.
+    pub fn add_waiter(
+        &mut self,
+        cx: &mut Context,
+        shared: &SchedulerState,
+        node: NodeId,
+        correlation_id: CorrelationId,
+    ) {
+        let came_after_erasure = self.journal.bytes > 0 && cx.is_erased(&self.name);
+        let waiter = Waiter { node, correlation_id, came_after_erasure };
+        if let Some(reply) = self.answer_for_a_repeat() {
+            return self.tell(cx, shared, waiter, reply, true);
+        }
+        match self.journal.bytes {
+            0 if cx.caller.has_queue() => {}
+            0 => cx.proposer.then(Then::Waiting(node, correlation_id)),
+            _ => cx.env.outbox.send(node, &Message::FromReplica(correlation_id, FromReplica::Waiting)),
+        }
+        self.asked_at = cx.env.now;
+        if !self.waiters.iter().any(|it| (it.node, it.correlation_id) == (node, correlation_id)) {
+            if self.waiters.len() == MAX_WAITERS {
+                self.waiters.remove(0);
+            }
+            self.waiters.push(waiter);
+        }
+    }
+
+    /// Tells a caller the answer, as soon as it `is_committed`. A 410 always waits for a commit, since the erasure may not
+    /// have had one.
+    pub(super) fn tell(
+        &self,
+        cx: &mut Context,
+        shared: &SchedulerState,
+        to: Waiter,
+        reply: &Reply,
+        is_committed: bool,
+    ) {
+        if to.came_after_erasure && cx.is_erased(&self.name) {
+            return cx.proposer.then(Then::Reply(to.node, to.correlation_id, Outcome::Answer(Fault::Expired.reply())));
+        }
+        let outcome = shared.outcome_of(self.id.partition, reply.clone(), self.obligations.given_up.clone());
+        match is_committed {
+            true => cx.env.outbox.send(to.node, &Message::Outcome(to.correlation_id, outcome)),
+            false => cx.proposer.then(Then::Reply(to.node, to.correlation_id, outcome)),
+        }
+    }
+}

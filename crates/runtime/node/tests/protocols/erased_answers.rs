@@ -1,0 +1,92 @@
+//! What the repeats of a request are told, if its key is erased while its workflow is under way.
+
+use becalm_node::*;
+
+use crate::cluster::{Cluster, FLOWS};
+use crate::expiry::cluster_of;
+use crate::program::role;
+use crate::scripts;
+
+static SCHEMA: Schema = Schema {
+    lifetimes: &[lifetime(Expiring::IdleKeys(0)), lifetime(Expiring::ErasedBytes(1))],
+    ..*scripts::GATEWAY.schema
+};
+static ERASING: [Program; 3] = [
+    Program { schema: &SCHEMA, ..scripts::ROLES[0] },
+    Program { schema: &SCHEMA, ..role(1, &[(0, 1, run)]) },
+    Program { schema: &SCHEMA, ..scripts::ROLES[2] },
+];
+
+const fn lifetime(of: Expiring) -> Lifetime {
+    Lifetime { of, role: 1, seconds: |_| 20, setting: None }
+}
+
+/// Answers early for each `<` in its event, calls for each `?`, and erases the key `k` for each `!`.
+fn run(cx: Cx, event: &[u8]) -> Flow {
+    let (event, reply) = (event.to_vec(), Reply { status: 200, body: b"secret"[..].into() });
+    let call = Box::new(Call {
+        service: "bank",
+        method: "POST",
+        url: String::new(),
+        bearer: None,
+        headers: Default::default(),
+        content_type: "",
+        body: Bytes::default(),
+    });
+    Box::pin(async move {
+        for letter in event {
+            match letter {
+                b'<' => cx.perform(1, Op::EarlyAnswer(reply.clone())).await,
+                b'?' => cx.perform(2, Op::Call { call: call.clone(), retry_seconds: 999, resolves: |_, _| true }).await,
+                b'!' => cx.perform(3, Op::Erase { role: 1, key: b"k"[..].into(), tables: vec![0] }).await,
+                _ => continue,
+            };
+        }
+        Ok(reply)
+    })
+}
+
+fn with_a_call_in_flight(request: &str) -> (Cluster, RequestId) {
+    let mut cluster = cluster_of(&ERASING);
+    (cluster.stuck, cluster.hangs) = (Some(""), true);
+    let first = cluster.send(request);
+    cluster.run_until(|it| !it.hanging.is_empty());
+    (cluster, first)
+}
+
+#[test]
+fn only_an_attempt_from_before_the_erasure_gets_the_answer() {
+    for request in ["run k 1 ?", "run k 1 ?<"] {
+        let (mut cluster, first) = with_a_call_in_flight(request);
+        assert_eq!(cluster.ask("run k 2 !"), "secret");
+        let repeat = cluster.send(request);
+        cluster.wait(SECOND);
+        cluster.answer_calls();
+        assert_eq!([first, repeat].map(|it| cluster.answer(it)), ["secret", "410"]);
+    }
+}
+
+#[test]
+fn no_repeat_is_told_of_an_erasure_that_is_not_committed() {
+    let (mut cluster, _) = with_a_call_in_flight("run k 1 <?");
+    cluster.disconnect(&FLOWS, &FLOWS);
+    cluster.send("run k 2 !");
+    cluster.wait(20 * MILLISECOND);
+    let repeat = cluster.send("run k 1 <?");
+    cluster.wait(20 * MILLISECOND);
+    assert_eq!(cluster.answer_so_far(repeat), None);
+    cluster.cut_links.clear();
+    assert_eq!(cluster.answer(repeat), "410");
+}
+
+#[test]
+fn the_second_request_to_erase_a_key_keeps_its_answer_unless_that_was_gone_already() {
+    for (request, repeated) in [("run k 1 ?!", "secret"), ("run k 1 <?!", "410")] {
+        let (mut cluster, first) = with_a_call_in_flight(request);
+        assert_eq!(cluster.ask("run k 2 !"), "secret");
+        cluster.answer_calls();
+        assert_eq!(cluster.answer(first), "secret");
+        cluster.wait(30 * SECOND);
+        assert_eq!([request, "run k 2 !", "run k 3 !"].map(|it| cluster.ask(it)), [repeated, "secret", "410"]);
+    }
+}

@@ -1,0 +1,20 @@
+# 1129. A workflow that was under way at an erasure told its callers the wrong thing
+
+## How it showed
+Independent testing of expiry and erasure found three cases.
+
+| Script | What was seen | Cause |
+| --- | --- | --- |
+| `expiry/repeat_gets_erased_contents` | A repeat that began after a confirmed erasure got the erased contents. | It joined a running workflow, and nothing looked for the erasure. |
+| `expiry/gone_is_told_before_the_erasure_commits` | A repeat got 410, and after a restart 200. | The repeat of an early answer saw an uncommitted marker, and was answered at once. |
+| `expiry/second_eraser_loses_its_own_answer` | The second of two erasers got its receipt, and its repeat got 410. | The marker spares only the first eraser's answer. |
+
+## Fix
+One function, `Workflow::tell`, answers every caller. One that came after the erasure gets 410, and only once that is committed.
+It is told when the workflow answers, and not when it comes, because the workflow may yet erase the key too. A later eraser spares its answer with a marker under that answer's own name, which its expiry replaces. So no stored type changes.
+
+## Test
+The three tests of `protocols/erased_answers.rs` failed before the fix. The simulator's oracle no longer excuses a workflow that was running.
+
+## Cost
+A repeat that joins a workflow looks up one more key, in a group that has lifetimes. A caller that was waiting before the erasure gets 410 too, if its workflow was suspended or changed leaders in between.
