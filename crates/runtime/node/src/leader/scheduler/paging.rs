@@ -207,7 +207,7 @@ impl Scheduler {
         match self.watches.woken.pop_front_if(|_| !is_calendars_turn) {
             Some(id) => Some((id, self.shared.suspended.journal(cx, id)?)),
             None if (is_surveys_turn || !self.shared.suspended.calendar.is_behind()) && self.survey.is_due() => {
-                let (id, journal) = self.survey.next(cx, &self.shared.suspended)?;
+                let (id, journal) = self.survey.next(cx, &self.shared.suspended, &mut self.paging)?;
                 if ends_at_a_call(&journal.bytes) {
                     self.examine(cx, id, &journal);
                     return None;
