@@ -85,6 +85,8 @@ impl<'a> Emitter<'a> {
         let is_a_key_set = self.program.tokens.iter().any(|token| token.keys == id);
         let check = if is_a_key_set {
             quote!(becalm_data::SignedToken::check_keys)
+        } else if self.program.services.iter().any(|service| service.sends_in_a_header(id)) {
+            quote!(|value| #shape.check_word(value).and(becalm_node::CallHeaders::check_value(value.as_bytes())))
         } else {
             quote!(|value| #shape.check_word(value))
         };

@@ -15,6 +15,17 @@ impl Service {
         Expr { kind: ExprKind::Format(parts.iter().map(sample).collect()), ..self.url.clone() }
     }
 
+    /// Whether the value of a header has this setting in it, as it is.
+    pub fn sends_in_a_header(&self, setting: SettingId) -> bool {
+        fn has(text: &Expr, setting: SettingId) -> bool {
+            match &text.kind {
+                ExprKind::Format(parts) => parts.iter().any(|part| has(part, setting)),
+                kind => matches!(kind, ExprKind::Setting(id) if *id == setting),
+            }
+        }
+        self.headers.iter().any(|(_, value)| has(value, setting))
+    }
+
     /// The address and the headers, which say what API is called.
     pub fn target(&self) -> Vec<&Expr> {
         [&self.url].into_iter().chain(self.headers.iter().map(|(_, value)| value)).collect()

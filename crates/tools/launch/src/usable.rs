@@ -26,6 +26,9 @@ pub fn usable(program: &Program, values: &Values) -> Result<Values> {
         } else {
             Value::from_text(text, &setting.ty, program).map_err(|invalid| refuse(format!("is invalid: {invalid}")))?;
         }
+        if program.services.iter().any(|service| service.sends_in_a_header(id)) {
+            becalm_node::CallHeaders::check_value(text.as_bytes()).map_err(refuse)?;
+        }
     }
     seen.extend(Endpoint::check_all(&endpoints(program, values))?);
     Ok(seen)
@@ -48,4 +51,23 @@ pub fn endpoints<'a>(program: &'a Program, values: &'a Values) -> Vec<Endpoint<'
         Some(Endpoint { service: &service.name, address, settings: read, secret: service.bearer.and_then(text) })
     };
     program.services.iter().filter_map(endpoint).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_setting_must_be_ascii_only_if_a_header_sends_it() {
+        for (line, is_refused) in
+            [(r#"header "Shop" shop"#, true), (r#"header "Shop" "at {shop}""#, true), ("json { shop }", false)]
+        {
+            let text = format!(
+                r#"setting shop: Text service ship() = POST "http://a/" {{ {line} retry for 1 day answer 200 sent: {{}} }}"#
+            );
+            let program = becalm_resolve::resolve(&text).unwrap();
+            let refuses = |value: &str| usable(&program, &Values::from([("shop".into(), value.into())])).is_err();
+            assert_eq!(["Cafe", "Café"].map(refuses), [false, is_refused], "{line}");
+        }
+    }
 }

@@ -136,6 +136,16 @@ pub struct CallHeaders {
     pub before_secret: Option<&'static str>,
 }
 
+impl CallHeaders {
+    /// Refuses a value that might end its line, or never be accepted. An error ends a sentence about a setting.
+    pub fn check_value(value: &[u8]) -> Result<(), String> {
+        match value.iter().all(|byte| (b' '..=b'~').contains(byte)) {
+            true => Ok(()),
+            false => Err("is sent in a header, so it must be printable ASCII".into()),
+        }
+    }
+}
+
 impl Call {
     /// Writes the lines of the program's headers, and then that of its secret.
     pub fn write_headers(&self, out: &mut Vec<u8>) {
