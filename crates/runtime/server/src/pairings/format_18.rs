@@ -19,9 +19,10 @@ pub fn check_against_format_18(folder: &Path, seed: u64, endpoints: &[Endpoint])
     for endpoint in endpoints {
         let is_bare = |text| Secret::parse(text).expect("settings are checked at start-up").is_bare();
         let Some((setting, text)) = endpoint.secret.filter(|it| is_bare(it.1)) else { continue };
-        let digest = secret_digest(seed, endpoint.service, text);
-        let traces = endpoint.settings.iter().map(|it| it.1.as_bytes()).chain([&digest[..]]);
-        let log = folder.join("log");
+        // A service that an edit has added may share its key with one that the log has.
+        let digests = Vec::from_iter(endpoints.iter().map(|it| secret_digest(seed, it.service, text)));
+        let settings = endpoint.settings.iter().map(|it| vec![it.1.as_bytes()]);
+        let (traces, log) = (settings.chain([digests.iter().map(|it| &it[..]).collect()]), folder.join("log"));
         let is_shown = has_all(&log, traces.collect()).with_context(|| format!("cannot read {}", log.display()))?;
         ensure!(
             is_shown && !endpoint.settings.is_empty(),
@@ -39,10 +40,11 @@ fn format_of(folder: &Path) -> Option<u64> {
     Deserializer::from_slice(&identity).into_iter::<Value>().next()?.ok()?["charter"]["format"].as_u64()
 }
 
-fn has_all(log: &Path, mut traces: Vec<&[u8]>) -> std::io::Result<bool> {
+/// Whether the log has one of each list of traces.
+fn has_all(log: &Path, mut traces: Vec<Vec<&[u8]>>) -> std::io::Result<bool> {
     for segment in fs::read_dir(log)? {
         let bytes = fs::read(segment?.path())?;
-        traces.retain(|trace| memchr::memmem::find(&bytes, trace).is_none());
+        traces.retain(|list| list.iter().all(|trace| memchr::memmem::find(&bytes, trace).is_none()));
     }
     Ok(traces.is_empty())
 }

@@ -188,8 +188,7 @@ fn an_heir_has_the_pairings_of_all_its_sources() {
         .for_each(|(it, key)| fs::write(it.path("data/pairings"), format!("[{}]", pairing(key))).unwrap());
     let (root, pinned) = (scratch(), sources.each_ref().map(Source::pin));
     assert_inherits(root.path(), begin(root.path(), 0..2, &images(&pinned)).unwrap(), &(0..2), &sources);
-    assert_eq!(
-        fs::read_to_string(root.path().join("data/pairings")).unwrap(),
-        format!("[{},{}]", pairing(1), pairing(2))
-    );
+    let mut entries: Vec<serde_json::Map<_, _>> = crate::json_file::read(&root.path().join("data/pairings")).unwrap();
+    entries.iter_mut().for_each(|entry| assert!(entry.remove("checksum").is_some()));
+    assert_eq!(entries, [1, 2].map(|key| serde_json::from_str::<serde_json::Map<_, _>>(&pairing(key)).unwrap()));
 }
