@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Read;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -29,16 +29,28 @@ pub struct Agents {
     dialer: Dialer,
     pub(crate) port: u16,
     timeout: Duration,
+    /// Machines that are called at these addresses, whatever a map says. An agent proves its name wherever it is.
+    moved: Arc<[Machine]>,
 }
 
 impl Agents {
     pub fn new(cluster: &Cluster) -> Result<Agents> {
-        Ok(Agents { dialer: Dialer::new(cluster)?, port: cluster.agent_port.unwrap_or(DEFAULT_PORT), timeout: TIMEOUT })
+        Ok(Agents {
+            dialer: Dialer::new(cluster)?,
+            port: cluster.agent_port.unwrap_or(DEFAULT_PORT),
+            timeout: TIMEOUT,
+            moved: [].into(),
+        })
     }
 
     /// The same, but giving up sooner on an agent that is silent.
     pub(crate) fn within(&self, timeout: Duration) -> Agents {
         Agents { timeout, ..self.clone() }
+    }
+
+    /// The same, but calling each machine at the first address that `moved` has for it.
+    pub(crate) fn with_addresses(&self, moved: &[Machine]) -> Agents {
+        Agents { moved: moved.into(), ..self.clone() }
     }
 
     /// The latest map that `cluster` or any agent which it leads to has, if there is one.
@@ -120,6 +132,7 @@ impl Agents {
     }
 
     fn exchange<T: DeserializeOwned>(&self, machine: &Machine, request: &Request) -> Result<(T, Channel)> {
+        let machine = self.moved.iter().find(|it| it.name == machine.name).unwrap_or(machine);
         let is_slow = matches!(request, Request::Image { .. } | Request::LastImage { .. } | Request::File { .. });
         let exchange = || {
             let mut channel =

@@ -107,6 +107,15 @@ fn count(Motion { base, ballot, .. }: &Motion, votes: impl Iterator<Item = (Stri
     }
     match outbid {
         Some(round) => Ok(Count::Outbid(round.max(ballot.0))),
+        None if 2 * ayes.len() > voters => {
+            let (forgetful, _) = ayes.iter().find(|(_, remembers)| !**remembers).expect("no majority remembers");
+            let silent =
+                plan::voters(base).into_iter().find(|it| !ayes.contains_key(&it.name)).expect("not all voted").name;
+            bail!(
+                "the map cannot change until every agent answers, since `{forgetful}` has a new ledger. If `{silent}` is gone \
+                 for good, give another machine its name: `becalm agent --machine {silent} --address NEW`"
+            )
+        }
         None => bail!("the map cannot change while too few agents answer: {} of {voters} did", ayes.len()),
     }
 }

@@ -7,14 +7,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use becalm_cluster::{Duty, Map, OpenRecut};
+use becalm_cluster::{Cluster, Duty, Map, OpenRecut};
 use becalm_node::{NodeId, RecutState};
 use becalm_operate::admin::Admin;
 
 use crate::heirs::Estate;
 use crate::messages::{Request, Stamp};
 use crate::plan::{self, Survey, replacement};
-use crate::{Agent, NODE_TIMEOUT, with_each};
+use crate::{Agent, Agents, NODE_TIMEOUT, with_each};
 
 /// The time between two turns while votes are awaited, while anything else is changing, and otherwise.
 const CLOSING_PAUSE: Duration = Duration::from_millis(3);
@@ -71,14 +71,26 @@ impl Agent {
                 listed.address,
                 own.address
             );
-            let base = self.agents.latest_or_first(&cluster)?;
-            let mut edited = base.clone();
-            let members = edited.members.iter_mut().filter(|member| member.machine.name == own.name);
-            members.for_each(|member| member.machine.address = own.address.clone());
-            Survey::take(&self.agents, &mut edited.clone(), plan::hosts(&edited)).note_ledgers(&mut edited);
-            self.edit(&base, edited, &format!("`{}` is now at {}", own.name, own.address))?;
+            // Too few of the others may be where the map has them. The operator then gives their addresses in the cluster file.
+            let moved = Vec::from_iter([own].into_iter().chain(&self.setup.cluster.machines).cloned());
+            let propose = |moved| self.propose_address(&self.agents.with_addresses(moved), &cluster);
+            propose(&moved[..1]).or_else(|error| propose(&moved).or(Err(error)))?;
         }
         Ok(())
+    }
+
+    fn propose_address(&self, agents: &Agents, cluster: &Cluster) -> Result<()> {
+        let (base, own) = (agents.latest_or_first(cluster)?, &self.setup.machine);
+        let mut edited = base.clone();
+        for member in edited.members.iter_mut().filter(|member| member.machine.name == own.name) {
+            let old = std::mem::replace(&mut member.machine.address, own.address.clone());
+            let here = edited.nodes.iter_mut().filter(|node| node.machine == own.name);
+            for http in here.filter_map(|node| node.http.as_mut()).filter(|http| old.parse() == Ok(http.ip())) {
+                http.set_ip(own.address.parse().unwrap_or(http.ip()));
+            }
+        }
+        Survey::take(agents, &mut edited.clone(), plan::hosts(&edited)).note_ledgers(&mut edited);
+        self.edit_through(agents, &base, edited, &format!("`{}` is now at {}", own.name, own.address))
     }
 
     /// Returns the time until the next turn.
@@ -212,8 +224,12 @@ impl Agent {
     }
 
     fn edit(&self, base: &Map, edited: Map, news: &str) -> Result<()> {
+        self.edit_through(&self.agents, base, edited, news)
+    }
+
+    fn edit_through(&self, agents: &Agents, base: &Map, edited: Map, news: &str) -> Result<()> {
         self.setup.cluster.following(edited.clone().into())?;
-        let outcome = self.agents.propose(base, edited)?;
+        let outcome = agents.propose(base, edited)?;
         self.learn(&mut self.state(), &outcome.map)?;
         if outcome.is_as_proposed && !news.is_empty() {
             self.log(format_args!("map {}: {news}", outcome.map.version));

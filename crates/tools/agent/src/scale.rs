@@ -16,6 +16,8 @@ use crate::plan::{self, Forecast, Survey, Wish};
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A step that takes longer than this is explained, and as often again.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
+/// How long a cancelled move is awaited while its source is silent.
+const SOURCE_PATIENCE: Duration = Duration::from_secs(10);
 /// The planner's own edits may come between reading the map and changing it.
 const MOST_PROPOSALS: usize = 50;
 
@@ -44,16 +46,14 @@ impl Scaler {
             scaler.cluster.following(wished.clone().into())?;
             let (forecast, spaces) = (Forecast::of(&wished)?, scaler.spaces(&wished));
             let densities = Forecast::densities(&wished, &spaces);
-            if !scaler.map.is_changing() {
+            let goes_on = plan::has_a_wanted_change(&scaler.map);
+            if !goes_on {
                 scaler.cluster.following(forecast.end.clone().into())?;
                 scaler.check_agents(&mut wished)?;
                 forecast.check_space(&densities, &spaces, crate::memory_of(&scaler.cluster))?;
             }
             if !std::mem::replace(&mut is_shown, true) && !forecast.steps.is_empty() {
-                println!(
-                    "{}",
-                    if scaler.map.is_changing() { "This change is in progress. What is left:" } else { "The plan:" }
-                );
+                println!("{}", if goes_on { "This change is in progress. What is left:" } else { "The plan:" });
                 forecast.steps.iter().zip(1..).for_each(|(step, number)| println!("{number:4}. {step}"));
                 let (mebibytes, seconds) = (forecast.bytes(&densities) >> 20, forecast.time(&densities).as_secs());
                 println!("It copies about {mebibytes} MiB, and takes about {seconds} s.");
@@ -88,7 +88,7 @@ impl Scaler {
         let (goal, began, all) = (self.map.goal.clone(), Instant::now(), Forecast::of(&self.map)?);
         let densities = Forecast::densities(&self.map, &self.spaces(&self.map));
         let (mut shown, mut shown_at, mut last_goal) = (all.steps.len(), began, goal);
-        let (mut pace, mut stepped_at) = (1.0, began);
+        let (mut pace, mut stepped_at, mut heard_at) = (1.0, began, began);
         while self.map.is_changing() {
             std::thread::sleep(LOOK_EVERY);
             let hosts = plan::hosts(&self.map);
@@ -96,6 +96,7 @@ impl Scaler {
             last_goal = self.map.goal.clone().or(last_goal);
             let left = Forecast::of(&Map { goal: last_goal.clone(), ..self.map.clone() })?;
             let is_slow = shown_at.elapsed() >= EXPLAIN_AFTER;
+            self.check_sources(&survey, &mut heard_at)?;
             if left.steps.len() != shown || is_slow {
                 // The first estimate is corrected by how long the steps so far have taken.
                 let [whole, rest] = [&all, &left].map(|it| it.time(&densities).as_secs_f64());
@@ -118,6 +119,22 @@ impl Scaler {
             bail!("the change was cancelled");
         }
         self.await_the_last_step();
+        Ok(())
+    }
+
+    /// Fails if all that is left of a change is a move whose source has long been silent. `heard_at` is when none last was.
+    fn check_sources(&self, survey: &Survey, heard_at: &mut Instant) -> Result<()> {
+        let undecided =
+            self.map.moves.iter().filter(|it| it.verdict.is_none() && !plan::has_a_wanted_change(&self.map));
+        let mut leavers = undecided.map(|open| &self.map.nodes[open.node as usize]);
+        match leavers.find_map(|node| Some((&node.name, survey.silence_of(&node.machine)?))) {
+            None => *heard_at = Instant::now(),
+            Some((node, silence)) if heard_at.elapsed() > SOURCE_PATIENCE => bail!(
+                "the change is cancelled, but only its source can end the move of `{node}`: {silence}. Start that agent. \
+                 If its machine is dead, give --machines a list that leaves it out"
+            ),
+            Some(_) => {}
+        }
         Ok(())
     }
 

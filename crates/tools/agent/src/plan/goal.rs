@@ -46,6 +46,12 @@ pub fn cancel(map: &mut Map) {
     map.members.iter_mut().zip(idle).filter(|(_, is_idle)| *is_idle).for_each(|(member, _)| member.duty = Duty::Gone);
 }
 
+/// Whether anything is in progress but moves that have been cancelled. Those wait for their sources, which may be dead, and so
+/// must not keep an operator from removing them.
+pub fn has_a_wanted_change(map: &Map) -> bool {
+    map.goal.is_some() || map.recut.is_some() || map.moves.iter().any(|open| !open.is_unwanted)
+}
+
 impl Wish {
     /// The map with this wish as its goal. It has no goal if nothing would have to be done.
     pub fn apply(&self, map: &Map) -> Result<Map> {
@@ -67,7 +73,7 @@ impl Wish {
         {
             return Ok(next);
         }
-        ensure!(!map.is_changing(), "another change is in progress: wait for it, or end it with --cancel");
+        ensure!(!has_a_wanted_change(map), "another change is in progress: wait for it, or end it with --cancel");
         let in_use =
             BTreeSet::from_iter(map.nodes.iter().filter(|node| !node.is_retired).map(|node| &node.machine)).len();
         let before = if self.machines.is_some() { map.with_duty(Duty::Serving).count() } else { machines.len() };
@@ -92,7 +98,8 @@ impl Wish {
         let goal = Goal { tiers: tiers.collect::<Result<_>>()?, machines: machines.clone(), gateways, hubs };
         let wished = Map { goal: Some(goal), ..next.clone() };
         let forecast = Forecast::of(&wished)?;
-        Ok(if forecast.steps.is_empty() { forecast.end } else { wished })
+        // A move that is still open may have been decided, so it must stay in the map.
+        Ok(if forecast.steps.is_empty() && wished.moves.is_empty() { forecast.end } else { wished })
     }
 
     /// Adds the machines that are new, and returns the names of those that are to serve.

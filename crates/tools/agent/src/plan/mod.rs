@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use becalm_cluster::{Duty, Machine, Map, Sizing};
 
 pub use forecast::Forecast;
-pub use goal::{Wish, cancel, parse_list};
+pub use goal::{Wish, cancel, has_a_wanted_change, parse_list};
 pub(crate) use nodes::all as all_nodes;
 pub use nodes::new_name;
 pub(crate) use steps::{Step, commit_recut, next_steps, record_verdicts};

@@ -238,6 +238,19 @@ fn a_spare_of_its_zone_replaces_a_machine_that_has_been_dead_for_five_minutes() 
 }
 
 #[test]
+fn the_dead_source_of_a_cancelled_move_can_be_removed_and_until_then_its_verdict_is_awaited() {
+    let mut map = wish(&list([0, 2, 4], 3)).apply(&founded(3, 3, 1)).unwrap();
+    while map.moves.is_empty() {
+        next_steps(&map).unwrap()[0].begin(&mut map).unwrap();
+    }
+    cancel(&mut map);
+    assert_eq!(Wish::default().apply(&map).unwrap().moves, map.moves);
+    let mut map = wish(&list([0, 2, 4], 3)).apply(&map).unwrap();
+    assert!(after_silence(&mut map, &["m1"], 10, &["m1"]).unwrap().is_some() && map.moves.is_empty());
+    assert_eq!(replicas_by_machine(&carry_out(map)), [("m0", 2), ("m2", 2), ("m4", 2)].into());
+}
+
+#[test]
 fn nothing_is_replaced_while_that_could_cost_a_key_its_last_copies_or_a_zone() {
     let refusal = |machines, spares, agents: &[&str], down: &[&str]| {
         after_silence(&mut with_spares(machines, spares), agents, 999, down).unwrap_err()

@@ -1,4 +1,4 @@
-//! Changes that meet moved, restored and lost folders, and taken ports. Acknowledged data is served, or else stays on the disks.
+//! Changes that meet moved, restored and lost folders, taken ports and new addresses. Acknowledged data is served, or else stays on the disks.
 
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
@@ -127,6 +127,47 @@ fn a_new_machine_can_have_the_address_that_another_has_given_up() {
         shell(fleet, "rm m3/agent.ledger");
         fleet.start(3, "");
         assert!(fleet.succeeds("status . --ready --wait 120").contains("6 of 6 nodes"));
+    });
+}
+
+#[test]
+fn most_machines_and_then_all_come_back_with_new_addresses() {
+    with_carts(|fleet| {
+        fleet.succeeds("scale . --shards 2");
+        let restart_at = |numbers: [usize; 3]| {
+            stop(fleet, &[1, 2, 3]);
+            let addresses = numbers.map(|number| fleet.address(number));
+            (1..).zip(&addresses).for_each(|(machine, address)| fleet.start(machine, &format!("--address {address}")));
+            await_map(&fleet.dir.path().join("m3/machine.map"), |map| {
+                map.members.iter().map(|it| &it.machine.address).eq(&addresses)
+            });
+            shell(fleet, "cat m3/machine.map > cluster.map");
+            assert!(fleet.succeeds("status . --ready --wait 120").contains("9 of 9 nodes"));
+        };
+        restart_at([11, 12, 3]);
+        let edits =
+            [(1, 21), (3, 23)].map(|(old, new)| format!(r#"s/"{}"/"{}"/"#, fleet.address(old), fleet.address(new)));
+        shell(fleet, &format!("sed -i '{}' cluster.toml", edits.join(";")));
+        restart_at([21, 2, 23]);
+        assert_carts(fleet);
+    });
+}
+
+#[test]
+fn a_dead_machine_is_replaced_under_its_own_name_while_another_has_a_new_ledger() {
+    with_carts(|fleet| {
+        fleet.succeeds("scale . --shards 2");
+        stop(fleet, &[1, 2]);
+        shell(fleet, "rm m2/agent.ledger");
+        fleet.start(2, "");
+        let name = fleet.address(1).replace('.', "-");
+        await_that(|| fleet.fails("scale . --replace-after 99").contains(&format!("--machine {name} --address")));
+        fleet.start_as(4, &name, &format!("--address {}", fleet.address(4)));
+        await_map(&fleet.dir.path().join("m3/machine.map"), |map| map.members[0].machine.address == fleet.address(4));
+        await_map(&fleet.dir.path().join("m4/machine.map"), |_| true);
+        fleet.succeeds(&format!("prepare . --machine {name} --dir m4"));
+        assert!(fleet.succeeds("scale . --shards 1").contains("Shards: 1 of"));
+        assert_carts(fleet);
     });
 }
 
