@@ -7,6 +7,7 @@
 **Cause.** Only folders that a command writes in were checked.
 
 **Fix.** `start` and `agent` run no node if others can write to its binary or its cluster file, or to the folder of either. A link is checked where it is and where it leads. A sticky folder is allowed if the file is the user's own or root's.
+So is the user's primary group, which under a umask of 002 can write to every new file.
 
 **Test.** `no_node_is_started_from_files_that_other_users_can_swap`.
 

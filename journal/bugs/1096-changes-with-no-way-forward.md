@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | A machine died while a replica was leaving it. `--cancel` never ended, and every other plan was refused. | Only the source gives a verdict, and any open move counted as a change in progress. | A new goal is accepted while only cancelled moves are open. They stay in the map until their verdict, or until the replica is placed anew. `--cancel` gives up after 10 s, and says what to do. |
 | Two of three machines came back with new addresses, and the cluster stayed down. | Each asked for votes at the old addresses, its own too. | An agent calls itself where it is. If that is no quorum, it calls the others where the cluster file now has them. A gateway that listened on the old address follows too. |
-| With one machine dead and another's ledger deleted, the map could never change. | Only all voters together are then a quorum, and no new machine could take the dead one's name, for the reason above. | It now can, and the refusal gives that command. |
+| With one machine dead and another's ledger deleted, the map could never change. | Only all voters together are then a quorum, and no new machine could take the dead one's name, for the reason above. | It now can, and the refusal gives that command. Should the dead machine return, its agent claims nothing while another answers under its name. |
 
 **A wrong guess** was that the third needs a command that strikes a voter out. That would be a new kind of quorum, with the same risk as the one that there is.
 

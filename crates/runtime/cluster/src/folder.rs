@@ -17,9 +17,12 @@ pub fn own_folder(path: &Path) -> io::Result<()> {
     made.map_err(|error| io::Error::new(error.kind(), format!("cannot make {shown}: {error}")))?;
 
     let (link, folder, user) = (path.symlink_metadata()?, path.metadata()?, geteuid().as_raw());
+    // Many systems give each user a group of their own, with their number, and let it write to every new folder.
+    let has_own_group = folder.gid() == user && getegid().as_raw() == user;
+    let others_write = if has_own_group { 0o002 } else { 0o022 };
     let problem = if folder.uid() != user || ![user, 0].contains(&link.uid()) {
         "belongs to another user, who could swap what is in it: use a folder of your own"
-    } else if others_can_write(&folder) {
+    } else if folder.mode() & others_write != 0 {
         "can be written to by other users, who could swap what is in it: use a new folder, or `chmod go-w` this one"
     } else {
         return Ok(());
@@ -36,8 +39,8 @@ pub fn check_unswappable(file: &Path) -> io::Result<()> {
         // In a sticky folder only an entry's owner can replace it, but anybody could have made it.
         let is_guarded = folder.mode() & 0o1000 != 0 && [geteuid().as_raw(), 0].contains(&entry.uid());
         let exposed = match () {
-            () if others_can_write(&folder) && !is_guarded => above,
-            () if others_can_write(&entry) && !entry.is_symlink() => &path,
+            () if strangers_can_write(&folder) && !is_guarded => above,
+            () if strangers_can_write(&entry) && !entry.is_symlink() => &path,
             () => continue,
         };
         let shown = exposed.display();
@@ -48,9 +51,7 @@ pub fn check_unswappable(file: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn others_can_write(entry: &Metadata) -> bool {
-    // Many systems give each user a group of their own, with their number, and let it write to every new folder.
-    let is_ours = entry.uid() == geteuid().as_raw();
-    let has_own_group = entry.gid() == entry.uid() && (!is_ours || getegid().as_raw() == entry.gid());
-    entry.mode() & if has_own_group { 0o002 } else { 0o022 } != 0
+/// An operator's own files have whatever mode the umask gives, so their owner's group and our own may write to them.
+fn strangers_can_write(entry: &Metadata) -> bool {
+    entry.mode() & if [entry.uid(), getegid().as_raw()].contains(&entry.gid()) { 0o002 } else { 0o022 } != 0
 }

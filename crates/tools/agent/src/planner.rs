@@ -12,7 +12,7 @@ use becalm_node::{NodeId, RecutState};
 use becalm_operate::admin::Admin;
 
 use crate::heirs::Estate;
-use crate::messages::{Request, Stamp};
+use crate::messages::{Report, Request, Stamp};
 use crate::plan::{self, Survey, replacement};
 use crate::{Agent, Agents, NODE_TIMEOUT, with_each};
 
@@ -70,6 +70,14 @@ impl Agent {
                 own.name,
                 listed.address,
                 own.address
+            );
+            // Two agents of one name would take it from each other for ever.
+            let there = self.agents.ask::<Report>(listed, &Request::Report(Stamp::of(cluster.map.as_deref())));
+            ensure!(
+                !there.is_ok_and(|report| report.ledger != self.state().ledger.id),
+                "another agent answers as `{}` at {}, so no node starts here",
+                own.name,
+                listed.address
             );
             // Too few of the others may be where the map has them. The operator then gives their addresses in the cluster file.
             let moved = Vec::from_iter([own].into_iter().chain(&self.setup.cluster.machines).cloned());

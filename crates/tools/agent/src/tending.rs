@@ -8,6 +8,7 @@ use anyhow::Result;
 use becalm_cluster::{Cluster, Generation, Map, Node, Order, Standing, Storage};
 use becalm_node::{NodeId, RecutState};
 use becalm_operate::admin::Admin;
+use becalm_operate::machine::is_running;
 
 use crate::heirs::Estate;
 use crate::messages::Job;
@@ -54,7 +55,10 @@ impl Agent {
         let standings = BTreeMap::from_iter(standings.into_iter().flatten());
         stopped.extend(ids.into_iter().filter(|id| {
             let node = &cluster.nodes[*id as usize];
-            node.is_retired && !standings.contains_key(id) && !folders::has_any(&self.storage(node))
+            node.is_retired
+                && !standings.contains_key(id)
+                && !folders::has_any(&self.storage(node))
+                && !is_running(&self.setup.dir, &node.name)
         }));
         self.state().stopped = stopped;
         let version = self.map().map_or(map.version, |latest| latest.version);

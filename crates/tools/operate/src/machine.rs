@@ -130,6 +130,11 @@ pub fn stop(dir: &Path, named: &[String], at_once: bool) -> Result<Vec<String>> 
     Ok(stopped)
 }
 
+/// Whether a node that was started in `dir` has yet to end. It may be paused.
+pub fn is_running(dir: &Path, node: &str) -> bool {
+    File::open(dir.join("pids").join(node)).is_ok_and(|file| is_locked(&file).unwrap_or(true))
+}
+
 fn pid_in(file: &Path) -> Result<Option<Pid>> {
     Ok(fs::read_to_string(file)?.trim().parse().ok().and_then(Pid::from_raw))
 }
@@ -203,6 +208,7 @@ mod tests {
             set_mode(name, 0o755);
         }
         set_mode("etc", 0o1777);
+        set_mode("etc/cluster.toml", 0o664);
         assert!(start("sticky").unwrap().unwrap().wait().unwrap().success());
     }
 

@@ -1,6 +1,7 @@
 //! Replacing a machine that stays dead. Its nodes are placed anew with blank disks, and catch up from their peers.
 //!
-//! That gives up one copy of each key, so it is done only while every other copy is healthy. It never forces a recovery.
+//! That gives up one copy of each key, so unasked it is done only while every other copy is healthy. It never forces a
+//! recovery.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,7 +42,7 @@ pub fn replace_the_dead(
     let replace = || {
         let here = map.nodes.iter().zip(0..).filter(|(node, _)| node.machine == dead.name && !node.is_retired);
         let orphans = Vec::from_iter(here.map(|(_, id)| id));
-        check_peers(map, survey, &orphans)?;
+        check_peers(map, survey, &orphans, is_leaving(&dead))?;
         match is_leaving(&dead) {
             true => disperse(map.clone(), survey, &dead, &orphans),
             false => check_silence(map, silences).and_then(|()| call_up_a_spare(map.clone(), survey, &dead, &orphans)),
@@ -66,15 +67,19 @@ fn check_silence(map: &Map, silences: &BTreeMap<String, Duration>) -> Result<()>
     Ok(())
 }
 
-fn check_peers(map: &Map, survey: &Survey, orphans: &[NodeId]) -> Result<()> {
+/// An operator who removes the machine needs only a majority, since a shard of five may have two that are dead.
+fn check_peers(map: &Map, survey: &Survey, orphans: &[NodeId], is_removed: bool) -> Result<()> {
     let (layout, name) = (map.layout(), |id: NodeId| &map.nodes[id as usize].name);
+    let healthy = |id: &NodeId| survey.standing(map, *id).filter(|it| it.is_ready && !it.is_held);
     for &orphan in orphans {
         let replicas = layout.shard_and_index(orphan).map_or(&[][..], |(shard, _)| layout.replicas(shard));
-        for &peer in replicas.iter().filter(|&&peer| peer != orphan) {
-            let standing = survey.standing(map, peer).filter(|it| it.is_ready && !it.is_held);
-            let standing = standing.with_context(|| format!("`{}` is not healthy either", name(peer)))?;
+        let peers = || replicas.iter().filter(|&&peer| peer != orphan);
+        let are_enough = is_removed && 2 * peers().filter_map(healthy).count() > replicas.len();
+        let is_excused = |id: &NodeId| *id == orphan || are_enough && healthy(id).is_none();
+        for &peer in peers().filter(|peer| !is_excused(peer)) {
+            let standing = healthy(&peer).with_context(|| format!("`{}` is not healthy either", name(peer)))?;
             ensure!(standing.lagging.contains(&orphan), "only its agent is silent: `{}` still runs", name(orphan));
-            ensure!(standing.lagging == [orphan], "another peer of `{}` lags", name(peer));
+            ensure!(standing.lagging.iter().all(is_excused), "another peer of `{}` lags", name(peer));
         }
     }
     Ok(())

@@ -251,6 +251,20 @@ fn the_dead_source_of_a_cancelled_move_can_be_removed_and_until_then_its_verdict
 }
 
 #[test]
+fn two_dead_machines_of_a_shard_of_five_can_be_removed_and_three_cannot() {
+    let (roles, machines) = ([("store", 5)], becalm_operate::place::parse_machines(&list(0..5, 5)).unwrap());
+    let mut five = Cluster { machines, nodes: Vec::new(), ..cluster(3, 3, 1) };
+    place(&mut five, &roles, &Tier::all(&roles, []).unwrap(), &[], None, Ports { first: 7000, http: 8080 }).unwrap();
+    let map = Map::of_the_file(&five, five.layout(&roles).unwrap());
+    let mut map = wish(&list([0, 1, 2, 8, 9], 5)).apply(&map).unwrap();
+    assert!(after_silence(&mut map, &["m3", "m4"], 10, &["m2", "m3", "m4"]).unwrap_err().contains("not replaced"));
+    after_silence(&mut map, &["m3", "m4"], 10, &["m3", "m4"]).unwrap();
+    // The first blank replica cannot catch up without every peer.
+    after_silence(&mut map, &["m3"], 10, &["m3", "m9"]).unwrap();
+    assert_eq!(Vec::from_iter(replicas_by_machine(&map).into_keys()), ["m0", "m1", "m2", "m8", "m9"]);
+}
+
+#[test]
 fn nothing_is_replaced_while_that_could_cost_a_key_its_last_copies_or_a_zone() {
     let refusal = |machines, spares, agents: &[&str], down: &[&str]| {
         after_silence(&mut with_spares(machines, spares), agents, 999, down).unwrap_err()

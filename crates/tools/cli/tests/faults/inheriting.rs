@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::PoisonError;
 
 use super::machines::Fleet;
-use super::scaling::{await_map, await_that, becalm, spawn};
+use super::scaling::{await_map, await_that, becalm, signal, spawn};
 use super::{MACHINE, provider};
 
 const CARTS: usize = 8;
@@ -145,8 +145,8 @@ fn most_machines_and_then_all_come_back_with_new_addresses() {
             assert!(fleet.succeeds("status . --ready --wait 120").contains("9 of 9 nodes"));
         };
         restart_at([11, 12, 3]);
-        let edits =
-            [(1, 21), (3, 23)].map(|(old, new)| format!(r#"s/"{}"/"{}"/"#, fleet.address(old), fleet.address(new)));
+        let edits = [(1, 21), (3, 23)]
+            .map(|(old, new)| format!(r#"/^address/s/"{}"/"{}"/"#, fleet.address(old), fleet.address(new)));
         shell(fleet, &format!("sed -i '{}' cluster.toml", edits.join(";")));
         restart_at([21, 2, 23]);
         assert_carts(fleet);
@@ -167,7 +167,29 @@ fn a_dead_machine_is_replaced_under_its_own_name_while_another_has_a_new_ledger(
         await_map(&fleet.dir.path().join("m4/machine.map"), |_| true);
         fleet.succeeds(&format!("prepare . --machine {name} --dir m4"));
         assert!(fleet.succeeds("scale . --shards 1").contains("Shards: 1 of"));
+
+        // The dead machine comes back after all.
+        fleet.start(1, &format!("--address {}", fleet.address(1)));
+        await_that(|| fleet.log(1).contains("another agent answers"));
         assert_carts(fleet);
+    });
+}
+
+#[test]
+fn a_gateway_that_is_paused_as_it_is_removed_is_stopped_when_it_wakes() {
+    with_carts(|fleet| {
+        fleet.list(&[1, 2, 3, 4], &[]);
+        fleet.start(4, "");
+        fleet.succeeds("scale . --machines machines --shards 1 --gateways 4");
+        let pid = std::fs::read_to_string(fleet.dir.path().join("m4/pids/gateway-4")).unwrap();
+        signal("STOP", pid.trim());
+        fleet.list(&[1, 2, 3], &[]);
+        let _command = spawn(fleet.dir.path(), "scale . --machines machines");
+        let said = || std::fs::read_to_string(fleet.dir.path().join("command.log")).unwrap();
+        await_that(|| said().contains("has yet to finish") || said().contains("Shards:"));
+        signal("CONT", pid.trim());
+        fleet.succeeds("scale .");
+        await_that(|| fleet.log(4).contains("`gateway-4` has ended"));
     });
 }
 
