@@ -155,6 +155,12 @@ impl<'p> Event<'p> {
         self.next = self.follow(Err(fault));
     }
 
+    /// Ends the event at a merge whose key is gone, and which may have stored its facts. Only a split program can fail to know.
+    pub fn fail_in_doubt(&mut self) {
+        self.has_changed = true;
+        self.fail(Fault::Expired);
+    }
+
     /// The values that the event has bound so far.
     pub fn scope(&self) -> &Scope<'p> {
         &self.scope

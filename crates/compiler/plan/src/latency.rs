@@ -87,7 +87,14 @@ impl Timeline {
     fn perform(&mut self, operation: &Operation, outcome: Option<&Outcome>) {
         // With several keys, the others may still be written.
         let outcome = outcome.filter(|_| operation.action.place().is_some_and(|place| place.clauses.is_empty()));
-        if operation.checks_for_room {
+        let is_in_a_workflow = operation.commit != Commit::Nothing;
+        let has_ended = matches!(outcome, Some(Outcome::Sealed | Outcome::Expired));
+        if operation.checks_for_end && (has_ended || !operation.checks_for_room) {
+            self.check_for_room(MajorityRead.round_trip());
+            if has_ended && !is_in_a_workflow {
+                return;
+            }
+        } else if operation.checks_for_room {
             // One replica that has the key sealed ends a check or a reservation, and the leader may be that replica.
             let is_own_key = operation.messages.iter().any(|message| message.is_for_own_key);
             let (check, reservation) = match outcome {
@@ -96,7 +103,6 @@ impl Timeline {
                 _ => (MajorityRead.round_trip(), MajorityMerge.round_trip()),
             };
             self.check_for_room(check);
-            let is_in_a_workflow = operation.commit != Commit::Nothing;
             match outcome {
                 Some(Outcome::Full) => return,
                 _ if is_in_a_workflow => self.reserve(reservation),

@@ -162,10 +162,15 @@ impl<'a> Lowering<'a> {
             matches!(self.plan.program.states[state].kind, ir::StateKind::Lattice { limit: Some(_), .. })
         };
         let checks_for_room = matches!(action, Action::Merge(merge) if has_limit(merge.state));
+        let program = self.plan.program;
+        let is_erasable = |state| program.erasures().any(|(role, _)| program.erased_states(role).any(|it| it == state));
+        let checks_for_end = matches!(action, Action::Merge(_))
+            && program.expiring_state(&step.op).is_some_and(|state| is_journalled || is_erasable(state));
         Operation {
             step,
             action,
             checks_for_room,
+            checks_for_end,
             commit,
             messages,
             arms,

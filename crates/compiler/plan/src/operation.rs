@@ -20,6 +20,8 @@ pub struct Operation<'a> {
     /// Whether a majority is first asked if the keys have room under their `limit`, which commits nothing. A workflow
     /// then reserves its places.
     pub checks_for_room: bool,
+    /// Whether a majority is first asked if the keys are sealed or gone. One round serves this and the check for room.
+    pub checks_for_end: bool,
     pub commit: Commit,
     /// The messages, which are all in flight together. A pure operation has none.
     pub messages: Vec<Message>,

@@ -72,7 +72,7 @@ fn the_examples_are_formatted() {
 }
 
 /// The modules of `node`, from the bottom up. All may use the public types, which the crate's root exports.
-const LAYERS: &str = "fatal prefetch bytes sim_hooks facts stored api lineage last_seen clocks flow_control calls wire starvation outbox env assembly \
+const LAYERS: &str = "fatal prefetch bytes sim_hooks facts stored api lineage last_seen clocks flow_control calls wire starvation lifespans outbox env assembly \
     storage incarnation caller crdt consensus leader recut gateway storage_node node";
 
 #[test]

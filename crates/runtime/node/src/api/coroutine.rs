@@ -266,5 +266,5 @@ impl Coroutine {
 /// Whether a merge into so many keys may have stored something. A key that is full or sealed takes nothing, but the
 /// other keys of the same merge do.
 pub(crate) fn may_have_stored(keys: usize, outcome: &Outcome) -> bool {
-    keys > 1 || keys == 1 && *outcome == Outcome::Done
+    keys > 1 || keys == 1 && matches!(outcome, Outcome::Done | Outcome::MaybeMerged)
 }

@@ -9,6 +9,7 @@
 
 mod checking;
 mod judging;
+mod overtaking;
 mod replies;
 mod rereading;
 mod reserving;
@@ -64,7 +65,8 @@ pub struct Quorum {
     frozen_at: Phase,
     /// The replica that was asked to gather the quorum on this node's behalf.
     coordinator: Option<NodeId>,
-    /// On whose behalf this is, if it is a merge into a state that has a size limit, or a reservation for several facts.
+    /// On whose behalf this is, if it is a merge under a size limit or with a check of its own, or a reservation for
+    /// several facts.
     merger: Option<Merger>,
     /// The nonce of the shard's founding under which a workflow's places have been granted.
     founding: Option<u64>,
@@ -74,6 +76,7 @@ pub struct Quorum {
     interrupted: Option<Box<rereading::Interrupted>>,
     has_reread: bool,
     tally: checking::Tally,
+    start: overtaking::Start,
 }
 
 pub enum Stage {
@@ -152,6 +155,7 @@ impl Quorum {
                 0
             },
             tally: Default::default(),
+            start: overtaking::Start::Irrelevant,
         }
     }
 
@@ -160,14 +164,16 @@ impl Quorum {
     }
 
     pub fn merge(env: &Env, merger: Merger, table: TableId, key: Bytes, facts: Facts) -> Quorum {
-        let merger = env.has_limit(table).then_some(merger);
+        let start = overtaking::Start::of(merger, env.now);
+        let is_checked = env.has_limit(table) || merger == Merger::Ordinary && env.lifespans.is_erasable(table);
+        let merger = is_checked.then_some(merger);
         let forced = merger == Some(Merger::Inherited) && planted(Bug::InheritedMergeIsForced);
         let stage = match merger {
             Some(Merger::Ordinary) if planted(Bug::NoCheckForRoom) => Stage::Merge { forced },
             Some(Merger::Ordinary | Merger::Refused) => Stage::Check { waits_for_thaw: true },
             _ => Stage::Merge { forced },
         };
-        Quorum { merger, ..Quorum::new(env, table, key, stage, facts) }
+        Quorum { merger, start, ..Quorum::new(env, table, key, stage, facts) }
     }
 
     /// Builds the exchange for a request that another node has asked this one to coordinate.
@@ -392,6 +398,7 @@ impl Quorum {
 
     fn handle_sealed(&mut self, voter: u8, facts: FactsRef, payload: &[u8]) {
         let outcome = match self.stage {
+            Stage::Check { waits_for_thaw: false } => Some(Outcome::FullKeys(vec![self.key.clone()])),
             _ if SealPayload::is_gone(payload) => Some(Outcome::Expired),
             Stage::Merge { .. } | Stage::Check { .. } if facts.covers(self.facts.view()) => Some(Outcome::Done),
             Stage::Merge { .. } | Stage::Check { .. } | Stage::Fence { .. } | Stage::Probe(_) => Some(Outcome::Sealed),

@@ -33,6 +33,7 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                 | JournalEntry::TimerRestarted(_)
                 | JournalEntry::Halted
                 | JournalEntry::FoundDoubt
+                | JournalEntry::Checked(_)
                 | JournalEntry::Reserved { .. }
                 | JournalEntry::Readmitted => {}
             }

@@ -239,6 +239,9 @@ impl Gateway {
             outcome => outcome,
         };
         task.wrote |= matches!(waited_for, TaskWait::Write(_) | TaskWait::Inquiry { .. });
+        if let Outcome::MaybeMerged = outcome {
+            return task.give_up(env, caller, id, Reply::unknown);
+        }
         env.trace(|| Trace::Ended { run: Run::Request(id), step: task.step, outcome: outcome.clone() });
         self.resume(env, caller, id, task, Some(outcome));
     }

@@ -41,7 +41,9 @@ impl SourceGroup<'_> {
         let mut bytes = Vec::new();
         for mut entry in decode_all(journal) {
             match &mut entry {
-                JournalEntry::Began(_, Intent::Call { since }) | JournalEntry::TimerRestarted(since)
+                JournalEntry::Began(_, Intent::Call { since })
+                | JournalEntry::TimerRestarted(since)
+                | JournalEntry::Checked(since)
                     if let Some((recut, shard)) = self.reordering =>
                 {
                     covered("a call's start reordered by a merge");

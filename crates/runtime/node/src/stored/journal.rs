@@ -36,6 +36,9 @@ pub enum JournalEntry {
     },
     /// The wait at this step may be late once the group's elapsed time has reached this. It replaces any earlier deadline.
     Deadline(StepId, Micros),
+    /// The pending merge is into a state whose keys can go. It has found all but its `full_keys` open, and had sent no fact
+    /// at these readings. This is in the same Raft entry as its intent.
+    Checked(ClockReadings),
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.
@@ -44,6 +47,7 @@ pub enum Intent {
     /// An operation on the cluster's own state. `number` is a seal's fencing token, and tells any other effect from the rest.
     /// Formats 18 and 19 logged takes and folds like this too, and named them by their group and this number.
     /// `full_keys` are those that a merge leaves out, because its check or its reservation found no room in them.
+    /// A key that can go has none once it is sealed or gone.
     Op { op: Op, number: u64, full_keys: Vec<Bytes> },
     /// An external call, with the clock readings at its start. The request is not logged: only the flow can judge a
     /// response, so it may as well rebuild the request too.

@@ -198,7 +198,7 @@ pub enum Outcome {
         status: u16,
         body: Bytes,
     },
-    /// The keys that have no room for a workflow's merge. The runtime asks for this itself, and no flow is given it.
+    /// The keys that can take no new fact of a workflow's merge. The runtime asks for this itself, and no flow is given it.
     FullKeys(Vec<Bytes>),
     Reduced(Vec<Reduced>),
     /// The key is frozen under this token, from before a forced recovery. No flow is given this either.
@@ -224,6 +224,8 @@ pub enum Outcome {
     Expired,
     /// The read is not made, because its wait is over: the last one fell short, and had begun after the deadline.
     Late,
+    /// A key of the merge is gone, and nobody can tell whether it had the facts first. No flow is given this.
+    MaybeMerged,
 }
 
 /// What has become of the reservation in one key.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::stored::journal::SecretDigest;
 use crate::stored::{OperationId, Sender, Senders};
 use crate::{
-    Bytes, Correction, Increment, Op, OpenTake, OperationNumber, Partition, StepId, TableId, TierId, Version,
+    Bytes, Correction, Increment, Op, OpenTake, OperationNumber, Partition, RoleId, StepId, TableId, TierId, Version,
     WorkflowNumber,
 };
 
@@ -53,6 +53,9 @@ pub enum LeaderRequest {
     ConfirmIncrement { table: TableId, increment: Increment },
     /// Undoes a take whose units may have been sold. A shard that is not held keeps its hold, and gives `Busy` if it has one.
     UndoInDoubt { operation_id: OperationId, table: TableId, keys: Vec<Bytes> },
+    /// Asks the group that decides on a key's end what became of a merge that found the key open, and then gone. The merge
+    /// `is_young` if it had begun less than a lifetime before. Gives `Done`, `Expired` or `MaybeMerged`.
+    JudgeMerge { role: RoleId, table: TableId, key: Bytes, is_young: bool },
 }
 
 /// Which effect of which workflow an operation is, and the version of that workflow, which has a fold's update.

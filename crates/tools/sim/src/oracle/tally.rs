@@ -31,7 +31,7 @@ impl Ledger<'_> {
             _ => Fate::Unknown,
         };
         match (op, outcome) {
-            (Op::Merge { table, writes }, Some(Outcome::Expired)) => {
+            (Op::Merge { table, writes }, Some(Outcome::Expired | Outcome::MaybeMerged)) => {
                 self.find_gone(judge, span, writes.iter().map(|(key, _)| state_key(table, key)).collect())
             }
             (Op::Seal { table, key } | Op::Fold { table, key, .. }, Some(Outcome::Expired)) => {
@@ -91,8 +91,9 @@ impl Ledger<'_> {
     }
 
     fn merge(&mut self, span: Span, writes: Vec<(StateKey, FactMap)>, fate: Fate, outcome: Option<&Outcome>) {
-        // With several keys, `full` does not say which of them were left as they were.
-        let fate = if outcome == Some(&Outcome::Full) && writes.len() == 1 { Fate::Refused } else { fate };
+        // With several keys, neither `full` nor `expired` says which of them were left as they were.
+        let is_denied = matches!(outcome, Some(Outcome::Full | Outcome::Expired));
+        let fate = if is_denied && writes.len() == 1 { Fate::Refused } else { fate };
         for (state_key, facts) in writes.iter().cloned() {
             self.lattices.entry(state_key).or_default().writes.push(Write { span, facts, fate });
         }

@@ -69,8 +69,12 @@ impl Quorum {
             | (FromReplica::Final(..), Stage::Probe(Probe { purpose: Purpose::Reopen | Purpose::EndDoubt, .. })) => {
                 return SubRequestStatus::Waiting;
             }
-            // A workflow's merge will find out for itself what becomes of facts that a sealed key is sent.
-            (FromReplica::Final(..), Stage::Check { .. }) if self.merger.is_none() => return self.end_check(false),
+            // A workflow's merge will find out for itself what becomes of facts that a sealed key is sent, unless the key can go.
+            (FromReplica::Final(..), Stage::Check { .. })
+                if self.merger.is_none() && env.lifespans.of(self.table).is_none() =>
+            {
+                return self.end_check(false);
+            }
             (FromReplica::Counted(phase, count), Stage::Check { .. }) => {
                 self.learn_phase(phase);
                 self.votes |= voter;
@@ -146,8 +150,11 @@ impl Quorum {
             return;
         }
         covered("sealed key found gone");
-        let is_commit = matches!(before.0, Stage::SealDecision { .. });
-        *outcome = Some(Box::new(if is_commit { Outcome::Done } else { Outcome::Expired }));
+        match before.0 {
+            Stage::Check { waits_for_thaw: false } => {}
+            Stage::SealDecision { .. } => *outcome = Some(Box::new(Outcome::Done)),
+            _ => *outcome = Some(Box::new(Outcome::Expired)),
+        }
         (*payload, self.facts) = Default::default();
         (self.votes, self.suppliers) = (voter, voter);
         self.write_seal_back(env, correlation_id, u8::MAX);

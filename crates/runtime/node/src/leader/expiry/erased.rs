@@ -1,9 +1,11 @@
 //! The one marker that ends every answer at a role's key, even those of identities that are yet to come.
 
-use crate::RoleId;
+use super::idle_keys::decision_of;
 use crate::leader::Context;
+use crate::leader::workflow::was_sealed;
 use crate::storage::key::Key;
 use crate::stored::{Marker, Name};
+use crate::{Bytes, Outcome, RoleId, TableId};
 
 impl Context<'_> {
     /// The answer that is stored under `eraser` is spared. If another request has erased the key first, that takes a marker of
@@ -19,6 +21,19 @@ impl Context<'_> {
 
     pub(super) fn erasure_of(&self, role: RoleId, key: &[u8]) -> Option<Marker> {
         self.elapsed.has_begun().then(|| self.marker(&Name::Erased(role, key).key(self.disk, 0)))?
+    }
+
+    /// The outcome of a merge that found this key open, and then gone. An erasure waits for the lock of a seal or an expiry,
+    /// so either has left its mark by then.
+    pub fn judge_merge(&self, role: RoleId, table: TableId, key: Bytes, is_young: bool) -> Outcome {
+        let has_expired = self.marker(&decision_of(self, &(table, key.clone()))) == Some(Marker::Gone);
+        if has_expired || self.erasure_of(role, &key).is_none() {
+            Outcome::after_expiry(is_young)
+        } else if was_sealed(self, self.disk.keys.partition(&key), table, &key) {
+            Outcome::MaybeMerged
+        } else {
+            Outcome::Done
+        }
     }
 
     fn erasure_by(&self, name: &Key) -> Marker {

@@ -1,4 +1,4 @@
-//! A workflow's merge into a state that has a size limit.
+//! A workflow's merge into a state that has a size limit, or whose keys can go.
 //!
 //! Once a merge has been sent, only all of the replicas that it may have gone to can say `full`, and a workflow has no
 //! other way to end the step. So it first *checks* for room, at a majority and before it journals any intent. Until that
@@ -13,6 +13,9 @@
 //! it goes on beside the merges into the other keys. When some are decided, that is committed, and all of this begins again.
 //! Nor does the check of several keys wait for a frozen one. If that has no room, it is sent nothing, and the step learns
 //! beside the other merges whether it ends as sealed or as full.
+//!
+//! A key that can go is checked even if it has no limit, and the journal has the time of that. So every later leader can tell
+//! a key that was gone before any fact was sent from one that went afterwards.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,9 +26,13 @@ use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
 use crate::leader::Context;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::{Bytes, Facts, Op, Outcome, Reserved, StepId, TableId};
+use crate::{Bytes, Facts, Op, Outcome, Reserved, StepId, TableId, Time};
 
 impl Workflow {
+    pub(super) fn must_check_merge(env: &Env, table: TableId) -> bool {
+        env.has_limit(table) || env.lifespans.of(table).is_some()
+    }
+
     pub(super) fn check_for_room(&mut self, cx: &mut Context, step: StepId, merge: Op) {
         let Op::Merge { table, writes } = &merge else { unreachable!("only a merge needs room") };
         let rpc = cx.caller.begin(cx.env, Owner::Step(self.id), Work::check(cx.env, *table, writes));
@@ -37,18 +44,44 @@ impl Workflow {
         let State::Checking { step, ref merge, .. } = self.state else {
             unreachable!("only a workflow that has asked is answered")
         };
-        let full_keys = if let Outcome::FullKeys(keys) = outcome { keys } else { Vec::new() };
-        if matches!(&**merge, Op::Merge { writes, .. } if writes.len() == 1 && full_keys.len() == 1) {
-            covered("merge found full with nothing sent");
-            return self.end_step(cx, shared, Outcome::Full);
-        }
+        let Op::Merge { table, ref writes } = **merge else { unreachable!("only a merge is checked") };
+        let full_keys = match outcome {
+            Outcome::FullKeys(keys) if writes.len() == 1 && keys.len() == 1 => {
+                covered("merge found full with nothing sent");
+                return self.end_step(cx, shared, Outcome::Full);
+            }
+            Outcome::FullKeys(keys) => keys,
+            // The merge has one key, which is sealed or gone.
+            _ => writes.iter().map(|(key, _)| key.clone()).collect(),
+        };
         let intent = Intent::Op { op: Op::clone(merge), number: shared.numbers.next(), full_keys };
         self.intend(cx, shared, step, intent);
+        if cx.env.lifespans.of(table).is_some() {
+            let readings = cx.env.clocks.latest(cx.env.now);
+            self.log(cx, shared, &encode(&JournalEntry::Checked(readings)));
+            self.obligations.checked = Some(Box::new(readings));
+        }
         self.act_after_commit(cx, None);
     }
 
     /// What the pending merge does next, in those of its keys that are not among the `full_keys`.
     pub(super) fn merge_work(
+        &self,
+        env: &Env,
+        table: TableId,
+        writes: Vec<(Bytes, Facts)>,
+        full_keys: &[Bytes],
+        is_inherited: bool,
+    ) -> Work {
+        let work = self.undated_merge_work(env, table, writes, full_keys, is_inherited);
+        // Too low an age could deny a merge that was seen, so the greatest by any clock counts.
+        match self.obligations.checked.as_ref().and_then(|since| env.clocks.latest(env.now).ages(since).max()) {
+            Some(age) => work.begun_at(Time(env.now.0.saturating_sub(age))),
+            None => work,
+        }
+    }
+
+    fn undated_merge_work(
         &self,
         env: &Env,
         table: TableId,

@@ -309,6 +309,10 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
                     self.counts.add("workflow: a fold errored", 1);
                     errored = true;
                 }
+                (Op::Merge { .. }, Some(Outcome::MaybeMerged)) => {
+                    self.counts.add("workflow: a merge was left in doubt", 1);
+                    event.fail_in_doubt();
+                }
                 (_, Some(outcome)) => self.resume(run, event, action, performed, outcome)?,
                 (_, None) => {}
             }

@@ -1,0 +1,19 @@
+# 1240. A merge that was stored and read was told 410, and its hold was released
+
+## How it showed
+Independent testing of the core found it, with `core/stored_merge_is_told_expired_and_makes_money`. A gift takes a unit, merges a voucher into an inbox, and commits.
+While the wallets' leader was paused for 2 s, recipients read their vouchers and erased their inboxes. The givers got 410 and their units back: 854 were delivered, and 846 debited.
+
+## Cause
+The next leader sent the merge again, and met the tombstone. Any tombstone gave `Expired`, which was taken for "stored nothing". Lost replies had the same effect, at a gateway too.
+[The design of erasure](../erasure.md) had accepted that an add "may be visible for a moment, and then be told 410", and missed that holds depend on that answer.
+
+## Fix
+A merge checks its keys first, and a tombstone that comes later is judged by its cause. [The design](../overtaken-merges.md) has the rules and the wrong guesses.
+
+## Test
+`protocols/overtaken_merges.rs`. The simulator's oracle now also requires that no read shows a fact whose merge was told 410.
+
+## Cost
+A merge with no `limit` takes one more round trip, with no sync, if its state is erasable, or if it is a workflow's and its state expires. `becalm explain` counts it.
+A key that expires in an erasable state leaves a second marker. A merge whose outcome nobody can know gets 504 or 500, or waits for an operator with its holds.
