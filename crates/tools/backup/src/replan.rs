@@ -101,8 +101,8 @@ pub fn on_one_host(backup: &Backup, restore: &str) -> Result<Cluster> {
 fn with_map(backup: &Backup, restore: &str, mut file: Cluster, is_on_one_host: bool) -> Result<Cluster> {
     let Backup { map, program, .. } = backup;
     file.nodes.iter_mut().for_each(|node| node.generation = Generation::OF_THE_FILE);
-    let serves_the_newest = program.versions.first().is_some_and(|(newest, _)| *newest == program.serves);
-    file.serve = (!serves_the_newest).then(|| format!("{:016x}", program.serves));
+    // The binaries that the operator has may carry a later edit, such as the one that made the restore necessary.
+    file.serve = Some(format!("{:016x}", program.serves));
     (file.restore, file.secrets) = (Some(restore.into()), None);
     let (version, recuts, replace_after) = (map.version + 1, map.recuts.clone(), map.replace_after);
     let map = Map { version, recuts, replace_after, is_on_one_host, ..Map::of_the_file(&file, map.first.clone()) };

@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use becalm_backup::restore::{backup_of, check_machine, new_id, recover_shards, write_folders};
 use becalm_backup::{Backup, Place, replan};
-use becalm_cluster::{Cluster, MAP_FILE, Secrets, SettingValue, Storage, own_folder};
+use becalm_cluster::{Cluster, MAP_FILE, Secrets, Storage, own_folder};
 use becalm_launch::CLUSTER_FILE;
-use becalm_launch::restored::Restoring;
+use becalm_launch::restored::{PROGRAM_FOLDER, Restoring, is_elsewhere, open_services};
 use becalm_operate::place::parse_machines;
 
 use crate::cluster::Existing;
@@ -135,13 +135,20 @@ fn folder(Folder { chosen, dir, damaged }: Folder) -> Result<()> {
     let replicas = replicas.map(|(node, id)| (id, Storage::under(&dir, &node.name)));
     write_folders(&place, &backup, &restoring.id, replicas.collect())?;
 
-    let (program, versions) = (write_program(&backup, &dir.join("program"), true)?, &backup.program.versions);
+    let (program, versions) = (dir.join(PROGRAM_FOLDER), &backup.program.versions);
+    write_program(&backup, &program)?;
     let served = versions.iter().find(|(version, _)| *version == backup.program.serves).context("it has no program")?;
     let carried = Vec::from_iter(versions.iter().map(|(_, text)| text.as_str()));
+    let newest = becalm_resolve::resolve(carried[0]).ok().context("this release cannot read the backup's program")?;
+    restoring.offer_settings(&newest, backup.of_up.as_deref().unwrap_or_default())?;
     restoring.finish(&cluster, backup.hash_seed, backup.of_up.as_deref().unwrap_or_default(), &served.1, &carried)?;
     announce(&backup, &cluster);
-    println!("Start it with your program's own folder in place of the first path, or else as it is:");
-    println!("  becalm up {program} --dir {shown}");
+    for (service, settings) in open_services(&newest) {
+        let place = settings.first().map_or("its copy of the program".into(), |name| format!("the setting {name}"));
+        println!("A drill must be given another address for `{service}`, which needs no secret, in {place}.");
+    }
+    println!("Start it with your program's own folder in place of the first path, or for a drill as it is:");
+    println!("  becalm up {} --dir {shown}", program.display());
     Ok(())
 }
 
@@ -169,7 +176,7 @@ fn plan(args: Plan) -> Result<()> {
     Secrets::create_with_seed(&secrets, backup.hash_seed)
         .with_context(|| format!("cannot write {}", secrets.display()))?;
     cluster.map.iter().try_for_each(|it| it.save(&map))?;
-    let program = write_program(&backup, &program, false)?;
+    let program = write_program(&backup, &program)?;
     becalm_cluster::create_durably(&args.out, cluster.to_toml().as_bytes(), 0o666)?;
     println!("node\trole\tmachine\thttp");
     for node in cluster.nodes.iter().filter(|node| !node.is_retired) {
@@ -228,10 +235,10 @@ fn id_of(cluster: &Cluster) -> Result<&str> {
     cluster.restore.as_deref().context("this is no cluster file that `becalm restore plan` wrote")
 }
 
-/// Writes each version, and gives the arguments that build the newest or the served one, and carry the others.
-fn write_program(Backup { program, .. }: &Backup, folder: &Path, is_of_the_served: bool) -> Result<String> {
+/// Writes each version, and gives the arguments that build the newest, and carry the others.
+fn write_program(Backup { program, .. }: &Backup, folder: &Path) -> Result<String> {
     let name = program.name.replace(|it: char| !it.is_alphanumeric() && it != '-', "_");
-    let main = program.versions.first().filter(|_| !is_of_the_served).map_or(program.serves, |(newest, _)| *newest);
+    let main = program.versions.first().map_or(program.serves, |(newest, _)| *newest);
     let mut arguments = folder.display().to_string();
     for (version, text) in &program.versions {
         let path =
@@ -248,7 +255,6 @@ fn write_program(Backup { program, .. }: &Backup, folder: &Path, is_of_the_serve
 
 fn announce(backup: &Backup, cluster: &Cluster) {
     println!("This is the backup {}. It lacks what was acknowledged after {}.", backup.id, printable(&backup.began));
-    let is_elsewhere = |value: &SettingValue| matches!(value, SettingValue::File { .. } | SettingValue::Env { .. });
     let lacking =
         Vec::from_iter(cluster.settings.iter().filter(|(_, it)| is_elsewhere(it)).map(|(name, _)| name.as_str()));
     if !lacking.is_empty() {

@@ -1,9 +1,10 @@
 //! `becalm up`: builds a program, and runs a whole cluster of it on this machine.
 
 use crate::load::load_sparing;
-use crate::{build, https, settings, shape};
+use crate::{build, https, settings, shape, versions};
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::Size;
+use becalm_launch::restored::{is_elsewhere, served_in_place_of};
 use becalm_launch::{Endpoints, Provenance};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 
@@ -52,10 +53,13 @@ pub fn run(
     Args { build, listen, host, first_port, https, settings, nodes, shape, memory, quiet_seconds, moved, restored }: Args,
 ) -> Result<()> {
     let loaded = load_sparing(&build.path, |it| has_served(&build.dir(it), &it.source.text))?;
+    let private =
+        settings.sources(&loaded.program)?.into_iter().filter(|it| is_elsewhere(&it.1)).map(|it| it.0).collect();
     let settings = settings.values(&loaded.program)?;
     let folder = loaded.source.path.with_file_name(".");
     let (placement, shape::Args { groups, fronts, .. }) = (shape.placement(), shape);
     let (dir, https) = (build.dir(&loaded), https.checked()?);
+    let serve = served_in_place_of(&dir, &loaded.source.text)?;
     let options = becalm_launch::Options {
         folder,
         dir,
@@ -63,6 +67,8 @@ pub fn run(
         endpoints: Endpoints { host, first_port },
         https,
         settings,
+        private,
+        serve,
         nodes,
         groups,
         fronts,
@@ -72,7 +78,11 @@ pub fn run(
         accepts_expiry: build.consent.terms().accepts_expiry,
         provenance: moved.then_some(Provenance::Moved).or(restored.then_some(Provenance::Restored)),
     };
-    let earlier = build.earlier(&loaded, true)?;
+    let earlier = match options.serve {
+        // An edit that stays unserved needs no consent.
+        Some(_) => versions::earlier(&loaded, &[], &options.dir, versions::BYGONE)?,
+        None => build.earlier(&loaded, true)?,
+    };
     let source = |loaded| build.optimise.apply(loaded);
     becalm_launch::up(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &options)
 }
@@ -81,6 +91,7 @@ pub fn run(
 fn has_served(dir: &std::path::Path, text: &str) -> bool {
     let served = std::fs::read_to_string(dir.join(becalm_launch::SERVED_FILE));
     served.map_or_else(|_| dir.join("data").exists(), |served| served == text)
+        || served_in_place_of(dir, text).is_ok_and(|it| it.is_some())
 }
 
 pub fn count(text: &str) -> Result<(String, usize)> {

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use crate::settings::{Settings, secret_file};
 use crate::usable::Values;
 
-const FILE: &str = "becalm.toml";
+pub const FILE: &str = "becalm.toml";
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]

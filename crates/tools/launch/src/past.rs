@@ -9,13 +9,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use becalm_cluster::Cluster;
-use becalm_ir::{Program, Type};
+use becalm_ir::Program;
 use serde::{Deserialize, Serialize};
 
 use crate::demo::{Demo, StubService};
 use crate::files;
 use crate::layout::{Endpoints, FIRST_PORT};
 use crate::nodes::CLUSTER_FILE;
+use crate::restored::is_elsewhere;
 use crate::settings::{generated_file, secret_file};
 use crate::usable::Values;
 
@@ -40,6 +41,8 @@ pub struct Record {
 pub struct Past {
     /// The value of every setting at the last start.
     pub used: Values,
+    /// The settings whose values were kept out of the cluster file.
+    pub private: BTreeSet<String>,
     /// `None` for a new folder.
     record: Option<Record>,
 }
@@ -62,12 +65,18 @@ impl Past {
                 Err(problem) => return Err(anyhow!("setting `{name}` {problem}: give it again")),
             }
         }
-        let record = match std::fs::read_to_string(dir.join(FILE)) {
+        let record: Record = match std::fs::read_to_string(dir.join(FILE)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Record::infer(dir, before, program, demo, &used),
             // The parser's own message could quote a secret.
             text => toml::from_str(&text?).ok().with_context(|| format!("{} is damaged", dir.join(FILE).display()))?,
         };
-        Ok(Past { used, record: Some(record) })
+        let private = before.settings.iter().filter(|it| is_elsewhere(it.1)).map(|it| it.0);
+        let private_aside = record
+            .set_aside
+            .iter()
+            .filter(|(name, value)| std::fs::read(dir.join(secret_file(name))).is_ok_and(|it| it == value.as_bytes()));
+        let private = private.chain(private_aside.map(|it| it.0)).cloned().collect();
+        Ok(Past { used, private, record: Some(record) })
     }
 
     /// The values that an earlier command line gave, or an edit of the cluster file.
@@ -128,7 +137,7 @@ pub struct Backup(Vec<(PathBuf, Option<Vec<u8>>)>);
 
 impl Backup {
     pub fn of(dir: &Path, program: &Program) -> Result<Backup> {
-        let secrets = program.settings.iter().filter(|it| it.ty == Type::Secret).map(|it| secret_file(&it.name));
+        let secrets = program.settings.iter().map(|it| secret_file(&it.name));
         let copy = |path: PathBuf| match std::fs::read(&path) {
             Ok(bytes) => Ok((path, Some(bytes))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok((path, None)),

@@ -1,30 +1,36 @@
 //! What a backup keeps of a folder of `up`, and how a restore makes a new folder from that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, SECRETS_FILE, Secrets, SettingValue, Storage};
+use becalm_emit::Source;
 use becalm_ir::Program;
 
-use crate::files;
 use crate::nodes::CLUSTER_FILE;
 use crate::past::{self, Record};
 use crate::settings::secret_file;
-use crate::up::{SEEDED_FILE, SERVED_FILE};
+use crate::up::{Options, SEEDED_FILE, SERVED_FILE};
+use crate::{demo, files};
 
 /// Has the id of a restore, from its beginning until `up` has recovered every shard.
 const FILE: &str = "restoring";
+/// The text of the newest version in the backup, if that was not the one served.
+const UNSERVED_FILE: &str = "unserved";
+/// The folder of the backup's program, as a drill starts it.
+pub const PROGRAM_FOLDER: &str = "program";
 /// What a restore writes in its folder.
-const WRITTEN: [&str; 10] = [
+const WRITTEN: [&str; 11] = [
     CLUSTER_FILE,
     SECRETS_FILE,
     "cluster.map",
     "data",
     "anchors",
-    "program",
+    PROGRAM_FOLDER,
+    UNSERVED_FILE,
     "versions",
     past::FILE,
     SERVED_FILE,
@@ -45,6 +51,11 @@ pub fn memory_of(dir: &Path, secrets: &BTreeSet<String>, cluster: &mut Cluster) 
         }
     }
     Ok(Some(toml::to_string(&Record { stand_ins, offered, ..Record::default() })?))
+}
+
+/// Whether a cluster file names only the place of this value, which no backup then has.
+pub fn is_elsewhere(value: &SettingValue) -> bool {
+    matches!(value, SettingValue::File { .. } | SettingValue::Env { .. })
 }
 
 /// A folder that is being restored.
@@ -69,14 +80,27 @@ impl Restoring {
         Ok(Restoring { id, dir: dir.into(), _lock: lock })
     }
 
-    /// Writes all but the data. `served` is the text of the program, and `carried` those of the versions in its build.
+    /// Gives the backup's `program` a `becalm.toml`, with what the lost one offered. A stub's address is of no use here.
+    pub fn offer_settings(&self, program: &Program, memory: &str) -> Result<()> {
+        let Record { stand_ins, mut offered, .. } = toml::from_str(memory).ok().context("the backup is damaged")?;
+        let stubbed = program.services.iter().filter(|it| stand_ins.contains(&it.name));
+        let of_stubs = BTreeSet::from_iter(stubbed.flat_map(|it| it.settings_of_address(program)));
+        offered.retain(|name, _| {
+            program.settings.iter().position(|it| it.name == *name).is_some_and(|id| !of_stubs.contains(&id))
+        });
+        let text = toml::to_string(&BTreeMap::from([("settings", offered)]))?;
+        files::write_durably(&self.dir.join(PROGRAM_FOLDER).join(demo::FILE), text.as_bytes(), files::PRIVATE)
+    }
+
+    /// Writes all but the data. `served` is the text of the program, and `carried` those of the versions in its build,
+    /// the newest first.
     pub fn finish(self, cluster: &Cluster, seed: u64, memory: &str, served: &str, carried: &[&str]) -> Result<()> {
         let write =
             |name: &str, text: &str| files::write_durably(&self.dir.join(name), text.as_bytes(), files::PRIVATE);
         // A drill must not find the real cluster's secrets, in its files or in the environment.
         let mut cluster = cluster.clone();
         for (name, value) in &mut cluster.settings {
-            if matches!(value, SettingValue::File { .. } | SettingValue::Env { .. }) {
+            if is_elsewhere(value) {
                 *value = SettingValue::File { file: secret_file(name) };
             }
         }
@@ -85,9 +109,48 @@ impl Restoring {
         Secrets::create_with_seed(&self.dir.join(SECRETS_FILE), seed)?;
         cluster.map.iter().try_for_each(|map| map.save(&Cluster::map_beside(&self.dir.join(CLUSTER_FILE))))?;
         carried.iter().enumerate().try_for_each(|(age, text)| write(&format!("versions/{age}.calm"), text))?;
+        carried.first().filter(|&&newest| newest != served).map_or(Ok(()), |newest| write(UNSERVED_FILE, newest))?;
         let last = [(past::FILE, memory), (SERVED_FILE, served), (SEEDED_FILE, ""), (CLUSTER_FILE, &cluster.to_toml())];
         last.into_iter().try_for_each(|(name, text)| write(name, text))
     }
+}
+
+/// The version that a restored folder goes on serving if it is given this program, which its backup carried and did not serve.
+/// The data needs that program's build, but to serve it would bring back whatever was rolled back.
+pub fn served_in_place_of(dir: &Path, text: &str) -> Result<Option<String>> {
+    let unserved = dir.join(UNSERVED_FILE);
+    let is_unserved =
+        unserved.try_exists()? && dir.join(CLUSTER_FILE).try_exists()? && fs::read_to_string(unserved)? == text;
+    Ok(if is_unserved { Cluster::load_file(&dir.join(CLUSTER_FILE))?.serve } else { None })
+}
+
+/// The services that would carry out a drill's calls, since they need no secret. Each comes with the settings of its address.
+pub fn open_services(program: &Program) -> impl Iterator<Item = (&str, Vec<&str>)> {
+    program.services.iter().filter(|it| it.bearer.is_none()).map(|service| {
+        let settings = service.settings_of_address(program).into_iter().map(|id| &*program.settings[id].name);
+        (&*service.name, settings.collect())
+    })
+}
+
+/// Fails if this is the first start of a drill, and the operator has not chosen the address of some service that needs no secret.
+pub(crate) fn check_drill(dir: &Path, source: Source, options: &Options) -> Result<()> {
+    if !awaits_recovery(dir)? || options.folder.canonicalize()? != dir.canonicalize()?.join(PROGRAM_FOLDER) {
+        return Ok(());
+    }
+    let has = |name| fs::read_to_string(dir.join(name)).is_ok_and(|text| text == source.text);
+    let is_edited = !has(SERVED_FILE) && !has(UNSERVED_FILE);
+    for (service, settings) in open_services(source.program) {
+        let remedy = match settings.first() {
+            Some(_) if settings.iter().any(|&name| options.settings.contains_key(name)) => continue,
+            Some(name) => format!("give the address of a stand-in with --set {name}=..."),
+            None if is_edited => continue,
+            None => "write the address of a stand-in into this copy of the program".into(),
+        };
+        bail!(
+            "this copy would call the real `{service}`. For a drill, {remedy}. To restore for good, start your own program's folder"
+        );
+    }
+    Ok(())
 }
 
 /// Whether the folder has been restored, and its shards have yet to be recovered.

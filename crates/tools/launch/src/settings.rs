@@ -29,15 +29,18 @@ pub struct Settings {
     seen: Values,
     origins: BTreeMap<String, Origin>,
     generated: Vec<String>,
+    /// The settings that were last given in a file or the environment, and so must stay out of the cluster file and of backups.
+    private: BTreeSet<String>,
     /// Remembered values of settings that the program does not have.
     pub set_aside: Values,
 }
 
 impl Settings {
-    pub fn new(program: &Program, given: &Values, past: &Past) -> Settings {
+    pub fn new(program: &Program, given: &Values, private: &BTreeSet<String>, past: &Past) -> Settings {
         let is_declared = |(name, _): &(String, String)| program.settings.iter().any(|setting| setting.name == *name);
         let (remembered, set_aside): (Values, _) = past.remembered().into_iter().partition(is_declared);
-        let mut settings = Settings { set_aside, ..Settings::default() };
+        let private = past.private.iter().filter(|&name| !given.contains_key(name)).chain(private).cloned().collect();
+        let mut settings = Settings { set_aside, private, ..Settings::default() };
         given.iter().for_each(|(name, value)| settings.add(name, value.clone(), Origin::Given));
         remembered.into_iter().for_each(|(name, value)| settings.add(&name, value, Origin::Remembered));
         settings
@@ -147,11 +150,12 @@ impl Settings {
         Ok(())
     }
 
-    /// Returns the settings as the cluster file gives them. Each secret is written to a file of its own, which only its
-    /// owner can read.
+    /// Returns the settings as the cluster file gives them. Each secret or private one is written to a file of its own,
+    /// which only its owner can read.
     pub fn store(&self, program: &Program, dir: &Path) -> Result<BTreeMap<String, SettingValue>> {
         let store = |(name, value): (&String, &String)| {
-            if !program.settings.iter().any(|setting| setting.name == *name && setting.ty == Type::Secret) {
+            let is_secret = program.settings.iter().any(|setting| setting.name == *name && setting.ty == Type::Secret);
+            if !is_secret && !self.private.contains(name) {
                 return Ok((name.clone(), SettingValue::Text(value.clone())));
             }
             let file = secret_file(name);
@@ -178,7 +182,11 @@ pub fn of_carried(program: &Program, earlier: &[becalm_emit::Source], past: &Pas
         let (text, file) = (past.used.get(&setting.name)?.clone(), secret_file(&setting.name));
         Some((
             setting.name.clone(),
-            if setting.ty == Type::Secret { SettingValue::File { file } } else { SettingValue::Text(text) },
+            if setting.ty == Type::Secret || past.private.contains(&setting.name) {
+                SettingValue::File { file }
+            } else {
+                SettingValue::Text(text)
+            },
         ))
     };
     lost.filter_map(with_value).collect()

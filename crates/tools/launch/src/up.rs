@@ -1,5 +1,6 @@
 //! `becalm up`: from a program to a running cluster, until a signal stops it.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -52,6 +53,10 @@ pub struct Options {
     pub endpoints: Endpoints,
     pub https: Option<Https>,
     pub settings: Values,
+    /// Those of the `settings` that came from a file or the environment.
+    pub private: BTreeSet<String>,
+    /// The earlier version to serve, if not the program itself.
+    pub serve: Option<String>,
     pub nodes: Vec<(String, usize)>,
     pub groups: Option<usize>,
     pub fronts: Option<Fronts>,
@@ -87,8 +92,10 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     };
     if provenance == Some(Provenance::Restored) {
         restored::check_whole(dir, program)?;
+        restored::check_drill(dir, source, options)?;
     }
-    let (mut settings, listen) = (Settings::new(program, &options.settings, &past), options.listen.or(past.listen()));
+    let (mut settings, listen) =
+        (Settings::new(program, &options.settings, &options.private, &past), options.listen.or(past.listen()));
     let endpoints = options.endpoints.or(past.endpoints());
     let mut addresses = Addresses::of(&cluster.name, endpoints);
     listen.map(|address| addresses.exactly(address)).transpose()?;
@@ -98,7 +105,15 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let stand_ins = stubs.iter().flat_map(|placed| placed.stub.services(program)).map(str::to_owned).collect();
     settings.complete(program, &demo, dir)?;
     settings.bind_secrets(program, &past.used, &stand_ins)?;
-    let consent = keep_promises(source, &settings, dir, options.accepts_expiry)?;
+    let is_served = |it: &&Source| {
+        options.serve.as_ref().is_none_or(|serve| *serve == format!("{:016x}", becalm_emit::version(**it)))
+    };
+    let served = [&source]
+        .into_iter()
+        .chain(earlier)
+        .find(is_served)
+        .context("the build lacks the version that `serve` names")?;
+    let consent = keep_promises(*served, &settings, dir, options.accepts_expiry)?;
 
     eprintln!("Building {}", source.name);
     let binaries = crate::build(source, earlier, consent, dir)?;
@@ -154,7 +169,12 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         eprintln!("The folder keeps the settings that it had before this command.");
     }
     if let Some((mut running, base)) = started? {
-        files::write_durably(&dir.join(SERVED_FILE), source.text.as_bytes(), files::PRIVATE)?;
+        match &options.serve {
+            Some(version) => eprintln!(
+                "It serves the earlier version {version}, as its backup did, until you delete `serve` from {CLUSTER_FILE} or edit the program."
+            ),
+            None => files::write_durably(&dir.join(SERVED_FILE), source.text.as_bytes(), files::PRIVATE)?,
+        }
         files::write_durably(&dir.join(SEEDED_FILE), b"", files::ORDINARY)?;
         let sample = [sample::request(program)];
         running.announce(source.name, &base, dir, if demo.tries.is_empty() { &sample } else { &demo.tries })?;
@@ -219,8 +239,8 @@ fn without_nodes(program: &str, sizes: &Sizes, before: Option<Cluster>, options:
     let https = options.https.clone().or(https);
     https.as_ref().map(Https::load).transpose().context("cannot use the `[https]` of this folder's cluster.toml")?;
     let quiet_seconds = options.quiet_seconds.or(quiet_seconds);
-    let memory = options.memory.or(memory);
-    Ok(Cluster { name, restore, version, groups, https, quiet_seconds, memory, ..Cluster::default() })
+    let (memory, serve) = (options.memory.or(memory), options.serve.clone());
+    Ok(Cluster { name, restore, version, groups, https, quiet_seconds, memory, serve, ..Cluster::default() })
 }
 
 struct Running {

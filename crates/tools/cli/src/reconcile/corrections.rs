@@ -2,12 +2,14 @@
 
 use super::sheet::{self, Column, Row};
 use crate::load::Loaded;
-use anyhow::{Context, Result, ensure};
+use crate::terminal::printable;
+use anyhow::{Context, Result, bail, ensure};
 use becalm_interpret::{Scope, Value};
 use becalm_ir::{Expr, ExprKind, Flow, Op, Program, RoleId, State, StateId, StateKind, Step, Type};
 use becalm_operate::key::encode;
 use becalm_operate::reconcile::Correction;
 use std::collections::{HashMap, HashSet};
+use std::num::NonZeroUsize;
 use std::path::Path;
 
 pub struct Line {
@@ -28,28 +30,39 @@ struct Once<'p> {
     later: Vec<&'p Step>,
 }
 
-/// Bars each line's identity at every `once` of the request.
-pub fn bars(loaded: &Loaded, name: &str, file: &Path) -> Result<Vec<Line>> {
+/// Bars each line's identity at the request's `once`. If it has several, one must be `chosen`, counting from 1.
+pub fn bars(loaded: &Loaded, name: &str, chosen: Option<NonZeroUsize>, file: &Path) -> Result<Vec<Line>> {
     let program = &loaded.program;
     let requests = || program.requests.iter().filter(|request| !onces(&request.flow).is_empty());
     let request = requests().find(|request| request.name == name);
     let request = request.with_context(|| no_such("request with a `once`", name, requests().map(|it| &*it.name)))?;
+    let mut all = onces(&request.flow);
+    all.sort_by_key(|once| once.key.span.start);
+    let index = chosen.map(|it| it.get() - 1).or((all.len() == 1).then_some(0));
+    let Some(&Once { step, role, key, identity, .. }) = index.and_then(|it| all.get(it)) else {
+        let place = |(once, number): (&Once, usize)| {
+            let line = loaded.source.text[..once.key.span.start].matches('\n').count();
+            let text = loaded.source.text.lines().nth(line).unwrap_or_default().trim();
+            format!("\n  --once {number}, on line {}: {}", line + 1, printable(text))
+        };
+        bail!(
+            "nothing was barred. Say which `once` of `{name}` the file is for, and give each a file of its own:{}",
+            String::from_iter(all.iter().zip(1..).map(place))
+        );
+    };
+    let parts = Vec::from_iter([key].into_iter().chain(identity).map(|part| (part, constant(program, part))));
+    let columns = Vec::from_iter(parts.iter().filter(|it| it.1.is_none()).map(|it| column(loaded, it.0)));
     let mut lines = Vec::new();
-    for Once { step, role, key, identity, .. } in onces(&request.flow) {
-        let parts = Vec::from_iter([key].into_iter().chain(identity).map(|part| (part, constant(program, part))));
-        let columns = Vec::from_iter(parts.iter().filter(|it| it.1.is_none()).map(|it| column(loaded, it.0)));
-        for row in sheet::read(program, file, &columns)? {
-            let mut given = row.values.iter();
-            let mut encoded = parts.iter().map(|(part, constant)| {
-                bytes(program, &part.ty, constant.as_ref().or_else(|| given.next()).expect("each part has its column"))
-            });
-            let (key, identity) = (encoded.next().expect("the key is first"), Vec::from_iter(encoded.flatten()));
-            let correction =
-                Correction::Bar { role: role as u16, step: step.id, key: key.into(), identity: identity.into() };
-            lines.push(line(program, &columns, &row, correction));
-        }
+    for row in sheet::read(program, file, &columns)? {
+        let mut given = row.values.iter();
+        let mut encoded = parts.iter().map(|(part, constant)| {
+            bytes(program, &part.ty, constant.as_ref().or_else(|| given.next()).expect("each part has its column"))
+        });
+        let (key, identity) = (encoded.next().expect("the key is first"), Vec::from_iter(encoded.flatten()));
+        let correction =
+            Correction::Bar { role: role as u16, step: step.id, key: key.into(), identity: identity.into() };
+        lines.push(line(program, &columns, &row, correction));
     }
-    lines.sort_by_key(|line| line.number);
     Ok(lines)
 }
 
@@ -191,4 +204,26 @@ fn onces(flow: &Flow) -> Vec<Once<'_>> {
         found.extend(step.arms.iter().flat_map(|arm| onces(&arm.flow)));
     }
     found
+}
+
+#[test]
+fn a_line_is_barred_only_at_the_once_that_the_operator_names() {
+    let folder = tempfile::tempdir().unwrap();
+    let (program, file) = (folder.path().join("till.calm"), folder.path().join("payments.csv"));
+    let text = r#"
+role Till by order: Text, replicas 3
+request settle(order: Text, id: Text, refund: Text) = POST "/orders/{order}"
+settle
+  |> if refund != "" => once refund at Till[order] ordered "the first counts" |> reply "refunded"
+  |> once id at Till[order] ordered "the first counts"
+  |> reply "paid"
+"#;
+    std::fs::write(&program, text).and_then(|()| std::fs::write(&file, "order,id\no1,k1\n")).unwrap();
+    let loaded = crate::load::load(&program).unwrap();
+    let bar = |once| {
+        bars(&loaded, "settle", NonZeroUsize::new(once), &file).map(|it| it.len()).map_err(|it| format!("{it:#}"))
+    };
+    assert!(bar(0).is_err_and(|it| it.contains("--once 2, on line 6: |> once id")) && bar(3) == bar(0), "{:?}", bar(0));
+    assert!(bar(1).is_err_and(|it| it.contains("no column `refund`")));
+    assert_eq!(bar(2), Ok(1));
 }

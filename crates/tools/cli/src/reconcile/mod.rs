@@ -55,7 +55,13 @@ enum Command {
         program: Option<PathBuf>,
     },
     /// Keep `once` requests from running again. NAME is the request, and the columns are its key and its identity
-    Bar(Bulk),
+    Bar {
+        #[command(flatten)]
+        bulk: Bulk,
+        /// Which `once` of the request, if it has several, counted from 1 in the order of the program's text
+        #[arg(long, value_name = "N")]
+        once: Option<std::num::NonZeroUsize>,
+    },
     /// Mark keys as sealed before, so that none is paid for again. NAME is the state, and the column is its key
     Sealed(Bulk),
     /// Print the file for `lower`, to be filled in with your count. NAME is the state, and the column is its key
@@ -99,7 +105,9 @@ pub fn run(args: Args) -> Result<()> {
         Command::Answers { cluster, file } => in_flight::answers(&cluster, &file),
         Command::Abandon(cluster) => in_flight::abandon(&cluster),
         Command::Takes { cluster, program } => takes(&cluster, program),
-        Command::Bar(bulk) => correct(&bulk, OpenTakes::default(), corrections::bars),
+        Command::Bar { bulk, once } => {
+            correct(&bulk, OpenTakes::default(), |loaded, name, file| corrections::bars(loaded, name, once, file))
+        }
         Command::Sealed(bulk) => correct(&bulk, OpenTakes::default(), corrections::marks),
         Command::Counters(bulk) => counters(&bulk),
         Command::Lower { bulk, takes } => correct(&bulk, takes, corrections::counts),
@@ -164,7 +172,7 @@ fn counters(bulk: &Bulk) -> Result<()> {
 fn correct(
     bulk: &Bulk,
     takes: OpenTakes,
-    read: fn(&Loaded, &str, &std::path::Path) -> Result<Vec<Line>>,
+    read: impl Fn(&Loaded, &str, &std::path::Path) -> Result<Vec<Line>>,
 ) -> Result<()> {
     let cluster = bulk.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;

@@ -43,6 +43,7 @@ mod operations;
 mod poll;
 mod reach;
 mod real_services;
+mod restored_folders;
 #[cfg(target_os = "linux")]
 mod restoring;
 #[cfg(target_os = "linux")]

@@ -95,3 +95,31 @@ fn a_build_that_could_not_run_on_the_data_is_refused_by_name() {
     let said = build(built.path(), |text| text.replace("merge count into", "merge count + 1 into"));
     assert!(said.contains("cannot run on the data of") && said.contains("could be counted twice"), "{said}");
 }
+
+#[test]
+fn a_restore_serves_the_version_that_its_backup_served() {
+    let (fleet, built) = (Fleet::plan(), tempfile::tempdir().unwrap());
+    let added = "state lit at Desk: Flag\nrequest light() = PUT \"/light\"\nlight |> merge true into lit[\"front\"] |> reply {}\n";
+    let said = build(built.path(), |text| text + added);
+    let version = |after: &str| said.split_once(after).unwrap_or_else(|| panic!("{said}")).1[..16].to_owned();
+    let (new, old) = (version("This is version "), version("also carries version "));
+    fleet.launch();
+    fleet.ok("backup . --to place");
+    fs::create_dir(fleet.path("planned")).unwrap();
+    fleet.ok("restore plan --from place --machines machines --out planned/cluster.toml");
+    assert!(fs::read_to_string(fleet.path("planned/cluster.toml")).unwrap().contains(&format!("serve = \"{old}\"")));
+
+    fs::remove_file(fleet.path("bin")).unwrap();
+    std::os::unix::fs::symlink(built.path().join("bin"), fleet.path("bin")).unwrap();
+    [&old, &new, &old].into_iter().for_each(|version| serve(&fleet, version, || {}));
+    fleet.ok("backup . --to place");
+    fleet.ok("restore folder --from place --dir drill");
+    let secrets = ["admin_token", "mail_key"].map(|name| format!("{name}={}", crate::client::TOKEN));
+    for _ in 0..2 {
+        let mut drill = crate::cluster::Cluster::up(&fleet.path("drill/program"), &fleet.path("drill"), &secrets);
+        let status = |request| crate::client::Client(drill.address).attempt(request).0;
+        assert_eq!(status("PUT /light"), 503, "the edit that was rolled back is served");
+        crate::client::Client(drill.address).ok("PUT /desks/front/open");
+        assert!(drill.stop("TERM").success());
+    }
+}

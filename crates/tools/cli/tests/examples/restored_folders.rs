@@ -1,0 +1,78 @@
+//! A restored cluster has the settings that its backup had, and a drill calls no real service.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::client::Client;
+use crate::cluster::{Cluster, up_command};
+use crate::fleet::printed;
+
+const NOTES: &str = r#"
+setting region: Text = "south"
+setting password: Text = "none"
+setting press_url: Text = "http://127.0.0.1:1"
+role Page by page: Text, replicas 3
+state notes at Page: Set<Text>
+service press(page: Text) = POST "{press_url}/pages" {
+  json { page }
+  retry for 1 hours
+  answer 200 done: {}
+}
+request note(page: Text, text: Text) = POST "/pages/{page}"
+request show(page: Text) = GET "/pages/{page}"
+request print(page: Text) = POST "/prints/{page}"
+note |> merge text into notes[page] |> reply {}
+show |> read notes[page] as all |> reply so far { all, region, password }
+print |> once page at Page[page] |> call press(page) as receipt |> reply {}
+"#;
+const PRESS: &str = "--set=press_url=http://127.0.0.1:2";
+
+struct Desk(TempDir);
+
+impl Desk {
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    #[track_caller]
+    fn ok(&self, words: &str) -> String {
+        let output =
+            Command::new(env!("CARGO_BIN_EXE_becalm")).args(words.split(' ')).current_dir(&self.0).output().unwrap();
+        assert!(output.status.success(), "becalm {words}: {}", printed(&output));
+        printed(&output)
+    }
+}
+
+#[test]
+fn a_drill_keeps_offered_settings_and_asks_for_private_ones_and_for_services_without_a_secret() {
+    let (desk, password) = (Desk(tempfile::tempdir().unwrap()), ["password=hunter2".to_owned()]);
+    fs::create_dir(desk.path("own")).unwrap();
+    fs::write(desk.path("own/notes.calm"), NOTES).unwrap();
+    fs::write(desk.path("own/becalm.toml"), "settings = { region = \"north\" }\n").unwrap();
+    assert!(Cluster::up(&desk.path("own"), &desk.path("live"), &password).stop("TERM").success());
+    let live = Cluster::up(&desk.path("own"), &desk.path("live"), &[]);
+    desk.ok("backup live --to place");
+    drop(live);
+    let said = desk.ok("restore folder --from place --dir drill");
+    assert!(said.contains("which no backup has: password.") && said.contains("press_url"), "{said}");
+    for file in glob::glob(&format!("{}/**/*", desk.path("place").display())).unwrap().flatten() {
+        assert!(!String::from_utf8_lossy(&fs::read(&file).unwrap_or_default()).contains("hunter2"), "{file:?}");
+    }
+
+    let (program, dir) = (desk.path("drill/program"), desk.path("drill"));
+    // An `up` that serves never ends, so its output is not awaited.
+    let mut up = up_command(&program, &dir, &password).stderr(Stdio::piped()).spawn().unwrap();
+    let said = BufReader::new(up.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    up.kill().and_then(|()| up.wait()).unwrap();
+    assert!(said.contains("--set press_url="), "{said}");
+    let drill = Cluster::up_with(&program, &dir, &password, &[PRESS]);
+    assert_eq!(
+        Client(drill.address).ok("GET /pages/a"),
+        json!({ "all": [], "region": "north", "password": "hunter2" })
+    );
+}
