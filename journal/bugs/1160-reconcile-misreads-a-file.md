@@ -30,3 +30,4 @@ No reader can see that a spreadsheet has dropped a key's leading zeros, or that 
 
 ## Wrong guesses
 To refuse every cell of several lines would refuse addresses. To look at each line alone would too, since an address's last line is followed by the rest of its row.
+At first a line passed for a row only at the full width. An independent tester then hid a payment in a file whose rows end at their last value (`values/two_stray_quotes_still_hide_a_payment`).

@@ -62,9 +62,10 @@ fn parse(program: &Program, text: &str, columns: &[Column]) -> Result<Vec<Row>> 
         ),
     };
     let places = columns.iter().map(place).collect::<Result<_>>()?;
-    let sheet = Sheet { program, columns, separator, header, places };
-    sheet.refuse_hidden_rows(&sheet.header)?;
     let records = records.collect::<Result<Vec<_>>>()?;
+    let is_ragged = records.iter().any(|it| it.cells.len() != header.cells.len());
+    let sheet = Sheet { program, columns, separator, header, places, is_ragged };
+    sheet.refuse_hidden_rows(&sheet.header)?;
     let rows = records.iter().map(|it| sheet.refuse_hidden_rows(it).and_then(|()| sheet.row(it)));
     let rows = rows.collect::<Result<Vec<_>>>()?;
     sheet.refuse_split_numbers(&records)?;
@@ -85,6 +86,8 @@ struct Sheet<'a> {
     header: Record,
     /// The index of each of the `columns` among the cells of a row.
     places: Vec<usize>,
+    /// Whether some row has more or fewer cells than the header.
+    is_ragged: bool,
 }
 
 impl Sheet<'_> {
@@ -145,7 +148,7 @@ impl Sheet<'_> {
         // An address or a note has a space after each of its commas.
         let is_spaced = |it: &Record| it.cells.iter().skip(1).all(|cell| cell.starts_with(' '));
         let passes_for_a_row = |it: &&Record| {
-            [record, &self.header].iter().any(|whole| whole.cells.len() == it.cells.len())
+            (self.is_ragged || it.cells.len() == self.header.cells.len())
                 && (!is_spaced(it) || is_spaced(&self.header))
                 && (self.is_a_header(it) || self.row(it).is_ok())
         };
@@ -293,6 +296,7 @@ mod tests {
             ("key,unsold\n\"te\"a,1\n", "line 2 has a quote"),
             ("key,unsold,a,b\ntea,1,\"x\ny\",\"Al\njam,2,,\"Cy\"\n", "line 3 has a quote"),
             ("key,unsold,who\ntea,1,\"Big Al\njam,2,pipe 12\"\n", "lines 2 to 3"),
+            ("key,unsold,who,item,note\ntea,1,\"Big Al\njam,2,Cy,pipe 12\"\n", "lines 2 to 3"),
             ("who;key;unsold\n\"Big Al;tea;1\nAda;oil;5\npipe 12\";jam;2\n", "lines 2 to 4"),
             ("who,unsold,key\n\"Big Al, 1,tea\npipe 12\", 2,jam\n", "lines 2 to 3"),
             ("key,unsold,who\ntea,1,\"\njam,2,\"\n", "lines 2 to 3"),
