@@ -11,6 +11,6 @@ It needs `--accept-repeats`, for the new test before the `once`. That is safe: a
 
 **Test.** `only_its_holder_sends_from_an_account_of_the_ledger_or_reads_it`. The simulator's clients often name another's account, so fewer of their transfers now race. Each simulation of `ledger` therefore also runs the earlier text, with the same seeds.
 
-**Cost.** The example needs the secret `holder_keys`.
+**Cost.** The example needs the secret `holder_keys`. A balancer no longer routes a transfer by its key, which now comes from the token.
 
 **Still open.** In `auction`, anybody can bid in another's name.

@@ -1,0 +1,11 @@
+# 1218: HAProxy's own answers lack `no-store`, and some are HTML
+
+**Open.** It was found by independent testing of clients and connectors. [Its test](../../verify/bugs/clients/haproxys_own_answers_break_the_contract.py) is expected to fail.
+
+- **Other broken promise,** and small. Plain use, behind the configuration that `becalm balancer` writes.
+- Promise: P103 and P44. The 503 had been suspected before.
+- Seen: the 503 lacks `Cache-Control: no-store`. A malformed request gets a 400 in HTML. A new connection that is silent for 10 s gets a 408 in HTML, which the contract lacks. It showed in 2 of 2 runs. The control passes.
+- Cause: crates/tools/operate/src/routing/haproxy.cfg:22 to 24 reword only 502, 503 and 504, and add no such header.
+- Direction: add `hdr cache-control no-store`, and close in place of 408. Do it with the fix of `haproxy_gives_400_for_a_request_that_ran`. The script accepts a closed connection.
+
+HAProxy's 503 and 504 have had `no-store` since the fix of [1201](1201-haproxy-says-400-for-a-request-that-ran.md). The rest is open.
