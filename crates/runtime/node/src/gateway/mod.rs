@@ -137,7 +137,7 @@ impl Gateway {
 
     pub fn request(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, request: &Request, waited: Micros) {
         env.counts.requests += 1;
-        let cx = Cx::of_request(self.settings.clone(), env.now);
+        let cx = Cx::of_request(self.settings.clone(), env.clocks.wall(env.now));
         if self.is_for_a_newer_version(request) {
             covered("request was for a newer version");
             return respond(
@@ -186,7 +186,7 @@ impl Gateway {
     pub fn refuse(&self, env: &mut Env, id: RequestId, request: &Request) {
         covered("refused by a front without its data");
         env.counts.requests += 1;
-        let invalid = (self.route)(Cx::of_request(self.settings.clone(), env.now), request).err();
+        let invalid = (self.route)(Cx::of_request(self.settings.clone(), env.clocks.wall(env.now)), request).err();
         let invalid = invalid.filter(|_| !self.is_for_a_newer_version(request));
         let refusal = || Reply::refused("This node is out of service. Nothing was stored; try another.");
         respond(env, id, invalid.unwrap_or_else(refusal));

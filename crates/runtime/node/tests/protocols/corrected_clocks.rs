@@ -112,3 +112,19 @@ fn clocks_that_were_corrected_without_a_restart_count_a_later_outage() {
     cluster.wait(20 * SECOND);
     assert_not_retried_late(&cluster, began);
 }
+
+#[test]
+fn a_gateway_judges_tokens_by_its_corrected_clock() {
+    const TELLS_THE_TIME: RouteFn =
+        |cx, _| Err(Reply { status: 200, body: cx.arrived().0.to_string().into_bytes().into() });
+    static CLOCK: Program = Program { schema: &SCHEMA, part: Part::Gateway { route: TELLS_THE_TIME }, earlier: &[] };
+    let mut cluster = Cluster::new();
+    cluster.edited_gateway = Some(&CLOCK);
+    cluster.start(GATE);
+    cluster.fast.insert(GATE, HOURS);
+    let mut node = cluster.swap(GATE, None).unwrap();
+    node.report_clock_set_back(HOURS);
+    cluster.swap(GATE, Some(node));
+    let sent = cluster.now;
+    assert_eq!(cluster.ask("time"), sent.to_string());
+}
