@@ -282,3 +282,85 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 940 | [A shard's requests wait if most agents fail in the middle of its split or merge](940-recut-waits-for-agents.md) | **Open** |
 | 920 | [`stop` waited for ever for a node that an agent had started again](920-stop-waits-for-a-restarted-node.md) | Fixed |
 | 921 | [`scale` moves a replica to a machine that cannot run it](921-scale-moves-to-a-machine-that-cannot-run.md) | **Open** |
+
+## Found since 0.4.0
+| | Bug | State |
+| --- | --- | --- |
+| 1000 | [Any edit stopped every node, if a lifetime was a setting](1000-lifetime-setting-stops-every-node.md) | Fixed |
+| 1001 | [A `?` field after an enum was lost or misread, and could end every replica](1001-optional-field-after-an-enum.md) | Fixed |
+| 1002 | [After an accepted edit, the same bytes could pay twice, or be refused though paid](1002-same-bytes-other-effects.md) | Fixed |
+| 1003 | [A workflow in flight was run by a version with another enum](1003-variant-in-flight-becomes-another.md) | Fixed |
+| 1004 | [An edit gave the stored number of a `once`, or of a type of identity, to another](1004-stored-numbers-go-to-others.md) | Fixed |
+| 1005 | [One branch of an old fold erased a new field](1005-one-branch-of-an-old-fold.md) | Fixed |
+| 1006 | [A new lifetime stranded a workflow that had paid](1006-new-lifetime-strands-a-workflow.md) | Fixed |
+| 1007 | [A gateway told a newer version's requests by counting their values](1007-newer-requests-were-counted.md) | Fixed |
+| 1008 | [A route's first `Option` field made it refuse clients that send no body](1008-first-optional-field-needs-a-body.md) | Fixed |
+| 1009 | [A `GET` could not take a list from a token](1009-list-claim-on-a-get.md) | Fixed |
+| 1010 | [`becalm run` never answered a merge into 12,000 keys](1010-run-is-quadratic-in-keys.md) | Fixed |
+| 1040 | [A rollback, a clean build, a new disk, a split or a spare shortened a lifetime](1040-shorter-lifetime-without-consent.md) | Fixed |
+| 1041 | [A route could lose its signed token, or change its issuer](1041-route-loses-its-token.md) | Fixed |
+| 1042 | [A rollout passed over spares, and over machines that its cluster file lacked](1042-rollout-misses-machines.md) | Fixed |
+| 1043 | [A full disk or a power cut lost a needed version, or left empty binaries to roll out](1043-sources-and-binaries-lost-to-a-power-cut.md) | Fixed |
+| 1044 | [An edit was judged against the served version alone, and the wrong versions were carried](1044-edits-judged-by-one-version.md) | Fixed |
+| 1080 | [Agents deleted a shard's only copy after a split](1080-agents-delete-a-shards-only-copy.md) | Fixed |
+| 1081 | [A split or a move gave nodes ports that were taken](1081-nodes-are-given-taken-ports.md) | Fixed |
+| 1082 | [Data stayed on a machine that had left, and nothing said so](1082-data-stays-on-a-machine-that-left.md) | Fixed |
+| 1083 | [A spare replaced a machine that was alive](1083-spare-replaces-a-living-machine.md) | Fixed |
+| 1084 | [`--keep` left backups listed that did not restore, and dropped the ones that did](1084-late-requests-spoil-backups.md) | Fixed |
+| 1085 | [`backup` deleted other people's files, and a folder's marker made it panic](1085-backup-deletes-files-of-others.md) | Fixed |
+| 1086 | [Backups failed on a slow link and in a short outage, and a full place could not be pruned](1086-backups-give-up-too-soon.md) | Fixed |
+| 1087 | [A second `stop` signalled the number of a node that had ended](1087-second-stop-signals-a-dead-pid.md) | Fixed |
+| 1088 | [A list of machines was misread in silence](1088-list-of-machines-is-misread.md) | Fixed |
+| 1089 | [The agent's systemd unit stopped the nodes with the agent](1089-unit-stops-the-nodes-with-the-agent.md) | Fixed |
+| 1090 | [No backup could be taken after an upgrade by hand](1090-no-backup-after-an-upgrade-by-hand.md) | Fixed |
+| 1091 | [A restored cluster kept the old cluster's certificates](1091-restore-keeps-the-old-certificates.md) | Fixed |
+| 1092 | [A move never ended once its source had a new disk](1092-move-hangs-after-a-new-disk.md) | Fixed |
+| 1093 | [A starting agent went by the cluster file, and not by the map](1093-agent-goes-by-the-cluster-file.md) | Fixed |
+| 1094 | [Commands that had succeeded left empty files after a power cut](1094-commands-leave-empty-files.md) | Fixed |
+| 1095 | [`start` ran binaries that other users could swap](1095-binaries-that-others-can-swap.md) | Fixed |
+| 1096 | [Three ordinary faults left the map with no way forward](1096-changes-with-no-way-forward.md) | Fixed |
+| 1097 | [Three removals did not end as they should](1097-removed-machines-that-stay.md) | Fixed |
+| 1120 | [A declined checkout was charged](1120-declined-checkout-is-charged.md) | Fixed |
+| 1121 | [A client's `../` took a call and its secret to another path](1121-parameter-takes-a-call-to-another-path.md) | Fixed |
+| 1122 | [An unmarked refusal hid a charge](1122-unmarked-refusal-hides-a-charge.md) | Fixed |
+| 1123 | [A newer version's answers ended calls that they were not written for](1123-new-apis-answer-declines-a-paid-call.md) | Fixed |
+| 1124 | [A `later` answer with a wider range stranded a paid call](1124-later-answer-with-a-wider-range.md) | Fixed |
+| 1125 | [A bare key went to another provider](1125-bare-key-goes-to-another-provider.md) | Fixed |
+| 1126 | [The pin of one service withheld another's call](1126-pin-of-one-service-withholds-anothers-call.md) | Fixed |
+| 1127 | [`Retry-After` was lost with an unreadable body](1127-retry-after-is-lost-with-the-body.md) | Fixed |
+| 1128 | [A call with `GET` sent a body](1128-get-sends-a-body.md) | Fixed |
+| 1129 | [A workflow that was under way at an erasure told its callers the wrong thing](1129-repeats-and-erasures.md) | Fixed |
+| 1130 | [A new leader stalled after many waits had ended](1130-new-leader-hangs-on-ended-waits.md) | Fixed |
+| 1131 | [One damaged file stopped a shard's calls](1131-damaged-pairings-stop-calls.md) | Fixed |
+| 1132 | [A setting in a header stranded accepted orders](1132-setting-in-a-header-strands-orders.md) | Fixed |
+| 1160 | [`reconcile` misread ordinary files in silence](1160-reconcile-misreads-a-file.md) | Fixed |
+| 1161 | [`up --restored` started a shard empty](1161-up-restored-starts-a-shard-empty.md) | Fixed |
+| 1162 | [A workflow in flight undid a recount](1162-workflow-undoes-a-recount.md) | Fixed |
+| 1163 | [A bar put a sold unit on sale](1163-bar-returns-a-sold-unit.md) | Fixed |
+| 1164 | [No command showed who held a unit that kept a shard from resuming](1164-unlisted-take.md) | Fixed |
+| 1165 | [`reconcile takes` stopped at a thousand](1165-reconcile-takes-stops-at-a-thousand.md) | Fixed |
+| 1166 | [An export went on from a drill's partial file](1166-export-goes-on-from-a-drill.md) | Fixed |
+| 1167 | [An export failed across a split](1167-export-fails-across-a-split.md) | Fixed |
+| 1168 | [`export` sent a client's control characters to a terminal](1168-export-sends-escapes.md) | Fixed |
+| 1169 | [A restore after a rollback did not start, or served the edit](1169-restore-after-a-rollback.md) | Fixed |
+| 1170 | [A restore dropped the settings of `becalm.toml`](1170-restore-drops-offered-settings.md) | Fixed |
+| 1171 | [A backup had a setting from the environment](1171-backup-has-a-private-setting.md) | Fixed |
+| 1172 | [A drill called the real service](1172-drill-calls-the-real-service.md) | Fixed |
+| 1174 | [`bar` called a remembered order lost](1174-bar-calls-a-remembered-order-lost.md) | Fixed |
+| 1200 | [A retired state spoiled backups, kept replicas out, and stopped shards](1200-retired-state-stops-a-shard.md) | Fixed |
+| 1201 | [HAProxy answered 400 for a request that ran](1201-haproxy-says-400-for-a-request-that-ran.md) | Fixed |
+| 1202 | [Anybody could empty any account in `ledger`](1202-anybody-empties-an-account.md) | Fixed |
+| 1203 | [A `late` arm hid a check-then-act](1203-late-arm-hides-a-check-then-act.md) | Fixed |
+| 1204 | [The checker kept a merge's guard, and missed a race](1204-checker-keeps-a-guard.md) | Fixed |
+| 1205 | [A clock that had been put right stayed ahead](1205-corrected-clock-stays-ahead.md) | Fixed |
+| 1210 | [An edit that takes a parameter from `sub` lets a repeat pay twice](1210-token-edit-pays-a-repeat-twice.md) | **Open** |
+| 1211 | [A finished request whose answer has gone is told 500 `partly_done`](1211-expired-answer-says-that-a-paid-request-stopped-short.md) | **Open** |
+| 1212 | [A split that waits keeps erased contents in the healthy replicas' logs](1212-stalled-split-keeps-later-erasures-in-the-log.md) | **Open** |
+| 1213 | [Giving gateways a certificate makes every client behind HAProxy get 400](1213-new-certificate-makes-the-balancer-refuse-all.md) | **Open** |
+| 1214 | [Over HTTPS, a whole response with no length never resolves its call](1214-https-response-without-a-length-never-resolves.md) | **Open** |
+| 1215 | [A leader's slow clock stretches every deadline of its group](1215-one-slow-clock-stretches-deadlines.md) | **Open** |
+| 1216 | [After a forced recovery, a damaged log makes a replica "another history"](1216-damaged-log-after-a-recovery-is-another-history.md) | **Open** |
+| 1217 | [A service's second outage gets more than 64 retries at a time](1217-second-outage-passes-the-limit-of-retries.md) | **Open** |
+| 1218 | [HAProxy's own answers lack `no-store`, and some are HTML](1218-haproxys-own-answers-break-the-contract.md) | **Open** |
+| 1219 | [Bugs of 0.4.0 that are still open](1219-open-since-0.4.0.md) | **Open** |
+| 1240 | [A merge that was stored and read was told 410, and its hold was released](1240-stored-merge-told-expired.md) | Fixed |

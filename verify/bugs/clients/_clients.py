@@ -101,9 +101,9 @@ def panics(folder):
 
 
 class Client:
-    def once(self, method, path, body=None, gateway=1, timeout=20, token="the-admin_token"):
+    def once(self, method, path, body=None, gateway=1, timeout=20, token="the-admin_token", port=PORT + 80):
         try:
-            c = http.client.HTTPConnection(f"{NET}.{gateway}", PORT + 80, timeout=timeout)
+            c = http.client.HTTPConnection(f"{NET}.{gateway}", port, timeout=timeout)
             c.request(
                 method,
                 path,
@@ -258,7 +258,7 @@ echo "$BECALM_BIN" > "bin-$BECALM_MACHINE"
     def __init__(self):
         self.dir, self.machines = tempfile.mkdtemp(prefix="becalm"), []
 
-    def start(self, program, *more):
+    def start(self, program, *more, gateways=3):
         self.write("p.calm", program)
         self.write("restart.sh", self.RESTART)
         self.must("build", "p.calm", "--dir", "first")
@@ -269,7 +269,7 @@ echo "$BECALM_BIN" > "bin-$BECALM_MACHINE"
             "--machines",
             "machines",
             "--nodes",
-            "gateway=3",
+            f"gateway={gateways}",
             "--memory",
             "128MiB",
             "--trust-network",

@@ -32,13 +32,13 @@ def test():
             haproxy = subprocess.Popen(["haproxy", "-db", "-f", "haproxy.cfg"], cwd=it.dir)
             try:
                 time.sleep(2)
-                return [it.ask("GET", f"/pages/{n}", gateway=200, patience=5) for n in range(5)]
+                return [it.ask("GET", f"/pages/{n}", gateway=200, port=PORT + 95, patience=5) for n in range(5)]
             finally:
                 haproxy.kill()
                 haproxy.wait()
 
-        it.start(PROGRAM)
-        it.must("balancer", it.cluster, "--listen", f"{NET}.200:{PORT + 80}")
+        it.start(PROGRAM, gateways=1)
+        it.must("balancer", it.cluster, "--listen", f"{NET}.200:{PORT + 95}")
         need(through_haproxy() == [{"all": []}] * 5, "HAProxy does not serve")
         subprocess.run(
             "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2 -subj /CN=site -keyout site.key -out site.pem",
