@@ -6,7 +6,7 @@ Independent tests lost a whole shard in [three ways](bugs/1080-agents-delete-a-s
 ## The agents
 The code is in [leftovers.rs](../crates/tools/agent/src/leftovers.rs). This replaces rule 7 of [moving](moving.md).
 
-1. **A folder names its history.** The agent notes in it the founding that the replica on it reports. A retired source without a note is of the founding in its shard's vote.
+1. **A folder names its history.** The agent notes in it the founding that the replica on it reports. Under `up`, where no replica moves, a source is of the founding in its shard's vote.
 2. **The proof follows the recuts to the shards that live now.** Each vote on the way must have the founding that the step before leads to. Then a majority of each of those shards must answer that it is ready under that founding.
    Only the function that checks this can make the value that deletion takes.
 3. **Data that can never get a proof is renamed and kept.** It blocks no later change, and `scale` names it.
@@ -51,4 +51,5 @@ The code is in [notes.rs](../crates/tools/backup/src/notes.rs). This replaces th
 
 ## Wrong guesses
 - That the vote's founding would do for every folder. A replica that was moved or replaced has no vote.
+- That it would at least do for a folder without a note. [It did not.](bugs/1098-folder-without-a-note.md)
 - That a blank folder for an heir is always an operator's decision. The agent's own systemd unit prepares its machine at every start.

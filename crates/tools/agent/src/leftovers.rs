@@ -45,7 +45,8 @@ pub fn fate(layout: &Layout, id: NodeId, history: History, standings: &Standings
     let (shard, _) = layout.shard_and_index(id).expect("only a replica has data");
     let founding = match history {
         History::Of(founding) => Some(founding),
-        History::Blank | History::Unknown => layout.last_founding(shard),
+        History::Blank => layout.last_founding(shard),
+        History::Unknown => None,
     };
     let unproven = if matches!(history, History::Blank) { Fate::Superseded(Proof(())) } else { Fate::Forsaken };
     let Some(descendants) = founding.and_then(|founding| layout.descendants(shard, founding)) else { return unproven };
@@ -139,7 +140,11 @@ impl Agent {
         let (shard, _) = layout.shard_and_index(id).expect("only a replica has data");
         let successors = BTreeSet::from_iter(layout.groups_over(shard.tier, layout.span(shard)).map(|it| it.shard));
         let successors = Vec::from_iter(successors.into_iter().flat_map(|shard| layout.replicas(shard)).copied());
-        let history = folders::history(&storage)?;
+        let history = match (folders::history(&storage)?, layout.last_founding(shard)) {
+            // On one host a replica has only ever had one folder, which is therefore the one that voted.
+            (History::Unknown, Some(founding)) if self.setup.hosts_all => History::Of(founding),
+            (history, _) => history,
+        };
         let judge = |standings: &Standings| fate(&layout, id, history, standings);
         let fate = judge(&self.ask_about(map, &successors, |standings| judge(standings) != Fate::Undecided));
         // The replica may have been placed here again meanwhile. From now on that must wait.

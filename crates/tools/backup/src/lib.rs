@@ -4,7 +4,7 @@
 //! PLACE/backups/ID          a backup's manifest, which is written last
 //! PLACE/files/NODE/SUM.N    a piece of a file of some replica's image. Backups share these
 //! PLACE/locks/              who is adding a backup, or dropping some
-//! PLACE/notes/              which files are about to be needed, or deleted
+//! PLACE/becalm-notes/       which files are about to be needed, or deleted
 //! ```
 //!
 //! | Step | Where |

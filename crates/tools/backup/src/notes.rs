@@ -12,7 +12,7 @@ use object_store::ObjectMeta;
 
 use crate::{Place, THREADS, in_parallel, is_hex};
 
-const NOTES: &str = "notes";
+const NOTES: &str = "becalm-notes";
 /// No request is taken to be later than this, by the place's own clock.
 const KEPT_FOR: chrono::TimeDelta = chrono::TimeDelta::days(7);
 

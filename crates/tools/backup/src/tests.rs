@@ -157,7 +157,8 @@ fn files_of_others_stay_however_old_they_are() {
         format!("files/photos/{sum}.0#1"),
         format!("files/shelf-5/deeper/{sum}.0"),
         format!("files/shelf-5/{sum}.001"),
-        "notes/monday.needed".into(),
+        "notes".into(),
+        "becalm-notes/monday.needed".into(),
         "backups/README".into(),
     ];
     for path in others.iter().map(|name| folder.path().join(name)) {

@@ -13,7 +13,7 @@ use becalm_cluster::Machine;
 const MOST_CORES: u16 = 1024;
 /// What the titles of the first two columns may be.
 const ADDRESS_TITLES: [&str; 9] =
-    ["address", "addresses", "host", "hostname", "hosts", "ip", "ip address", "machine", "machines"];
+    ["address", "addresses", "host", "hostname", "hosts", "ip", "ipaddress", "machine", "machines"];
 const ZONE_TITLES: [&str; 2] = ["zone", "zones"];
 
 /// One machine a line: `ADDRESS [ZONE] [cores=N]`. A machine without a zone is a zone of its own. `#` starts a comment.
@@ -88,9 +88,13 @@ fn is_title(Machine { address, zone, .. }: &Machine) -> bool {
     is_a_word && (ADDRESS_TITLES.contains(&&*plain(address)) || ZONE_TITLES.contains(&&*plain(zone)))
 }
 
-/// A name's letters and digits, in lower case, with one space for whatever is between them.
+/// A name's letters and digits, in lower case. Whatever parts two numbers becomes one space.
 fn plain(name: &str) -> String {
-    Vec::from_iter(name.to_lowercase().split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty())).join(" ")
+    let join = |plain: String, word: &str| {
+        let are_numbers = plain.ends_with(char::is_numeric) && word.starts_with(char::is_numeric);
+        plain + if are_numbers { " " } else { "" } + word
+    };
+    name.to_lowercase().split(|it: char| !it.is_alphanumeric()).fold(String::new(), join)
 }
 
 #[cfg(test)]
@@ -103,6 +107,7 @@ mod tests {
             ("10.0.0.1 zone-a\n10.0.0.2 Zone-A", 2, "`Zone-A` is almost `zone-a`"),
             ("10.0.0.1 zone-a\n\n10.0.0.2 zone\u{2013}a", 3, "is almost"),
             ("10.0.0.1 zone-a\n10.0.0.2 zone-a\u{200b}", 2, "is almost"),
+            ("10.0.0.1 zone-a\n10.0.0.2 zonea", 2, "is almost"),
             ("Address\tZone\r\n10.0.0.1\ta", 1, "titles"),
             ("# ours\nServer Zone", 2, "titles"),
             ("IP address", 1, "titles"),

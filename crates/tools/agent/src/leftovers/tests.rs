@@ -48,19 +48,17 @@ fn fate_beside(map: &Map, history: History, ready: &[(usize, u64)]) -> Fate {
 #[test]
 fn a_source_goes_only_once_most_replicas_of_every_heir_are_ready_in_its_history() {
     let split = recut(&founded(3, 3, 1), 2, &[FIRST]);
-    for history in [History::Of(FIRST), History::Unknown] {
-        assert_eq!(fate_beside(&split, history, &[(2, FIRST), (3, FIRST)]), SUPERSEDED);
-        assert_eq!(fate_beside(&split, history, &[(3, FIRST), (1, FIRST)]), Fate::Undecided);
-        assert_eq!(fate_beside(&split, history, &[(3, FIRST), (3, RECOVERED)]), Fate::Forsaken);
-    }
+    assert_eq!(fate_beside(&split, History::Of(FIRST), &[(2, FIRST), (3, FIRST)]), SUPERSEDED);
+    assert_eq!(fate_beside(&split, History::Of(FIRST), &[(3, FIRST), (1, FIRST)]), Fate::Undecided);
+    assert_eq!(fate_beside(&split, History::Of(FIRST), &[(3, FIRST), (3, RECOVERED)]), Fate::Forsaken);
 }
 
 #[test]
 fn an_heir_that_has_been_retired_proves_nothing_and_its_own_heirs_are_asked() {
     let twice = recut(&recut(&founded(3, 3, 1), 2, &[FIRST]), 4, &[FIRST; 2]);
-    assert_eq!(fate_beside(&twice, History::Unknown, &[(0, FIRST); 4]), Fate::Undecided);
-    assert_eq!(fate_beside(&twice, History::Unknown, &[(3, RECOVERED); 4]), Fate::Forsaken);
-    assert_eq!(fate_beside(&twice, History::Unknown, &[(3, FIRST); 4]), SUPERSEDED);
+    assert_eq!(fate_beside(&twice, History::Of(FIRST), &[(0, FIRST); 4]), Fate::Undecided);
+    assert_eq!(fate_beside(&twice, History::Of(FIRST), &[(3, RECOVERED); 4]), Fate::Forsaken);
+    assert_eq!(fate_beside(&twice, History::Of(FIRST), &[(3, FIRST); 4]), SUPERSEDED);
 }
 
 #[test]
@@ -73,6 +71,7 @@ fn a_merge_does_not_hide_that_one_of_its_sources_was_founded_again() {
 fn data_from_before_a_forced_recovery_is_kept_although_the_shard_was_split_afterwards() {
     let split = recut(&founded(3, 3, 1), 2, &[RECOVERED]);
     assert_eq!(fate_beside(&split, History::Of(FIRST), &[(3, RECOVERED); 2]), Fate::Forsaken);
+    assert_eq!(fate_beside(&split, History::Unknown, &[(3, RECOVERED); 2]), Fate::Forsaken);
     assert_eq!(fate_beside(&split, History::Of(RECOVERED), &[(3, RECOVERED); 2]), SUPERSEDED);
 }
 
