@@ -13,12 +13,15 @@ the bytes of every value that read correctly and had no such tag, the order of b
 The long tag begins as that of the tallest inner record, and goes on with an index that none can have. So it sorts just below all inner fields, and above the next record that keeps a short tag.
 
 ## Reading old bytes
-A payload that meets its own tag with an unknown index cannot tell an old outer field from one that a later version has added. The build can: its newest version knows every stored field.
-So `emit` tells each version whether it knows all the fields of stored payloads, and only then does a payload leave such a field to the outer record. Otherwise it skips the field, as before.
-`export --program` with an older version does not make this distinction.
+| Option | Result |
+| --- | --- |
+| Show the fields that were hidden, since the newest version knows that no payload has them | Built first. Rules then counted old records twice, and a paid workflow left its journal |
+| Keep the short tag wherever the new decoder would read it rightly | Repeats would keep their bytes, but old fields would be shown too, with the same two faults |
+| **Read them as they were read, unless that panicked** | Chosen. A set drops an element that it also has with old tags, so a repeat does not show twice |
 
-Not recovering hidden fields at all would have been simpler. But they were acknowledged, and a repeat of their merge would then have shown as a second element.
+A `Max` compares old bytes with new ones, and an old value whose field is skipped must lose. So there the tag sorts above every short one, unless an inner record has fields that must sort higher still.
+That may depend on the type, since no edit can add a field to an inner record of a `Max`.
 
 ## Wrong guesses
 - That the interpreter had the same heights as the runtime. It had the right ones, and random programs never had such a type, so nothing compared them.
-- That every emitted library could recover fields. The simulator runs libraries of several versions side by side, and none knows of the others.
+- That showing an acknowledged field could only help. Other stored facts had been derived from its absence.

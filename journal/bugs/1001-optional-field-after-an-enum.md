@@ -13,7 +13,7 @@ The interpreter's `height` did look into payloads, so `export` and `reconcile` d
 
 ## Fix
 - A record whose tag an inner record also has now writes a [long tag](../tags.md). No other bytes change, and identities keep theirs.
-- Old bytes are read: a payload leaves to the outer record a field whose index it lacks, or whose bytes are not of its type. So the fields that were hidden come back.
+- Old bytes read as they did, except that a payload leaves to the outer record a field that is not of its type. So a shard that such a value had stopped comes back.
 - `Value::nesting` has no default, so no type can forget it. Decoding gives `None` for bytes of another type, and only `Decoder::take` panics.
 - `export` and `reconcile` use the runtime's tags. The simulator's oracle has its own, written from the documentation.
 
@@ -22,12 +22,23 @@ The interpreter's `height` did look into payloads, so `export` and `reconcile` d
 and compares identities with that. Its tests failed before. `data/tests/optional_after_enum.rs` has the versions that lack a field.
 
 ## Cost
-Such a field takes two more bytes. For values that were stored with the old tag:
+Such a field takes two more bytes, or three in a `Max`.
 
-- If the payload has a `?` field of the same index and type, the bytes are ambiguous, and still read as the payload's.
-- A repeat of an old merge is read as the same element, but takes a second place under a `limit`.
-- An old value stays in a `Max` against a new one that differs only in such a field.
-- A workflow that was in flight across the release, and had read such a value, finds the hidden field when it is replayed. Its event is read as before.
+## Review
+The first fix also showed the fields that format 21 had hidden. Independent testing on data of 0.4.0, with the program unchanged, found four faults in it.
+
+| Script | What happened | Now |
+| --- | --- | --- |
+| `values/new_release_counts_an_old_record_twice` | A rule derived a second fact from a record that had regained its field | Hidden fields stay hidden |
+| `values/new_release_turns_a_paid_workflow_aside` | A replay found the field in a logged read, and left its journal | Likewise |
+| `values/new_release_loses_merges_into_a_max` | The old tag sorts above the long one, so it beat greater later fields | A `Max` has the high tag |
+| `values/new_release_refuses_a_stored_add` | A repeat has other bytes, so a sealed or full key refuses it | Open |
 
 ## Still open
-Two identities that differ only in which of the two records has the field, with the same bytes in it, are still taken for one. Other bytes for either would make its repeats pay twice.
+These concern values that format 20 or 21 stored with colliding tags.
+
+- A field that was hidden stays so, though `export` shows it. One that was read as the payload's still is.
+- A repeat of its merge is read as the same element, but is another fact. It takes a second place under a `limit`, a sealed or full key refuses it, and a rule may derive from it again.
+- In a `Max` whose payload has `?` fields of its own, an old value still beats a new one that is equal up to that field.
+
+And in any data, two identities that differ only in which of the two records has the field, with the same bytes in it, are taken for one. Other bytes for either would make its repeats pay twice.

@@ -33,7 +33,12 @@ requests only to refuse their segment with 400. That needs consent too. It then 
 ## Cost
 More edits need `--accept-repeats`: a renamed body parameter, a narrower range, and a test that is removed, or added before a merge. Nothing changes at run time.
 
+## Review
+Independent testing found that the fix accepted a merge that moves from behind a `once` and a test to before them (`values/merge_moved_before_a_once_credits_a_refusal`). That needs consent again.
+
 ## Still open
+A new `let` that can fault, or a new merge with a `full` arm, can still refuse a repeat with no consent (`values/new_let_refuses_a_paid_repeat`, `values/new_full_arm_refuses_a_counted_repeat`).
+
 A parameter that becomes a claim is taken to keep its value. If clients gave another name than their `sub`, a repeat is another request (`clients/token_edit_pays_a_repeat_twice`).
 The compiler cannot tell, and the manual promises that this edit goes out.
 

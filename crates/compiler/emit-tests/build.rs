@@ -57,6 +57,6 @@ fn module(name: &str, text: &str) -> String {
     let program = becalm_resolve::resolve(text).expect("the program resolves");
     let checked = becalm_check::check(&program).expect("the program passes");
     let emitted =
-        becalm_emit::newest_library(Source { name, text, program: &program, checked: &checked, passes: Passes::ALL });
+        becalm_emit::library(Source { name, text, program: &program, checked: &checked, passes: Passes::ALL });
     format!("pub mod {name} {{ {emitted} pub const SOURCE: &str = {text:?}; }}\n")
 }

@@ -177,9 +177,19 @@ impl Effects {
         self.onces.iter().any(|it| Some(it.target) == merge.once.map(u64::from))
     }
 
-    /// The steps that a repeat under the `other` version can meet: all but those after a `once` that both have.
+    /// The steps that a repeat under the `other` version can meet. Those after a `once` that both have are not among them,
+    /// unless the other version does the very same without that `once`.
     fn repeated_by(&self, other: &Effects) -> Vec<&Effect> {
-        self.onces.iter().chain(&self.merges).filter(|it| !other.has_once_of(it)).collect()
+        let has_left = |own: &Effect| {
+            let is_bare = |version: &Effects, beside: &Effects| {
+                version
+                    .merges
+                    .iter()
+                    .any(|it| (it.target, it.digest) == (own.target, own.digest) && !beside.has_once_of(it))
+            };
+            is_bare(other, self) && !is_bare(self, other)
+        };
+        self.onces.iter().chain(&self.merges).filter(|it| !other.has_once_of(it) || has_left(it)).collect()
     }
 }
 

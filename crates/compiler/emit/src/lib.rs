@@ -82,7 +82,7 @@ pub struct Package {
 pub fn package(source: Source, earlier: &[Source], terms: String) -> Package {
     let plan = source.plan();
     let yielded = yielded_versions(source, earlier);
-    let mut emitter = Emitter { knows_all_payloads: true, yielded, ..Emitter::new(source, &plan) };
+    let mut emitter = Emitter { yielded, ..Emitter::new(source, &plan) };
     emitter.earlier = (1..=earlier.len()).map(|age| format_ident!("earlier_{age}")).collect();
     emitter.earlier_roles = earlier.iter().map(|it| it.program.roles.len()).collect();
     let ((parts, shared), names) = (emitter.modules(), emitter.earlier.clone());
@@ -90,11 +90,10 @@ pub fn package(source: Source, earlier: &[Source], terms: String) -> Package {
         vec![("src/lib.rs".to_owned(), emitter.printer.file(quote!(#shared pub mod gateway; #(pub mod #names;)*)))];
     for (index, (name, &source)) in names.iter().zip(earlier).enumerate() {
         let yielded = yielded_versions(source, &earlier[index + 1..]);
-        let knows_all_payloads = types::knows_all_payloads(source.program, emitter.program);
         let newer_services = emitter.answers_lent_to(source.program);
         files.push((
             format!("src/{name}.rs"),
-            Emitter { newer_services, knows_all_payloads, yielded, ..Emitter::new(source, &source.plan()) }.library(),
+            Emitter { newer_services, yielded, ..Emitter::new(source, &source.plan()) }.library(),
         ));
     }
     let documents: Vec<_> = ["openapi.json".to_owned()]
@@ -150,11 +149,6 @@ pub fn library(source: Source) -> String {
     Emitter::new(source, &source.plan()).library()
 }
 
-/// Like [`library`], for a program beside which no later version runs.
-pub fn newest_library(source: Source) -> String {
-    Emitter { knows_all_payloads: true, ..Emitter::new(source, &source.plan()) }.library()
-}
-
 /// What data of formats 18 and 19 knows its program by.
 pub fn fingerprint(program: &Program, checked: &Checked) -> Fingerprint {
     fingerprint::of(program, checked)
@@ -208,8 +202,6 @@ struct Emitter<'a> {
     earlier_roles: Vec<usize>,
     /// If this is an earlier version: the services of the newest one, each with the enum of its answers.
     newer_services: Vec<service::Lent<'a>>,
-    /// Whether no later version has given a `?` field to a stored enum's payload.
-    knows_all_payloads: bool,
     /// The versions of workflows that this program leaves to another in the build.
     yielded: Vec<u64>,
 }
@@ -233,7 +225,6 @@ impl<'a> Emitter<'a> {
             earlier,
             earlier_roles,
             newer_services,
-            knows_all_payloads: false,
             yielded: Vec::new(),
         }
     }

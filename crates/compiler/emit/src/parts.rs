@@ -208,7 +208,7 @@ impl Emitter<'_> {
             quote! {
                 #heading
                 fn #function(#stored: Option<&[u8]>, #event: &[u8]) -> Option<Bytes> {
-                    let mut #event = Decoder::of_event(#event);
+                    let mut #event = Decoder::new(#event);
                     #(let #params = #event.take();)*
                     #state.apply(#budget, #stored, |#before| { #statements Ok(#value) })
                 }

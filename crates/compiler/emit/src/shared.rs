@@ -20,7 +20,7 @@ impl<'a> Emitter<'a> {
         items.extend((0..self.program.states.len()).map(|state| self.state(state)));
         items.extend((0..self.program.functions.len()).map(|function| self.function(function)));
         items.extend((0..self.program.services.len()).flat_map(|it| [self.service(it), self.answers(it)]));
-        items.extend(self.types.declarations(&mut self.printer, self.knows_all_payloads));
+        items.extend(self.types.declarations(&mut self.printer));
         items
     }
 

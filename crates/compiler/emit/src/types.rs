@@ -53,24 +53,6 @@ pub fn stored_types(state: &State) -> Vec<Type> {
     }
 }
 
-/// Whether `version` has every `?` field that `newest` may have stored inside an enum. Stored types only grow, so it is
-/// enough to count them.
-pub fn knows_all_payloads(version: &Program, newest: &Program) -> bool {
-    let count = |program: &Program, state: &State| {
-        let mut count = 0;
-        let mut add_fields = |part: &Type| {
-            count += if let Type::Record(_) = part { program.marked_members(part) } else { 0 };
-            false
-        };
-        for ty in &stored_types(state) {
-            program.any_part(ty, &mut |part| matches!(part, Type::Enum(_)) && program.any_part(part, &mut add_fields));
-        }
-        count
-    };
-    let is_same = |old: &State, new: &State| old.table == new.table && count(version, old) == count(newest, new);
-    version.states.iter().all(|old| newest.states.iter().any(|new| is_same(old, new)))
-}
-
 impl<'a> Types<'a> {
     pub fn new(program: &'a Program) -> Types<'a> {
         let mut names = Namespace::of_module();
@@ -230,16 +212,15 @@ impl<'a> Types<'a> {
     }
 
     /// Declares every type and shape that has been asked for.
-    pub fn declarations(&mut self, printer: &mut Printer, knows_all_payloads: bool) -> TokenStream {
+    pub fn declarations(&mut self, printer: &mut Printer) -> TokenStream {
         let derive = quote!(#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]);
-        let (mut items, unknown) = (TokenStream::new(), if knows_all_payloads { ", IsOuter" } else { "" });
+        let mut items = TokenStream::new();
         for (definition, Named { name, members }) in self.program.enums.iter().zip(self.enums.clone()) {
             let spell = |(index, ((json, payload), variant)): (usize, (&(String, Option<Type>), &Ident))| {
                 format!("{index} {variant}{}: {json:?}", if payload.is_some() { "(it)" } else { "" })
             };
             let spelled: Vec<_> = definition.variants.iter().zip(&members).enumerate().map(spell).collect();
-            let value =
-                printer.verbatim(format!("becalm_data::variants!({name} {{ {} }}{unknown});", spelled.join(", ")));
+            let value = printer.verbatim(format!("becalm_data::variants!({name} {{ {} }});", spelled.join(", ")));
             let payloads = definition.variants.iter().map(|(_, payload)| payload.as_ref().map(|ty| self.rust(ty)));
             let (payloads, gap) = (payloads.map(|ty| ty.map(|ty| quote!((#ty)))), printer.gap());
             items.extend(quote!(#gap #derive pub enum #name { #(#members #payloads),* } #value));

@@ -29,7 +29,7 @@
 use becalm_node::{Bytes, Cx};
 
 use crate::budget::UNIT;
-use crate::optional::{Nesting, Tags, Unknown, is_tag};
+use crate::optional::{Nesting, Tags, is_tag};
 
 /// A value of a Becalm program. Cloning one never copies a collection.
 pub trait Value: Clone + Ord {
@@ -107,10 +107,8 @@ pub struct Decoder<'a> {
     pub(crate) is_from_json: bool,
     /// Whether a field has been skipped, or had an old tag. Bytes that are sorted and distinct may then give values that are not.
     pub(crate) may_be_unsorted: bool,
-    /// Whether a record in a payload skips every field that it does not know, whatever its version says.
-    pub(crate) is_of_event: bool,
-    /// What to make of an unknown field here, if this is inside an enum's payload.
-    pub(crate) in_payload: Option<Unknown>,
+    /// Whether this is inside an enum's payload.
+    pub(crate) in_payload: bool,
     /// Whether the bytes may be of another type, so that a text must be checked.
     pub(crate) is_in_doubt: bool,
     /// How many bytes were left at the last field that had its record's tag, but another type. That field is never skipped.
@@ -123,17 +121,10 @@ impl<'a> Decoder<'a> {
             rest: bytes,
             is_from_json: false,
             may_be_unsorted: false,
-            is_of_event: false,
-            in_payload: None,
+            in_payload: false,
             is_in_doubt: false,
             left_at_misfit: 0,
         }
-    }
-
-    /// A workflow that began under format 20 or 21 must not find a field in its event that it did not see then, or it
-    /// could go another way, or send a call again with another body.
-    pub fn of_event(bytes: &'a [u8]) -> Decoder<'a> {
-        Decoder { is_of_event: true, ..Decoder::new(bytes) }
     }
 
     pub(crate) fn of_transcoded(bytes: &'a [u8]) -> Decoder<'a> {

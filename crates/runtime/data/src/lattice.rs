@@ -61,9 +61,10 @@ impl FactPath {
         self.entry(element).flag(true)
     }
 
-    pub fn max(self, value: &impl Value) -> Write {
+    pub fn max(mut self, value: &impl Value) -> Write {
         let path_end = self.bytes.len();
-        self.entry(value).finish(path_end)
+        value.write(Tags::OfMax, &mut self.bytes);
+        self.finish(path_end)
     }
 
     pub fn min(mut self, value: &impl Value) -> Write {
@@ -171,14 +172,21 @@ impl<'a> FactReader<'a, '_> {
     }
 
     pub fn set<T: Value>(&mut self) -> Set<T> {
-        let mut may_be_unsorted = false;
-        let items = Vec::from_iter(std::iter::from_fn(|| {
-            let mut input = Decoder::new(self.take()?.0);
-            let item = input.take();
-            may_be_unsorted |= input.may_be_unsorted;
-            Some(item)
-        }));
-        if may_be_unsorted { Set::from(items) } else { Set::of_sorted(items) }
+        let (mut items, mut irregular) = (Vec::new(), Vec::new());
+        while let Some((bytes, _)) = self.take() {
+            let mut input = Decoder::new(bytes);
+            let item: T = input.take();
+            if input.may_be_unsorted { irregular.push((bytes, item)) } else { items.push(item) }
+        }
+        if irregular.is_empty() {
+            return Set::of_sorted(items);
+        }
+        // An element that is also there with the short tags of formats 20 and 21 is a repeat of that one.
+        items.retain(|item| {
+            let short = Encoder::of_identity().put(item).finish();
+            irregular.binary_search_by_key(&&short[..], |it| it.0).is_err()
+        });
+        items.into_iter().chain(irregular.into_iter().map(|it| it.1)).collect()
     }
 
     pub fn max<T: Value>(&mut self) -> Option<T> {

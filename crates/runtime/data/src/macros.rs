@@ -10,9 +10,9 @@ macro_rules! record {
             const IS_EMPTY: bool = true $(&& $crate::is_empty(|it: &Self| &it.$field))*;
 
             fn nesting(&self) -> $crate::optional::Nesting {
-                let mut nesting = Default::default();
+                let (mut nesting, indexes): (_, &[u8]) = (Default::default(), &[$($index),*]);
                 $(if !$crate::is_empty(|it: &Self| &it.$field) {
-                    nesting = $crate::Value::nesting(&self.$field).in_record();
+                    nesting = $crate::Value::nesting(&self.$field).in_record(!indexes.is_empty());
                 })*
                 nesting
             }
@@ -61,13 +61,9 @@ pub const fn is_empty<R, T: crate::Value>(_field: fn(&R) -> &T) -> bool {
 }
 
 /// `variants!(Size { 0 Small: "small", 1 Exact(value): "exact" })`: each variant, its index and its name in JSON.
-/// A variant of [`Unknown`](crate::optional::Unknown) may follow, which is otherwise `MayBeNewer`.
 #[macro_export]
 macro_rules! variants {
-    ($enum:ident $variants:tt) => {
-        $crate::variants!($enum $variants, MayBeNewer);
-    };
-    ($enum:ident { $($index:literal $variant:ident $(($payload:ident))?: $name:literal),* }, $unknown:ident) => {
+    ($enum:ident { $($index:literal $variant:ident $(($payload:ident))?: $name:literal),* }) => {
         #[allow(unused_variables, unused_assignments, unused_mut, reason = "an enum may have no payloads")]
         impl $crate::Value for $enum {
             fn nesting(&self) -> $crate::optional::Nesting {
@@ -96,7 +92,7 @@ macro_rules! variants {
             fn decode(input: &mut $crate::Decoder) -> Option<Self> {
                 match <i64 as $crate::Value>::decode(input)? {
                     $($index => {
-                        $(let $payload = input.payload($crate::optional::Unknown::$unknown)?;)?
+                        $(let $payload = input.payload()?;)?
                         Some(Self::$variant $(($payload))?)
                     })*
                     _ => None,

@@ -6,6 +6,7 @@
 //! ```text
 //! short:   FF   FF - height                      FF - index
 //! long:    FF   FF - tallest   00   FF - depth   FF - index
+//! high:    FF   FE   FF        FF   FF - depth   FF - index
 //! ```
 //!
 //! The *index* counts the record's `?` fields. Of the records that end at that byte, the *depth* counts this one and all
@@ -15,8 +16,12 @@
 //! No value begins with `FF` and then a byte above `7F`, so a tag is told from whatever follows the record, and sorts after
 //! it. Tags fall from the innermost record outwards, so the bytes sort as the values do.
 //!
-//! Formats 20 and 21 had only short tags. So a record also takes a field with its short tag, if no inner record has a
-//! field of that index and type. An identity is never decoded, and a repeat must have its bytes, so it keeps short tags.
+//! Formats 20 and 21 had only short tags, so an inner record took or skipped the outer one's field. Such bytes still read as
+//! they did, since rules and workflows have acted on that. But a field that is not of the inner one's type is left to the
+//! outer record. An identity is never decoded, and a repeat must have its bytes, so it keeps short tags.
+//!
+//! In a `Max`, a value must beat an old one whose field is skipped. So it has the high tag in place of the long one, which sorts
+//! above all others, unless an inner record with a short tag has `?` fields. No edit can give it any there.
 //!
 //! A version that does not know a field skips it.
 
@@ -31,6 +36,7 @@ const LONG: u8 = 0x00;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Tags {
     OfValue,
+    OfMax,
     OfIdentity,
 }
 
@@ -40,21 +46,15 @@ pub struct Nesting {
     depth: u8,
     height: u8,
     tallest: u8,
-}
-
-/// What the records in an enum's payload make of a field that has their short tag, but an index that they lack.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Unknown {
-    /// A later version may have added the field, so they skip it.
-    MayBeNewer,
-    /// No version has such a field, so they leave it to the records outside the enum.
-    IsOuter,
+    /// Whether any of them has a short tag, and declares a `?` field.
+    has_short_fields: bool,
 }
 
 impl Nesting {
     /// The nesting of a record whose last bytes are those of this value.
-    pub fn in_record(self) -> Nesting {
-        Nesting { depth: self.depth + 1, height: self.height + 1, ..self }
+    pub fn in_record(self, has_optional_fields: bool) -> Nesting {
+        let has_short_fields = self.has_short_fields || has_optional_fields && self.height >= self.tallest;
+        Nesting { depth: self.depth + 1, height: self.height + 1, has_short_fields, ..self }
     }
 
     /// The nesting of a variant whose payload is this value.
@@ -70,9 +70,14 @@ impl Nesting {
         (self.height <= self.tallest).then_some([TAG, !self.tallest, LONG, !self.depth])
     }
 
+    fn high_tag(self) -> [u8; 5] {
+        [TAG, !1, !0, TAG, !self.depth]
+    }
+
     /// Appends a field of this record, whose value has the `plain` encoding.
     pub fn put(self, index: u8, plain: &[u8], tags: Tags, out: &mut Vec<u8>) {
-        match self.long_tag().filter(|_| tags == Tags::OfValue) {
+        match self.long_tag().filter(|_| tags != Tags::OfIdentity) {
+            Some(_) if tags == Tags::OfMax && !self.has_short_fields => out.extend(self.high_tag()),
             Some(tag) => out.extend(tag),
             None => out.extend(self.short_tag()),
         }
@@ -80,11 +85,11 @@ impl Nesting {
         encode_text(plain, out);
     }
 
-    /// If `bytes` begin with either tag of this record, gives the field's index and the bytes after the tag.
+    /// If `bytes` begin with a tag of this record, gives the field's index and the bytes after the tag.
     pub fn split_tag(self, bytes: &[u8]) -> Option<(u8, &[u8])> {
-        let long = self.long_tag().and_then(|tag| bytes.strip_prefix(&tag));
+        let long = self.long_tag().and_then(|tag| bytes.strip_prefix(&tag).or(bytes.strip_prefix(&self.high_tag())));
         let (&index, rest) = long.or_else(|| bytes.strip_prefix(&self.short_tag()))?.split_first()?;
-        (index != LONG).then_some((!index, rest))
+        (index != LONG && !is_tag(rest)).then_some((!index, rest))
     }
 }
 
@@ -104,9 +109,9 @@ pub fn encode(field: &Option<impl Value>, record: &impl Value, index: u8, tags: 
 impl Decoder<'_> {
     /// Decodes a variant's payload.
     #[inline]
-    pub fn payload<T: Value>(&mut self, unknown: Unknown) -> Option<T> {
+    pub fn payload<T: Value>(&mut self) -> Option<T> {
         let outer = self.in_payload;
-        self.in_payload = Some(if self.is_of_event { Unknown::MayBeNewer } else { unknown });
+        self.in_payload = true;
         let payload = T::decode(self);
         self.in_payload = outer;
         payload
@@ -120,7 +125,7 @@ impl Decoder<'_> {
         let Some((_, escaped)) = record.split_tag(self.rest).filter(|tag| tag.0 == index) else { return Some(None) };
         let mut after = Decoder::new(escaped);
         let plain = after.unescaped()?;
-        let is_in_doubt = self.in_payload.is_some();
+        let is_in_doubt = self.in_payload;
         let mut inner = Decoder { rest: &plain, is_in_doubt, left_at_misfit: 0, ..*self };
         let Some(value) = T::decode(&mut inner).filter(|_| inner.rest.is_empty()) else {
             // In a payload, a field of another type is that of an outer record, with its short tag.
@@ -141,8 +146,7 @@ impl Decoder<'_> {
 
     #[cold]
     fn skip_fields(&mut self, record: Nesting) -> Option<()> {
-        while self.in_payload != Some(Unknown::IsOuter)
-            && self.rest.len() != self.left_at_misfit
+        while self.rest.len() != self.left_at_misfit
             && let Some((_, escaped)) = record.split_tag(self.rest)
         {
             self.rest = escaped;

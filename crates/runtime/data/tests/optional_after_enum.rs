@@ -1,10 +1,11 @@
 //! `?` fields on both sides of an enum, as read by versions that lack some of them, and as formats 20 and 21 wrote them.
 
-use becalm_data::{Decoder, Encoder, Text, Value, record, variants};
+use becalm_data::{Decoder, Encoder, FactPath, FactReader, Text, Value, record, variants};
+use becalm_node::Facts;
 
 /// Declares a version of `Payment { method: Method, … }`, whose `Method` has a `Card { last4: Int, … }`.
 macro_rules! version {
-    ($name:ident, $unknown:ident, [$($holder:ident: $inner:ty)?], [$($extra:ident: $outer:ty)?]) => {
+    ($name:ident, [$($holder:ident: $inner:ty)?], [$($extra:ident: $outer:ty)?]) => {
         mod $name {
             use super::*;
 
@@ -14,7 +15,7 @@ macro_rules! version {
 
             #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
             pub enum Method { Cash, Card(Card) }
-            variants!(Method { 0 Cash: "cash", 1 Card(it): "card" }, $unknown);
+            variants!(Method { 0 Cash: "cash", 1 Card(it): "card" });
 
             #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
             pub struct Payment { pub method: Method, $(pub $extra: Option<$outer>)? }
@@ -23,12 +24,10 @@ macro_rules! version {
     };
 }
 
-version!(neither, MayBeNewer, [], []);
-version!(only_inner, IsOuter, [holder: Text], []);
-version!(only_outer, MayBeNewer, [], [extra: i64]);
-version!(newest_outer, IsOuter, [], [extra: i64]);
-version!(carried_both, MayBeNewer, [holder: Text], [extra: i64]);
-version!(both, IsOuter, [holder: Text], [extra: i64]);
+version!(neither, [], []);
+version!(only_inner, [holder: Text], []);
+version!(only_outer, [], [extra: i64]);
+version!(both, [holder: Text], [extra: i64]);
 
 fn payment(holder: Option<&str>, extra: Option<i64>) -> both::Payment {
     both::Payment { method: both::Method::Card(both::Card { last4: 1, holder: holder.map(Text::from) }), extra }
@@ -64,14 +63,16 @@ fn a_short_tag_on_a_value_of_another_type_is_that_of_the_outer_field() {
     for value in [5, 256, 512].map(|extra| payment(None, Some(extra))) {
         let bytes = Encoder::of_identity().put(&value).put(&i64::MAX).finish();
         assert_eq!(seen::<both::Payment>(Decoder::new(&bytes)), json(&value));
-        assert_eq!(seen::<both::Payment>(Decoder::of_event(&bytes)), json(&value));
-        assert_eq!(seen::<carried_both::Payment>(Decoder::new(&bytes)), json(&value));
     }
 }
 
+/// Rules have derived facts, and workflows have taken their ways, from the value without the field.
 #[test]
-fn a_field_that_format_21_hid_comes_back_in_a_state_but_not_in_a_workflow_that_has_begun() {
-    let bytes = [&[9, 9, 0xFF, 0xFE, 0xFF, 13, 0], &i64::MAX.to_bytes()[..]].concat();
-    assert_eq!(seen::<newest_outer::Payment>(Decoder::new(&bytes)), json(&payment(None, Some(5))));
-    assert_eq!(seen::<newest_outer::Payment>(Decoder::of_event(&bytes)), json(&payment(None, None)));
+fn a_field_that_format_21_hid_stays_hidden_and_does_not_keep_a_greater_value_out_of_a_maximum() {
+    use only_outer::{Card, Method, Payment};
+    let payment = |extra| Payment { method: Method::Card(Card { last4: 1 }), extra };
+    let mut facts = Facts::one(&[], &[9, 9, 0xFF, 0xFE, 0xFF, 13, 0, 10]);
+    assert_eq!(FactReader::read(&facts, |facts| facts.max()), Some((payment(None), 2)));
+    facts.merge(&FactPath::at(&0).max(&(payment(Some(5)), 3)).facts);
+    assert_eq!(FactReader::read(&facts, |facts| facts.max()), Some((payment(Some(5)), 3)));
 }

@@ -25,7 +25,7 @@ const BY_HAND: &[(&str, &[&str])] = &[
     ("data/src/encoding.rs", &["write"]),
     ("data/src/lattice.rs", &["at", "entry", "element", "max", "min", "flag", "count", "finish"]),
     ("data/src/macros.rs", &["record", "variants"]),
-    ("data/src/optional.rs", &["in_record", "in_enum", "short_tag", "long_tag", "put", "encode"]),
+    ("data/src/optional.rs", &["in_record", "in_enum", "short_tag", "long_tag", "high_tag", "put", "encode"]),
     ("data/src/text.rs", &["encode_text"]),
     ("node/src/api/layout.rs", &["new", "group_of", "partition_of_hash"]),
     ("node/src/bytes.rs", &["put_varint"]),

@@ -67,7 +67,7 @@ fn nesting(program: &Program, ty: &Type, value: &Typed) -> Nesting {
         (Type::Record(fields), _) => {
             let ordinary = fields.iter().zip(value.fields()).take(fields.len() - program.marked_members(ty));
             let last = ordinary.rev().find(|((_, ty), _)| !ty.is_empty_record());
-            last.map(|((_, ty), value)| nesting(program, ty, value).in_record())
+            last.map(|((_, last), value)| nesting(program, last, value).in_record(program.marked_members(ty) > 0))
         }
         (Type::Option(ty), Typed::Variant(_, Some(payload))) => Some(nesting(program, ty, payload)),
         (Type::Enum(id), Typed::Variant(index, Some(payload))) => {

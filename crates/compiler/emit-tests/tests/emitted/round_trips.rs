@@ -48,7 +48,7 @@ fn an_identity_has_the_bytes_that_format_21_gave_it() {
 }
 
 #[test]
-fn a_value_of_format_21_can_be_read_and_is_whole_unless_its_bytes_are_ambiguous() {
+fn a_value_of_format_21_can_be_read_and_is_whole_unless_its_tags_collide() {
     for_each_value(|twins, (n, ty), (number, value)| {
         let program = twins.reference.context.program;
         let (old, json, target) =
@@ -62,10 +62,10 @@ fn a_value_of_format_21_can_be_read_and_is_whole_unless_its_bytes_are_ambiguous(
         };
         let read = send("GET", "");
         assert_eq!(read["all"].as_array().unwrap().len(), 1);
+        assert!(old.collides || read["all"] == json!([json]), "{json} reads as {read}");
         if !old.is_ambiguous {
-            assert_eq!(read["all"], json!([json]));
             send("POST", &json!({ "value": json }).to_string());
-            assert_eq!(send("GET", "")["all"], json!([json]), "a repeat is the same element");
+            assert_eq!(send("GET", "")["all"], read["all"], "a repeat is the same element");
         }
     });
 }
@@ -98,12 +98,16 @@ struct Format21 {
     bytes: Vec<u8>,
     /// Whether a present field has the mark of a field that an inner record declares.
     is_ambiguous: bool,
+    /// Whether the record of a present field has the height of an inner one.
+    collides: bool,
 }
 
 /// The records that end where a value does.
 #[derive(Default)]
 struct Ending {
     height: u8,
+    /// The greatest height beyond the nearest enum.
+    tallest: u8,
     /// The height and index of each of their `?` fields.
     marks: Vec<(u8, u8)>,
 }
@@ -125,7 +129,8 @@ impl Format21 {
             (Type::Enum(id), Value::Variant(index, payload)) => {
                 (*index as i64).encode(&mut self.bytes);
                 if let Some((ty, payload)) = program.enums[*id].variants[*index].1.as_ref().zip(payload.as_ref()) {
-                    return Ending { height: 0, ..self.write(program, ty, payload) };
+                    let inner = self.write(program, ty, payload);
+                    return Ending { height: 0, tallest: inner.tallest.max(inner.height), ..inner };
                 }
             }
             (Type::Option(item) | Type::List(item) | Type::Set(item), _) => {
@@ -164,6 +169,7 @@ impl Format21 {
                 let escaped =
                     plain.bytes.iter().flat_map(|&byte| if byte < 2 { vec![1, byte + 1] } else { vec![byte] });
                 self.bytes.extend([0xFF, !ending.height, !index].into_iter().chain(escaped).chain([0]));
+                self.collides |= plain.collides || ending.height <= ending.tallest;
                 self.is_ambiguous |= plain.is_ambiguous || ending.marks.contains(&(ending.height, index));
             }
             ending.marks.push((ending.height, index));

@@ -145,3 +145,12 @@ fn a_wider_route_cannot_take_a_token_away() {
     );
     assert!(refusals(PROGRAM, &after, accepting()).contains("no longer needs a signed token"));
 }
+
+#[test]
+fn a_merge_leaves_a_once_and_the_test_behind_that_only_with_consent() {
+    let merge = "  |> merge cents into points[fund] by id\n";
+    let [before, after] =
+        ["  |> call charge(cents)", "  |> once"].map(|step| PROGRAM.replace(step, &format!("{merge}{step}")));
+    let before = before.replace(merge, &format!("  |> if cents > 50 => error 402 \"no\" \"No.\"\n{merge}"));
+    assert!(refusals(&before, &after, Terms::default()).contains("another way"));
+}

@@ -36,6 +36,14 @@ impl std::fmt::Debug for FactMap {
 #[derive(Clone, Copy)]
 pub struct Wire<'p>(pub &'p Program);
 
+/// Which tags the `?` fields of an encoding have.
+#[derive(Clone, Copy, PartialEq)]
+enum Tags {
+    Plain,
+    OfMax,
+    OfIdentity,
+}
+
 const INT: &Type = &Type::Int(None);
 
 impl<'p> Wire<'p> {
@@ -56,45 +64,47 @@ impl<'p> Wire<'p> {
     }
 
     pub fn encode(self, value: &Value, ty: &Type) -> Vec<u8> {
-        self.write(value, ty, false)
+        self.write(value, ty, Tags::Plain)
     }
 
     pub fn identity(self, value: &Value, ty: &Type) -> Vec<u8> {
-        self.write(value, ty, true)
+        self.write(value, ty, Tags::OfIdentity)
     }
 
-    /// The height of each record and enum that ends where this value does, from the inside out. That of an enum is 0.
-    fn heights(self, value: &Value, ty: &Type) -> Vec<u8> {
+    /// The height of each record and enum that ends where this value does, from the inside out, and whether it has `?` fields.
+    /// The height of an enum is 0.
+    fn heights(self, value: &Value, ty: &Type) -> Vec<(u8, bool)> {
         match (value, ty) {
             (Value::Record(values), Type::Record(fields)) => {
                 let ordinary = values.iter().zip(fields).take(fields.len() - self.0.marked_members(ty));
                 let last = ordinary.rev().find(|(_, (_, ty))| !ty.is_empty_record());
                 let Some(inner) = last.map(|(value, (_, ty))| self.heights(value, ty)) else { return Vec::new() };
-                [&inner[..], &[inner.last().unwrap_or(&0) + 1]].concat()
+                [&inner[..], &[(inner.last().map_or(0, |it| it.0) + 1, self.0.marked_members(ty) > 0)]].concat()
             }
             (Value::Variant(_, Some(payload)), Type::Option(ty)) => self.heights(payload, ty),
             (Value::Variant(index, Some(payload)), Type::Enum(id)) => {
                 let inner = self.0.enums[*id].variants[*index].1.iter().flat_map(|ty| self.heights(payload, ty));
-                inner.chain([0]).collect()
+                inner.chain([(0, false)]).collect()
             }
             _ => Vec::new(),
         }
     }
 
     /// What comes before a record's `?` field with this index.
-    fn tag(self, record: &Value, ty: &Type, index: u8, is_identity: bool) -> Vec<u8> {
+    fn tag(self, record: &Value, ty: &Type, index: u8, tags: Tags) -> Vec<u8> {
         let mut inner = self.heights(record, ty);
-        inner.retain(|&height| height > 0);
-        let (depth, height) = (inner.len() as u8, inner.pop().expect("it has an ordinary field"));
-        match inner.iter().max() {
-            Some(tallest) if inner.contains(&height) && !is_identity => {
-                vec![0xFF, 0xFF - tallest, 0, 0xFF - depth, 0xFF - index]
-            }
-            _ => vec![0xFF, 0xFF - height, 0xFF - index],
+        inner.retain(|it| it.0 > 0);
+        let (depth, (height, _)) = (inner.len() as u8, inner.pop().expect("it has an ordinary field"));
+        let tallest = |count: usize| inner[..count].iter().map(|it| it.0).max().unwrap_or(0);
+        let has_short_fields = inner.iter().enumerate().any(|(at, it)| it.1 && it.0 > tallest(at));
+        match tallest(inner.len()) {
+            tallest if height > tallest || tags == Tags::OfIdentity => vec![0xFF, 0xFF - height, 0xFF - index],
+            _ if tags == Tags::OfMax && !has_short_fields => vec![0xFF, 0xFE, 0xFF, 0xFF, 0xFF - depth, 0xFF - index],
+            tallest => vec![0xFF, 0xFF - tallest, 0, 0xFF - depth, 0xFF - index],
         }
     }
 
-    fn write(self, value: &Value, ty: &Type, is_identity: bool) -> Vec<u8> {
+    fn write(self, value: &Value, ty: &Type, tags: Tags) -> Vec<u8> {
         let sequence =
             |items: Vec<Vec<u8>>| items.into_iter().flat_map(|it| [vec![1], it]).flatten().chain([0]).collect();
         match (value, ty) {
@@ -108,20 +118,18 @@ impl<'p> Wire<'p> {
             }
             (Value::Text(text), _) => escape(text.as_bytes()),
             (_, Type::List(item) | Type::Set(item)) => {
-                sequence(value.elements().into_iter().map(|element| self.write(element, item, is_identity)).collect())
+                sequence(value.elements().into_iter().map(|element| self.write(element, item, tags)).collect())
             }
             (Value::Map(map), Type::Map(key, item)) => sequence(
-                map.iter()
-                    .map(|(k, v)| [self.write(k, key, is_identity), self.write(v, item, is_identity)].concat())
-                    .collect(),
+                map.iter().map(|(k, v)| [self.write(k, key, tags), self.write(v, item, tags)].concat()).collect(),
             ),
             (Value::Record(values), Type::Record(fields)) => {
                 let ordinary = fields.len() - self.0.marked_members(ty);
-                let tag = |index: usize| self.tag(value, ty, (index - ordinary) as u8, is_identity);
+                let tag = |index: usize| self.tag(value, ty, (index - ordinary) as u8, tags);
                 let field = |(index, (value, (_, ty))): (usize, (&Value, &(String, Type)))| match (value, ty) {
-                    _ if index < ordinary => self.write(value, ty, is_identity),
+                    _ if index < ordinary => self.write(value, ty, tags),
                     (Value::Variant(_, Some(value)), Type::Option(ty)) => {
-                        [tag(index), escape(&self.write(value, ty, is_identity))].concat()
+                        [tag(index), escape(&self.write(value, ty, tags))].concat()
                     }
                     _ => Vec::new(),
                 };
@@ -129,15 +137,12 @@ impl<'p> Wire<'p> {
             }
             (Value::Variant(_, None), Type::Option(_)) => vec![0],
             (Value::Variant(_, Some(payload)), Type::Option(item)) => {
-                [vec![1], self.write(payload, item, is_identity)].concat()
+                [vec![1], self.write(payload, item, tags)].concat()
             }
             (Value::Variant(index, payload), Type::Enum(id)) => {
                 let payload = payload.iter().zip(&self.0.enums[*id].variants[*index].1);
                 let index = self.encode(&Value::Int(*index as i64), INT);
-                index
-                    .into_iter()
-                    .chain(payload.flat_map(|(payload, ty)| self.write(payload, ty, is_identity)))
-                    .collect()
+                index.into_iter().chain(payload.flat_map(|(payload, ty)| self.write(payload, ty, tags))).collect()
             }
             _ => panic!("{value:?} is not of the type {ty:?}"),
         }
@@ -145,7 +150,9 @@ impl<'p> Wire<'p> {
 
     /// `None` unless the bytes are exactly the encoding of one value.
     pub fn decode(self, bytes: &[u8], ty: &Type) -> Option<Value> {
-        self.take(&mut &*bytes, ty).filter(|value| self.encode(value, ty) == bytes)
+        let is_whole =
+            |value: &Value| [Tags::Plain, Tags::OfMax].into_iter().any(|it| self.write(value, ty, it) == bytes);
+        self.take(&mut &*bytes, ty).filter(is_whole)
     }
 
     fn take(self, input: &mut &[u8], ty: &Type) -> Option<Value> {
@@ -181,8 +188,10 @@ impl<'p> Wire<'p> {
                 let mut values: Vec<_> = ordinary.iter().map(|(_, ty)| self.take(input, ty)).collect::<Option<_>>()?;
                 for ((_, field), index) in optional.iter().zip(0..=u8::MAX) {
                     let Type::Option(field) = field else { unreachable!("a `?` field is an option") };
-                    let tag = self.tag(&Value::Record(values.clone()), ty, index, false);
-                    let is_present = input.strip_prefix(&tag[..]).map(|rest| *input = rest).is_some();
+                    let tags =
+                        [Tags::Plain, Tags::OfMax].map(|it| self.tag(&Value::Record(values.clone()), ty, index, it));
+                    let is_present =
+                        tags.iter().find_map(|tag| input.strip_prefix(&tag[..])).map(|rest| *input = rest).is_some();
                     values.push(Value::option(if is_present {
                         Some(self.decode(&unescape(input)?, field)?)
                     } else {
@@ -221,7 +230,7 @@ impl<'p> Wire<'p> {
         }
         let (rest, value) = match (&fact.leaf, lattice, &merge.identity) {
             (Leaf::Element(element), Lattice::Set(ty), _) => (self.encode(element, ty), Vec::new()),
-            (Leaf::AtLeast(value), Lattice::Max(ty), _) => (Vec::new(), self.encode(value, ty)),
+            (Leaf::AtLeast(value), Lattice::Max(ty), _) => (Vec::new(), self.write(value, ty, Tags::OfMax)),
             (Leaf::AtMost(value), Lattice::Min(ty), _) => (Vec::new(), flipped(&self.encode(value, ty))),
             (Leaf::Raised, ..) => (Vec::new(), Vec::new()),
             (Leaf::Increment { identity, amount }, _, Some(expression)) => {
