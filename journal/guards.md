@@ -12,6 +12,7 @@ No node deletes sooner, purges later, or trusts a client further than any node o
 - Guards go ahead of the first packet on a link, and ahead of the next after each change, through hubs too. So no node has data without the guards that its writers knew.
 - A node states its terms once it is informed: a replica when it is ready, and a gateway when it has any guards. Until then a replica expires nothing. Erasure goes on.
 - A safer value raises a guard, unless a consent has withdrawn that very value and the node's own has not risen. So the nodes that a rollout has yet to reach do not undo its consent, and a rollback does.
+  A replica remembers its own value, and the guard remembers which gateways have served the lower one.
 - A node that falls short runs on. It keeps the guard's duration, or gives 503 on that request.
 
 ## Options

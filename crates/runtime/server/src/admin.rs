@@ -153,7 +153,7 @@ impl Admin {
         self.server.receive(now, registry, &mut |caller, request| {
             Some(match (request.method, request.target) {
                 _ if let Some(refusal) = self.access.refusal(caller.privacy, &request) => refusal,
-                ("GET", "/ready") => Response::readiness(node.as_ref().is_none_or(|node| node.is_ready(now))),
+                ("GET" | "HEAD", "/ready") => Response::readiness(node.as_ref().is_none_or(|node| node.is_ready(now))),
                 ("GET", "/metrics") => Response::text(
                     page.get_or_init(|| {
                         let latencies = node.as_ref().map(|node| node.latencies(self.program)).unwrap_or_default();

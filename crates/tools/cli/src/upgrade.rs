@@ -75,6 +75,8 @@ fn choose_consent(
     let will_do =
         |it: &Deployed| running.shortfalls(cluster, edited, it.consent.clone()).iter().all(|it| !it.is_up_to_the_build);
     match begun {
+        // A consent that no node has served may be that of an upgrade which was rolled back.
+        _ if !accepts_expiry && !running.served().contains(&version_of(edited)) => None,
         Some(deployed) if !accepts_expiry || will_do(deployed) => deployed.consent.clone(),
         _ => accepts_expiry.then(|| running.guards().fresh_consent(version_of(edited))),
     }

@@ -113,7 +113,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         .chain(earlier)
         .find(is_served)
         .context("the build lacks the version that `serve` names")?;
-    let consent = keep_promises(*served, &settings, dir, options.accepts_expiry)?;
+    let consent = keep_promises(*served, &settings, dir, options)?;
 
     eprintln!("Building {}", source.name);
     let binaries = crate::build(source, earlier, consent, dir)?;
@@ -190,12 +190,15 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
 }
 
 /// Refuses a program or a setting that promises less than the folder's cluster has. Gives the consent that the build needs, if any.
-fn keep_promises(source: Source, settings: &Settings, dir: &Path, accepts_expiry: bool) -> Result<Option<String>> {
+fn keep_promises(source: Source, settings: &Settings, dir: &Path, options: &Options) -> Result<Option<String>> {
     let own = terms::under(source, |name| settings.get(name).map(|value| SettingValue::Text(value.into())));
     let guards = terms::guards_in(dir);
     let is_needed = guards.shortfalls(&own, &Consents::default()).iter().any(|it| it.is_up_to_the_build);
-    let consent = (is_needed && accepts_expiry).then(|| guards.fresh_consent(own.version));
-    terms::refuse(&guards.shortfalls(&own, &Consents::given(consent.clone()))).map(|()| consent)
+    let consent = (is_needed && options.accepts_expiry).then(|| guards.fresh_consent(own.version));
+    let mut shortfalls = guards.shortfalls(&own, &Consents::given(consent.clone()));
+    // A rollback may have gone back to a shorter lifetime, and the nodes then keep the longer.
+    shortfalls.retain(|it| options.serve.is_none() || !it.term.is_a_duration());
+    terms::refuse(&shortfalls).map(|()| consent)
 }
 
 /// Keeps any other `up` out of the folder, for as long as the result lives.

@@ -58,10 +58,10 @@ impl Term {
     }
 
     /// Whether a consent to this term's version lets it replace the guard. No build sees a setting's value, so none answers for
-    /// one that has fallen.
+    /// one that has fallen, under any name.
     pub(super) fn is_for_its_version_to_change(&self, guard: &Guard) -> bool {
         let count = |value: &str| value.parse::<u64>().ok();
         let settings = self.setting.as_ref().zip(guard.setting.as_ref());
-        self.is_a_lifetime() && !settings.is_some_and(|(own, was)| own.0 == was.0 && count(&own.1) < count(&was.1))
+        self.is_a_lifetime() && settings.is_none_or(|(own, was)| count(&own.1) >= count(&was.1))
     }
 }

@@ -9,7 +9,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::{Expiring, Micros, SECOND, Version};
+use becalm_node::{Expiring, Micros, NodeId, SECOND, Version};
 use serde::{Deserialize, Serialize};
 
 pub use consents::{Consents, ERASE_SECONDS};
@@ -29,9 +29,12 @@ struct Guard {
     /// The consents that it has taken. Their number is its epoch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     consents: Vec<String>,
-    /// The promises that they have taken back.
+    /// The promises that they have taken back, and those that nodes have had while it promised more.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     withdrawn: BTreeSet<Promise>,
+    /// The gateways that have served it since a consent lowered it. A gateway has no disk on which to remember that.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    lowered_at: BTreeSet<NodeId>,
 }
 
 /// What one node knows. A replica keeps it in its data folder.
@@ -49,12 +52,24 @@ impl Guard {
             setting: term.setting.clone(),
             consents: Vec::new(),
             withdrawn: BTreeSet::new(),
+            lowered_at: BTreeSet::new(),
         }
     }
 
     /// The later epoch wins, and then the safer promise. The rest only breaks ties.
-    fn rank(&self) -> (usize, u64, &Guard) {
-        (self.consents.len(), self.promise.safety(), self)
+    fn rank(&self) -> impl Ord {
+        (self.consents.len(), self.promise.safety(), &self.promise, &self.setting, &self.consents)
+    }
+
+    fn join(&mut self, other: &Guard) {
+        let mut loser = other.clone();
+        if self.rank() < other.rank() {
+            std::mem::swap(self, &mut loser);
+        }
+        self.withdrawn.extend(loser.withdrawn);
+        if self.consents.len() == loser.consents.len() {
+            self.lowered_at.extend(loser.lowered_at);
+        }
     }
 
     fn set(&mut self, term: &Term) {
@@ -70,6 +85,7 @@ impl Guard {
         for consent in consents {
             if !self.consents.contains(consent) {
                 self.consents.push(consent.clone());
+                self.lowered_at.clear();
             }
         }
         self.consents.len() > before
@@ -83,9 +99,7 @@ impl Guards {
 
     pub fn join(&mut self, other: &Guards) {
         for (name, theirs) in &other.0 {
-            if self.0.get(name).is_none_or(|own| own.rank() < theirs.rank()) {
-                self.0.insert(name.clone(), theirs.clone());
-            }
+            self.0.entry(name.clone()).or_insert_with(|| theirs.clone()).join(theirs);
         }
     }
 
@@ -100,7 +114,7 @@ impl Guards {
     /// Where a node with these terms and consents would promise less than the guards.
     pub fn shortfalls(&self, terms: &Terms, consents: &Consents) -> Vec<Shortfall> {
         let mut after = Memory { guards: self.clone(), own: BTreeMap::new() };
-        after.state(terms, consents);
+        after.state(terms, consents, None);
         let judge = |term: &Term| {
             let guard = after.guards.0.get(&term.guard).filter(|guard| !term.promise.meets(&guard.promise))?;
             Some(Shortfall::new(terms.version, term, guard, self))
@@ -133,12 +147,14 @@ impl Memory {
         self.own.extend(source.own.clone());
     }
 
-    /// Makes the guards remember the terms that this node serves. Doing it again changes nothing.
-    pub fn state(&mut self, terms: &Terms, consents: &Consents) {
+    /// Makes the guards remember the terms that this node serves. Doing it again changes nothing. A node that keeps no memory
+    /// from one start to the next gives its id as `gateway`.
+    pub fn state(&mut self, terms: &Terms, consents: &Consents, gateway: Option<NodeId>) {
         for term in terms.all.iter().filter(|term| term.promise != Promise::Nothing) {
             let guard = self.guards.0.entry(term.guard.clone()).or_insert_with(|| Guard::of(term));
             let before = term.is_a_duration().then(|| self.own.insert(term.guard.clone(), term.promise.clone()));
-            let has_risen = before.flatten().is_some_and(|before| term.promise.safety() > before.safety());
+            let has_risen = before.flatten().is_some_and(|before| term.promise.safety() > before.safety())
+                || gateway.is_some_and(|id| guard.lowered_at.contains(&id));
             let of_version = consents.to(term.is_a_lifetime().then(|| consents::name_of(terms.version)));
             let is_version_accepted = guard.take(of_version) && term.is_for_its_version_to_change(guard);
             let is_setting_accepted = guard.take(consents.to(term.change_of_setting()));
@@ -147,6 +163,14 @@ impl Memory {
             let is_raised = may_raise && term.promise.safety() > guard.promise.safety();
             if is_version_accepted || is_setting_accepted || is_raised {
                 guard.set(term);
+            }
+            if term.promise == guard.promise {
+                guard.setting = term.setting.clone().max(guard.setting.take());
+                let is_lowered = guard.withdrawn.iter().any(|it| it.safety() > term.promise.safety());
+                guard.lowered_at.extend(gateway.filter(|_| is_lowered));
+            } else if term.promise.safety() < guard.promise.safety() {
+                // A consent to go lower still takes this value back too.
+                guard.withdrawn.insert(term.promise.clone());
             }
         }
     }

@@ -39,7 +39,7 @@ impl Replicas {
             let all = self.guards();
             let (memory, terms, consents) = &mut self.0[index];
             memory.guards.join(&all);
-            memory.state(terms, consents);
+            memory.state(terms, consents, None);
         }
         let (memory, terms, consents) = &self.0[replica];
         Shortfall::lines(&memory.guards.shortfalls(terms, consents)).concat()
@@ -87,6 +87,7 @@ fn neither_a_restart_nor_a_new_disk_undoes_a_consent_that_is_going_out_but_a_rol
 fn a_consent_counts_once_and_the_shortfall_names_the_next() {
     let mut replicas = Replicas::serving(setting(1, DAYS));
     assert!(replicas.restart_all(setting(1, 10), "keep=100").contains("BECALM_ACCEPT_EXPIRY=keep=10 "));
+    assert!(replicas.restart_all(setting(1, 10), "hours=10").contains("BECALM_ACCEPT_EXPIRY=keep=10 "));
     assert_eq!(replicas.restart_all(setting(1, 10), "keep=10"), "");
     replicas.restart_all(setting(1, DAYS), "keep=10");
     replicas.lose_disk(0);
@@ -131,11 +132,45 @@ fn a_raise_that_has_lost_to_a_consent_which_knew_nothing_of_it_is_made_again() {
 }
 
 #[test]
+fn a_builds_consent_does_not_cover_the_fall_of_a_setting_that_was_once_a_literal() {
+    let mut replicas = Replicas::serving(literal(1, DAYS));
+    replicas.restart_all(setting(2, DAYS), "");
+    replicas.restart_all(setting(3, 10), "0000000000000003");
+    assert_eq!(replicas.seconds(), DAYS);
+}
+
+#[test]
+fn the_version_that_a_rollback_serves_does_not_undo_the_next_consent() {
+    let mut replicas = Replicas::serving(literal(2, DAYS));
+    replicas.restart_all(literal(1, 100), "");
+    replicas.restart_all(literal(3, 10), "0000000000000003");
+    assert_eq!(replicas.seconds(), 10);
+}
+
+#[test]
+fn a_gateway_brings_a_withdrawn_lifetime_back_only_if_it_has_served_the_lower_one() {
+    let mut replicas = Replicas::serving(setting(1, DAYS));
+    replicas.restart_all(setting(1, 10), "keep=10");
+    let mut start_gateway = |id, seconds| {
+        let mut memory = Memory { guards: replicas.guards(), ..Memory::default() };
+        memory.state(&setting(1, seconds), &Consents::default(), Some(id));
+        replicas.0[0].0.guards.join(&memory.guards);
+        replicas.seconds()
+    };
+    assert_eq!(
+        [(7, DAYS), (7, 10), (8, DAYS), (7, DAYS)].map(|(id, seconds)| start_gateway(id, seconds)),
+        [10, 10, 10, DAYS]
+    );
+}
+
+#[test]
 fn the_time_to_erase_in_falls_freely_and_grows_only_to_a_value_that_is_accepted() {
     let within =
         |seconds: u64| terms(1, Promise::Seconds(Expiring::ErasedBytes(0), 1), Some(("w", seconds.to_string())));
     let mut replicas = Replicas::serving(within(60));
     assert_eq!((replicas.restart_all(within(30), ""), replicas.seconds()), ("".into(), 30));
+    // A rollback to a version with no `erase` forgets nothing.
+    assert_eq!((replicas.restart_all(Terms::default(), ""), replicas.seconds()), ("".into(), 30));
     for consent in ["", "erase-seconds=90", "0000000000000001"] {
         assert!(replicas.restart_all(within(60), consent).contains("erase-seconds=60"));
     }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use becalm_cluster::guards::{Consents, Guards, Memory, Shortfall, Terms};
-use becalm_node::{Micros, Node, Restraints, SECOND, Status, Time};
+use becalm_node::{Micros, Node, NodeId, Restraints, SECOND, Status, Time};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::Disk;
@@ -30,6 +30,8 @@ const SAVE_AGAIN_AFTER: Micros = 5 * SECOND;
 pub struct Keeper {
     terms: Terms,
     consents: Consents,
+    /// The node's id, if it has no disk.
+    gateway: Option<NodeId>,
     /// Whether the node serves an earlier version than its newest, as it does in a rollout or after a rollback.
     serves_an_earlier_version: bool,
     /// Whether the node has yet to be told of a change.
@@ -77,7 +79,7 @@ impl Keeper {
             let mut memory = disk.guards();
             if memory.is_empty() {
                 let within = setup.erased_within().map(|within| within.as_secs());
-                memory.state(&old_file::read(folder, served, &terms, within)?, &Consents::default());
+                memory.state(&old_file::read(folder, served, &terms, within)?, &Consents::default(), None);
             }
             state.change(|own| *own = memory);
         }
@@ -85,6 +87,7 @@ impl Keeper {
         Ok(Keeper {
             terms,
             consents: Consents::given(setup.terms.consent.clone()),
+            gateway: disk.is_none().then_some(setup.id),
             serves_an_earlier_version: setup.served > 0,
             is_due: true.into(),
             state: state.into(),
@@ -149,7 +152,7 @@ impl Keeper {
     fn save_and_restrain(&self, now: Time, node: &mut Node, disk: Option<&Disk>) {
         let state = &mut *self.state();
         if state.is_informed {
-            state.change(|memory| memory.state(&self.terms, &self.consents));
+            state.change(|memory| memory.state(&self.terms, &self.consents, self.gateway));
         }
         let error = disk.and_then(|disk| disk.save_guards(&state.memory).err());
         if let (Some(error), None) = (&error, state.save_at) {

@@ -97,3 +97,9 @@ fn a_node_that_offers_no_tls_is_not_asked_in_the_clear_and_the_cause_is_named() 
     assert!(fleet.start_from("plain.toml", 1).status.success());
     wait_for(|| fleet.status()["nodes"][0]["error"].as_str().filter(|it| it.contains("answers without TLS")).map(drop));
 }
+
+#[test]
+fn readiness_may_be_asked_for_with_head() {
+    let answer = crate::intruders::exchange(&Fleet::running().admin(1), "HEAD /ready", "Host: localhost", "");
+    assert!(answer.starts_with("HTTP/1.1 200") && answer.ends_with("\r\n\r\n"), "{answer}");
+}
