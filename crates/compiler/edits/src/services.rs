@@ -1,6 +1,6 @@
 //! What an edit of a service does to the calls in flight, which a newer version's answers can end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{Answer, End, Flow, Op, Outcome, Program, Service, Step, Type};
 use becalm_plan::{Input, Uses};
@@ -14,7 +14,7 @@ type Declared<'a> = (&'a Program, &'a Service);
 /// The names of the `new` version's answers that may end the `old` one's calls.
 ///
 /// An answer is written for the steps that follow it, which may test what it lets through, or promise less. So it is lent
-/// only if the new version goes on from it as the old one does, or makes no such call at all.
+/// only if each request still makes its calls, and goes on from each as it did.
 pub fn lent_answers<'a>(old: Declared, new: Declared<'a>) -> BTreeSet<&'a str> {
     if !is_same_api(old, new) {
         return BTreeSet::new();
@@ -23,14 +23,15 @@ pub fn lent_answers<'a>(old: Declared, new: Declared<'a>) -> BTreeSet<&'a str> {
     let mut names = BTreeSet::from_iter(new.1.answers.iter().filter(is_known).map(|it| it.name.as_str()));
     names.retain(|name| {
         let now = continuations(new, name);
-        now.is_empty() || continuations(old, name).is_subset(&now)
+        continuations(old, name).iter().all(|(request, before)| now.get(request) == Some(before))
     });
     names
 }
 
-/// The digest of all that follows this answer, for each call to the service.
-fn continuations((program, service): Declared, name: &str) -> BTreeSet<u64> {
-    let (mut meanings, mut all, outcome) = (Meanings::new(program), BTreeSet::new(), Outcome::Answer(name.into()));
+/// The digest of all that follows this answer, for each call to the service, by the first name of its request.
+fn continuations<'a>((program, service): Declared<'a>, name: &str) -> BTreeMap<&'a str, Vec<u64>> {
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    let (mut meanings, outcome) = (Meanings::new(program), Outcome::Answer(name.into()));
     let is_a_call =
         |step: &Step| matches!(step.op, Op::Call { service: id, .. } if program.services[id].name == service.name);
     for request in &program.requests {
@@ -38,7 +39,7 @@ fn continuations((program, service): Declared, name: &str) -> BTreeSet<u64> {
         let arms = request.flow.all_steps().into_iter().flat_map(|step| &step.arms).map(|arm| &arm.flow);
         for Flow { steps, end } in arms.chain([&request.flow]) {
             for (at, call) in steps.iter().enumerate().filter(|it| is_a_call(it.1)) {
-                all.insert(match call.arm(&outcome) {
+                all.entry(program.first_name_of_request(request)).or_default().push(match call.arm(&outcome) {
                     Some(arm) => digest(&mut meanings, &arm.flow.steps, &arm.flow.end),
                     None => digest(&mut meanings, &steps[at + 1..], end),
                 });

@@ -50,6 +50,7 @@ impl<'a> Emitter<'a> {
     }
 
     /// Whether a setting of the address or the headers has changed since the event began. Only newer answers depend on that.
+    /// The node's value is empty if it no longer fits this version.
     fn has_moved(&mut self, id: ServiceId) -> TokenStream {
         let settings = self.settings_of(&self.program.services[id].target());
         if settings.is_empty() || self.newer_answers(id).is_none() {
@@ -61,7 +62,7 @@ impl<'a> Emitter<'a> {
             match &self.program.settings[setting].ty {
                 ty @ (Type::Int(_) | Type::Bool) => {
                     let rust = self.types.rust(ty);
-                    quote!(#value != flow::setting::<#rust>(cx.settings(), #index))
+                    quote!(Some(#value) != cx.settings()[#index].parse::<#rust>().ok())
                 }
                 _ => quote!(#value.as_bytes() != cx.settings()[#index].as_bytes()),
             }

@@ -39,7 +39,8 @@ impl Cluster {
     ///
     /// The services of the version that is served must be possible to call, and so must those with a secret that only another has.
     ///
-    /// A setting that only gateways and fronts read is needed only by the version that they serve. In the others it is left empty.
+    /// A setting that only gateways and fronts read is needed only by the version that they serve. In the others it is left empty,
+    /// unless the served version has it too and its value fits them. By that, their calls see whether a service has moved.
     /// Lifetimes outlast their versions, so each version has the settings of its own. The served version may have widened the
     /// range of one, so the others accept any count, and take the nearest in their own range.
     pub fn resolve_settings(&self, versions: &[&Schema]) -> Result<Vec<Vec<String>>, Error> {
@@ -61,6 +62,8 @@ impl Cluster {
             } else if schema.lifetimes.iter().any(|it| it.setting == Some(index)) {
                 let count = self.value(setting).ok().filter(|value| value.parse::<u64>().is_ok());
                 count.map_or_else(|| self.checked_value(setting), Ok)
+            } else if versions[served].settings.iter().any(|it| it.name == setting.name) {
+                Ok(self.checked_value(setting).unwrap_or_default())
             } else {
                 Ok(String::new())
             };

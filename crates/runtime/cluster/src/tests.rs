@@ -131,6 +131,16 @@ fn each_version_finds_its_settings_by_name() {
 }
 
 #[test]
+fn a_carried_version_has_each_setting_of_the_served_one_that_fits_it() {
+    const CARRIED: Schema = Schema { settings: &[LIMIT], ..OLD };
+    const WIDER: Schema = Schema { version: 2, settings: &[Setting { check: |_| Ok(()), ..LIMIT }], ..OLD };
+    let (mut cluster, both) = (three(), [&WIDER, &CARRIED]);
+    assert_eq!(cluster.resolve_settings(&both).unwrap(), [["3"], ["3"]]);
+    cluster.settings.insert("limit".into(), SettingValue::Int(300));
+    assert_eq!(cluster.resolve_settings(&both).unwrap(), [["300"], [""]]);
+}
+
+#[test]
 fn a_carried_version_has_the_settings_of_its_lifetimes_even_beyond_their_ranges() {
     const KEPT: becalm_node::Lifetime =
         becalm_node::Lifetime { of: becalm_node::Expiring::Answers(1), role: 0, seconds: |_| 1, setting: Some(0) };

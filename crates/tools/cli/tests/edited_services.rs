@@ -19,7 +19,10 @@ pay |> once id at Till[id] |> call charge(500) as receipt else declined => reply
 
 fn with_edit<T>((old, new): (&str, &str), judge: impl FnOnce(Source, Source) -> T) -> T {
     assert!(TILL.contains(old));
-    let texts = [TILL.to_owned(), TILL.replacen(old, new, 1)];
+    with_texts([TILL.to_owned(), TILL.replacen(old, new, 1)], judge)
+}
+
+fn with_texts<T>(texts: [String; 2], judge: impl FnOnce(Source, Source) -> T) -> T {
     let programs = texts.each_ref().map(|text| becalm_resolve::resolve(text).unwrap());
     let checked = programs.each_ref().map(|program| becalm_check::check(program).unwrap());
     let source = |at: usize| Source {
@@ -34,7 +37,11 @@ fn with_edit<T>((old, new): (&str, &str), judge: impl FnOnce(Source, Source) -> 
 
 /// The code of the version before this edit, in a build that carries it, without its blanks.
 fn carried(edit: (&str, &str)) -> String {
-    let files = with_edit(edit, |old, new| becalm_emit::package(new, &[old], String::new()).files);
+    with_edit(edit, carried_code)
+}
+
+fn carried_code(old: Source, new: Source) -> String {
+    let files = becalm_emit::package(new, &[old], String::new()).files;
     files.into_iter().find(|it| it.0 == "src/earlier_1.rs").unwrap().1.replace(char::is_whitespace, "")
 }
 
@@ -57,6 +64,24 @@ fn an_answer_ends_no_call_in_flight_if_the_steps_after_it_have_changed() {
     ] {
         assert!(carried(edit).contains(lent), "{edit:?}");
     }
+}
+
+#[test]
+fn another_request_that_ends_alike_lends_no_answer() {
+    let old = format!(
+        r#"{TILL}request tip(id: Text) = PUT "/tips/{{id}}"
+tip |> once id at Till[id] |> call charge(100) as receipt else declined => reply 0 |> reply 1
+"#
+    );
+    let tested = old.replacen("|> reply 1", r#"|> if id == "" => reply 2 |> reply 1"#, 1);
+    let hurried = tested.replace("23 hours", "22 hours");
+    assert!(with_texts([old, tested.clone()], carried_code).contains(r#"(&["declined"],"#));
+    assert!(with_texts([tested, hurried], carried_code).contains(r#"(&["declined","paid"],"#));
+}
+
+#[test]
+fn a_version_that_no_longer_makes_the_call_lends_no_answer() {
+    assert!(!carried(("|> call charge(500) as receipt else declined => reply 0 ", "")).contains("NewerAnswers"));
 }
 
 #[test]
