@@ -14,6 +14,7 @@ Both edits are refused, whatever the consent.
 
 - `onces.rs` finds which new `once` is most like each old one, by the tests before it and then the steps after it. That one must have the old one's place.
 - `identities.rs` refuses a type of identity that has another's number, or its layout if either has no number. It also refuses variants that have moved.
+  Fields that change places first passed for a renaming, as independent testing found (`merges/reordered_identity_swallows_new_increments`). They are refused too.
 
 ## Test
 `cli/tests/edits/numbers.rs`. Its two tests of refusals failed before.

@@ -14,3 +14,7 @@ An edit is refused if a live workflow of the old version would need such an arm,
 
 ## Cost
 Such a lifetime takes two edits. One for a state that workflows use only before their effects still takes one.
+
+## Still open
+The first fix let no such state ever join an `erase` that its role already had, as independent testing found (`merges/state_can_never_become_erasable`): an arm needs a lifetime, and a lifetime joins the `erase`.
+That edit is accepted again. An old workflow whose key is erased while it is in flight then still waits for an operator. The cure is to allow the arm on a state with no lifetime.

@@ -60,7 +60,9 @@ pub fn stranded(old: &Edition, new: &Edition, live: &[&Op]) -> Vec<Diagnostic> {
         let state = new.program.states.iter().find(|it| it.table == table)?;
         let idle = state.expiry.idle.as_ref();
         let mut lifetimes = idle.map(|it| it.after).into_iter().chain(state.expiry.sealed);
-        let erasure = new.program.erasures().find(|(role, _)| idle.is_some_and(|it| it.role == *role));
+        // A state joins a role's present `erase` in the edit that first allows its arms, so no earlier edit could add them.
+        let is_first = |role| old.program.erasures().all(|it| it.0 != role);
+        let erasure = new.program.erasures().find(|&(role, _)| idle.is_some_and(|it| it.role == role) && is_first(role));
         let cause = lifetimes.find(|&it| seconds(new.program, it)[0] < Duration::MAX_SECONDS).or(erasure.map(|it| it.1))?;
         let title = format!("a workflow of the old version has no `expired` arm for `{}`", state.name);
         let error = Diagnostic::new(title, cause.span, "this can end a key while that workflow is in flight")

@@ -32,7 +32,10 @@ pub fn reused(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
         let is_heir = |it: &Identity| news.iter().any(|now| now.step == it.step && now.has_type_of(new));
         let is_renamed =
             !news.iter().any(|it| it.has_type_of(old)) && olds.iter().filter(|it| it.has_type_of(old)).all(is_heir);
-        !is_renamed && new.kind.zip(old.kind).map_or(new.layout == old.layout, |(new, old)| new == old)
+        let has_moved =
+            |(index, name): (usize, &&str)| new.fields.contains(name) && new.fields.get(index) != Some(name);
+        (!is_renamed || old.fields.iter().enumerate().any(has_moved))
+            && new.kind.zip(old.kind).map_or(new.layout == old.layout, |(new, old)| new == old)
     };
     let reused = news.iter().filter(|new| olds.iter().any(|old| old.table == new.table && passes_for(new, old)));
     let error = |new: &Identity| {

@@ -55,13 +55,18 @@ fn a_state_that_a_workflow_uses_after_a_call_gets_its_lifetime_in_two_edits() {
     let erasing = first.clone()
         + r#"request forget(user: Text) = DELETE "/{user}"
              forget |> once user at User[user] for 1 day |> erase User[user] within 1 day ordered "a race" |> reply {}"#;
-    let erasing = edited(
-        &erasing,
-        (
-            "rank: low }\n;;User[user] ordered \"the",
-            "rank: low } expires after 1 day at User ordered \"a race\"\n;;User[user] for 1 day ordered \"the",
-        ),
-    );
+    let erased_already = PROGRAM.to_owned() + &erasing[first.len()..];
+    let with_lifetimes = |text: &str| {
+        edited(
+            text,
+            (
+                "rank: low }\n;;User[user] ordered \"the",
+                "rank: low } expires after 1 day at User ordered \"a race\"\n;;User[user] for 1 day ordered \"the",
+            ),
+        )
+    };
+    let erasing = with_lifetimes(&erasing);
+    assert_eq!(refusals(&with_lifetimes(&erased_already), &erasing, at_once()), "");
     for after in [&second, &erasing] {
         assert!(refusals(PROGRAM, after, at_once()).contains("take two edits"), "{after}");
     }

@@ -30,6 +30,7 @@ fn no_type_of_identity_is_stored_as_another_was() {
         (&[ORDER, REFUND][..], &[ORDER, REFUND, GIFT][..]),
         (&[GIFT, ORDER, REFUND], &[ORDER, REFUND]),
         (&[ORDER], &[GIFT]),
+        (&[("order", "{ id, line: 1 }")], &[("order", "{ line: 1, id }")]),
         (&[("order", "{ year: 0, id }")], &[("order", "{ year: 0, id }"), GIFT]),
     ] {
         let gone = before.iter().filter(|old| after.iter().all(|new| new.0 != old.0));
