@@ -144,7 +144,7 @@ fn folder(Folder { chosen, dir, damaged }: Folder) -> Result<()> {
     restoring.finish(&cluster, backup.hash_seed, backup.of_up.as_deref().unwrap_or_default(), &served.1, &carried)?;
     announce(&backup, &cluster);
     for (service, settings) in open_services(&newest) {
-        let place = settings.first().map_or("its copy of the program".into(), |name| format!("the setting {name}"));
+        let place = if settings.is_empty() { "its copy of the program".into() } else { settings.join(" and ") };
         println!("A drill must be given another address for `{service}`, which needs no secret, in {place}.");
     }
     println!("Start it with your program's own folder in place of the first path, or for a drill as it is:");

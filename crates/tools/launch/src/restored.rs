@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, SECRETS_FILE, Secrets, SettingValue, Storage};
 use becalm_emit::Source;
-use becalm_ir::Program;
+use becalm_ir::{Expr, ExprKind, Program, Service};
 
 use crate::nodes::CLUSTER_FILE;
 use crate::past::{self, Record};
@@ -124,10 +124,15 @@ pub fn served_in_place_of(dir: &Path, text: &str) -> Result<Option<String>> {
     Ok(if is_unserved { Cluster::load_file(&dir.join(CLUSTER_FILE))?.serve } else { None })
 }
 
-/// The services that would carry out a drill's calls, since they need no secret. Each comes with the settings of its address.
+/// The services that would carry out a drill's calls, since they need no secret. Each comes with the settings of its host.
 pub fn open_services(program: &Program) -> impl Iterator<Item = (&str, Vec<&str>)> {
     program.services.iter().filter(|it| it.bearer.is_none()).map(|service| {
-        let settings = service.settings_of_address(program).into_iter().map(|id| &*program.settings[id].name);
+        let ExprKind::Format(mut parts) = service.sample_address().kind else { unreachable!("a sample has parts") };
+        let ends_the_host =
+            |part: &Expr| matches!(&part.kind, ExprKind::Text(text) if text.replace("://", "").contains(['/', '?']));
+        parts.truncate(parts.iter().position(ends_the_host).unwrap_or(parts.len()));
+        let host = Service { url: Expr { kind: ExprKind::Format(parts), ..service.url.clone() }, ..service.clone() };
+        let settings = host.settings_of_address(program).into_iter().map(|id| &*program.settings[id].name);
         (&*service.name, settings.collect())
     })
 }
@@ -140,10 +145,9 @@ pub(crate) fn check_drill(dir: &Path, source: Source, options: &Options) -> Resu
     let has = |name| fs::read_to_string(dir.join(name)).is_ok_and(|text| text == source.text);
     let is_edited = !has(SERVED_FILE) && !has(UNSERVED_FILE);
     for (service, settings) in open_services(source.program) {
-        let remedy = match settings.first() {
-            Some(_) if settings.iter().any(|&name| options.settings.contains_key(name)) => continue,
+        let remedy = match settings.iter().find(|&&name| !options.settings.contains_key(name)) {
             Some(name) => format!("give the address of a stand-in with --set {name}=..."),
-            None if is_edited => continue,
+            None if is_edited || !settings.is_empty() => continue,
             None => "write the address of a stand-in into this copy of the program".into(),
         };
         bail!(
@@ -195,6 +199,20 @@ pub(crate) fn note_recovery(dir: &Path) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_settings_of_a_host_give_a_service_another_address() {
+        let cases = [
+            ("{a}/shops/{b}", &["a"][..]),
+            ("https://{b}.{a}/orders", &["a", "b"]),
+            ("https://depot.example/{a}?x={b}", &[]),
+        ];
+        for (address, expected) in cases {
+            let service = format!("service ship() = POST \"{address}\" {{ retry for 1 day answer 200 sent: {{}} }}");
+            let program = becalm_resolve::resolve(&format!("setting a: Text\nsetting b: Text\n{service}")).unwrap();
+            assert_eq!(Vec::from_iter(open_services(&program)), [("ship", expected.to_vec())]);
+        }
+    }
 
     #[test]
     fn a_restore_refuses_a_folder_with_anything_that_it_would_write_over() {
