@@ -11,9 +11,10 @@ After an edit that added a state was rolled back, `up` refused the restored fold
 
 ## Fix
 A restore always writes `serve`. `restore folder` makes the newest version the program, and `up` keeps that `serve` for as long as it is given that very text. Any other program is judged as an edit of the served version.
+The first fix still judged the served version by the guards, and so refused a rollback to a shorter lifetime, as an independent tester found (`guards/drill_refuses_a_backup_after_a_rollback`). [1045](1045-gaps-in-the-guards.md) has that fix.
 
 ## Test
-`a_restore_serves_the_version_that_its_backup_served`.
+`a_restore_serves_the_version_that_its_backup_served`, and `a_drill_starts_after_a_rollback_to_a_shorter_lifetime`.
 
 ## Cost
 After a restore on machines, an upgrade by hand must change `serve`, as after any earlier upgrade.

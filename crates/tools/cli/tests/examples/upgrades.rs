@@ -11,11 +11,15 @@ use crate::operations::send;
 
 /// Builds an edit of the fleet's program that keeps the original, and gives what `becalm build` said.
 fn build(dir: &Path, edit: impl Fn(String) -> String) -> String {
+    build_edit_of(PROGRAM, dir, edit)
+}
+
+fn build_edit_of(program: &str, dir: &Path, edit: impl Fn(String) -> String) -> String {
     fs::create_dir_all(dir).unwrap();
-    fs::write(dir.join("operated.calm"), edit(fs::read_to_string(PROGRAM).unwrap())).unwrap();
+    fs::write(dir.join(Path::new(program).file_name().unwrap()), edit(fs::read_to_string(program).unwrap())).unwrap();
     let mut build = Command::new(env!("CARGO_BIN_EXE_becalm"));
     build.env("BECALM_CACHE", Path::new(env!("CARGO_TARGET_TMPDIR")).join("cache"));
-    printed(&build.arg("build").arg(dir).arg("--dir").arg(dir).args(["--keep", PROGRAM]).output().unwrap())
+    printed(&build.arg("build").arg(dir).arg("--dir").arg(dir).args(["--keep", program]).output().unwrap())
 }
 
 /// Has the cluster file select this version, and restarts one machine at a time.
@@ -122,4 +126,21 @@ fn a_restore_serves_the_version_that_its_backup_served() {
         crate::client::Client(drill.address).ok("PUT /desks/front/open");
         assert!(drill.stop("TERM").success());
     }
+}
+
+#[test]
+fn a_drill_starts_after_a_rollback_to_a_shorter_lifetime() {
+    let (fleet, built) = (Fleet::plan_named("fading"), tempfile::tempdir().unwrap());
+    let program = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/examples/fading.calm");
+    let said = build_edit_of(program, built.path(), |text| text.replace("10 days", "30 days"));
+    let version = |after: &str| said.split_once(after).unwrap_or_else(|| panic!("{said}")).1[..16].to_owned();
+    fs::remove_file(fleet.path("bin")).unwrap();
+    std::os::unix::fs::symlink(built.path().join("bin"), fleet.path("bin")).unwrap();
+    fleet.launch();
+    send(&fleet, "PUT /desks/front/a");
+    serve(&fleet, &version("also carries version "), || {});
+    fleet.ok("backup . --to place");
+    fleet.ok("restore folder --from place --dir drill");
+    let _drill = crate::cluster::Cluster::up(&fleet.path("drill/program"), &fleet.path("drill"), &[]);
+    assert!(fleet.ok("export drill notes").contains(r#"{"key":"front","value":["a"]}"#));
 }
