@@ -17,3 +17,4 @@ A value that `up` was given with `--set-env` was in the manifest, in clear text.
 
 ## Cost
 A restore asks for these settings. In a folder of an earlier release, a value stays in the cluster file until it is given again.
+One regression is open, which an independent tester found (`merges/env_setting_loses_its_last_line_break`): a value from `--set-env` loses its last line breaks, since a node drops those from a file.
