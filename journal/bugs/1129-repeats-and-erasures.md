@@ -17,4 +17,9 @@ It is told when the workflow answers, and not when it comes, because the workflo
 The three tests of `protocols/erased_answers.rs` failed before the fix. The simulator's oracle no longer excuses a workflow that was running.
 
 ## Cost
-A repeat that joins a workflow looks up one more key, in a group that has lifetimes. A caller that was waiting before the erasure gets 410 too, if its workflow was suspended or changed leaders in between.
+A repeat that joins a workflow looks up one more key, in a group that has lifetimes.
+
+## A bug in the fix
+A new leader cannot tell a late repeat from the attempt that began the workflow. Independent testing paused a leader, and a purchase's only attempt was charged and told 410, which says that it stored nothing.
+A caller that joins such a workflow before its answer now gets 504, and its next repeat 410. The test is `the_attempt_that_made_a_call_is_not_told_that_it_stored_nothing_by_a_new_leader`.
+An attempt that reaches the new leader only after the answer still gets 410, as in 0.4.0.

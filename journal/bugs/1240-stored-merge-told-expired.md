@@ -17,3 +17,6 @@ A merge checks its keys first, and a tombstone that comes later is judged by its
 ## Cost
 A merge with no `limit` takes one more round trip, with no sync, if its state is erasable, or if it is a workflow's and its state expires. `becalm explain` counts it.
 A key that expires in an erasable state leaves a second marker. A merge whose outcome nobody can know gets 504 or 500, or waits for an operator with its holds.
+
+**A bug in the fix.** Independent testing paused a gateway while a key with `limit 1` filled and was erased, and 21 bookings got 200. A gateway's check reserves no place, so "merged, then erased" may be no legal order.
+Under a limit, a gateway's overtaken merge now gets 504.

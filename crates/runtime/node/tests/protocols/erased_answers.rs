@@ -62,8 +62,20 @@ fn only_an_attempt_from_before_the_erasure_gets_the_answer() {
         let repeat = cluster.send(request);
         cluster.wait(SECOND);
         cluster.answer_calls();
-        assert_eq!([first, repeat].map(|it| cluster.answer(it)), ["secret", "410"]);
+        assert_eq!([first, repeat].map(|it| cluster.answer(it)), ["secret", "504"]);
+        assert_eq!(cluster.ask(request), "410");
     }
+}
+
+#[test]
+fn the_attempt_that_made_a_call_is_not_told_that_it_stored_nothing_by_a_new_leader() {
+    let (mut cluster, first) = with_a_call_in_flight("run k 1 ?");
+    assert_eq!(cluster.ask("run k 2 !"), "secret");
+    cluster.kill(cluster.leader(FLOWS));
+    cluster.hanging.clear();
+    cluster.wait(4 * SECOND);
+    cluster.answer_calls();
+    assert_eq!([cluster.answer(first), cluster.ask("run k 1 ?")], ["504", "410"]);
 }
 
 #[test]

@@ -149,8 +149,9 @@ fn a_gift_that_was_read_and_erased_is_debited_by_a_leader_that_had_lost_the_repl
 
 #[test]
 fn a_gateway_does_not_deny_an_add_that_was_stored_and_erased() {
-    for (is_sealed, answer) in [(false, "Done"), (true, "504")] {
-        let cluster = &mut cluster_of(&ERASABLE);
+    for (schema, is_sealed, answer) in [(&ERASABLE, false, "Done"), (&ERASABLE, true, "504"), (&LIMITED, false, "504")]
+    {
+        let cluster = &mut cluster_of(schema);
         let add = merge_unheard(cluster, "add k x", &[GATE]);
         if is_sealed {
             assert_eq!(cluster.ask("seal k"), "sealed x");

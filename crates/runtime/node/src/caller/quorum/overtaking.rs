@@ -72,6 +72,10 @@ impl Caller {
         covered("merge overtaken by the end of its key");
         let is_young = age < lifespan.shortest;
         let Some(role) = lifespan.erased_at else { return Outcome::after_expiry(is_young) };
+        // A gateway reserves no place, so its key may have filled before the erasure.
+        if quorum.merger == Some(Merger::Ordinary) && env.has_limit(quorum.table) {
+            return Outcome::MaybeMerged;
+        }
         let group = env.config.layout.group_of(role, &quorum.key);
         let request = LeaderRequest::JudgeMerge { role, table: quorum.table, key: quorum.key.clone(), is_young };
         // It has an index of its own, so that a coordinator's late outcome cannot pass for the group's.

@@ -1,7 +1,8 @@
 //! The callers that wait for a workflow's answer, and what each is told.
 //!
 //! An erasure ends every answer at its key, but a workflow that is under way runs to its end. A caller that was waiting by
-//! then gets its answer. One that comes later gets 410 in its place, unless the workflow has erased the key too.
+//! then gets its answer. One that comes later does not, unless the workflow has erased the key too. It gets 410 if the workflow
+//! has answered already. Otherwise it gets 504, since it may be the attempt that began the workflow, asking a new leader.
 
 use super::{SchedulerState, Workflow};
 use crate::leader::Context;
@@ -17,6 +18,7 @@ pub struct Waiter {
     pub node: NodeId,
     correlation_id: CorrelationId,
     came_after_erasure: bool,
+    came_after_answer: bool,
 }
 
 impl Workflow {
@@ -31,8 +33,9 @@ impl Workflow {
         correlation_id: CorrelationId,
     ) {
         let came_after_erasure = self.journal.bytes > 0 && cx.is_erased(&self.name);
-        let waiter = Waiter { node, correlation_id, came_after_erasure };
-        if let Some(reply) = self.answer_for_a_repeat() {
+        let answer = self.answer_for_a_repeat();
+        let waiter = Waiter { node, correlation_id, came_after_erasure, came_after_answer: answer.is_some() };
+        if let Some(reply) = answer {
             return self.tell(cx, shared, waiter, reply, true);
         }
         match self.journal.bytes {
@@ -60,7 +63,9 @@ impl Workflow {
         is_committed: bool,
     ) {
         if to.came_after_erasure && cx.is_erased(&self.name) {
-            return cx.proposer.then(Then::Reply(to.node, to.correlation_id, Outcome::Answer(Fault::Expired.reply())));
+            let outcome =
+                if to.came_after_answer { Outcome::Answer(Fault::Expired.reply()) } else { Outcome::MaybeMerged };
+            return cx.proposer.then(Then::Reply(to.node, to.correlation_id, outcome));
         }
         let outcome = shared.outcome_of(self.id.partition, reply.clone(), self.obligations.given_up.clone());
         match is_committed {
