@@ -224,7 +224,8 @@ pub enum Outcome {
     Expired,
     /// The read is not made, because its wait is over: the last one fell short, and had begun after the deadline.
     Late,
-    /// A key of the merge is gone, and nobody can tell whether it had the facts first. No flow is given this.
+    /// A key of the merge is gone, and nobody can tell whether it had the facts first; or the answer of a `once` is erased, and
+    /// this attempt may have begun its workflow. No flow is given this.
     MaybeMerged,
 }
 
