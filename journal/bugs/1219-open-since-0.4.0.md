@@ -15,11 +15,6 @@ The causes and the proposed fixes are as the testers gave them.
 - Seen: a sound token with `"alg": "Ed25519"` (RFC 9864) gets 401, as malformed. Control, with `EdDSA`: 200. In one try, a key with that `alg` was also left out of the set.
 - Cause and fix: `Verifier::verify` and `Key::of` (`runtime/token/src`) know only the library's names. Take both, or name the algorithms in the manual.
 
-## `clients/head_of_ready_is_refused`
-- **Other broken promise,** and small. Plain use. Promise: docs/operations/security.md, `/ready` is "Open"; P146.
-- Seen: `HEAD /ready` gets 401 at all 4 admin ports, and `GET` gets 200.
-- Cause and fix: `serve` (`runtime/server/src/admin.rs`) matches only `GET`. Treat `HEAD` as `gateway.rs` does, for the routes that need no signature.
-
 ## `clients/renewed_token_makes_a_repeat_another_request`
 - **Wrong answer, and effects twice.** Plain use: a claim such as `email` or `plan` changes between a try and its repeat.
 - Promise: docs/language.md, "Repeats do no harm. A retry merges nothing that its first try could not have, unless a setting has changed", and "a retry may have a newer token".

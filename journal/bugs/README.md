@@ -287,21 +287,23 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | | Bug | State |
 | --- | --- | --- |
 | 1000 | [Any edit stopped every node, if a lifetime was a setting](1000-lifetime-setting-stops-every-node.md) | Fixed |
-| 1001 | [A `?` field after an enum was lost or misread, and could end every replica](1001-optional-field-after-an-enum.md) | Fixed |
+| 1001 | [A `?` field after an enum was lost or misread, and could end every replica](1001-optional-field-after-an-enum.md) | Partly fixed |
 | 1002 | [After an accepted edit, the same bytes could pay twice, or be refused though paid](1002-same-bytes-other-effects.md) | Fixed |
-| 1003 | [A workflow in flight was run by a version with another enum](1003-variant-in-flight-becomes-another.md) | Fixed |
-| 1004 | [An edit gave the stored number of a `once`, or of a type of identity, to another](1004-stored-numbers-go-to-others.md) | Fixed |
+| 1003 | [A workflow in flight was run by a version with another enum](1003-variant-in-flight-becomes-another.md) | Partly fixed |
+| 1004 | [An edit gave the stored number of a `once`, or of a type of identity, to another](1004-stored-numbers-go-to-others.md) | Partly fixed |
 | 1005 | [One branch of an old fold erased a new field](1005-one-branch-of-an-old-fold.md) | Fixed |
-| 1006 | [A new lifetime stranded a workflow that had paid](1006-new-lifetime-strands-a-workflow.md) | Fixed |
+| 1006 | [A new lifetime stranded a workflow that had paid](1006-new-lifetime-strands-a-workflow.md) | Partly fixed |
 | 1007 | [A gateway told a newer version's requests by counting their values](1007-newer-requests-were-counted.md) | Fixed |
 | 1008 | [A route's first `Option` field made it refuse clients that send no body](1008-first-optional-field-needs-a-body.md) | Fixed |
 | 1009 | [A `GET` could not take a list from a token](1009-list-claim-on-a-get.md) | Fixed |
 | 1010 | [`becalm run` never answered a merge into 12,000 keys](1010-run-is-quadratic-in-keys.md) | Fixed |
 | 1040 | [A rollback, a clean build, a new disk, a split or a spare shortened a lifetime](1040-shorter-lifetime-without-consent.md) | Fixed |
-| 1041 | [A route could lose its signed token, or change its issuer](1041-route-loses-its-token.md) | Fixed |
+| 1041 | [A route could lose its signed token, or change its issuer](1041-route-loses-its-token.md) | Partly fixed |
 | 1042 | [A rollout passed over spares, and over machines that its cluster file lacked](1042-rollout-misses-machines.md) | Fixed |
-| 1043 | [A full disk or a power cut lost a needed version, or left empty binaries to roll out](1043-sources-and-binaries-lost-to-a-power-cut.md) | Fixed |
+| 1043 | [A full disk or a power cut lost a needed version, or left empty binaries to roll out](1043-sources-and-binaries-lost-to-a-power-cut.md) | Partly fixed |
 | 1044 | [An edit was judged against the served version alone, and the wrong versions were carried](1044-edits-judged-by-one-version.md) | Fixed |
+| 1045 | [Five gaps in the first guards](1045-gaps-in-the-guards.md) | Fixed |
+| 1046 | [`HEAD /ready` was refused](1046-head-of-ready.md) | Fixed |
 | 1080 | [Agents deleted a shard's only copy after a split](1080-agents-delete-a-shards-only-copy.md) | Fixed |
 | 1081 | [A split or a move gave nodes ports that were taken](1081-nodes-are-given-taken-ports.md) | Fixed |
 | 1082 | [Data stayed on a machine that had left, and nothing said so](1082-data-stays-on-a-machine-that-left.md) | Fixed |
@@ -320,6 +322,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1095 | [`start` ran binaries that other users could swap](1095-binaries-that-others-can-swap.md) | Fixed |
 | 1096 | [Three ordinary faults left the map with no way forward](1096-changes-with-no-way-forward.md) | Fixed |
 | 1097 | [Three removals did not end as they should](1097-removed-machines-that-stay.md) | Fixed |
+| 1098 | [A folder without a note was deleted after a forced recovery, and two smaller gaps in fixes](1098-folder-without-a-note.md) | Fixed |
 | 1120 | [A declined checkout was charged](1120-declined-checkout-is-charged.md) | Fixed |
 | 1121 | [A client's `../` took a call and its secret to another path](1121-parameter-takes-a-call-to-another-path.md) | Fixed |
 | 1122 | [An unmarked refusal hid a charge](1122-unmarked-refusal-hides-a-charge.md) | Fixed |
@@ -329,13 +332,15 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1126 | [The pin of one service withheld another's call](1126-pin-of-one-service-withholds-anothers-call.md) | Fixed |
 | 1127 | [`Retry-After` was lost with an unreadable body](1127-retry-after-is-lost-with-the-body.md) | Fixed |
 | 1128 | [A call with `GET` sent a body](1128-get-sends-a-body.md) | Fixed |
-| 1129 | [A workflow that was under way at an erasure told its callers the wrong thing](1129-repeats-and-erasures.md) | Fixed |
+| 1129 | [A workflow that was under way at an erasure told its callers the wrong thing](1129-repeats-and-erasures.md) | Partly fixed |
 | 1130 | [A new leader stalled after many waits had ended](1130-new-leader-hangs-on-ended-waits.md) | Fixed |
 | 1131 | [One damaged file stopped a shard's calls](1131-damaged-pairings-stop-calls.md) | Fixed |
 | 1132 | [A setting in a header stranded accepted orders](1132-setting-in-a-header-strands-orders.md) | Fixed |
+| 1133 | [An added answer ended no stuck call if the address had a setting](1133-added-answer-ends-no-stuck-call.md) | Fixed |
+| 1134 | [A looser answer was lent through another request](1134-answer-lent-through-another-request.md) | Fixed |
 | 1160 | [`reconcile` misread ordinary files in silence](1160-reconcile-misreads-a-file.md) | Fixed |
 | 1161 | [`up --restored` started a shard empty](1161-up-restored-starts-a-shard-empty.md) | Fixed |
-| 1162 | [A workflow in flight undid a recount](1162-workflow-undoes-a-recount.md) | Fixed |
+| 1162 | [A workflow in flight undid a recount](1162-workflow-undoes-a-recount.md) | Partly fixed |
 | 1163 | [A bar put a sold unit on sale](1163-bar-returns-a-sold-unit.md) | Fixed |
 | 1164 | [No command showed who held a unit that kept a shard from resuming](1164-unlisted-take.md) | Fixed |
 | 1165 | [`reconcile takes` stopped at a thousand](1165-reconcile-takes-stops-at-a-thousand.md) | Fixed |
@@ -363,4 +368,10 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1217 | [A service's second outage gets more than 64 retries at a time](1217-second-outage-passes-the-limit-of-retries.md) | **Open** |
 | 1218 | [HAProxy's own answers lack `no-store`, and some are HTML](1218-haproxys-own-answers-break-the-contract.md) | **Open** |
 | 1219 | [Bugs of 0.4.0 that are still open](1219-open-since-0.4.0.md) | **Open** |
-| 1240 | [A merge that was stored and read was told 410, and its hold was released](1240-stored-merge-told-expired.md) | Fixed |
+| 1220 | [The new release tells a stored add `sealed` or `full`](1220-new-release-refuses-a-stored-add.md) | **Open** |
+| 1221 | [A new `let` before a `once` refuses a paid repeat](1221-new-let-refuses-a-paid-repeat.md) | **Open** |
+| 1222 | [A new merge with a `full` arm refuses a counted repeat](1222-new-full-arm-refuses-a-counted-repeat.md) | **Open** |
+| 1223 | [`seal |> commit |> erase` leaves paid workflows to an operator, with no fault](1223-closing-an-inbox-strands-gifts-with-no-fault.md) | **Open** |
+| 1224 | [`up` cuts the last line break from a setting that `--set-env` gives](1224-env-setting-loses-its-last-line-break.md) | **Open** |
+| 1225 | [A served program that bug 1204's fix rejects cannot be built](1225-served-program-cannot-be-built-or-restored.md) | **Open** |
+| 1240 | [A merge that was stored and read was told 410, and its hold was released](1240-stored-merge-told-expired.md) | Partly fixed |
