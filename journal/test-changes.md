@@ -1046,3 +1046,69 @@ A replica now has another core for just the scrape, a second or more after the l
 
 That reader also found `time_that_a_thread_spent_blocked_is_not_lost` as strict as its changed rule allows: time in the scheduler's queue is now lost, and no other time is.
 Two small changes have had no second reader. `fronts.rs` reads its terms for each attempt, and `latency.rs` excuses `forget` only in `erasing.calm`.
+
+## The first fixes of 0.5.0
+Four readers who wrote none of these changes gave the verdicts. Those that are **looser** have not been mended, except that two of the three lost cases of `lifetimes.rs` are back.
+Nobody has read the changes after 06d7732c. In those, `erased_answers.rs` expects 504 and then 410 of a repeat that joins a running workflow, and `overtaken_merges.rs` has one more case.
+
+These verdicts come from reading.
+
+| Change | Verdict |
+| --- | --- |
+| `cli/tests/edits.rs`: two edits move from accepted to refused | Stricter on repeats. It records that fewer edits go out. A rename is still accepted with a new path. |
+| `sim/src/oracle/{wire,translate}.rs` | As strict. It demands exact bytes, and has its own tags. It never reads format 21's tags, so it cannot find the four bugs of 1001. |
+| `sim-tests`: `backups`, `examples`, `recuts`, `tiers` | As strict. They keep their seeds on `pinned/open_ledger.calm`, which differs from the old example only in a comment, and add the new one. On the new one, `transfer 403` no longer proves a freeze or a cap. |
+| `sim-tests/tests/planted.rs` | As strict: the same program. |
+| `interpret/tests/full_examples.rs`, `verify/examples`, `bench` | As strict. They only add tokens. |
+| `cli/tests/balancer.rs` | As strict. The stand-in differs only for `?unanswered`. |
+| The tests in `reconcile/sheet.rs` | The two old tests remain, and four are new. |
+| `emitted__a_small_program_reads_well.snap` | As strict: one call is renamed. |
+| `examples__ledger.snap` | As strict. It shows a cost that the journal of 1202 lacks: `transfer` is now routed `anywhere`, and no longer `beside Account[from]`. |
+| `.ci/python` | It leaves only the new `verify/bugs` out of its per-folder check. |
+
+| Test | Verdict |
+| --- | --- |
+| `backup/src/lock.rs` | As strict. The dead lock now has a real lock's name and contents, and a lock from the future is a new case. The check of `is_held` went with that method. |
+| `server/src/lifetimes.rs` | Both tests were deleted with the module. See below. |
+| `cli/tests/examples/chat.rs`, `faults/machines.rs` | Stricter: they only gain assertions, and helpers become public. |
+| `cli/tests/emitted.rs`, its snapshot, `server/tests/format.txt` | As strict. They follow a new argument and the new format. |
+| `operate/src/machine.rs` | As strict. `take_emptied` takes the lock that `is_locked` took. |
+
+`cluster/src/guards/tests.rs` replaces the tests of `lifetimes.rs`. It covers more, but is **less strict** in three cases that the old tests had:
+
+- A consent with the right value and another setting's name (`hours=30`) is refused.
+- A shorter `within` that was carried but never served binds nothing.
+- A rollback to a version with a longer `within`, or none, keeps the shorter one.
+
+I also found no test that a node with a raised `within` still purges by the shorter time. The old node refused to start, so it needed none.
+
+Only hunks that remove or change lines were read.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| defe415f | Simulated services give unsaved refusals, and the oracle knows them. | Stricter. Random draws shift, so pinned seeds may take other paths. That was not checked. |
+| 437486f9 | Warnings become errors. Test programs gain `counts` and a range. | As strict or stricter. `live_edits.rs` adds a 404 answer: see whether it notices the second find. |
+| 2e06fa10, e5f3f02f, 2e2a14b7, af8be56b, a5e50738, 663e58f0 | Helpers, fields, layout and a narrower `sed`. | As strict. |
+| f36e5882 | An edit leaves the list that needs no consent, and a similar one joins the other list. | Stricter in kind. The removed case, with `retired request`, is not the one that was added. |
+| 7b87faee | A damaged `pairings` is rewritten. | Weaker by design: it no longer tries damage together with a changed address. It leans on the group's test. |
+| 7915d771 | The oracle of erasure. | Stricter for running workflows. Looser in that a repeat of any eraser is excused, and not only of the first. |
+| eb1df447 | `../x` is now refused. Checksums are required. | As strict. |
+| a6d43d77 | `Expired` on one key must have stored nothing. New format digests. | Stricter. |
+| b5f8a3ab | Five seeds join an overload test. | None is removed. If the test needs only some seed to show its open bug, it is easier to pass. |
+| bbbb657c and later | Scripts of fixed bugs are deleted. | Not reviewed. |
+
+These verdicts come from reading.
+
+| Test | Verdict |
+| --- | --- |
+| `oracle/replay`: `MaybeMerged` | **Looser.** The change accepts it for any merge whose key is gone, with no check that the key was sealed or the merge was old. A runtime that always said "unknown" would pass the oracle. |
+| `oracle/tally`: `Expired` | Stricter. |
+| `oracle/replay`: erased answers | Stricter for running workflows. It now excuses every eraser, as the new rule does. |
+| `oracle/wire`: `decode` | **A little looser.** It takes a `Max`'s tag in any value. The facts that it expects are still exact. |
+| `round_trips.rs`: values of format 21 | **Looser.** If tags collide, any one element passes. It should expect the value without its hidden field. |
+| `optional_after_enum.rs` | The last verdict is reversed, with the behaviour, and is still exact. Two assertions went with their code. |
+| `overload.rs`: five more seeds | As strict. It keeps the old seeds, and is expected to fail. It is a change of seeds, but hides nothing. |
+| `pairings.rs`: bug 382's test is replaced | Alone it no longer shows that a changed address is withheld after damage. The group's test that is cited existed already. I saw none that has both faults. It flips a bit in only every ninth byte. |
+| `leftovers/tests.rs` | As strict, for the new rule. I saw no new test of the exception for `hosts_all`. |
+| `meaning.rs`, `edits/repeats.rs`, `guards/tests.rs`, `format.rs`, and the tests of `sheet.rs`, `backup` and `machine_list.rs` | Stricter. |
+| `heir_tests.rs`, `nested_types.rs`, `examples/expiry.rs`, `tidy.rs`, `format.txt` | As strict. |

@@ -175,3 +175,187 @@ Someone who wrote none of these tried them on real processes, at 9249a400, and f
 | A merge of shards in different orders, under load, with payments open. A zone's replicas were killed at its commit. | Held in three runs. It is now `reordered-merge`. |
 | `stale_routes`, in which a gateway's agent is dead across recuts, so that nodes hand it the map | No wrong answer. No new attack was made on the handover. |
 | Reading `heap.rs` | No flaw. A block of the system's is always over 4 KiB, since `realloc` moves one that shrinks below that. It relies on `mi_is_in_heap_region` being exact, which was not tried under a limit on address space. |
+
+## 0.4.0, and the first fixes of 0.5.0
+Three independent tests of 901701b5 found 24 new bugs: 5 in the core, 11 in clients and connectors, and 8 in the operator's tools. Four more then read the fixes and tried to break them, and found 27, many of them caused by a fix.
+[The list of bugs](bugs/README.md#found-since-040) has them. What follows is from their reports.
+
+### The core
+A record of 784,650 attempts was checked against 268 promises. The new finds broke 10, and known bugs 51, of which 8 were shown again. 66 held, and 141 were not tried.
+The records had power cuts, bad disks, forced recoveries, wrong clocks, scaling, TLS, HTTP/2, tokens, expiry and erasure.
+
+The records have 784,650 attempts and 83 runs of `scale` that succeeded, a few of which had nothing to do. The machine's load was mostly 50 to 90, on 32 cores.
+Expiry and erasure met splits, merges, moves and new disks, and deadlines met splits and wrong clocks. In the records nothing expired early or came back, and no wait ended early.
+Nine kinds of lie were planted in p1's record, 20 of each at once, and `pads.py` caught each kind.
+
+| Run | What it had | Attempts | Faults | `scale` | Result |
+| --- | --- | --- | --- | --- | --- |
+| p1 | pads; moves, splits and merges, no faults | 25,781 | 0 | 6 | Held. 6 waits first seemed late. The logs showed three changes of leader from the machine's slow disk, so the rule now allows P156's 5 s for each |
+| p2 | pads; shared nodes, 3 groups; wrong clocks, new and old disks, cuts, scaling | 51,140 | 10 | 6 | Held |
+| p3 | pads; 4 forced recoveries, damaged files, kills, recuts | 72,890 | 10 | 5 | **Broke** P82: find 5. I wiped that replica so that the run could end |
+| p4 | pads; fronts, 16 MiB, HTTP/2; power cuts, full and failing disks, clocks, scaling without rest | 37,067 | 21 | 33 | Held |
+| p5 | pads with five replicas; kills, cuts, new disks, scaling | 30,970 | 15 | 7 | Held |
+| q1 | Quillmart |  | |  | Void: the driver could not unmount a volume |
+| q2 | Quillmart |  | |  | Void, likewise |
+| q3 | Quillmart; TLS, HTTP/2; power cuts, full, failing and damaged disks, scaling | 57,095 | 20 | 7 | **Broke** P82: find 2. I deleted the file so that the run could end |
+| q4 | Quillmart; checkout or stock stopped and all gateways killed, 15 times | 116,082 | 15 | 0 | Held. Bug 38 did not show |
+| q5 | Quillmart; a rush, with the provider's refusals | 286,748 | 3 | 0 | Held. The known charge did not show |
+| ten/calm | `ten.sh`, seed 11 | 38,136 | 6 | 7 | **Broke** P150: find 3 |
+| ten/shop | `ten.sh` |  | |  | Void: the driver's `old_disk` failed on a volume |
+| ten/rough | `ten.sh` |  | |  | Void, likewise |
+| ten2/calm | `ten.sh` again, seed 11 | 30,356 | 6 | 8 | Held |
+| ten2/rough | `ten.sh` again, seed 11 |  | |  | Void, and unchecked: two forced recoveries left keys or workflows to an operator, whose steps 9 and 14 the driver lacks. I stopped it |
+| ten2/shop | `ten.sh` again, seed 11 | 38,385 | 15 | 4 | One restock of 5,243 judged requests got 503 during `scale` (P117, P120). It was not traced, and the machine was busy. All else held |
+
+Other runs:
+
+- `damage.py` damaged a leader's files 47 times. 42 were mended, the 5 of `lifetimes` were not, and no read was wrong.
+- Find 1 by expiry did not show in one run in which the shard was only paused. It needs a new leader. One more run was void, because a stopped node's process had gone. I did not trace that.
+- Find 2 did not show in two runs with one group, where the damaged replica never led. Find 4 did not show in two runs with a slow follower.
+- Six known scripts were rerun, and all showed their bugs.
+
+Finds 1 to 5 are bugs 1240, 1131, 1212, 1215 and 1216. Leads:
+
+- Find 1 with no change of leader: a merge that is sent again after lost replies, a suspension or a recut. Likewise a gateway's merge, which `journal/erasure.md` admits "may be visible for a moment, and then be told 410".
+- A first attempt that has charged may get 410, if its gateway asks again after an erasure (`join`, `leader/scheduler/mod.rs`).
+- `machine.map` and `agent.ledger` were not damaged. A flipped digit in JSON may still parse, as it did in `lifetimes`.
+- A move or a backup that waits should leak as find 3 does.
+- A deadline begins only when a read first falls short, so an outage of the key's shard at that moment adds its whole length.
+- A group's sweep begins at a random place under each new leader. Frequent elections or recuts could keep an erased answer past `within`. Answers are stored packed, so my search of the files may not see them.
+- In ten2/rough, recoveries that had lost only anchors left work to an operator. I took that for keys in doubt, as documented, and did not list it.
+- Not set up: bugs 248 and 940, a forced recovery that forgets data, hubs, overloads, 23 hours of retries, and upgrades beside expiry. The loads have the requests and faults of bugs 37, 38 and 67, but none showed.
+
+### Clients and connectors
+- **Early answers, deadlines, calls, tokens and erasure together:** 2,756 orders in two runs, over HTTP/1.1 and HTTP/2 under TLS. There were 10 changes of the number of shards, 4 pauses and 3 restarts of all nodes, and a provider that failed or delayed 15% of its calls. Keys had zero bytes, and up to 6 KB.
+  Each order had one outcome, and each call one key. No wait was late before its deadline, erased users got 410, and the stock was exact. The second run had fronts, but its clients used the gateway.
+  Waits ended 3 to 29 s after their deadlines. That was not judged against P156.
+- **JSON:** 1,200 random nested values, a third of them mutated, went through a set, an event, a call, a `later answer`, a fold and a `Max`. The cluster and `becalm run` gave the same status for each, and the same body for all 813 that they accepted.
+- **An upgrade and a rollback,** in one run: waits in flight kept their own version's deadline and calls. Erased keys and answers stayed 410, and an erasure ended the waits at its key.
+- **A restore,** in one run: the issuer's setting, early answers and open waits survived. Data that came during the hold counted.
+- **`auction`,** with 6 pauses and 3 kills of all nodes: 1,086 sales, each at the right price, with one charge, and as many recorded wins.
+- `becalm check` refused three tries to pass a `once` without all of `sub`, and `early error 503`.
+
+Leads:
+
+- The drill's made-up secret stops a program with a token, since it is no key set. That was seen once. The error is clear, but the manual says nothing of it.
+- `check` has no warning for a client's text in a header or a path after an early answer. "José" or `..` should get 202, and leave its holds to an operator.
+- A rollback should reopen an open route that an edit had replaced by a protected one with another name and path, over the same state.
+- A token route with no `once` has no clause. So nodes should accept a build from a clean folder that takes its token away.
+- A new `Option` parameter whose name old clients already send is taken to be `none` in their repeats.
+- `ledger`'s statement is marked as a lower bound in `/openapi.json`, though `cents` can fall.
+- httpx raised `LocalProtocolError` 13 times in the two long runs. The requests were repeated, and the cause was not traced.
+- Not tried: h2spec, nginx, calls while agents move a replica, wrong clocks, cut links, and `chat`, `poll` and `reach` under faults.
+
+### The operator's tools
+- Five random runs of Quillmart (`_mix.py`) had 210 operations, 20,697 carts and 12,499 orders. No acknowledged line was missing from an export, the charges matched the orders, and the stock was exact. Two more runs stopped at the hang above.
+  - Most operations met a `scale` that had just begun: lost disks, images of machines, forced recoveries, backups, restores, kills of all machines, dead machines, paused agents and `--cancel`. Spares, 6 upgrades and 5 rollbacks came between changes.
+  - The layouts had TLS, hubs, fronts, separate roles, and up to three groups.
+  - Traffic was stopped for forced recoveries and restores, so that they had nothing to forget.
+- Exports of a `Set`, a `Bounded` and an `Ordered` were right after changes to 3, 2, 5, 1, 7 and 2 shards under load, with keys of 600 bytes, large values and erasures, and after every disk was replaced. A second `Ordered` state was not judged, since the checker wrongly expected `erase` to remove its keys.
+- The states of a role that an edit had added stayed whole through a rollback, a split, new disks, a merge, a restore and a second upgrade.
+- With five replicas: a split, moves, a merge, a backup with two machines down, its restore, and a forced recovery after three lost disks.
+- `bar` and `sealed` worked before `resume`, after it, after a split and after a merge. None of 40 carts paid twice.
+- 40 checkouts with unanswered calls kept their holds through splits, moves, a merge and new disks, and each was then charged once. After the moves an export waited at their carts, which is known.
+- Scaled clusters of three layouts (cores; 3 and 5 replicas together; 8 groups with fronts and hubs) were restored into a folder and on machines, and scaled again there.
+- A rule that an edit had added derived all 3,000 keys again after every replica of its split target was lost.
+
+- **`scale` hung after a replica had been replaced.** `move_hangs_once_its_source_has_a_new_disk` fits that description. Four of seven random runs met it. `--cancel` and the same plan again got past it, both times that this was tried.
+- **An export after a split was wrong.** It was not reproduced.
+
+Leads:
+
+- `restore plan` takes no number of hubs from the backup (crates/tools/backup/src/replan.rs:39), and keeps no spares or `copy_rate`. It does not say so. This is from reading.
+- An edit should change `Label::owner` as a split does, and so hang a move in a cluster that was never split.
+- `init` does not look at `restore`. It should found an empty shard with no hold, if `restore data` was left out for that shard and `prepare` was run.
+- A replaced machine's old copy is deleted once its successor is ready, even if that was recovered by force from nothing. With agents there seems to be no way to offer that copy to a forced recovery.
+- With `trust_network`, an agent's report has no machine name. A spare whose agent was started under another name than the list gives it should pass for healthy, and start nothing.
+- New machines vote as soon as a plan is accepted. If a cluster grows from 3 to 6 and the new ones are turned off, `--cancel` should find no majority.
+- Not run: wrong clocks, full disks or cut links during these operations; S3; `scale` during `upgrade`.
+
+### The fixes of values, edits and files, at 4376050d
+| Fix | What was tried |
+| --- | --- |
+| 1001 | New data with `?` fields both in and after a payload: merge, read, `export`, the identity of a `once`, and an edit that adds a field to the payload, with its rollback. |
+| 1000 | Settings for `expires`, `for` and `within`. One range was widened and used, one setting was removed with its request, and one was renamed. No node panicked under `up`, `upgrade` or `rollback`. |
+| 1002 | About 35 edits under `check --against` of both releases, and a harmless edit to each example and simulator program. |
+| 1160 | `tea,1,200,1206` under `sku,unsold,seen,note` is misread, but `seen` then fails to match, so `lower` changes nothing and fails. |
+| 1202 | The README's commands give what it says. Another holder's token, the teller's token, `?holder=` and a `from` in the body are all refused. `becalm new --example ledger` has `issuer.py` as a real file. |
+| 1200 | Workflows held takes and a seal on two retired states, at a deadline and at a call. A build without the states served other keys and took a backup. With `--keep` again, all three ended, with one charge and no panic. |
+| 1201 | Nine ways to end a checkout through a real HAProxy: half-closes, HTTP/1.0, `Expect`, bad chunks and trailers, and junk after the body. No checkout got 400. |
+
+The new `docs/edits.md` lists a renamed body parameter, a narrower range, and a changed test before a merge. These two are refused although they are safe, and 901701b5 accepted them:
+
+- `if (z ?? 0) < 0` before a merge, where `z` is a new `Option`. The manual exempts a test that only such a parameter can fail.
+- A new last variant, if a `match` on that enum is in a test before a merge. The new arm changes the test's digest.
+
+The manual's own sample of renaming, `number was id`, needs the option too if the request merges.
+
+Leads:
+
+- An edit that adds `brand?: Text` to a payload should make an old outer `note?: Text` read as `brand`, although edits.md says that a new field is `none` in stored values. Not run.
+- `knows_all_payloads` is false for a carried version once any of its states is retired. A rollback should then hide old fields again. Not run.
+- `is_rounded` misses `1.23457e+15`. A second header with both a byte order mark and quotes seems to pass for a row. Not run.
+- A wholly new merge before a `once` runs for the repeat of a request whose stored answer is a refusal. Not run.
+- Fix 1200 was not tried with a split or a forced recovery, nor 1201 with HTTP/2.
+
+### The fixes of lifetimes, agents and backups, at 420dee64
+Each of these ran once.
+
+| Fix | What was tried |
+| --- | --- |
+| 1040 | A cluster of 901701b5 got the new release and a lowered setting at once. Its data stayed through restarts, three new disks in turn, splits and merges. Its guard also outlasted a forced recovery, and a restore of a backup that 901701b5 took. |
+| 1041 | Another issuer got 503 after a restart of every node, and after every disk was replaced. The guard outlasted a forced recovery. `up` refused that issuer. |
+| 1080 | A fleet that 901701b5 had split and moved was split and merged under the new release. All 40 keys were right, and the sources were freed. A replaced machine's folders were kept. `upgrade` visited the spare. |
+| 1084, 1085 | Folders that 901701b5 wrote took `backup`, `--keep` and `--verify`, also with linked subfolders and an odd name. Two `backup` and two `--keep` loops ran at once with random pauses of 23 s: 38 backups and only 2 drops. Both listed backups were sound. |
+
+1081, 1082, 1086, 1087 and 1089 to 1095 were only read, 1081 and 1082 in part. 1083 was read only in the journal. Nothing ran against S3, systemd, hubs or fronts, and no `within` was changed.
+
+Leads:
+
+- Seen: the first `up` on a folder of 901701b5 starts with a lowered setting, and only the second refuses. `terms::guards_in` does not read the old file. The guard is kept.
+- Seen: `scale` does not name the kept folders of a machine that has left. They keep erased data.
+- The example `restart.sh` in `upgrades.md` does not test `$BECALM_NODES`. On a spare its `becalm stop` would fail, and end the upgrade after the first pass.
+- An issuer is guarded for each request, and not for each token. A request that is added while the issuer is wrong takes that issuer. `upgrade` cannot see a setting that comes from a file or the environment.
+- `folders::set_aside` and `promote` rename a data folder, which would fail on a mount point. `clear` allows one.
+- A drop that is killed after it has written its note dooms listed backups for seven days. Meanwhile a damaged newer backup cannot be dropped in their favour.
+- `check_unswappable` does not cover the secrets file, `ca.pem` or settings' files.
+- Without zones, `fd00::1:2` and `fd00:1::2` would be refused as almost the same zone.
+
+### The fixes of calls and recounts, at 420dee64
+| Fix | What was done | Result |
+| --- | --- | --- |
+| 1120 | The main job. Its diff was not read. | Held. |
+| 1122, 1203, 1204 | Read. Both compilers checked 118 programs, 54 of them made of guards and arms. | No panic. Six are newly rejected, for unmarked refusals. The fourth find. |
+| 1123 | Read, and run under `up`. | Three finds. |
+| 1121, 1124 to 1126, 1128, 1161, 1205 | Read only. | Nothing found. |
+| 1162 to 1165 | Most of the runtime's part was read. No restore with a recount was run. | A rule cannot add to a `Bounded` behind the recount's back: `check` rejects it. |
+| 1127, 1166 to 1168 | Only the journal and changed tests were read. | Not tested. |
+
+Leads:
+
+- An edit of the body alone still lends answers, though it can change what a response means.
+- An unmarked 200 that is a refusal, or an unmarked 402, still settles a call in doubt.
+- `check --against` compares one version, so its word that an answer ends calls may be false for an older carried one.
+- `up --restored` after `scale`, and with half-copied folders, was not run.
+
+### The fixes of erasure and restores, at 793afcf6
+| Fix | Tried | Result |
+| --- | --- | --- |
+| 1240 | `core/stored_merge_is_told_expired_and_makes_money` | Held, for 61 gifts paid out in flight. |
+| 1240 | The same with `expiry` | **`unknown`, which is no pass.** Twelve gifts that had been read were not confirmed, and some had no answer after 90 s. That fits the design, which leaves them to an operator. |
+| 1129 | An erasure while a provider gives 502 for up to 5 s | Held. |
+| 1003, 1044, 1129 | A folder of 901701b5, with two workflows at a call and one of their keys erased, started by 793afcf6 | Held: each charged once, and the erased one's repeat got 410. Its old backup restored too. |
+| 1132 | `--set tag=Café` for a header | Refused. |
+| 1004 | Removing the first `once`; a new first `once` with an edit of the old; a second and third type of identity; reordered requests | Held. All but the first used `check --against` only. |
+| 1006 | Unrelated edits of an expiring program; a new lifetime after a merge with no hold | Accepted, as before. |
+| 1171 | A restore after an edit has removed a private setting | Held. |
+| 1042, 1097 | The operators' scripts for an upgrade without the map, a paused gateway, and two dead machines | Pass. No new input was tried. |
+| 1007, 1096, 1131, 1169, 1170, 1174 | The code was only read | Nothing found. |
+| 1005, 1008, 1043, 1130 | Only the journal was read | Untested. |
+
+Leads:
+
+- **A false refusal by 1004**, seen once with `check --against`. A `once` is added last, the one before it gains a test, and the new one shares its steps. No consent passes that, and the hint's order is already kept (`onces.rs:36`). 901701b5 accepts it with `--accept-repeats`.
+- `judge_merge` knows `Marker::Gone` but not `Condemned`. In a state that joined an `erase` later, a key that was erased before, and is now expiring, may confirm a merge that was never stored.
+- A key that expired under 901701b5 has no such marker at all.
+- `check_drill` skips any service with a bearer. It also takes any edit of the program for a new address.
