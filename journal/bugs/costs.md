@@ -144,3 +144,17 @@ That surge recovered a second late. In those two floods, the host kept the machi
 
 None is a pass: the generator spends all its time on connections that are refused, and says that it could not keep up, which makes the verdict "unsure".
 [Behind HAProxy](76-balancer-stops-reusing-connections.md), a smaller surge passed.
+
+## The fixes of 0.5.0
+`bench/compare.py --system becalm --rate 120000 --carts 500000 --warm-up 10 --seconds 30` ran on 8 cores of an otherwise idle AMD EPYC virtual machine. It alternated 901701b5 with bb84b841, which has all but the last few fixes from bug 1000 on. No run had a violation.
+
+| Run | Verdict | CPU µs a request | p99 of an add, ms | Of a checkout | The virtual CPUs' wait for their host, s |
+| --- | --- | --- | --- | --- | --- |
+| 901701b5 | pass | 45.5 | 10.6 | 43.5 | 3.2 |
+| bb84b841 | pass | 43.5 | 9.2 | 38.7 | 0.5 |
+| 901701b5 | pass | 45.3 | 9.6 | 41.0 | 2.3 |
+| bb84b841 | pass | 42.8 | 9.0 | 38.1 | 0.4 |
+| 901701b5 | miss | 47.8 | 362.5 | 745.5 | 86.2 |
+| bb84b841 | pass | 44.3 | 9.3 | 39.2 | 0.6 |
+
+So no cost shows. The difference is no gain either, since each run of the older commit waited longer for its host. Other traffic, faults and the highest passing rate were not measured.
