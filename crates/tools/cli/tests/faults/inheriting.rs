@@ -43,7 +43,7 @@ fn folders_from_before_two_splits_are_kept_through_a_forced_recovery_and_can_be_
             fleet,
             r#"rm -r m4 cluster.map && for dir in m1 m2 m3; do
                  for kept in $dir/data/*.kept-*; do mv $kept ${kept%.*}; done
-                 cp $dir/data/*/earlier.map $dir/machine.map && rm $dir/agent.ledger $dir/anchors/*
+                 cp $dir/data/*/earlier.map $dir/machine.map && rm $dir/agent.ledger $dir/anchors/* && rm -f $dir/data/*/map
                done"#,
         );
         prepare(fleet, "--restored");
