@@ -18,3 +18,6 @@ The same mistake deleted the folder of a replaced machine after its shard had be
 **Tests.** `faults/inheriting.rs` restores folders from before two recuts, forces a recovery, and then follows the manual until the carts are back. It also moves folders just after a commit. `leftovers/tests.rs` has each chain of foundings.
 
 **Cost.** Space is freed only once the agents of a majority of each new shard answer. If most machines have lost their sources after a commit, the heirs now wait for `becalm prepare --node`. Kept folders use space, and keep erased data, until an operator deletes them.
+
+**A gap in the procedure.** Its test failed by chance. A replica that hears of a later map before its agent does keeps that in its own folder, as `map`. After the step back it handed that map to the others, and no recovery began.
+The manual and the test now delete those copies too.
