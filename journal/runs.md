@@ -2,6 +2,35 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The first fixes of 0.5.0
+All of these ran on the product code of 177854b5, side by side on one machine of 32 cores, whose load passed 200.
+
+**`verify/check 59000 11`:** 86 of 92 runs held, with 7,002,212 attempts and no wrong answer.
+
+| Run | Verdict | Why |
+| --- | --- | --- |
+| `rush` | **Broken** | Payments took over 70 s. It did that beside other load on 0.4.0 too. |
+| `sick-disks` | **Broken** | 6 of 10 checkouts got 503 after an election on very slow disks, as has been seen before. |
+| `passes` | **Broken** | A replica drained and ended, as on SIGTERM, which this scenario does not send. The sender was not found. One more run with that seed held. |
+| `tls`, `courtesy`, `courtesy-fronts` | Could not start | The machine lacked Python's `hpack`. |
+
+A second command ran those last three, and 36 others again, with the same seeds. All 39 held.
+
+**The scripts of bugs:**
+
+| Scripts | Pass | Show their bug | Cannot tell |
+| --- | --- | --- | --- |
+| The 155 that showed a bug at 901701b5 | 122 | 32 | One was not given the build of 0.1.0 that it needs. It had passed with one. |
+| The 51 of [the new tests](testers.md#040-and-the-first-fixes-of-050) | 34 | 15 | In two, a fix has removed what the script waits for. |
+| The 103 of earlier fixes | 101 | 0 | Two send `ledger` no token. |
+
+The scripts of bugs 1221 and 1222 first passed falsely, since their edit had a third change, which is now refused. `scaling/machine_with_a_full_disk_cannot_be_removed` passes only because `scale` now names the cause, so its bug is still listed.
+On 793afcf6, the scripts of earlier fixes had found a metric with no HELP line, since mended. Two more could not tell there: `damaged_folder_leaves_no_room_to_catch_up`, whose disk stayed under its margin, and `one_cut_link_stops_reclaiming_dedup_records`, whose leaders moved. Neither was traced.
+
+**Quillmart on data of 901701b5:** a loaded `up` was killed with 42 calls in flight, and started by the new release. Nodes were killed and paused, and the provider was slow and gave 130 refusals that it did not save. In 31,483 attempts nothing was wrong or late. The clients were the audit's, at a modest rate.
+
+**`.ci/run`** did not pass in one piece. It stopped at one new test, which showed [a gap in a procedure](bugs/README.md#found-since-040) (bug 1080). After that was mended, the test passed 12 times of 12. The tests that follow it, and the audit, passed when run separately.
+
 ## The check of release 0.4.0
 The nodes' data was on a tmpfs, and the machine was shared with builds and tests.
 

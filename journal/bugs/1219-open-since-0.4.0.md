@@ -1,6 +1,6 @@
 # 1219: bugs of 0.4.0 that are still open
 
-Independent testing found each of these at 901701b5, on real processes. Each has a script of the same name in [verify/bugs](../../verify/bugs/README.md), and gets a file of its own when it is fixed.
+Independent testing found each of these at 901701b5, on real processes. Each but that of the full disk has a script of the same name in [verify/bugs](../../verify/bugs/README.md), and gets a file of its own when it is fixed.
 The causes and the proposed fixes are as the testers gave them.
 
 ## `backups/up_trusts_a_copy_put_back_after_a_crash`

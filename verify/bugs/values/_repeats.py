@@ -12,11 +12,6 @@ request pay(fund: Text, id: Text, cents: Int(1..999), parts: Int(0..12)) = POST 
 pay |> once id at Fund[fund] ordered "the first counts" |> call charge(cents) as receipt |> reply { cents }
 request give(fund: Text, id: Text, cents: Int(1..999)) = POST "/give/{fund}"
 give |> merge cents into total[fund] by id |> reply {}
-request credit(fund: Text, id: Text, cents: Int(1..999)) = POST "/credit/{fund}"
-credit |> once id at Fund[fund] ordered "the first counts"
-  |> if cents > 50 => error 402 "too_much" "Nothing was credited."
-  |> merge cents into total[fund] by id
-  |> reply {}
 request show(fund: Text) = GET "/show/{fund}"
 show |> read total[fund] as cents |> reply so far { cents }
 """
@@ -31,9 +26,5 @@ V2 = (
         "receipt |> reply { cents, part }",
         "give |> merge",
         'give |> merge id into donors[fund] else full => error 413 "full" "Nothing was stored."\n  |> merge',
-        '  |> if cents > 50 => error 402 "too_much" "Nothing was credited."\n  |> merge cents into total[fund] by id\n',
-        "",
-        "credit |> once",
-        "credit |> merge cents into total[fund] by id |> once",
     )
 )
