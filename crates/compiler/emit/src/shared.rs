@@ -95,7 +95,9 @@ impl<'a> Emitter<'a> {
             quote!(Rule)
         } else if self.program.services.iter().any(|service| service.bearer == Some(id)) {
             quote!(Call)
-        } else if *ty == Type::Secret && !is_a_key_set {
+        } else if is_a_key_set {
+            quote!(Token)
+        } else if *ty == Type::Secret {
             quote!(Route)
         } else {
             quote!(Gateway)

@@ -32,7 +32,8 @@ impl SignedToken {
         let terms @ [keys, issuer, audience] = (self.terms)(cx.settings());
         VERIFIERS.with_borrow_mut(|verifiers| {
             let index = verifiers.iter().position(|(known, _)| *known == terms).unwrap_or_else(|| {
-                let keys = Keys::parse(keys).expect("settings are checked at start-up");
+                let keys = Keys::read(keys).expect("the host checks each set of keys");
+                verifiers.retain(|([keys, ..], _)| cx.settings().contains(keys));
                 verifiers.push((terms.map(String::from), Verifier::new(keys, issuer, audience)));
                 verifiers.len() - 1
             });

@@ -24,6 +24,7 @@ mod guards;
 mod http;
 mod hub;
 mod json_file;
+mod key_sets;
 mod mailbox;
 mod net;
 mod os;

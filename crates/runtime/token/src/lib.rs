@@ -3,18 +3,18 @@
 //! The key decides the algorithm, and nothing in a token can add a key. The time is an argument, so that a simulated run can be repeated.
 
 mod keys;
+mod parts;
 mod signatures;
 
 use std::collections::HashMap;
 use std::fmt;
 
-use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::{Validation, decode, decode_header};
+use jsonwebtoken::crypto::verify;
 use ring::digest::{SHA256, digest};
-use serde::Deserialize;
 use serde_json::value::RawValue;
 
 pub use keys::Keys;
+use parts::{Claims, Header, decode};
 
 const LONGEST_TOKEN: usize = 8 << 10;
 /// How many seconds ahead an issuer's clock may be. A token gets no such allowance after its end.
@@ -26,7 +26,8 @@ const ENTRY_BYTES: usize = 128;
 /// Verifies the tokens of one issuer for one audience. It remembers the latest that were sound, since a signature can cost more than a request.
 pub struct Verifier {
     keys: Keys,
-    validation: Validation,
+    issuer: String,
+    audience: String,
     /// The tokens of this generation and of the one before, by their digests.
     generations: [HashMap<[u8; 32], Verified>; 2],
     bytes: usize,
@@ -37,7 +38,6 @@ struct Verified {
     times: Times,
 }
 
-#[derive(Deserialize)]
 struct Times {
     exp: f64,
     nbf: Option<f64>,
@@ -57,11 +57,7 @@ pub enum Refusal {
 impl Verifier {
     pub fn new(keys: Keys, issuer: &str, audience: &str) -> Verifier {
         signatures::install();
-        let mut validation = Validation { validate_exp: false, ..Validation::default() };
-        validation.set_required_spec_claims(&["iss", "aud"]);
-        validation.set_issuer(&[issuer]);
-        validation.set_audience(&[audience]);
-        Verifier { keys, validation, generations: Default::default(), bytes: 0 }
+        Verifier { keys, issuer: issuer.into(), audience: audience.into(), generations: Default::default(), bytes: 0 }
     }
 
     /// The JSON of the claims of the token in an `Authorization` header, if that is valid so many seconds after 1970.
@@ -92,20 +88,21 @@ impl Verifier {
         Ok(&self.generations[0][&name])
     }
 
-    fn verify(&mut self, token: &[u8]) -> Result<Verified, Refusal> {
-        let header = decode_header(token).map_err(|_| Refusal::Malformed)?;
-        self.validation.algorithms = vec![header.alg];
-        for key in self.keys.that_may_have_signed(&header) {
-            let claims: Box<RawValue> = match decode(token, key, &self.validation).map_err(|it| it.into_kind()) {
-                Ok(token) => token.claims,
-                Err(ErrorKind::InvalidSignature) => continue,
-                Err(ErrorKind::InvalidIssuer | ErrorKind::InvalidAudience) => return Err(Refusal::Misaddressed),
-                Err(_) => return Err(Refusal::Malformed),
-            };
-            let times = serde_json::from_str(claims.get()).ok().filter(|_| claims.get().starts_with('{'));
-            return Ok(Verified { times: times.ok_or(Refusal::Malformed)?, claims });
+    fn verify(&self, token: &[u8]) -> Result<Verified, Refusal> {
+        let (message, signature) =
+            str::from_utf8(token).ok().and_then(|it| it.rsplit_once('.')).ok_or(Refusal::Malformed)?;
+        let (header, payload) = message.split_once('.').ok_or(Refusal::Malformed)?;
+        let (header, _) = decode::<Header>(header).ok_or(Refusal::Malformed)?;
+        let algorithm = header.algorithm().ok_or(Refusal::Malformed)?;
+        let mut keys = self.keys.that_may_have_signed(algorithm, header.kid.as_deref());
+        if !keys.any(|key| matches!(verify(signature, message.as_bytes(), key, algorithm), Ok(true))) {
+            return Err(Refusal::Forged);
         }
-        Err(Refusal::Forged)
+        let (Claims { iss, aud, exp, nbf }, claims) = decode(payload).ok_or(Refusal::Malformed)?;
+        if iss != self.issuer || !aud.has(&self.audience) {
+            return Err(Refusal::Misaddressed);
+        }
+        Ok(Verified { claims, times: Times { exp, nbf } })
     }
 }
 

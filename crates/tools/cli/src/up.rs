@@ -4,7 +4,7 @@ use crate::load::load_sparing;
 use crate::{build, https, settings, shape, versions};
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::Size;
-use becalm_launch::restored::{is_elsewhere, served_in_place_of};
+use becalm_launch::restored::served_in_place_of;
 use becalm_launch::{Endpoints, Provenance};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 
@@ -53,8 +53,7 @@ pub fn run(
     Args { build, listen, host, first_port, https, settings, nodes, shape, memory, quiet_seconds, moved, restored }: Args,
 ) -> Result<()> {
     let loaded = load_sparing(&build.path, |it| has_served(&build.dir(it), &it.source.text))?;
-    let private =
-        settings.sources(&loaded.program)?.into_iter().filter(|it| is_elsewhere(&it.1)).map(|it| it.0).collect();
+    let sources = settings.sources(&loaded.program)?;
     let settings = settings.values(&loaded.program)?;
     let folder = loaded.source.path.with_file_name(".");
     let (placement, shape::Args { groups, fronts, .. }) = (shape.placement(), shape);
@@ -67,7 +66,7 @@ pub fn run(
         endpoints: Endpoints { host, first_port },
         https,
         settings,
-        private,
+        sources,
         serve,
         nodes,
         groups,

@@ -13,6 +13,7 @@ mod examples;
 mod files;
 mod group;
 mod in_flight;
+mod key_sets;
 mod latest;
 mod layout;
 mod machine;

@@ -1,6 +1,6 @@
 //! `becalm up`: from a program to a running cluster, until a signal stops it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -53,8 +53,8 @@ pub struct Options {
     pub endpoints: Endpoints,
     pub https: Option<Https>,
     pub settings: Values,
-    /// Those of the `settings` that came from a file or the environment.
-    pub private: BTreeSet<String>,
+    /// Where each of the `settings` came from.
+    pub sources: BTreeMap<String, becalm_cluster::SettingValue>,
     /// The earlier version to serve, if not the program itself.
     pub serve: Option<String>,
     pub nodes: Vec<(String, usize)>,
@@ -94,8 +94,9 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         restored::check_whole(dir, program)?;
         restored::check_drill(dir, source, options)?;
     }
+    let private = options.sources.iter().filter(|it| restored::is_elsewhere(it.1)).map(|it| it.0.clone()).collect();
     let (mut settings, listen) =
-        (Settings::new(program, &options.settings, &options.private, &past), options.listen.or(past.listen()));
+        (Settings::new(program, &options.settings, &private, &past), options.listen.or(past.listen()));
     let endpoints = options.endpoints.or(past.endpoints());
     let mut addresses = Addresses::of(&cluster.name, endpoints);
     listen.map(|address| addresses.exactly(address)).transpose()?;
@@ -145,8 +146,10 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     }
     witness.count(false)?;
     let backup = (!is_new).then(|| Backup::of(dir, program)).transpose()?;
+    let key_sets = crate::key_sets::KeySets::new(program, &options.sources, dir)?;
     let start = || {
         cluster.settings = settings.store(program, dir)?;
+        key_sets.copy()?;
         cluster.settings.extend(crate::settings::of_carried(program, earlier, &past));
         Record { listen, endpoints, stand_ins, offered: settings.offered(), set_aside: settings.set_aside.clone() }
             .write(dir)?;
@@ -176,6 +179,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
             None => files::write_durably(&dir.join(SERVED_FILE), source.text.as_bytes(), files::PRIVATE)?,
         }
         files::write_durably(&dir.join(SEEDED_FILE), b"", files::ORDINARY)?;
+        key_sets.follow()?;
         let sample = [sample::request(program)];
         running.announce(source.name, &base, dir, if demo.tries.is_empty() { &sample } else { &demo.tries })?;
         let has_earlier_workflows = crate::in_flight::note(source, earlier, dir);

@@ -59,6 +59,8 @@ pub enum Reader {
     Gateway,
     /// Only a gateway reads the setting, which is a secret that a route's clients must send.
     Route,
+    /// Only a gateway reads the setting, which has the keys of a signed token. It may change while the node runs.
+    Token,
     /// An external call reads the setting, which is a service's secret.
     Call,
     /// A rule reads the setting, so stored facts depend on the value.

@@ -63,6 +63,9 @@ pub struct Status {
     /// The same for the durations of an earlier version, which a rollout or a rollback may serve.
     #[serde(default)]
     pub kept_durations: Vec<String>,
+    /// How many files of tokens' keys this gateway or front cannot read, or finds no key in.
+    #[serde(default)]
+    pub unusable_key_sets: u64,
     /// The replicas of this node's shard, itself included; none for a gateway.
     pub shard: Vec<NodeId>,
     /// How many Raft groups the shard has, each of which needs a leader, and the indexes of those that this node leads.
@@ -127,8 +130,8 @@ pub struct Status {
 impl Status {
     /// What makes the service unhealthy and needs an operator, each by the name of its metric, with its number of
     /// cases.
-    pub fn problems(&self) -> [(&'static str, u64); 23] {
-        [
+    pub fn problems(&self) -> Vec<(&'static str, u64)> {
+        vec![
             ("disk_failed", self.disk_failed.into()),
             ("disk_unreadable", self.disk_unreadable.into()),
             ("disk_low", self.disk_low.into()),
@@ -149,6 +152,7 @@ impl Status {
             ("lacks_key", self.lacks_key.into()),
             ("unpaired_secrets", self.unpaired_secrets.len() as u64),
             ("shortfalls", self.shortfalls.len() as u64),
+            ("unusable_key_sets", self.unusable_key_sets),
             ("rules_stopped", self.rules_stopped.into()),
             ("workflows_unexamined", self.workflows_unexamined.into()),
             ("stuck_calls", self.stuck_calls.len() as u64),

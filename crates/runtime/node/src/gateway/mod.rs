@@ -41,7 +41,9 @@ pub struct Gateway {
     route: RouteFn,
     /// See [`crate::Restraints::closed_requests`].
     closed: Vec<String>,
-    settings: Rc<Settings>,
+    pub settings: Rc<Settings>,
+    /// See [`crate::Status::unusable_key_sets`].
+    pub unusable_key_sets: u64,
     /// The requests in flight, each with its deadline, so that a tick need not look into the tasks.
     tasks: HashMap<RequestId, (Time, Box<Task>)>,
     /// The tasks that are waiting for a shard to answer a ping. An id may outlast its task here, and be used again.
@@ -103,6 +105,7 @@ impl Gateway {
             route: part.route(),
             closed: Vec::new(),
             settings: settings.clone(),
+            unusable_key_sets: 0,
             tasks: env.new_map(),
             probing: Vec::new(),
             tick_at: env.now,

@@ -4,6 +4,7 @@ mod cuts;
 mod export;
 #[cfg(feature = "sim")]
 mod inspect;
+mod key_sets;
 mod layouts;
 mod operator;
 mod packets;

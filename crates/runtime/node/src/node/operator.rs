@@ -72,6 +72,7 @@ impl Node {
         if let Some(gateway) = &self.gateway {
             status.gauges.push(("requests_in_flight".into(), gateway.requests() as u64));
             status.serves = Some(gateway.version);
+            status.unusable_key_sets = gateway.unusable_key_sets;
             status.quiescent &= gateway.requests() == 0;
         }
         status.unpaired_secrets.extend_from_slice(&self.env.credentials.unpaired);

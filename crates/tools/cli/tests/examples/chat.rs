@@ -14,7 +14,7 @@ pub fn settings() -> [String; 1] {
 }
 
 /// The header that a request of this user begins with.
-fn signed(secret: &str, user: Value, expires: u64) -> String {
+pub fn signed(secret: &str, user: Value, expires: u64) -> String {
     use base64::Engine;
     let encode = |bytes: &[u8]| base64::engine::general_purpose::URL_SAFE_NO_PAD.encode(bytes);
     let claims = json!({ "iss": "https://id.example", "aud": "chat", "sub": user, "exp": expires });
@@ -24,7 +24,7 @@ fn signed(secret: &str, user: Value, expires: u64) -> String {
     format!("Bearer {message}.{}\n", encode(signature.as_ref()))
 }
 
-fn now() -> u64 {
+pub fn now() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap().as_secs()
 }
 

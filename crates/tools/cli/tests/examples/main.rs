@@ -31,6 +31,7 @@ mod http_rules;
 mod https;
 mod installing;
 mod intruders;
+mod key_sets;
 #[cfg(target_os = "linux")]
 mod late_fault;
 mod launcher;

@@ -122,6 +122,10 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "They keep data for as long as was promised, and give 503 where they cannot check a token. Restart them as the \
              list of promises says.",
         ),
+        "unusable_key_sets" => (
+            "The file of a token's keys cannot be read, or has no key",
+            "Mend that file; the node's log names the cause. While it is no JSON Web Key Set, the keys from before still work.",
+        ),
         "stuck_calls" => (
             "Calls are stuck",
             "Fix the external service, or the secret of one that is withheld. If a response is final but fits no \
@@ -175,6 +179,7 @@ mod tests {
             (Status { unreachable_shards: 1, ..well() }, "mend the network"),
             (Status { unpaired_secrets: vec!["key".into()], ..well() }, "replaces=OLD_KEY"),
             (Status { shortfalls: vec!["less".into()], ..well() }, "promises less"),
+            (Status { unusable_key_sets: 1, ..well() }, "Mend that file"),
             (Status { rules_stopped: true, ..well() }, "tries those keys again"),
             (Status { awaiting_version: vec![1, 2], ..well() }, "store-1: 2"),
             (Status { forgotten_takes: vec![1], ..well() }, "whether they were sold"),

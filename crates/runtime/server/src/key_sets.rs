@@ -1,0 +1,62 @@
+//! Reads the files of tokens' keys again while a gateway runs, so that a key which is withdrawn stops working.
+
+use std::time::Duration;
+
+use becalm_cluster::SettingValue;
+use becalm_node::Reader;
+use becalm_token::Keys;
+
+use crate::mailbox::{Mailbox, Report};
+use crate::os;
+use crate::setup::NodeSetup;
+
+const READ_EVERY: Duration = Duration::from_secs(1);
+
+struct KeySet {
+    index: usize,
+    name: &'static str,
+    source: &'static SettingValue,
+    last_read: Option<Result<String, String>>,
+    is_unusable: bool,
+}
+
+/// The files are read by a thread of their own, since a read may block.
+pub fn follow(setup: &'static NodeSetup, mailbox: Mailbox) -> std::io::Result<()> {
+    let schema = setup.program.versions().nth(setup.served).expect("it is carried").schema;
+    let settings = schema.settings.iter().enumerate().filter(|(_, setting)| setting.reader == Reader::Token);
+    let mut sets = Vec::from_iter(settings.filter_map(|(index, setting)| {
+        let source = setup.cluster.settings.get(setting.name)?;
+        Some(KeySet { index, name: setting.name, source, last_read: None, is_unusable: false })
+    }));
+    if sets.is_empty() || !(setup.node().is_gateway() || setup.node().is_front()) {
+        return Ok(());
+    }
+    os::spawn("key-sets", move || {
+        let mut reported = 0;
+        loop {
+            let values = Vec::from_iter(sets.iter_mut().filter_map(|set| Some((set.index, set.new_value()?))));
+            let unusable = sets.iter().filter(|set| set.is_unusable).count() as u64;
+            if std::mem::replace(&mut reported, unusable) != unusable || !values.is_empty() {
+                mailbox.post(Report::KeySets { values, unusable });
+            }
+            std::thread::sleep(READ_EVERY);
+        }
+    })
+}
+
+impl KeySet {
+    /// A set with no keys withdraws them all. What is no set, such as half of a download, withdraws none.
+    fn new_value(&mut self) -> Option<String> {
+        let read = self.source.read();
+        if self.last_read.replace(read.clone()).is_some_and(|last| last == read) {
+            return None;
+        }
+        let keys = read.clone().and_then(|text| Keys::parse(&text));
+        match &keys {
+            Ok(keys) => tracing::info!(setting = self.name, places_left_out = ?keys.left_out, "read a token's keys"),
+            Err(problem) => tracing::warn!("the setting `{}` {problem}", self.name),
+        }
+        self.is_unusable = keys.is_err();
+        read.ok().filter(|text| Keys::read(text).is_ok())
+    }
+}
