@@ -37,7 +37,7 @@ def count(wanted):
 def auction(own, key, _next_key, _turn):
     return {
         "list": Request(f"PUT /lots/{own}", {"reserve": 100}, 201, {"lot": own}),
-        "bid": Request(f"POST /lots/{own}/bids", {"bidder": key, "amount": 500, "card": "good"}, 201),
+        "bid": Request(f"POST /lots/{own}/bids", {"bidder": key, "amount": 500, "card": "good"}, 201, user=key),
         "hammer": Request(f"POST /lots/{own}/close", {"attempt": "a"}, fields={"sold": lambda it: it["winner"] == key}),
         "wins": Request(f"GET /bidders/{key}/wins", fields={"lots": count(TURNS)}),
     }
@@ -112,7 +112,7 @@ class Example(NamedTuple):
 
 
 EXAMPLES = {
-    "auction": Example(auction, ("ADMIN_TOKEN", "PAY_KEY"), "pay_url"),
+    "auction": Example(auction, ("ADMIN_TOKEN", "PAY_KEY", "BIDDER_KEYS"), "pay_url"),
     "chat": Example(chat, ("USER_KEYS",)),
     "ledger": Example(ledger, ("TELLER_TOKEN", "HOLDER_KEYS")),
     "poll": Example(poll),

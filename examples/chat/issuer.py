@@ -19,8 +19,9 @@ def key_set(secret: bytes) -> str:
 
 
 def token(keys: str, user: str) -> str:
-    """It is valid for an hour, at the examples `chat` and `ledger`."""
-    claims = {"iss": "https://id.example", "aud": ["chat", "ledger"], "sub": user, "exp": int(time.time()) + 3600}
+    """It is valid for an hour, at the examples `auction`, `chat` and `ledger`."""
+    audiences = ["auction", "chat", "ledger"]
+    claims = {"iss": "https://id.example", "aud": audiences, "sub": user, "exp": int(time.time()) + 3600}
     message = ".".join(encoded(json.dumps(part).encode()) for part in ({"alg": "HS256"}, claims))
     secret = base64.urlsafe_b64decode(json.loads(keys)["keys"][0]["k"] + "==")
     return f"{message}.{encoded(hmac.digest(secret, message.encode(), 'sha256'))}"

@@ -4,6 +4,7 @@ import json
 from collections import Counter
 from math import inf
 
+from chat import ISSUER
 from program import EXAMPLES, Program
 from record import sure, table
 
@@ -26,6 +27,10 @@ class Auction(Program):
               "wins": ("GET /bidders/{bidder}/wins", 200)}
     writes = ("bid", "list", "hammer")
     lies = {"show": "bids", "wins": "lots"}
+    secrets = {"bidder_keys": ISSUER["key_set"](b"audit" * 7)}
+
+    def token(self, op: str, args: dict) -> str | None:
+        return ISSUER["token"](self.secrets["bidder_keys"], args["bidder"]) if op == "bid" else None
 
     def __init__(self, rng):
         super().__init__(rng)

@@ -33,13 +33,14 @@ const PROGRAMS: [(&str, &str); 21] = [
 ];
 
 /// Copies of programs that may have changed since seeds were pinned on them.
-const PINNED: [(&str, &str); 11] = [
+const PINNED: [(&str, &str); 12] = [
     ("pinned_auction", "pinned/auction.calm"),
     ("pinned_busy_keys", "pinned/busy_keys.calm"),
     ("pinned_chat", "pinned/chat.calm"),
     ("pinned_expiring_quillmart", "pinned/expiring_quillmart.calm"),
     ("pinned_ledger", "pinned/ledger.calm"),
     ("pinned_limited_chat", "pinned/limited_chat.calm"),
+    ("pinned_open_auction", "pinned/open_auction.calm"),
     ("pinned_open_ledger", "pinned/open_ledger.calm"),
     ("pinned_poll", "pinned/poll.calm"),
     ("pinned_quillmart", "pinned/quillmart.calm"),

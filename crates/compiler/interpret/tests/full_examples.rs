@@ -102,13 +102,15 @@ fn ledger() {
 #[test]
 fn auction() {
     let program = load(include_str!("../../../../examples/auction/auction.calm")).program;
-    let given = [("admin_token", TOKEN), ("pay_url", "http://pay"), ("pay_key", "key")];
+    let given = [("admin_token", TOKEN), ("pay_url", "http://pay"), ("pay_key", "key"), ("bidder_keys", "keys")];
     let settings = becalm_interpret::settings(program, &given.map(|(name, value)| (name.into(), value.into())));
     let context = Context { program, settings: settings.unwrap().leak() };
     let (mut house, lots) = (Machine::new(context), 50_000);
     for lot in (0..lots).map(|lot| format!("/lots/{lot:032}")) {
         write(&mut house, &format!(r#"PUT {lot} {{"reserve": 1}}"#));
-        write(&mut house, &format!(r#"POST {lot}/bids {{"bidder": "ada", "amount": 1, "card": "good"}}"#));
+        let bid = format!(r#"POST {lot}/bids {{"bidder": "another", "amount": 1, "card": "good"}}"#);
+        assert_eq!(write(&mut house, &bid), "401 unauthorized");
+        write(&mut house, &as_holder("ada", &bid));
         let hammer = house.start(&format!(r#"POST {lot}/close {{"attempt": "1"}}"#)).unwrap();
         house.settle();
         let Next::Action { action: Action::Call(call), .. } = house.events[hammer].next() else { panic!("it charges") };

@@ -77,7 +77,7 @@ fn quillmart() {
 #[test]
 fn auction() {
     // A lot that is listed with another reserve has its flag raised already, so that merge syncs nothing.
-    check(programs::auction(), &["list, Diverted at line 43"]);
+    check(programs::auction(), &["list, Diverted at line 48"]);
 }
 
 #[test]

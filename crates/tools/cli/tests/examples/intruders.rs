@@ -130,7 +130,8 @@ fn up_keeps_its_secrets_from_other_users() {
     assert!(!refusal.status.success() && printed(&refusal).contains("is a secret"));
     assert!(!printed(&refusal).contains("hunter2"));
 
-    let cluster = Cluster::up(&example("auction"), &dir, &[]);
+    let cluster =
+        Cluster::up(&example("auction"), &dir, &crate::chat::settings().map(|it| it.replace("user_", "bidder_")));
     let token = fs::read_to_string(dir.join("secrets/admin_token")).unwrap();
     assert!(!cluster.announcement.contains(&token));
     assert_private(&dir);

@@ -1,0 +1,1 @@
+../chat/issuer.py
