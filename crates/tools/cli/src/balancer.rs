@@ -41,8 +41,7 @@ pub fn run(args: Args) -> Result<()> {
         let new = map.haproxy(&old).with_context(|| format!("cannot bring {shown} up to date"))?;
         write_privately(&args.to.with_file_name(map.haproxy_map_name()), &map.haproxy_map())?;
         write_privately(&args.to, &new)?;
-        let is_unfinished = new.contains(haproxy::TLS_LINE);
-        ensure!(!is_unfinished, "the gateways have a certificate, so fill in `{}` in {shown}", haproxy::TLS_LINE);
+        map.check_tls(&new).with_context(|| format!("{shown} is written, but must be edited"))?;
         let Some(reload) = &args.reload else { return Ok(format!("Wrote {shown}")) };
         let status = Command::new("sh").args(["-c", reload]).stdin(Stdio::null()).status().context("cannot run sh")?;
         ensure!(status.success(), "{shown} is written, but the command of --reload ended with {status}");

@@ -165,6 +165,49 @@ fn a_request_that_a_gateway_has_been_sent_never_gets_haproxys_own_400() {
 }
 
 #[test]
+#[ignore = "needs HAProxy; `.ci/run` runs it"]
+fn a_silent_connection_is_closed_without_a_page_of_haproxys() {
+    let site = Site::new();
+    let (haproxy, _) = site.serve();
+    let (mut silent, mut text) = (TcpStream::connect(haproxy.address).unwrap(), String::new());
+    _ = silent.read_to_string(&mut text);
+    assert_eq!(text, "");
+}
+
+#[test]
+#[ignore = "needs HAProxy; `.ci/run` runs it"]
+fn a_gateway_that_wants_tls_of_haproxy_does_not_make_a_clients_request_invalid() {
+    let site = Site::new();
+    assert_eq!(site.serve().0.get("/wants-tls").problem(), Some((503, "refused".into())));
+}
+
+#[test]
+fn a_configuration_must_have_tls_just_if_the_gateways_do() {
+    let site = Site::new();
+    site.becalm("balancer", "").unwrap();
+    let plain = site.read("cluster.toml");
+    site.write("cluster.toml", &format!("{plain}\n[https]\ncertificate = \"site.pem\"\nkey = \"site.key\"\n"));
+    assert!(site.becalm("balancer", "").unwrap_err().contains("have a certificate"));
+    let with_tls = "    default-server ssl ca-file site.pem verifyhost site\nfrontend service";
+    site.write("haproxy.cfg", &site.read("haproxy.cfg").replace("frontend service", with_tls));
+    site.becalm("balancer", "").unwrap();
+    site.write("cluster.toml", &plain);
+    assert!(site.becalm("balancer", "").unwrap_err().contains("have no certificate"));
+}
+
+#[test]
+fn a_machines_name_comes_with_the_address_that_it_last_had() {
+    let site = Site::new();
+    let address = &site.cluster.machines[0].address;
+    let file = site.read("cluster.toml").replace(&format!("{address}:"), "0.0.0.0:");
+    site.write("cluster.toml", &file.replace(&format!("address = {address:?}"), "address = \"localhost\""));
+    site.becalm("balancer", "").unwrap();
+    let configuration = site.read("haproxy.cfg");
+    let lines = Vec::from_iter(configuration.lines().filter(|line| line.contains(" localhost:")));
+    assert!(!lines.is_empty() && lines.iter().all(|line| line.contains(" init-addr libc,127.0.0.1 ")), "{lines:?}");
+}
+
+#[test]
 fn a_reload_that_closely_follows_another_is_repeated_in_case_it_was_lost() {
     let site = Site::new();
     // The first reload changes the cluster, and the third ends the command.
@@ -303,8 +346,10 @@ fn stand_in(listener: &TcpListener, machine: &str, unready: &Unready, requests: 
             unanswered.push(stream);
             continue;
         }
+        let status =
+            if head.starts_with("GET /wants-tls ") { "400 \r\nupgrade: TLS/1.2".into() } else { format!("{status} ") };
         let response =
-            format!("HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+            format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len());
         _ = stream.write_all(response.as_bytes());
     }
 }

@@ -13,7 +13,7 @@ const CACHE_CONTROL: &str = "no-store";
 #[derive(Debug)]
 pub struct Response<'a> {
     pub status: u16,
-    content_type: &'static str,
+    pub(super) content_type: &'static str,
     pub body: Cow<'a, [u8]>,
     /// The name and value of one more header.
     pub header: Option<(&'static str, String)>,

@@ -218,7 +218,10 @@ impl Transport {
             return Ok(());
         }
         let mut refusal = Vec::new();
-        Response::problem(400, "invalid", "This port takes HTTPS.").write(ResponseMode::LAST, &mut refusal);
+        // By this header, a balancer can tell its own mistake from its client's.
+        let header = Some(("Upgrade", "TLS/1.2".into()));
+        Response { header, ..Response::problem(400, "invalid", "This port takes HTTPS.") }
+            .write(ResponseMode::LAST, &mut refusal);
         self.socket.write(&refusal)?;
         Err(ErrorKind::InvalidData.into())
     }

@@ -15,6 +15,7 @@ use becalm_ir::Program;
 use becalm_operate::admin::Admin;
 use becalm_operate::routing::RoutingMap;
 
+use super::names::Names;
 use crate::cluster::Existing;
 use crate::load::load_leniently;
 use crate::terminal::printable;
@@ -42,13 +43,14 @@ pub struct Follower<'a> {
     map: Option<Arc<Map>>,
     /// The program that most nodes serve, after its version.
     served: Option<(u64, Program)>,
+    names: Names,
     looks: usize,
     last_heard: Instant,
 }
 
 impl<'a> Follower<'a> {
     pub fn new(source: &'a Source) -> Follower<'a> {
-        Follower { source, map: None, served: None, looks: 0, last_heard: Instant::now() }
+        Follower { source, map: None, served: None, names: Names::default(), looks: 0, last_heard: Instant::now() }
     }
 
     /// Gives the routing map to `publish`, which says what it has done. If this `follows`, it goes on for ever, and a failure
@@ -83,10 +85,12 @@ impl<'a> Follower<'a> {
     fn look(&mut self) -> Result<RoutingMap> {
         self.looks += 1;
         let cluster = self.cluster()?;
-        match &self.source.program {
+        let mut map = match &self.source.program {
             Some(path) => RoutingMap::of(&cluster, &load_leniently(path)?.program),
             None => RoutingMap::of(&cluster, self.program(&cluster)?),
-        }
+        }?;
+        self.names.resolve(&mut map.gateways);
+        Ok(map)
     }
 
     /// The node whose turn it is to be asked.

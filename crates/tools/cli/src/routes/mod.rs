@@ -1,6 +1,7 @@
 //! `becalm routes`: writes the routing map, by which a client of your own can send each request to its key's cell.
 
 mod follower;
+mod names;
 
 use std::io::Write;
 use std::path::{Path, PathBuf};

@@ -11,12 +11,15 @@ pub const BEGIN: &str = "# BEGIN becalm balancer";
 const END: &str = "# END becalm balancer";
 const STARTER: &str = include_str!("haproxy.cfg");
 /// The line of the starter that an operator must fill in if the gateways have a certificate.
-pub const TLS_LINE: &str = "default-server ssl ca-file FILE verifyhost NAME";
+const TLS_LINE: &str = "default-server ssl ca-file FILE verifyhost NAME";
 /// A partition that gets more requests a second than this has a hot key, which could overload its cell's few gateways.
 const HOT_RATE: usize = 500;
 /// HAProxy answers 400 to a client that closes its sending side, although a gateway may be running the request, and a 400 promises
 /// that nothing was stored. With this line in a backend it closes the connection instead. A malformed head reaches no backend.
 const NO_400: &str = "    errorfile 400 /dev/null";
+/// A gateway that has been given a certificate refuses clear text unread. That is no fault of the client's.
+const WANTS_TLS: &str =
+    "    http-response return status 503 default-errorfiles if { status 400 } { res.hdr(upgrade) -m found }";
 
 impl RoutingMap {
     /// A new configuration, which [`RoutingMap::haproxy`] completes.
@@ -33,6 +36,21 @@ impl RoutingMap {
         ensure!(!rest.contains(BEGIN), "it has the line `{BEGIN}` twice");
         let lines = [self.rules(), self.backends()?].concat().join("\n");
         Ok(format!("{before}{BEGIN}: it writes these lines again, and they hold a secret\n{lines}\n{END}{after}"))
+    }
+
+    /// Says what an operator must do, unless the configuration speaks TLS just if the gateways do.
+    pub fn check_tls(&self, configuration: &str) -> Result<()> {
+        let has_tls = configuration.lines().any(|line| {
+            let mut words = line.split_whitespace().take_while(|word| !word.starts_with('#'));
+            words.next() == Some("default-server") && words.any(|word| word == "ssl")
+        });
+        ensure!(self.https || !has_tls, "the gateways have no certificate, so take `ssl` out of `default-server`");
+        ensure!(!configuration.contains(TLS_LINE), "the gateways have a certificate, so fill in `{TLS_LINE}`");
+        ensure!(
+            has_tls || !self.https,
+            "the gateways have a certificate, so add `{TLS_LINE}` to `defaults`, filled in"
+        );
+        Ok(())
     }
 
     /// The name of the second file, which belongs beside the configuration.
@@ -91,10 +109,10 @@ impl RoutingMap {
     fn backends(&self) -> Result<Vec<String>> {
         let retries = self.gateways.len().max(3);
         let mut lines = vec![format!("\nbackend anywhere\n    retries {retries}\n    option httpchk GET /ready")];
-        lines.push(NO_400.into());
+        lines.extend([NO_400, WANTS_TLS].map(String::from));
         let places = self.partitions * self.tiers.len().max(1);
         lines.push(format!("    stick-table type integer size {places} store http_req_rate(1s)"));
-        for Gateway { name, address, admin, .. } in &self.gateways {
+        for gateway @ Gateway { name, address, admin, .. } in &self.gateways {
             for word in [name, address, admin] {
                 let is_plain = word.chars().all(|it| it.is_ascii_alphanumeric() || "-_.:[]".contains(it));
                 ensure!(is_plain, "HAProxy cannot be given {word:?} as a name or an address");
@@ -102,16 +120,22 @@ impl RoutingMap {
             let (host, port) = admin.rsplit_once(':').expect("an endpoint has a port");
             let is_elsewhere = address.rsplit_once(':').is_none_or(|own| own.0 != host);
             let host = if is_elsewhere { format!(" addr {host}") } else { String::new() };
-            lines.push(format!("    server {name} {address} check{host} port {port}"));
+            lines.push(format!("{} check{host} port {port}", server(gateway)));
         }
         for (number, set) in self.gateway_sets().into_iter().enumerate() {
             lines.push(format!("\nbackend cell-{number}\n    retries {}", set.len().max(3)));
-            lines.push(NO_400.into());
+            lines.extend([NO_400, WANTS_TLS].map(String::from));
             let gateways = set.iter().map(|&index| &self.gateways[index]);
-            lines.extend(gateways.map(|it| format!("    server {0} {1} track anywhere/{0}", it.name, it.address)));
+            lines.extend(gateways.map(|it| format!("{} track anywhere/{}", server(it), it.name)));
         }
         Ok(lines)
     }
+}
+
+/// HAProxy looks a name up only as it starts, and without an address to fall back on would never use the server.
+fn server(Gateway { name, address, last_resolved, .. }: &Gateway) -> String {
+    let fallback = last_resolved.map(|ip| format!(" init-addr libc,{ip}")).unwrap_or_default();
+    format!("    server {name} {address}{fallback}")
 }
 
 /// Whether a request is of this route. A segment's signs are written as numbers, so none means anything to HAProxy.

@@ -34,6 +34,9 @@ pub struct Gateway {
     /// Where it serves `/ready`.
     pub admin: String,
     pub zone: String,
+    /// What the name in `address` last stood for, if it has one that has been looked up.
+    #[serde(skip)]
+    pub last_resolved: Option<std::net::IpAddr>,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
@@ -79,6 +82,7 @@ impl RoutingMap {
             address: cluster.http_endpoint(node).expect("it serves HTTP"),
             admin: cluster.machine_of(node).endpoint(node.admin_port),
             zone: cluster.machine_of(node).zone.clone(),
+            last_resolved: None,
         });
         Ok(RoutingMap {
             cluster: cluster.name.clone(),
