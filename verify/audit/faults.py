@@ -386,7 +386,7 @@ class Faults:
             return c.troubles.append("no shard is held after a forced recovery, or `status` passes")
         if c.command("resume", "0" * 16):
             c.troubles.append("a shard was resumed without its founding being named")
-        while not c.command("resume", *foundings):
+        while not c.command("resume", *foundings, "--waive=bar:checkout,sealed:contents,lower:units"):
             if time.monotonic() > deadline:
                 return c.troubles.append(f"the foundings {sorted(foundings)} could not be resumed")
 

@@ -163,7 +163,7 @@ class Restores(Cells):
     def end_workflows(self, folder: Path, answer: Callable[[str], tuple[int, Json]]) -> None:
         """Steps 1 to 3 of reconciling."""
         file, calls = folder / "cluster.toml", folder / "calls.csv"
-        rows = list(csv.reader(io.StringIO(self.operate("reconcile", "calls", file))))
+        rows = list(csv.reader(io.StringIO(self.operate("reconcile", "calls", file, "--waive=old-cluster"))))
         for row in rows[1:]:
             status, body = answer(row[0])
             row[-2:] = str(status), json.dumps(body)
@@ -190,6 +190,8 @@ class Restores(Cells):
     def restore_folder(self, cluster: Cluster, backup: Backup, key: str, quiet_seconds: int) -> None:
         words = "--from", backup.place, "--backup", backup.id, "--dir", cluster.folder
         cluster.up_command = [cluster.becalm, *self.operate("restore", "folder", *words).splitlines()[-1].split()[1:]]
+        if cluster is self.cluster:  # The backup's own copy of the program would start a drill.
+            cluster.up_command[2] = str(shutil.copytree(cluster.folder / "program", f"{cluster.folder}-program"))
         cluster.up_command += ["--set-env=admin_token=ADMIN_TOKEN", f"--set-env=payments_key={key}"]
         cluster.up_command += [f"--quiet-seconds={quiet_seconds}"]
         cluster.run_up()
@@ -287,7 +289,8 @@ class Restores(Cells):
                 self.end_workflows(folder, self.look_up)
                 by_hand, foundings = self.reconcile_sales(folder)
                 inherited = {(row["workflow"], row["partition"]) for row in c.workflows(tries=3)}
-                self.operate("resume", folder / "cluster.toml", *foundings)
+                self.expect(not c.command("resume", *foundings), "`resume` refuses while an old node answers")
+                self.operate("resume", folder / "cluster.toml", *foundings, "--waive=old-cluster")
                 if is_judged:
                     self.end_the_rest(inherited)
                     self.judge_cut(backup, folder)

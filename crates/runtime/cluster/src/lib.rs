@@ -130,6 +130,12 @@ pub struct Cluster {
     /// The id that `becalm restore` gave the cluster. No node, data folder or map that has another, or none, can join it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore: Option<String>,
+    /// Whether the restore is only a drill. Its nodes call no service, so it may be resumed with nothing reconciled.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drill: bool,
+    /// The admin port of each replica of the cluster that was backed up, as `HOST:PORT`. A restore is not resumed while one answers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub old_nodes: Vec<String>,
     /// The version of the layout. Nodes that differ in it do not talk to each other.
     pub version: u64,
     /// The Raft groups of each shard, if not 1. It never changes, because it decides which group owns each key.
@@ -287,6 +293,12 @@ impl Cluster {
         })?;
         cluster.validate()?;
         Ok(cluster)
+    }
+
+    /// Digests of the name and of the restore's id. A node shows them to anyone, so that a restore can tell the cluster that
+    /// it replaces from itself, and from a stranger on the same ports.
+    pub fn badge(&self) -> [String; 2] {
+        [&self.name, self.restore.as_deref().unwrap_or_default()].map(|it| Key("badge".into()).sign(&[it.as_bytes()]))
     }
 
     pub fn to_toml(&self) -> String {

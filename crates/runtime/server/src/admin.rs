@@ -44,6 +44,9 @@ pub struct Admin {
     versions: program::Versions,
     /// The digest of the cluster's identity, for each status.
     identity: u64,
+    /// See [`becalm_cluster::Cluster::badge`].
+    badge: [String; 2],
+    is_drill: bool,
 }
 
 /// The body of `POST /resolve`: the answer that the external service would have given.
@@ -117,6 +120,8 @@ impl Admin {
             program: setup.program,
             versions: program::Versions::of(setup),
             identity: setup.cluster_identity.digest(),
+            badge: setup.cluster.badge(),
+            is_drill: setup.cluster.drill,
         })
     }
 
@@ -136,6 +141,7 @@ impl Admin {
             let of_hub = || Status { ready: true, quiescent: true, ..Status::default() };
             let mut status = node.map_or_else(of_hub, |node| node.status(now));
             (status.identity, status.addresses) = digests;
+            status.drill = self.is_drill;
             status.remembers.extend(has_served);
             status.counters.extend(peers.counts().named().map(|(name, count)| (name.into(), count)));
             let (cpu, peak_memory) = os::usage();
@@ -161,6 +167,7 @@ impl Admin {
                     })
                     .clone(),
                 ),
+                ("GET", "/badge") => Response::json(200, serde_json::to_vec(&self.badge).expect("plain data")),
                 ("GET", "/challenge") => Response::text(self.guard.challenge(now).into()),
                 _ if !self.guard.admits(now, &request) => self.guard.refuse(&request),
                 ("GET", "/status") => {

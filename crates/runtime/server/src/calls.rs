@@ -40,6 +40,8 @@ pub struct Calls {
     /// The way to the calling thread. The first call starts that, because most nodes never make one.
     inbox: Option<Arc<Inbox>>,
     has_room: bool,
+    /// A drill has the real services' addresses, and perhaps their secrets, so none of its calls leaves the node.
+    pub is_drill: bool,
     created: Instant,
     settings: Settings,
 }
@@ -60,7 +62,7 @@ impl Calls {
 
     fn with_verifier(own_ip: IpAddr, max_calls: usize, mailbox: Mailbox, verifier: Arc<Verifier>) -> Calls {
         let settings = Settings { own_ip, max_calls, mailbox, verifier, resolver: resolver::SYSTEM };
-        Calls { inbox: None, has_room: true, created: Instant::now(), settings }
+        Calls { inbox: None, has_room: true, is_drill: false, created: Instant::now(), settings }
     }
 
     /// Gives the time by the shard's clocks, at which services' certificates are checked if this machine's clock is wrong.
@@ -73,6 +75,10 @@ impl Calls {
     }
 
     fn start_at(&mut self, now: Time, id: CallId, key: String, call: Call, wanted: Headers) -> io::Result<()> {
+        if self.is_drill {
+            self.end_unsent(id, "this cluster is a drill, which calls no service");
+            return Ok(());
+        }
         if self.inbox.is_none() {
             let client = self.open_client()?;
             os::spawn("calls", move || client.run())?;
@@ -98,8 +104,12 @@ impl Calls {
     /// Ends a call at once, as if it had reached its time limit.
     pub fn abandon(&self, id: CallId) {
         if self.inbox.as_ref().is_some_and(|inbox| inbox.abandon(id)) {
-            self.settings.mailbox.post(Report::Called(id, Err(NoResponse { is_unsent: true, ..ABANDONED.into() })));
+            self.end_unsent(id, ABANDONED);
         }
+    }
+
+    fn end_unsent(&self, id: CallId, why: &str) {
+        self.settings.mailbox.post(Report::Called(id, Err(NoResponse { is_unsent: true, ..why.into() })));
     }
 }
 

@@ -104,6 +104,9 @@ fn with_map(backup: &Backup, restore: &str, mut file: Cluster, is_on_one_host: b
     // The binaries that the operator has may carry a later edit, such as the one that made the restore necessary.
     file.serve = Some(format!("{:016x}", program.serves));
     (file.restore, file.secrets) = (Some(restore.into()), None);
+    let machine = |node: &Node| map.members.iter().map(|it| &it.machine).find(|it| it.name == node.machine);
+    let replicas = map.placed().into_iter().filter(|node| node.keeps_data());
+    file.old_nodes = replicas.filter_map(|node| Some(machine(&node)?.endpoint(node.admin_port))).collect();
     let (version, recuts, replace_after) = (map.version + 1, map.recuts.clone(), map.replace_after);
     let map = Map { version, recuts, replace_after, is_on_one_host, ..Map::of_the_file(&file, map.first.clone()) };
     Ok(file.following(map.into())?)

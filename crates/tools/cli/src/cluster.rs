@@ -154,6 +154,8 @@ pub fn run(args: Args) -> Result<()> {
         agent_port: None,
         map: None,
         restore: None,
+        drill: false,
+        old_nodes: Vec::new(),
         name: becalm_launch::new_cluster_name(loaded.to_emit().name)?,
         version: 1,
         groups: args.shape.groups,

@@ -9,7 +9,8 @@ use becalm_backup::restore::{backup_of, check_machine, new_id, recover_shards, w
 use becalm_backup::{Backup, Place, replan};
 use becalm_cluster::{Cluster, MAP_FILE, Secrets, Storage, own_folder};
 use becalm_launch::CLUSTER_FILE;
-use becalm_launch::restored::{PROGRAM_FOLDER, Restoring, is_elsewhere, open_services};
+use becalm_launch::restored::{DRILL, PROGRAM_FOLDER, Restoring, is_elsewhere};
+use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::place::parse_machines;
 
 use crate::cluster::Existing;
@@ -46,6 +47,9 @@ struct Chosen {
     /// The backup, as `becalm backups` lists it [default: the latest]
     #[arg(long, value_name = "ID")]
     backup: Option<String>,
+    /// Make a copy that never calls a service, and so needs no reconciling, and may run beside its cluster
+    #[arg(long)]
+    drill: bool,
 }
 
 #[derive(clap::Args)]
@@ -130,7 +134,8 @@ fn folder(Folder { chosen, dir, damaged }: Folder) -> Result<()> {
     let restoring = Restoring::begin(&dir, new_id(&backup))?;
     let (begun, shown) = (backup_of(&restoring.id), dir.display());
     ensure!(begun == backup.id, "{shown} has a part of another backup: give `--backup {begun}`, or use a new folder");
-    let cluster = replan::on_one_host(&backup, &restoring.id)?;
+    let mut cluster = replan::on_one_host(&backup, &restoring.id)?;
+    cluster.drill |= chosen.drill;
     let replicas = cluster.nodes.iter().zip(0..).filter(|(node, _)| node.keeps_data());
     let replicas = replicas.map(|(node, id)| (id, Storage::under(&dir, &node.name)));
     write_folders(&place, &backup, &restoring.id, replicas.collect())?;
@@ -143,11 +148,7 @@ fn folder(Folder { chosen, dir, damaged }: Folder) -> Result<()> {
     restoring.offer_settings(&newest, backup.of_up.as_deref().unwrap_or_default())?;
     restoring.finish(&cluster, backup.hash_seed, backup.of_up.as_deref().unwrap_or_default(), &served.1, &carried)?;
     announce(&backup, &cluster);
-    for (service, settings) in open_services(&newest) {
-        let place = if settings.is_empty() { "its copy of the program".into() } else { settings.join(" and ") };
-        println!("A drill must be given another address for `{service}`, which needs no secret, in {place}.");
-    }
-    println!("Start it with your program's own folder in place of the first path, or for a drill as it is:");
+    println!("Start it with your program's own folder in place of the first path. As it is, this starts a drill:");
     println!("  becalm up {} --dir {shown}", program.display());
     Ok(())
 }
@@ -163,7 +164,8 @@ fn plan(args: Plan) -> Result<()> {
         .with_context(|| format!("cannot read {}", args.machines.display()))?;
     let ports = args.ports.chosen();
     let cluster = replan::on_machines(&backup, &new_id(&backup), parse_machines(&list)?, &args.nodes, ports)?;
-    let cluster = Cluster { secrets: secrets.file_name().map(PathBuf::from), ..cluster };
+    let drill = cluster.drill || args.chosen.drill;
+    let cluster = Cluster { secrets: secrets.file_name().map(PathBuf::from), drill, ..cluster };
     if let Some(authority) =
         cluster.tls.as_ref().map(|it| args.out.with_file_name(it).join("ca.pem")).filter(|it| it.exists())
     {
@@ -228,6 +230,7 @@ fn finish(Finish { cluster, wait }: Finish) -> Result<()> {
         }
         false => println!("The cluster was restored and resumed before. Nothing was changed."),
     }
+    Admin::new(&cluster, TIMEOUT)?.warning_of_old_cluster()?.inspect(|warning| eprintln!("warning: {warning}"));
     Ok(())
 }
 
@@ -255,6 +258,9 @@ fn write_program(Backup { program, .. }: &Backup, folder: &Path) -> Result<Strin
 
 fn announce(backup: &Backup, cluster: &Cluster) {
     println!("This is the backup {}. It lacks what was acknowledged after {}.", backup.id, printable(&backup.began));
+    if cluster.drill {
+        println!("{DRILL}");
+    }
     let lacking =
         Vec::from_iter(cluster.settings.iter().filter(|(_, it)| is_elsewhere(it)).map(|(name, _)| name.as_str()));
     if !lacking.is_empty() {

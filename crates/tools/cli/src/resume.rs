@@ -1,7 +1,7 @@
 //! `becalm resume`: ends the hold that follows a forced recovery.
 
 use crate::cluster::Existing;
-use crate::reconcile::OpenTakes;
+use crate::reconcile::{OpenTakes, needed};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::reconcile::Waivers;
 
@@ -23,6 +23,9 @@ pub struct Args {
     // the facts of forgotten requests then appear after the reconciliation. There is no gain to measure. See `journal/the-hold.md`.
     #[arg(long)]
     keys_stay_frozen: bool,
+    /// Go on without a reconciliation, as `becalm reconcile list` names it, since it would have no lines or you accept the loss
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    waive: Vec<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -30,8 +33,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let waivers =
         Waivers { open_takes: args.takes.open_takes_are_sold, unpromoted_reservations: args.keys_stay_frozen };
-    let resumed = admin.resume(&args.foundings, waivers)?;
+    let resumed = admin.resume(&args.foundings, waivers, &needed::by_cluster(&admin)?, &args.waive)?;
     resumed.iter().for_each(|shard| println!("The shard of {} is resumed.", admin.names(&shard.replicas)));
+    if resumed.iter().any(|shard| shard.is_drill) {
+        println!("{}", becalm_launch::restored::DRILL);
+    }
     println!("No shard is held.");
     Ok(())
 }

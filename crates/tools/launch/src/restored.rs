@@ -7,8 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, SECRETS_FILE, Secrets, SettingValue, Storage};
-use becalm_emit::Source;
-use becalm_ir::{Expr, ExprKind, Program, Service};
+use becalm_ir::Program;
 
 use crate::nodes::CLUSTER_FILE;
 use crate::past::{self, Record};
@@ -22,6 +21,9 @@ const FILE: &str = "restoring";
 const UNSERVED_FILE: &str = "unserved";
 /// The folder of the backup's program, as a drill starts it.
 pub const PROGRAM_FOLDER: &str = "program";
+/// What is said of a drill wherever it could be taken for a real restore.
+pub const DRILL: &str = "This copy is a drill: it never calls a service, so keep real clients away. To restore for good, see \
+                         docs/operations/backups.md.";
 /// What a restore writes in its folder.
 const WRITTEN: [&str; 11] = [
     CLUSTER_FILE,
@@ -124,37 +126,9 @@ pub fn served_in_place_of(dir: &Path, text: &str) -> Result<Option<String>> {
     Ok(if is_unserved { Cluster::load_file(&dir.join(CLUSTER_FILE))?.serve } else { None })
 }
 
-/// The services that would carry out a drill's calls, since they need no secret. Each comes with the settings of its host.
-pub fn open_services(program: &Program) -> impl Iterator<Item = (&str, Vec<&str>)> {
-    program.services.iter().filter(|it| it.bearer.is_none()).map(|service| {
-        let ExprKind::Format(mut parts) = service.sample_address().kind else { unreachable!("a sample has parts") };
-        let ends_the_host =
-            |part: &Expr| matches!(&part.kind, ExprKind::Text(text) if text.replace("://", "").contains(['/', '?']));
-        parts.truncate(parts.iter().position(ends_the_host).unwrap_or(parts.len()));
-        let host = Service { url: Expr { kind: ExprKind::Format(parts), ..service.url.clone() }, ..service.clone() };
-        let settings = host.settings_of_address(program).into_iter().map(|id| &*program.settings[id].name);
-        (&*service.name, settings.collect())
-    })
-}
-
-/// Fails if this is the first start of a drill, and the operator has not chosen the address of some service that needs no secret.
-pub(crate) fn check_drill(dir: &Path, source: Source, options: &Options) -> Result<()> {
-    if !awaits_recovery(dir)? || options.folder.canonicalize()? != dir.canonicalize()?.join(PROGRAM_FOLDER) {
-        return Ok(());
-    }
-    let has = |name| fs::read_to_string(dir.join(name)).is_ok_and(|text| text == source.text);
-    let is_edited = !has(SERVED_FILE) && !has(UNSERVED_FILE);
-    for (service, settings) in open_services(source.program) {
-        let remedy = match settings.iter().find(|&&name| !options.settings.contains_key(name)) {
-            Some(name) => format!("give the address of a stand-in with --set {name}=..."),
-            None if is_edited || !settings.is_empty() => continue,
-            None => "write the address of a stand-in into this copy of the program".into(),
-        };
-        bail!(
-            "this copy would call the real `{service}`. For a drill, {remedy}. To restore for good, start your own program's folder"
-        );
-    }
-    Ok(())
+/// Whether this is the first start of a restored folder, from the backup's own copy of the program.
+pub(crate) fn begins_a_drill(dir: &Path, options: &Options) -> Result<bool> {
+    Ok(awaits_recovery(dir)? && options.folder.canonicalize()? == dir.canonicalize()?.join(PROGRAM_FOLDER))
 }
 
 /// Whether the folder has been restored, and its shards have yet to be recovered.
@@ -199,20 +173,6 @@ pub(crate) fn note_recovery(dir: &Path) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_the_settings_of_a_host_give_a_service_another_address() {
-        let cases = [
-            ("{a}/shops/{b}", &["a"][..]),
-            ("https://{b}.{a}/orders", &["a", "b"]),
-            ("https://depot.example/{a}?x={b}", &[]),
-        ];
-        for (address, expected) in cases {
-            let service = format!("service ship() = POST \"{address}\" {{ retry for 1 day answer 200 sent: {{}} }}");
-            let program = becalm_resolve::resolve(&format!("setting a: Text\nsetting b: Text\n{service}")).unwrap();
-            assert_eq!(Vec::from_iter(open_services(&program)), [("ship", expected.to_vec())]);
-        }
-    }
 
     #[test]
     fn a_restore_refuses_a_folder_with_anything_that_it_would_write_over() {

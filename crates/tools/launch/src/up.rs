@@ -92,7 +92,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     };
     if provenance == Some(Provenance::Restored) {
         restored::check_whole(dir, program)?;
-        restored::check_drill(dir, source, options)?;
+        cluster.drill |= restored::begins_a_drill(dir, options)?;
     }
     let private = options.sources.iter().filter(|it| restored::is_elsewhere(it.1)).map(|it| it.0.clone()).collect();
     let (mut settings, listen) =
@@ -241,13 +241,25 @@ fn without_nodes(program: &str, sizes: &Sizes, before: Option<Cluster>, options:
     if let Some(asked) = options.groups.filter(|&asked| asked != cluster.groups()) {
         bail!("this folder has the data of {} groups a shard, and not {asked}: use another --dir", cluster.groups());
     }
-    let Cluster { name, restore, version, groups, memory, https, quiet_seconds, .. } = cluster;
+    let Cluster { name, restore, drill, old_nodes, version, groups, memory, https, quiet_seconds, .. } = cluster;
     // A certificate stays, since forgetting the option must not make a port take clear text from everyone.
     let https = options.https.clone().or(https);
     https.as_ref().map(Https::load).transpose().context("cannot use the `[https]` of this folder's cluster.toml")?;
     let quiet_seconds = options.quiet_seconds.or(quiet_seconds);
     let (memory, serve) = (options.memory.or(memory), options.serve.clone());
-    Ok(Cluster { name, restore, version, groups, https, quiet_seconds, memory, serve, ..Cluster::default() })
+    Ok(Cluster {
+        name,
+        restore,
+        drill,
+        old_nodes,
+        version,
+        groups,
+        https,
+        quiet_seconds,
+        memory,
+        serve,
+        ..Cluster::default()
+    })
 }
 
 struct Running {
@@ -344,6 +356,7 @@ impl Running {
             let page = if restored::awaits_recovery(dir)? { "backups.md" } else { "recovery.md, from step 5" };
             restored::note_recovery(dir)?;
             eprintln!("Every shard is held until you run `becalm resume`. Reconcile them by docs/operations/{page}.");
+            admin.warning_of_old_cluster()?.inspect(|warning| eprintln!("warning: {warning}"));
         }
         Ok(is_recovered)
     }
@@ -393,6 +406,9 @@ impl Running {
         self.settings.generated().for_each(|name| println!("  {name}: in {}", dir.join(secret_file(name)).display()));
         if let remembered @ [_, ..] = &self.settings.remembered()[..] {
             println!("  as before: {}", remembered.join(", "));
+        }
+        if self.cluster.drill {
+            println!("\n{}", restored::DRILL);
         }
         println!("\nTry:");
         for request in tries {

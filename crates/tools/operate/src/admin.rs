@@ -103,17 +103,7 @@ impl<'a> Admin<'a> {
     }
 
     pub fn with_each<T: Send>(&self, request: impl Fn(&Node) -> T + Sync) -> Vec<T> {
-        let (nodes, next) = (&self.cluster.nodes, AtomicUsize::new(0));
-        let work = || {
-            let ids = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-            ids.map_while(|id| Some((id, request(nodes.get(id)?)))).collect::<Vec<_>>()
-        };
-        let mut answers: Vec<_> = std::thread::scope(|scope| {
-            let threads: Vec<_> = (0..nodes.len().min(MOST_AT_ONCE)).map(|_| scope.spawn(work)).collect();
-            threads.into_iter().flat_map(|thread| thread.join().expect("asking does not panic")).collect()
-        });
-        answers.sort_by_key(|(id, _)| *id);
-        answers.into_iter().map(|(_, answer)| answer).collect()
+        at_once(&self.cluster.nodes, request)
     }
 
     pub(crate) fn tell(&self, node: &Node, target: &str, body: &str) -> Result<()> {
@@ -210,6 +200,21 @@ impl<'a> Admin<'a> {
         );
         Ok(body)
     }
+}
+
+/// Makes a request for each of the `targets`, many at a time, and gives the answers in order.
+pub(crate) fn at_once<A: Sync, T: Send>(targets: &[A], request: impl Fn(&A) -> T + Sync) -> Vec<T> {
+    let next = AtomicUsize::new(0);
+    let work = || {
+        let ids = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        ids.map_while(|id| Some((id, request(targets.get(id)?)))).collect::<Vec<_>>()
+    };
+    let mut answers: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..targets.len().min(MOST_AT_ONCE)).map(|_| scope.spawn(work)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("asking does not panic")).collect()
+    });
+    answers.sort_by_key(|(id, _)| *id);
+    answers.into_iter().map(|(_, answer)| answer).collect()
 }
 
 /// Reads a node's signed answer to `GET /status`. The release comes first, since the rest may differ from one to the next.

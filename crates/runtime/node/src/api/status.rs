@@ -36,6 +36,9 @@ pub struct Status {
     pub founding: Option<u64>,
     /// The nonce of the forced recovery by which this replica's shard is held, until an operator resumes it.
     pub held: Option<u64>,
+    /// Whether the node is part of a drill, and so sends no call. The host fills it in.
+    #[serde(default)]
+    pub drill: bool,
     /// Whether any of this replica's roles has a `once`.
     pub runs_workflows: bool,
     /// Whether the replica was found to have been rolled back after it had served, and no operator has acknowledged that.

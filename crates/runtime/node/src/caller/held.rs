@@ -77,6 +77,15 @@ impl Correction {
             Correction::LookFor(take) => of_counter(take.table, &take.key),
             Correction::MarkSealed { role, home, table, .. } => env.table(*table).and(of_workflow(*role, home)),
             Correction::Bar { role, key, .. } => of_workflow(*role, key),
+            Correction::Erase { role, key } => {
+                env.lifetimes.erasures().find(|it| it.0 == *role).and(of_workflow(*role, key))
+            }
+            Correction::Checklist { replica, .. } => {
+                let layout = &env.config.layout;
+                let (shard, _) = layout.shard_and_index(*replica)?;
+                let has_groups = env.schema.is_any_coordinated(layout.roles_in(shard.tier));
+                layout.groups(shard).next().map(|(first, _)| first).filter(|_| has_groups)
+            }
         }
     }
 }

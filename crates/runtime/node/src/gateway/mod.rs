@@ -14,7 +14,7 @@ pub use isolation::Isolation;
 use reopenings::Reopenings;
 
 use crate::api::CLIENT_LEFT;
-use crate::caller::{Account, Caller, Owner, Reachability, RpcId, Work};
+use crate::caller::{Account, Caller, Owner, Reachability, RpcId, WhenHeld, Work};
 use crate::env::{Env, HashMap};
 use crate::flow_control::{Holder, LONGEST_WAIT};
 use crate::prefetch::{Group, prefetch};
@@ -72,6 +72,8 @@ struct Task {
     has_stored: bool,
     /// Whether the flow has read, and found too little to go on. That is no refusal: the answer is not known yet.
     waited: bool,
+    /// Whether the step's state can be erased. A held shard may have forgotten an erasure, so it serves no such step.
+    is_erasable: bool,
     waits: TaskWait,
 }
 
@@ -179,6 +181,7 @@ impl Gateway {
             keys_merged: 0,
             has_stored: false,
             waited: false,
+            is_erasable: false,
             waits: TaskWait::Nothing,
         };
         self.resume(env, caller, id, Box::new(task), None);
@@ -233,9 +236,10 @@ impl Gateway {
             self.tasks.insert(id, (task.deadline, task));
             return;
         }
-        // This outcome says that the step found no credits in time, and sent nothing.
+        // This outcome says that the step found no credits in time, and sent nothing; or that its read has met a hold.
         if let Outcome::Unavailable = outcome {
-            return task.give_up(env, caller, id, overloaded);
+            let is_held = task.is_erasable && env.config.layout.shards().any(|it| caller.peers.is_held(env, it));
+            return task.give_up(env, caller, id, if is_held { held } else { overloaded });
         }
         let outcome = match outcome {
             Outcome::AnswerAndReopen(answer) => Outcome::Answer(self.reopenings.take_on(env, caller, *answer)),
@@ -279,14 +283,19 @@ impl Gateway {
             _ => 0,
         };
         task.waited |= matches!(op, Op::Poll);
+        task.is_erasable = op.table().is_some_and(|table| env.lifespans.is_erasable(table));
         let writes = !matches!(op, Op::Poll | Op::Read { .. } | Op::LeaderRead { .. });
         let mut work = match op {
             Op::Poll => Work::watch(env, task.flow.last_read()),
             op => Work::of(env, step, op, None),
         };
+        if task.is_erasable && !writes {
+            work = work.when_held(WhenHeld::GivesUp);
+        }
         work.reduce_with(task.flow.reducer());
         task.account = task.account.or(work.account());
-        task.waits = match if writes && !task.wrote { reachability(env, caller, &work) } else { Reachability::Yes } {
+        task.waits = match if writes && !task.wrote { task.reachability(env, caller, &work) } else { Reachability::Yes }
+        {
             Reachability::Yes if writes => begin_write(env, caller, id, work),
             Reachability::Yes => TaskWait::Read(caller.begin(env, Owner::Request(id), work)),
             Reachability::Unknown | Reachability::Overloaded => {
@@ -363,14 +372,18 @@ impl Gateway {
                     continue;
                 }
             };
-            match reachability(env, caller, &work) {
+            match task.reachability(env, caller, &work) {
                 Reachability::Yes => task.waits = begin_write(env, caller, id, *work),
                 _ if env.now < until.min(task.deadline) => {
                     task.waits = TaskWait::Probe { work, until };
                     self.probing.push(id);
                 }
                 reachability => {
-                    let refusal = if reachability == Reachability::Overloaded { overloaded } else { no_majority };
+                    let refusal = match reachability {
+                        _ if task.hold_in_the_way(env, caller, &work).is_some() => held,
+                        Reachability::Overloaded => overloaded,
+                        _ => no_majority,
+                    };
                     self.tasks.remove(&id).into_iter().for_each(|(_, task)| task.give_up(env, caller, id, refusal));
                 }
             }
@@ -417,6 +430,22 @@ impl Task {
         }
     }
 
+    fn hold_in_the_way(&self, env: &Env, caller: &Caller, work: &Work) -> Option<crate::Shard> {
+        self.is_erasable.then(|| work.targets().map(|it| it.0).find(|&shard| caller.peers.is_held(env, shard)))?
+    }
+
+    fn reachability(&self, env: &mut Env, caller: &mut Caller, work: &Work) -> Reachability {
+        if let Some(shard) = self.hold_in_the_way(env, caller, work) {
+            // It may have been resumed since its last packet.
+            caller.peers.ping(env, shard);
+            return Reachability::Unknown;
+        }
+        work.targets()
+            .map(|(shard, need)| caller.peers.reachability(env, shard, need))
+            .max()
+            .unwrap_or(Reachability::Yes)
+    }
+
     fn is_sent(&self, caller: &mut Caller) -> bool {
         self.rpc().is_some_and(|rpc| caller.was_sent(rpc))
     }
@@ -456,10 +485,6 @@ fn begin_write(env: &mut Env, caller: &mut Caller, id: RequestId, work: Work) ->
         }
         None => TaskWait::Write(caller.begin(env, Owner::Request(id), work)),
     }
-}
-
-fn reachability(env: &mut Env, caller: &mut Caller, work: &Work) -> Reachability {
-    work.targets().map(|(shard, need)| caller.peers.reachability(env, shard, need)).max().unwrap_or(Reachability::Yes)
 }
 
 fn respond(env: &mut Env, id: RequestId, reply: Reply) {

@@ -187,7 +187,7 @@ impl Node {
                 (Owner::Request(id), Some(gateway), _) => gateway.finish_step(env, caller, id, rpc, outcome),
                 (Owner::Reopening, Some(gateway), _) => gateway.reopenings.finish(env, caller, rpc),
                 (Owner::Export, ..) => self.exports.finish(env, caller, rpc, outcome),
-                (Owner::Operator, ..) => self.corrections.finish(rpc, outcome),
+                (Owner::Operator, ..) => self.corrections.finish(env, caller, rpc, outcome),
                 (_, _, Some(storage_node)) => storage_node.rpc_done(env, caller, owner, outcome),
                 _ => {}
             }

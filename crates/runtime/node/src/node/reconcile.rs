@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 
 use super::Node;
-use crate::caller::{Owner, RpcId, Work};
-use crate::{Corrections, Finding, Outcome, Time};
+use crate::caller::{Caller, Owner, RpcId, Work};
+use crate::env::Env;
+use crate::{Correction, Corrections, Finding, Op, Outcome, Time};
 
 /// The batches that are remembered. An older one is dropped even if it is not over, since its command has given up.
 const MOST_BATCHES: usize = 16;
@@ -14,16 +15,35 @@ pub struct Batches(VecDeque<Batch>);
 
 struct Batch {
     id: u64,
-    rpc: RpcId,
+    items: Vec<Correction>,
+    /// At first the one that asks the leaders, and then those that tell the keys' replicas what the leaders have committed.
+    rpcs: Vec<RpcId>,
     findings: Option<Vec<Finding>>,
 }
 
 impl Batches {
-    pub fn finish(&mut self, rpc: RpcId, outcome: Outcome) {
-        let (Some(batch), Outcome::Values(values)) = (self.0.iter_mut().find(|it| it.rpc == rpc), outcome) else {
-            return;
-        };
+    pub fn finish(&mut self, env: &mut Env, caller: &mut Caller, rpc: RpcId, outcome: Outcome) {
+        let Some(batch) = self.0.iter_mut().find(|it| it.rpcs.contains(&rpc)) else { return };
+        batch.rpcs.retain(|&it| it != rpc);
+        let Outcome::Values(values) = outcome else { return };
         batch.findings = values.into_iter().map(|value| postcard::from_bytes(&value?).ok()).collect();
+        for (correction, finding) in batch.items.drain(..).zip(batch.findings.iter().flatten()) {
+            batch
+                .rpcs
+                .extend(at_replicas(env, correction, finding).map(|work| caller.begin(env, Owner::Operator, work)));
+        }
+    }
+}
+
+/// What the replicas of a correction's key must be told, now that its leader has found this.
+fn at_replicas(env: &Env, correction: Correction, finding: &Finding) -> Option<Work> {
+    match (correction, finding) {
+        (Correction::Erase { role, key }, Finding::Done | Finding::AlreadyDone) => {
+            let is_erased = |&table: &_| env.lifespans.of(table).is_some_and(|it| it.erased_at == Some(role));
+            let tables = env.tables.iter().map(|it| it.id).filter(is_erased).collect();
+            Some(Work::of(env, 0, Op::Erase { role, key, tables }, None))
+        }
+        _ => None,
     }
 }
 
@@ -34,19 +54,24 @@ impl Node {
         self.set_time(now);
         let (id, batches) = (corrections.id, &mut self.corrections.0);
         if batches.iter().all(|batch| batch.id != id) {
+            let items = corrections.items.clone();
             let Some(work) = Work::reconcile(&self.env, corrections) else { return false };
             if batches.len() == MOST_BATCHES {
-                batches.pop_front().into_iter().for_each(|oldest| self.caller.cancel(&mut self.env, oldest.rpc));
+                batches
+                    .pop_front()
+                    .into_iter()
+                    .flat_map(|oldest| oldest.rpcs)
+                    .for_each(|rpc| self.caller.cancel(&mut self.env, rpc));
             }
             let rpc = self.caller.begin(&mut self.env, Owner::Operator, work);
-            batches.push_back(Batch { id, rpc, findings: None });
+            batches.push_back(Batch { id, items, rpcs: vec![rpc], findings: None });
         }
         true
     }
 
-    /// What has come of each correction of this batch, once all are committed.
+    /// What has come of each correction of this batch, once all have taken effect.
     pub fn findings(&self, id: u64) -> Option<&[Finding]> {
-        self.corrections.0.iter().find(|batch| batch.id == id)?.findings.as_deref()
+        self.corrections.0.iter().find(|batch| batch.id == id && batch.rpcs.is_empty())?.findings.as_deref()
     }
 
     /// The founding by which this replica's shard is held, if it is.

@@ -66,8 +66,9 @@ fates! {
     DueCount DUE_COUNT => Dropped,
     // The watermark of a retired group keeps every fold.
     OldSuspendedFolds OLD_SUSPENDED_FOLDS => Dropped,
-    // This counts only while its shard is held, and a shard that is held does not vote.
+    // These count only while their shard is held, and a shard that is held does not vote.
     RefusedLines REFUSED_LINES => Dropped,
+    Checklist CHECKLIST => Dropped,
     Suspended SUSPENDED => Directory,
     SuspendedFolds SUSPENDED_FOLDS => FoldCounts,
     StoredHold STORED_HOLD => StoredHold,

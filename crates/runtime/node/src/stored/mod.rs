@@ -33,7 +33,7 @@ pub use checkpoint::{DIGEST_PARTS, Entries, Meta, SavedSweep};
 pub use dedup::DedupTable;
 pub use expiry::{Expiring, GONE, Marker, OrderedValue, Stamp};
 pub use group::{CalendarState, Change, Recoveries, Resident, ResidentHead};
-pub use names::{Counter, DedupRecord, Findings, Name, Pairing, TakeRecords};
+pub use names::{Checklist, Counter, DedupRecord, Findings, Name, Pairing, Reconciliation, TakeRecords};
 pub use operation::{OperationId, Sender, Senders, Watermark};
 pub use phase::{Phase, SealPayload};
 pub use replica::{ClockReadings, ClockState, Founding, Incarnations, LastSeen, MAX_REPLICAS, PerGroup, Reading};

@@ -79,6 +79,29 @@ pub enum Name<'a> {
     Erased(crate::RoleId, &'a [u8]),
     /// That an operator has recounted this counter, after some forced recovery.
     Recounted(&'a Bytes),
+    /// The [`Checklist`] of the hold of the founding with this nonce. It is in its shard's first partition.
+    Checklist(#[serde(skip)] Partition, u64),
+}
+
+/// How far an operator has got with a held shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checklist {
+    pub done: BTreeSet<Reconciliation>,
+    /// Whether the cluster whose backup this is has answered since the restore, and no quiet time has been waited for since.
+    pub has_met_old_cluster: bool,
+}
+
+/// One kind of thing that a held shard may have forgotten, and that only an operator can tell it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reconciliation {
+    /// The requests that have passed this `once`.
+    Bars(StepId),
+    /// The keys of this state that were sealed.
+    Marks(TableId),
+    /// The units of this state that were sold.
+    Counts(TableId),
+    /// The keys of this role that were erased.
+    Erasures(crate::RoleId),
 }
 
 /// A service's key and the base of its address, as a node has had them together. Each is a digest.
@@ -131,6 +154,7 @@ impl Name<'_> {
     pub const MARKER: u8 = 21;
     pub const ERASED: u8 = 22;
     pub const RECOUNTED: u8 = 23;
+    pub const CHECKLIST: u8 = 24;
 
     pub fn key(&self, keys: &impl AsRef<Keys>, table: TableId) -> Key {
         let keys = keys.as_ref();
@@ -154,6 +178,7 @@ impl Name<'_> {
             | Name::Findings(partition)
             | Name::Pairings(partition)
             | Name::RefusedLines(partition, _)
+            | Name::Checklist(partition, _)
             | Name::Suspended(partition, _)
             | Name::Due(partition, ..)
             | Name::DueCount(partition, _)

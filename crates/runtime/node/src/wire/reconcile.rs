@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::wire::OperationId;
-use crate::{Bytes, NodeId, RoleId, StepId, TableId};
+use crate::{Bytes, Checklist, NodeId, Reconciliation, RoleId, StepId, TableId};
 
 /// Corrections that are sent together. Each is carried out by the leader of its key's group, and may be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +28,20 @@ pub enum Correction {
     LookFor(OpenTake),
     /// Changes nothing, and asks for a counter's units.
     Show { table: TableId, key: Bytes },
+    /// Asks for the checklist of the held shard that has this replica, after any change to it.
+    Checklist { replica: NodeId, change: Option<ChecklistChange> },
+    /// Erases a key of a role whose shard is held, as the program's `erase` would.
+    Erase { role: RoleId, key: Bytes },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ChecklistChange {
+    /// It is not done until it is finished again, so a command that is cut short leaves it undone.
+    Begin(Reconciliation),
+    Finish(Reconciliation),
+    MeetOldCluster,
+    /// The old cluster has been silent for a quiet time. All that was done before may lack its last payments.
+    OutwaitOldCluster,
 }
 
 /// One group's part of a take that has yet to be settled, with one of its keys.
@@ -83,4 +97,6 @@ pub enum Finding {
     Changed {
         units: u64,
     },
+    /// There is none unless the shard is held by the founding that was named.
+    Checklist(Option<Checklist>),
 }

@@ -406,3 +406,36 @@ fn what_a_shard_remembers_is_reported_and_left_as_it_is() {
     cluster.stuck = None;
     assert_eq!([cluster.ask("buy k 1"), cluster.ask("read k")], ["sealed "; 2], "the workflow that has paid commits");
 }
+
+#[test]
+fn a_bar_keeps_a_workflow_that_remembers_one_call_from_making_another() {
+    let mut cluster = crate::early_answers::scripted(|_| {});
+    assert_eq!([cluster.ask("run k 0 ecwc"), cluster.ask("run k 1 ecwc")], ["early"; 2]);
+    cluster.wait(5 * SECOND);
+    recover_and_hold(&mut cluster, &[FLOWS]);
+    assert!(matches!(bar(&mut cluster, 0, "k", "0"), Finding::Answered { .. }));
+    resume(&mut cluster);
+    cluster.ask("add gok yes");
+    cluster.wait(10 * SECOND);
+    assert_eq!((charges(&cluster), the_workflow(&mut cluster).waits_for), (3, WaitsFor::Operator));
+}
+
+#[test]
+fn a_checklist_outlasts_restarts_and_counts_only_for_its_own_founding() {
+    let mut cluster = stocked(1);
+    let done =
+        |cluster: &mut Cluster, change| match reconcile(cluster, Correction::Checklist { replica: UNITS[1], change }) {
+            Finding::Checklist(list) => list.map(|it| it.done.len()),
+            other => panic!("{other:?}"),
+        };
+    let finish = Some(ChecklistChange::Finish(Reconciliation::Counts(1)));
+    assert_eq!(done(&mut cluster, finish), None);
+    for _ in 0..2 {
+        recover_and_hold(&mut cluster, &[UNITS]);
+        assert_eq!([done(&mut cluster, None), done(&mut cluster, finish)], [Some(0), Some(1)]);
+        UNITS.into_iter().for_each(|node| cluster.start(node));
+        cluster.quiesce();
+        assert_eq!(done(&mut cluster, None), Some(1));
+    }
+    assert_eq!(done(&mut cluster, Some(ChecklistChange::Begin(Reconciliation::Counts(1)))), Some(0));
+}

@@ -1,8 +1,8 @@
 //! What the admin port refuses before it looks for a signature, so that a cluster with TLS shows the network nothing.
 //!
-//! Only `/ready` is answered to another machine in the clear, since probes have no credential. The metrics show the
-//! amount of business, so all but the node's own user need a token. That is not the `admin_key`, which would let a scraper
-//! give commands.
+//! Only `/ready` and `/badge` are answered to another machine in the clear, since probes have no credential. The metrics
+//! show the amount of business, so all but the node's own user need a token. That is not the `admin_key`, which would
+//! let a scraper give commands.
 
 use becalm_cluster::Key;
 use becalm_node::Request;
@@ -21,7 +21,7 @@ impl Access {
     pub fn refusal(&self, privacy: Privacy, request: &Request) -> Option<Response<'static>> {
         let token = request.authorization.and_then(|value| value.strip_prefix(b"Bearer "));
         match (privacy, request.target) {
-            (Privacy::Exposed, target) if target != "/ready" => {
+            (Privacy::Exposed, target) if !["/ready", "/badge"].contains(&target) => {
                 let detail = "From another machine, all but /ready takes HTTPS. See `becalm deploy prometheus`.";
                 Some(Response::problem(400, "invalid", detail))
             }

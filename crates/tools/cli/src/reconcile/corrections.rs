@@ -7,8 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use becalm_interpret::{Scope, Value};
 use becalm_ir::{Expr, ExprKind, Flow, Op, Program, RoleId, State, StateId, StateKind, Step, Type};
 use becalm_operate::key::encode;
-use becalm_operate::reconcile::Correction;
-use std::collections::{HashMap, HashSet};
+use becalm_operate::reconcile::{Correction, Reconciliation};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::num::NonZeroUsize;
 use std::path::Path;
 
@@ -21,23 +21,25 @@ pub struct Line {
     pub correction: Correction,
 }
 
+/// The lines of one file, after the reconciliation that they are for.
+pub type Lines = (Reconciliation, Vec<Line>);
+
 /// A `once` step, with all the steps that can follow it.
-struct Once<'p> {
-    step: &'p Step,
-    role: RoleId,
+pub struct Once<'p> {
+    pub step: &'p Step,
+    pub role: RoleId,
     key: &'p Expr,
     identity: &'p [Expr],
-    later: Vec<&'p Step>,
+    pub later: Vec<&'p Step>,
 }
 
 /// Bars each line's identity at the request's `once`. If it has several, one must be `chosen`, counting from 1.
-pub fn bars(loaded: &Loaded, name: &str, chosen: Option<NonZeroUsize>, file: &Path) -> Result<Vec<Line>> {
+pub fn bars(loaded: &Loaded, name: &str, chosen: Option<NonZeroUsize>, file: &Path) -> Result<Lines> {
     let program = &loaded.program;
     let requests = || program.requests.iter().filter(|request| !onces(&request.flow).is_empty());
     let request = requests().find(|request| request.name == name);
     let request = request.with_context(|| no_such("request with a `once`", name, requests().map(|it| &*it.name)))?;
-    let mut all = onces(&request.flow);
-    all.sort_by_key(|once| once.key.span.start);
+    let all = onces(&request.flow);
     let index = chosen.map(|it| it.get() - 1).or((all.len() == 1).then_some(0));
     let Some(&Once { step, role, key, identity, .. }) = index.and_then(|it| all.get(it)) else {
         let place = |(once, number): (&Once, usize)| {
@@ -63,10 +65,10 @@ pub fn bars(loaded: &Loaded, name: &str, chosen: Option<NonZeroUsize>, file: &Pa
             Correction::Bar { role: role as u16, step: step.id, key: key.into(), identity: identity.into() };
         lines.push(line(program, &columns, &row, correction));
     }
-    Ok(lines)
+    Ok((Reconciliation::Bars(step.id), lines))
 }
 
-pub fn marks(loaded: &Loaded, name: &str, file: &Path) -> Result<Vec<Line>> {
+pub fn marks(loaded: &Loaded, name: &str, file: &Path) -> Result<Lines> {
     let program = &loaded.program;
     let all = Vec::from_iter(program.requests.iter().flat_map(|request| onces(&request.flow)));
     let sealer = |id: StateId| {
@@ -81,20 +83,31 @@ pub fn marks(loaded: &Loaded, name: &str, file: &Path) -> Result<Vec<Line>> {
             Some(constant(program, sealer.key).context("the key of the `once` that seals it depends on a setting")?)
         }
     };
-    let columns = [key_column(program, state)];
+    let columns = [key_column(program, state.role)];
     let mark = |row: &Row| {
         let key = bytes(program, &columns[0].ty, &row.values[0]);
         let home = home.as_ref().map_or(key.clone(), |home| bytes(program, &sealer.key.ty, home)).into();
         let correction = Correction::MarkSealed { role: sealer.role as u16, home, table: state.table, key: key.into() };
         line(program, &columns, row, correction)
     };
-    Ok(sheet::read(program, file, &columns)?.iter().map(mark).collect())
+    Ok((Reconciliation::Marks(state.table), sheet::read(program, file, &columns)?.iter().map(mark).collect()))
+}
+
+pub fn erasures(Loaded { program, .. }: &Loaded, name: &str, file: &Path) -> Result<Lines> {
+    let roles = BTreeMap::from_iter(program.erasures().map(|(role, _)| (&*program.roles[role].name, role)));
+    let &role = roles.get(name).with_context(|| no_such("role with an `erase`", name, roles.keys().copied()))?;
+    let (columns, role_id) = ([key_column(program, role)], role as u16);
+    let erase = |row: &Row| {
+        let key = bytes(program, &columns[0].ty, &row.values[0]).into();
+        line(program, &columns, row, Correction::Erase { role: role_id, key })
+    };
+    Ok((Reconciliation::Erasures(role_id), sheet::read(program, file, &columns)?.iter().map(erase).collect()))
 }
 
 /// The name of the column for the counters' keys, and a line that shows each counter.
 pub fn counters(loaded: &Loaded, name: &str, file: &Path) -> Result<(String, Vec<Line>)> {
     let (program, state) = (&loaded.program, counter_state(&loaded.program, name)?);
-    let columns = [key_column(program, state)];
+    let columns = [key_column(program, state.role)];
     let (rows, mut shown) = (sheet::read(program, file, &columns)?, HashSet::new());
     let show = |row: &Row| {
         let key = bytes(program, &columns[0].ty, &row.values[0]).into();
@@ -107,10 +120,10 @@ fn counter_state<'p>(program: &'p Program, name: &str) -> Result<&'p State> {
     Ok(state(program, "`Bounded` state", name, |_, state| matches!(state.kind, StateKind::Bounded))?.1)
 }
 
-pub fn counts(loaded: &Loaded, name: &str, file: &Path) -> Result<Vec<Line>> {
+pub fn counts(loaded: &Loaded, name: &str, file: &Path) -> Result<Lines> {
     let (program, state) = (&loaded.program, counter_state(&loaded.program, name)?);
     let number = |name: &str| Column { name: name.into(), ty: Type::Int(Some((0, i64::MAX))) };
-    let columns = [key_column(program, state), number("seen"), number("unsold")];
+    let columns = [key_column(program, state.role), number("seen"), number("unsold")];
     let (rows, mut first) = (sheet::read(program, file, &columns)?, HashMap::new());
     let mut lines = Vec::new();
     for row in &rows {
@@ -126,7 +139,7 @@ pub fn counts(loaded: &Loaded, name: &str, file: &Path) -> Result<Vec<Line>> {
         let (seen, to) = (row.values[1].int() as u64, row.values[2].int() as u64);
         lines.push(line(program, &columns, row, Correction::Lower { table: state.table, key, seen, to }));
     }
-    Ok(lines)
+    Ok((Reconciliation::Counts(state.table), lines))
 }
 
 fn line(program: &Program, columns: &[Column], row: &Row, correction: Correction) -> Line {
@@ -155,8 +168,8 @@ fn no_such<'a>(kind: &str, name: &str, names: impl Iterator<Item = &'a str>) -> 
     format!("the program has no {kind} named `{name}`. It has {}", if names.is_empty() { "none" } else { &names })
 }
 
-fn key_column(program: &Program, state: &State) -> Column {
-    let role = &program.roles[state.role];
+fn key_column(program: &Program, role: RoleId) -> Column {
+    let role = &program.roles[role];
     Column { name: role.key_name.clone(), ty: role.key.clone() }
 }
 
@@ -187,7 +200,8 @@ fn constant(program: &Program, expr: &Expr) -> Option<Value> {
     scope.eval(expr).ok()
 }
 
-fn onces(flow: &Flow) -> Vec<Once<'_>> {
+/// The flow's `once`s, in the order of its text.
+pub fn onces(flow: &Flow) -> Vec<Once<'_>> {
     let mut found = Vec::new();
     for (index, step) in flow.steps.iter().enumerate() {
         if let Op::Once { identity, role, key, .. } = &step.op {
@@ -203,6 +217,7 @@ fn onces(flow: &Flow) -> Vec<Once<'_>> {
         }
         found.extend(step.arms.iter().flat_map(|arm| onces(&arm.flow)));
     }
+    found.sort_by_key(|once| once.key.span.start);
     found
 }
 
@@ -221,7 +236,7 @@ settle
     std::fs::write(&program, text).and_then(|()| std::fs::write(&file, "order,id\no1,k1\n")).unwrap();
     let loaded = crate::load::load(&program).unwrap();
     let bar = |once| {
-        bars(&loaded, "settle", NonZeroUsize::new(once), &file).map(|it| it.len()).map_err(|it| format!("{it:#}"))
+        bars(&loaded, "settle", NonZeroUsize::new(once), &file).map(|it| it.1.len()).map_err(|it| format!("{it:#}"))
     };
     assert!(bar(0).is_err_and(|it| it.contains("--once 2, on line 6: |> once id")) && bar(3) == bar(0), "{:?}", bar(0));
     assert!(bar(1).is_err_and(|it| it.contains("no column `refund`")));

@@ -17,10 +17,14 @@ use crate::terminal::printable;
 const KEY: &str = "idempotency_key";
 
 /// Prints each call as CSV, with empty cells for the operator's answer.
-pub fn calls(existing: &Existing, patience: Duration) -> Result<()> {
+pub fn calls(existing: &Existing, patience: Duration, awaits_old_cluster: bool) -> Result<()> {
     let (cluster, report) =
         (existing.load()?, |left| eprintln!("Waiting for the calls' quiet time, of which {left} s are left."));
-    let calls = Admin::new(&cluster, TIMEOUT)?.restored_calls(patience, report)?;
+    let admin = Admin::new(&cluster, TIMEOUT)?;
+    if awaits_old_cluster {
+        admin.outwait_old_cluster(patience, report)?;
+    }
+    let calls = admin.restored_calls(patience, report)?;
     let mut out = csv::Writer::from_writer(std::io::stdout().lock());
     out.write_record([KEY, "service", "sent", "other_calls", "status", "body"])?;
     for call in &calls {
@@ -34,7 +38,7 @@ pub fn calls(existing: &Existing, patience: Duration) -> Result<()> {
 pub fn answers(existing: &Existing, file: &Path) -> Result<()> {
     let body = Type::Option(Box::new(Type::Text(None)));
     let columns = [(KEY, Type::Text(None)), ("status", Type::Int(Some((200, 599)))), ("body", body)];
-    let rows = sheet::read_any(&Program::default(), file, &columns.map(|(name, ty)| Column { name: name.into(), ty }))?;
+    let rows = sheet::read(&Program::default(), file, &columns.map(|(name, ty)| Column { name: name.into(), ty }))?;
     if rows.is_empty() {
         println!("The file lists no call.");
         return Ok(());

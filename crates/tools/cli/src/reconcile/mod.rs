@@ -2,6 +2,7 @@
 
 mod corrections;
 mod in_flight;
+pub mod needed;
 mod records;
 mod sheet;
 
@@ -11,9 +12,11 @@ use crate::terminal::printable;
 use anyhow::{Result, bail, ensure};
 use becalm_ir::Program;
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_operate::reconcile::{Correction, Finding, Obstacle, Waivers};
+use becalm_operate::reconcile::{
+    ChecklistChange, Correction, Finding, OLD_CLUSTER, Obstacle, Reconciliation, Waivers, held_shards,
+};
 use becalm_operate::{effects, founding, key};
-use corrections::Line;
+use corrections::{Line, Lines};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::PathBuf;
@@ -27,7 +30,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Name the held shards' foundings, and what must be finished before counters are recounted
+    /// Name the held shards' foundings, what must be finished before counters are recounted, and what is yet to be reconciled
     List(Existing),
     /// After a restore, print the file for `answers`: the calls that were in flight, once their quiet time is over
     Calls {
@@ -36,6 +39,9 @@ enum Command {
         /// Give up after this long
         #[arg(long, value_name = "SECONDS", default_value_t = 900)]
         wait: u32,
+        /// Do not wait for the cluster that was backed up, since you have cut it off from its clients and its services
+        #[arg(long, value_name = "NAME", value_parser = [OLD_CLUSTER])]
+        waive: Option<String>,
     },
     /// Resolve stuck calls in bulk
     Answers {
@@ -64,6 +70,8 @@ enum Command {
     },
     /// Mark keys as sealed before, so that none is paid for again. NAME is the state, and the column is its key
     Sealed(Bulk),
+    /// Erase keys again whose erasures may have been forgotten. NAME is the role of the `erase`, and the column is its key
+    Erase(Bulk),
     /// Print the file for `lower`, to be filled in with your count. NAME is the state, and the column is its key
     Counters(Bulk),
     /// Lower counters of a held shard. NAME is the state, and the columns are its key, `seen` and `unsold`
@@ -101,7 +109,9 @@ struct Bulk {
 pub fn run(args: Args) -> Result<()> {
     match args.command {
         Command::List(cluster) => list(&cluster),
-        Command::Calls { cluster, wait } => in_flight::calls(&cluster, std::time::Duration::from_secs(wait.into())),
+        Command::Calls { cluster, wait, waive } => {
+            in_flight::calls(&cluster, std::time::Duration::from_secs(wait.into()), waive.is_none())
+        }
         Command::Answers { cluster, file } => in_flight::answers(&cluster, &file),
         Command::Abandon(cluster) => in_flight::abandon(&cluster),
         Command::Takes { cluster, program } => takes(&cluster, program),
@@ -109,6 +119,7 @@ pub fn run(args: Args) -> Result<()> {
             correct(&bulk, OpenTakes::default(), |loaded, name, file| corrections::bars(loaded, name, once, file))
         }
         Command::Sealed(bulk) => correct(&bulk, OpenTakes::default(), corrections::marks),
+        Command::Erase(bulk) => correct(&bulk, OpenTakes::default(), corrections::erasures),
         Command::Counters(bulk) => counters(&bulk),
         Command::Lower { bulk, takes } => correct(&bulk, takes, corrections::counts),
     }
@@ -128,6 +139,9 @@ fn list(existing: &Existing) -> Result<()> {
     }
     obstacles.all.iter().try_for_each(|obstacle| writeln!(out, "{obstacle}"))?;
     ensure!(obstacles.all.is_empty(), "finish what is listed, and run this again");
+    for omission in admin.omissions(&obstacles.held, &needed::by_cluster(&admin)?)? {
+        writeln!(out, "Before you resume: {}", omission.words)?;
+    }
     let foundings = Vec::from_iter(obstacles.held.iter().map(|shard| founding::name(shard.founding))).join(" ");
     match foundings.is_empty() {
         true => writeln!(out, "No shard is held.")?,
@@ -157,6 +171,9 @@ fn counters(bulk: &Bulk) -> Result<()> {
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let loaded = crate::deployed::program(&admin, bulk.program.as_deref())?;
     let (key_name, lines) = corrections::counters(&loaded, &bulk.name, &bulk.file)?;
+    for request in needed::adding_to(&loaded.program, &bulk.name) {
+        eprintln!("note: bar each `{request}` whose units your count will have, or its repeat adds them again");
+    }
     let mut rows = vec![[key_name, "seen".into(), "unsold".into()]];
     admin.correct(&[], &Vec::from_iter(lines.iter().map(|line| line.correction.clone())), |index, finding| {
         let Finding::Shown { units } = finding else { bail!("a node has not shown a counter: {finding:?}") };
@@ -168,19 +185,19 @@ fn counters(bulk: &Bulk) -> Result<()> {
     Ok(out.flush()?)
 }
 
-/// Reads the whole file before it sends anything, and then prints a row for each line.
+/// Reads the whole file before it sends anything, and then prints a row for each line. The held shards get a receipt at the end.
 fn correct(
     bulk: &Bulk,
     takes: OpenTakes,
-    read: impl Fn(&Loaded, &str, &std::path::Path) -> Result<Vec<Line>>,
+    read: impl Fn(&Loaded, &str, &std::path::Path) -> Result<Lines>,
 ) -> Result<()> {
     let cluster = bulk.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let loaded = crate::deployed::program(&admin, bulk.program.as_deref())?;
-    let lines = read(&loaded, &bulk.name, &bulk.file)?;
+    let (reconciliation, lines) = read(&loaded, &bulk.name, &bulk.file)?;
     let corrections = Vec::from_iter(lines.iter().map(|line| line.correction.clone()));
-    let mut held = Vec::new();
-    if let Some(Correction::Lower { .. }) = corrections.first() {
+    let mut held = held_shards(&admin.ask_all());
+    if let Reconciliation::Counts(_) = reconciliation {
         // A fact takes nothing from a counter.
         let waivers = Waivers { open_takes: takes.open_takes_are_sold, unpromoted_reservations: true };
         let mut obstacles = admin.obstacles()?.but_for(waivers);
@@ -190,6 +207,8 @@ fn correct(
     }
     let (mut out, mut totals, mut failed) = (std::io::stdout().lock(), BTreeMap::<_, usize>::new(), 0);
     let mut overheld = BTreeSet::new();
+    admin.look_for_old_cluster(&held)?;
+    admin.checklists(&held, Some(ChecklistChange::Begin(reconciliation)))?;
     writeln!(out, "line\tvalues\tresult\tdetail")?;
     admin.correct(&held, &corrections, |index, finding| {
         let Line { number, shown, correction, .. } = &lines[index];
@@ -205,7 +224,9 @@ fn correct(
         Ok(writeln!(out, "{number}\t{}\t{result}\t{}", printable(shown), printable(&detail))?)
     })?;
     let totals = Vec::from_iter(totals.iter().map(|(result, count)| format!("{count} {result}")));
-    eprintln!("Lines: {}.", totals.join(", "));
+    eprintln!("Lines: {}.", if totals.is_empty() { "none".into() } else { totals.join(", ") });
+    // A line that has failed is no reason to withhold it. A refused count is an obstacle of its own, and the rest are remembered.
+    admin.checklists(&held, Some(ChecklistChange::Finish(reconciliation)))?;
     if !overheld.is_empty() {
         name_holders(&admin, &loaded.program, &bulk.name, &overheld)?;
     }
@@ -228,6 +249,11 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
     match (finding, correction) {
         (Finding::Done, Correction::Bar { .. }) => ("barred", "a repeat is answered with 500 `abandoned`".into()),
         (Finding::AlreadyDone, Correction::Bar { .. }) => ("barred", "it had been barred before".into()),
+        (Finding::Done | Finding::AlreadyDone, Correction::Erase { .. }) => ("erased", "it is gone".into()),
+        (Finding::NotHeld { .. }, Correction::Erase { .. }) => {
+            ("not_held", "its shard is not held, so erase it by the program's own request".into())
+        }
+        (Finding::Checklist(_), _) => unreachable!("no line asks for a checklist"),
         (Finding::Done, _) => ("marked", "it will not be sealed again".into()),
         (Finding::AlreadyDone, _) => ("known", "it had been sealed or marked before".into()),
         (Finding::NothingForgotten | Finding::Forgotten | Finding::Remembered, _) => {

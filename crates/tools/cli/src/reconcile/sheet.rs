@@ -26,14 +26,8 @@ pub struct Row {
 /// Spreadsheets use semicolons or tabs in many countries. A file of one column fits all three, and is read by the last.
 const SEPARATORS: [char; 3] = ['\t', ';', ','];
 
-/// Reads a file that must have some row.
+/// A file that only names its columns has no rows. One that does not even do that is refused.
 pub fn read(program: &Program, path: &Path, columns: &[Column]) -> Result<Vec<Row>> {
-    let (rows, file) = (read_any(program, path, columns)?, path.display());
-    ensure!(!rows.is_empty(), "nothing was changed, because {file} has no line but the one that names the columns");
-    Ok(rows)
-}
-
-pub fn read_any(program: &Program, path: &Path, columns: &[Column]) -> Result<Vec<Row>> {
     let text = becalm_cluster::read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
     parse(program, &text, columns).with_context(|| format!("nothing was changed, because of {}", path.display()))
 }

@@ -118,7 +118,9 @@ fn a_restored_folder_can_be_resumed_split_backed_up_and_restored_again() {
     let copy = archive.expect_restored("copy", 40);
     archive.expect("backup copy --to own --wait 0", false, "is held");
     let resume = archive.expect("reconcile list copy", true, "run: becalm ");
-    archive.expect(resume.split_once("run: becalm ").unwrap().1.trim(), true, "");
+    let resume = resume.split_once("run: becalm ").unwrap().1.trim();
+    archive.expect(resume, false, "still answers");
+    archive.expect(&format!("{resume} --waive old-cluster"), true, "");
     archive.expect("scale copy --shards 2", true, "");
     Client(copy.address).ok(r#"POST /texts/late {"text": "short"}"#);
     archive.expect("backup copy --to place", false, "a place of its own");

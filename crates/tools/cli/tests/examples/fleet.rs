@@ -237,7 +237,19 @@ impl Fleet {
         assert!(self.fails("status .").contains("`becalm resume`"));
         let status = self.status();
         let foundings = status["shards"].as_array().unwrap().iter().filter_map(|shard| shard["held"].as_str());
-        self.ok(&format!("resume . {}", Vec::from_iter(foundings).join(" ")));
+        self.resume_with_waivers(&format!("resume . {}", Vec::from_iter(foundings).join(" ")));
+    }
+
+    /// Runs this `resume`, and if it names reconciliations that it lacks, runs it again with those waived.
+    #[track_caller]
+    pub fn resume_with_waivers(&self, resume: &str) {
+        let first = self.becalm(resume);
+        let said = printed(&first);
+        let waivers = Vec::from_iter(said.split('`').filter(|it| it.starts_with("--waive "))).join(" ");
+        assert_eq!(first.status.success(), waivers.is_empty(), "{said}");
+        if !waivers.is_empty() {
+            self.ok(&format!("{resume} {waivers}"));
+        }
     }
 
     pub fn status(&self) -> Value {

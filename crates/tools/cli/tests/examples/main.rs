@@ -15,6 +15,7 @@ mod draining;
 mod early_answers;
 #[cfg(target_os = "linux")]
 mod edits;
+mod erasing_again;
 #[cfg(target_os = "linux")]
 mod erasure;
 mod expiry;

@@ -1,16 +1,17 @@
 //! A restored cluster has the settings that its backup had, and a drill calls no real service.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use serde_json::json;
 use tempfile::TempDir;
 
 use crate::client::Client;
-use crate::cluster::{Cluster, up_command};
+use crate::cluster::Cluster;
 use crate::fleet::printed;
+use crate::operations::wait_for;
 
 const NOTES: &str = r#"
 setting region: Text = "south"
@@ -30,7 +31,6 @@ note |> merge text into notes[page] |> reply {}
 show |> read notes[page] as all |> reply so far { all, region, password }
 print |> once page at Page[page] |> call press(page) as receipt |> reply {}
 "#;
-const PRESS: &str = "--set=press_url=http://127.0.0.1:2";
 
 struct Desk(TempDir);
 
@@ -49,30 +49,38 @@ impl Desk {
 }
 
 #[test]
-fn a_drill_keeps_offered_settings_and_asks_for_private_ones_and_for_services_without_a_secret() {
+fn a_drill_keeps_offered_settings_asks_for_private_ones_and_never_calls_a_service() {
+    let press = TcpListener::bind("127.0.0.1:0").unwrap();
+    let settings = format!("settings = {{ region = 'north', press_url = 'http://{}' }}", press.local_addr().unwrap());
     let (desk, password) = (Desk(tempfile::tempdir().unwrap()), ["password=hunter2".to_owned()]);
     fs::create_dir(desk.path("own")).unwrap();
     fs::write(desk.path("own/notes.calm"), NOTES).unwrap();
-    fs::write(desk.path("own/becalm.toml"), "settings = { region = \"north\" }\n").unwrap();
+    fs::write(desk.path("own/becalm.toml"), settings).unwrap();
     assert!(Cluster::up(&desk.path("own"), &desk.path("live"), &password).stop("TERM").success());
     let live = Cluster::up(&desk.path("own"), &desk.path("live"), &[]);
     desk.ok("backup live --to place");
     drop(live);
     let said = desk.ok("restore folder --from place --dir drill");
-    assert!(said.contains("which no backup has: password.") && said.contains("press_url"), "{said}");
+    assert!(said.contains("which no backup has: password."), "{said}");
     for file in glob::glob(&format!("{}/**/*", desk.path("place").display())).unwrap().flatten() {
         assert!(!String::from_utf8_lossy(&fs::read(&file).unwrap_or_default()).contains("hunter2"), "{file:?}");
     }
 
     let (program, dir) = (desk.path("drill/program"), desk.path("drill"));
-    // An `up` that serves never ends, so its output is not awaited.
-    let mut up = up_command(&program, &dir, &password).stderr(Stdio::piped()).spawn().unwrap();
-    let said = BufReader::new(up.stderr.take().unwrap()).lines().next().unwrap().unwrap();
-    up.kill().and_then(|()| up.wait()).unwrap();
-    assert!(said.contains("--set press_url="), "{said}");
-    let drill = Cluster::up_with(&program, &dir, &password, &[PRESS]);
+    let mut drill = Cluster::up(&program, &dir, &password);
+    assert!(drill.announcement.contains("This copy is a drill"));
     assert_eq!(
         Client(drill.address).ok("GET /pages/a"),
         json!({ "all": [], "region": "north", "password": "hunter2" })
     );
+
+    // It is resumed with nothing reconciled, so it must stay a drill, even if it is started from the program's own folder.
+    desk.ok(desk.ok("reconcile list drill").split_once("run: becalm ").unwrap().1.trim());
+    assert!(drill.stop("TERM").success());
+    let drill = Cluster::up(&desk.path("own"), &dir, &[]);
+    wait_for(|| {
+        assert_ne!(Client(drill.address).attempt("POST /prints/a").0, 200);
+        desk.ok("workflows drill --json").contains("is a drill").then_some(())
+    });
+    assert!(press.set_nonblocking(true).and_then(|()| press.accept()).is_err(), "the drill has called the service");
 }

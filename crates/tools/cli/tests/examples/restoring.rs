@@ -185,6 +185,7 @@ fn the_quiet_time_is_waited_for_although_no_call_was_in_flight_at_the_cut() {
     fleet.launch();
     let terminal = Terminal::open(&fleet, "new");
     terminal.run("sed -i '/^quiet_seconds/d' $CLUSTER && becalm backup $CLUSTER --to $PLACE");
+    [1, 2, 3].into_iter().for_each(|machine| fleet.stop(machine));
     restore_on_three_machines(&fleet, &terminal);
     assert!(terminal.run("! becalm reconcile calls . --wait 1").contains("the quiet time is not over"));
 }
@@ -197,6 +198,36 @@ fn a_cluster_that_was_never_scaled_needs_no_agents_when_it_is_restored_onto_as_m
     terminal.run("becalm backup $CLUSTER --to $PLACE");
     restore_on_three_machines(&fleet, &terminal);
     terminal.run("becalm deploy systemd cluster.toml");
+}
+
+#[test]
+fn a_restore_is_resumed_only_once_the_old_cluster_has_stopped_and_all_is_reconciled_after_that() {
+    let fleet = Fleet::plan_quillmart_with(&provider(Ledger::default()), "--nodes gateway=3 --combine");
+    fleet.launch();
+    let terminal = Terminal::open(&fleet, "new");
+    terminal.run("becalm backup $CLUSTER --to $PLACE && echo cart,id,sku,seen,unsold > none.csv && : > empty.csv");
+    restore_on_three_machines(&fleet, &terminal);
+    let resume = terminal.run("becalm reconcile list .").split_once("run: ").unwrap().1.trim().to_owned();
+    let lacks = || {
+        let refusal = terminal.run(&format!("! {resume}"));
+        Vec::from_iter(refusal.split('`').filter_map(|it| it.strip_prefix("--waive "))).join(" ")
+    };
+    let reconcile = |words: &str| _ = terminal.run(&format!("becalm reconcile {words} none.csv"));
+    terminal.run("! becalm reconcile bar . checkout empty.csv");
+    assert_eq!(lacks(), "old-cluster bar:checkout sealed:contents lower:units");
+    ["bar . checkout", "sealed . contents", "lower . units"].into_iter().for_each(reconcile);
+    assert_eq!(lacks(), "old-cluster");
+    assert!(terminal.run("! becalm reconcile calls .").contains("still answers"));
+
+    // The files that were given while it ran lack its last payments.
+    [1, 2, 3].into_iter().for_each(|machine| fleet.stop(machine));
+    assert_eq!(lacks(), "old-cluster");
+    terminal.run("becalm reconcile calls .");
+    reconcile("bar . checkout");
+    assert_eq!(lacks(), "sealed:contents lower:units");
+    reconcile("lower . units");
+    assert!(terminal.run(&format!("! {resume} --waive sealed")).contains("There are bar:checkout, sealed:contents"));
+    terminal.run(&format!("{resume} --waive sealed:contents && becalm status . --wait 60"));
 }
 
 fn restore_on_three_machines(fleet: &Fleet, terminal: &Terminal) {

@@ -155,7 +155,7 @@ fn follow_the_manual(options: &str, shards: usize) {
 }
 
 /// Loses the data of these roles on the first two machines, and forces the recovery of their shards.
-fn lose_and_recover(fleet: &Fleet, roles: &[&str]) {
+pub fn lose_and_recover(fleet: &Fleet, roles: &[&str]) {
     for machine in [1, 2] {
         fleet.stop(machine);
         let lose = |role| fs::remove_dir_all(fleet.path(&format!("m{machine}/data/{role}-{machine}"))).unwrap();
@@ -206,7 +206,7 @@ fn a_shard_can_be_resumed_although_a_key_with_a_reservation_is_frozen_until_then
         |status: Value| status["shards"].as_array()?.iter().find_map(|it| it["held"].as_str().map(String::from));
     let resume = format!("resume cluster.toml {}", founding(fleet.status()).unwrap());
     assert!(fleet.fails(&resume).contains("`--keys-stay-frozen`"));
-    fleet.ok(&format!("{resume} --keys-stay-frozen"));
+    fleet.resume_with_waivers(&format!("{resume} --keys-stay-frozen"));
     assert_eq!(send(&fleet, "POST /lots/a/close"), 1);
     fleet.await_health();
 }

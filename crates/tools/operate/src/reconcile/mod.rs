@@ -1,7 +1,9 @@
 //! Reconciles a cluster after a forced recovery, and resumes its held shards.
 
+mod checklist;
 mod in_flight;
 mod obstacles;
+mod old_cluster;
 mod restored;
 
 use std::collections::BTreeSet;
@@ -10,10 +12,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
-pub use becalm_node::{Correction, Finding, ResolveRefusal};
-use becalm_node::{Corrections, ListedKeys, MAX_BODY, NodeId, Version, WorkflowSummary};
+pub use becalm_node::{ChecklistChange, Correction, Finding, Reconciliation, ResolveRefusal};
+use becalm_node::{Corrections, ListedKeys, MAX_BODY, NodeId, Status, Version, WorkflowSummary};
+pub use checklist::{Needed, Omission};
 pub use in_flight::Answered;
 pub use obstacles::{Obstacle, Obstacles, Waivers};
+pub use old_cluster::OLD_CLUSTER;
 
 use crate::admin::{Admin, Answer};
 use crate::founding;
@@ -29,14 +33,25 @@ pub struct HeldShard {
     pub replicas: Vec<NodeId>,
     pub founding: u64,
     runs_workflows: bool,
+    has_groups: bool,
+    /// Whether every replica says that it sends no call.
+    pub is_drill: bool,
 }
 
 /// The shards of which some replica says that it is held.
 pub fn held_shards(answers: &[Answer]) -> Vec<HeldShard> {
     let held = |replicas: &[NodeId]| {
-        let mut statuses = replicas.iter().filter_map(|&id| answers[id as usize].as_ref().ok());
+        let mut statuses = replicas.iter().map(|&id| answers[id as usize].as_ref().ok());
+        let is_drill = statuses.clone().all(|it| it.is_some_and(|it| it.drill));
         statuses.find_map(|it| {
-            Some(HeldShard { replicas: replicas.into(), founding: it.held?, runs_workflows: it.runs_workflows })
+            let Status { held, runs_workflows, groups, .. } = *it?;
+            Some(HeldShard {
+                replicas: replicas.into(),
+                founding: held?,
+                runs_workflows,
+                has_groups: groups > 0,
+                is_drill,
+            })
         })
     };
     founding::shards(answers).into_iter().filter_map(held).collect()
@@ -50,6 +65,9 @@ impl Admin<'_> {
         corrections: &[Correction],
         mut report: impl FnMut(usize, Finding) -> Result<()>,
     ) -> Result<()> {
+        if corrections.is_empty() {
+            return Ok(());
+        }
         let mut replicas = self.cluster.nodes.iter().filter(|node| node.keeps_data());
         let through = replicas.find(|node| self.ask(node).is_ok_and(|it| it.ready)).context("no replica is ready")?;
         let held = Vec::from_iter(held.iter().map(|shard| (shard.replicas[0], shard.founding)));
@@ -130,11 +148,18 @@ impl Admin<'_> {
         Ok(workflows)
     }
 
-    /// Resumes the held shards, all of which these foundings must name. Returns those shards.
+    /// Resumes the held shards, all of which these foundings must name, if all that is `needed` is done or `waived`. Returns
+    /// those shards.
     ///
     /// Those with workflows come last. Otherwise a request that has paid, and is sent again, could be told for ever that
     /// another shard was unavailable.
-    pub fn resume(&self, foundings: &[String], waivers: Waivers) -> Result<Vec<HeldShard>> {
+    pub fn resume(
+        &self,
+        foundings: &[String],
+        waivers: Waivers,
+        needed: &[Needed],
+        waived: &[String],
+    ) -> Result<Vec<HeldShard>> {
         let mut held = held_shards(&self.ask_all());
         let is_named = |shard: &&HeldShard| foundings.contains(&founding::name(shard.founding));
         if let Some(shard) = held.iter().find(|shard| !is_named(shard)) {
@@ -149,6 +174,7 @@ impl Admin<'_> {
         // Their counters hold these units, which cannot be sold again meanwhile.
         obstacles.all.retain(|it| !matches!(it, Obstacle::ForgottenTakes { .. } | Obstacle::SaleUnderWay { .. }));
         obstacles.refuse("nothing was resumed")?;
+        self.refuse_omissions(&held, needed, waived)?;
         held.sort_by_key(|shard| shard.runs_workflows);
         for HeldShard { replicas, founding, .. } in &held {
             for replica in replicas.iter().map(|&id| &self.cluster.nodes[id as usize]) {

@@ -7,13 +7,48 @@ use crate::leader::workflow::{Workflow, bar_of, is_barred, was_sealed};
 use crate::sim_hooks::covered;
 use crate::storage::key::{Key, partition_of};
 use crate::wire::{CorrelationId, FromReplica, Message};
-use crate::{Bytes, Finding, NodeId, Outcome, Reply, TableId, WorkflowId};
+use crate::{Bytes, Finding, NodeId, Outcome, Reply, RoleId, TableId, WorkflowId};
 
 /// An operator is shown this much of an answer.
 const MOST_BYTES_SHOWN: usize = 200;
 
 fn answered(&Reply { status, ref body }: &Reply) -> Finding {
     Finding::Answered { status, body: String::from_utf8_lossy(&body[..body.len().min(MOST_BYTES_SHOWN)]).into() }
+}
+
+/// Whether the shard is held, and may have forgotten an erasure that ended the answer with this name.
+pub(super) fn may_be_erased_unawares(cx: &Context, name: &Key) -> bool {
+    let role = || cx.env.lifetimes.role_of_once(Name::request_of(name).once);
+    cx.env.held.is_some() && cx.env.lifetimes.erasures().any(|it| Some(it.0) == role()) && !cx.is_erased(name)
+}
+
+impl Context<'_> {
+    /// Repeats an erasure that this held group may have forgotten. It waits for no lock, since a held shard's workflows cannot
+    /// let go of theirs, and each confirms its holds before it relies on them.
+    pub fn erase_again(&mut self, role: RoleId, key: &Bytes) -> Finding {
+        let marker = Name::Erased(role, key).key(self.disk, 0);
+        if self.env.held.is_none() {
+            return if self.marker(&marker).is_some() { Finding::AlreadyDone } else { Finding::NotHeld { units: 0 } };
+        }
+        covered("key erased by an operator");
+        self.erase_answers(role, key, &marker, true);
+        for table in self
+            .env
+            .tables
+            .iter()
+            .filter(|it| {
+                it.kind == crate::TableKind::Ordered
+                    && self.env.lifespans.of(it.id).is_some_and(|it| it.erased_at == Some(role))
+            })
+            .map(|it| it.id)
+            .collect::<Vec<_>>()
+        {
+            let value = Name::Value(key).key(self.disk, table);
+            self.put_marker(&value, crate::stored::Marker::Gone);
+            self.proposer.remove(value);
+        }
+        Finding::Done
+    }
 }
 
 impl Scheduler {
@@ -42,7 +77,8 @@ impl Scheduler {
         }
     }
 
-    /// Bars a request. If it has a workflow that has made no call, that goes no further than its present step.
+    /// Bars a request. If it has a workflow that has made no call, that goes no further than its present step. One that has
+    /// made a call makes no other, if it may have forgotten one.
     pub fn bar(&mut self, cx: &mut Context, name: Key) -> Finding {
         let suspended = match cx.stored_answer(&name) {
             Some(Answer::Given(reply, _) | Answer::Withheld(_, reply) | Answer::Stamped(_, reply, _)) => {
@@ -55,7 +91,10 @@ impl Scheduler {
         };
         let (id, mut has_called, mut early) = (self.by_name.get(&name).copied().or(suspended), false, None);
         if let Some(id) = id {
-            self.with_any(cx, id, |it, _, _| (has_called, early) = (it.has_called(), it.early_answer().map(answered)));
+            self.with_any(cx, id, |it, cx, shared| {
+                (has_called, early) = (it.has_called(), it.early_answer().map(answered));
+                it.bar_further_calls(cx, shared);
+            });
         }
         match id {
             // An early answer alone does not show that a call is remembered, since it may have come first.

@@ -73,6 +73,13 @@ impl Workflow {
         !self.obligations.calls.is_empty()
     }
 
+    /// A workflow that remembers one call may have forgotten the next, whose key its service may have dropped by now.
+    pub fn bar_further_calls(&self, cx: &mut Context, shared: &SchedulerState) {
+        if self.has_called() && self.may_have_forgotten_effects(shared) {
+            cx.proposer.put(bar_of(cx, &self.name), &true);
+        }
+    }
+
     /// Whether an operator has said that the request, or another for one of its keys, has been paid for. A workflow that has
     /// made a call may be the one that paid, so it is kept only from further calls.
     fn is_forbidden(&self, cx: &Context, shared: &SchedulerState, op: &Op) -> bool {

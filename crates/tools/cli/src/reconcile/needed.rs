@@ -1,0 +1,99 @@
+//! The reconciliations that a program needs: one for each thing that it must not do twice, or must not undo.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use becalm_ir::{Op, Program, RoleId};
+use becalm_operate::admin::Admin;
+use becalm_operate::reconcile::{Needed, Reconciliation};
+
+use super::corrections::onces;
+use crate::rollout::Running;
+
+/// Those of each version that a node serves, and of each node's newest, which the forgotten time may have had too.
+pub fn by_cluster(admin: &Admin) -> Result<Vec<Needed>> {
+    let (running, mut all) = (Running::even_while_moving(admin)?, BTreeMap::new());
+    let newest = running.nodes.iter().filter_map(|(_, it)| it.carries.first().copied());
+    for version in BTreeSet::from_iter(newest.chain(running.served())) {
+        all.extend(by_program(&running.load(version)?.program).into_iter().map(|it| (it.reconciliation, it)));
+    }
+    Ok(all.into_values().collect())
+}
+
+fn by_program(program: &Program) -> Vec<Needed> {
+    let mut all = Vec::new();
+    let mut need = |reconciliation, role: RoleId, name: String, advice: String| {
+        all.push(Needed { reconciliation, role: program.roles[role].name.clone(), name, advice })
+    };
+    for request in &program.requests {
+        let onces = onces(&request.flow);
+        for (once, number) in onces.iter().zip(1..) {
+            if once.later.iter().any(|step| matches!(step.op, Op::Call { .. } | Op::Take { .. })) {
+                let name = &request.name;
+                let (suffix, option) = if onces.len() > 1 {
+                    (format!(":{number}"), format!(" --once {number}"))
+                } else {
+                    Default::default()
+                };
+                let advice =
+                    format!("Bar the requests that have run, with `becalm reconcile bar CLUSTER {name} FILE{option}`");
+                need(Reconciliation::Bars(once.step.id), once.role, format!("bar:{name}{suffix}"), advice);
+            }
+            for step in &once.later {
+                let (reconciliation, role, name, command, task) = match step.op {
+                    Op::Seal { state, .. } => {
+                        let it = &program.states[state];
+                        (
+                            Reconciliation::Marks(it.table),
+                            once.role,
+                            &it.name,
+                            "sealed",
+                            "Mark the keys that were sealed",
+                        )
+                    }
+                    Op::Take { state, .. } => {
+                        let it = &program.states[state];
+                        (Reconciliation::Counts(it.table), it.role, &it.name, "lower", "Recount the counters")
+                    }
+                    Op::Erase { role, .. } => {
+                        let name = &program.roles[role].name;
+                        (Reconciliation::Erasures(role as u16), role, name, "erase", "Erase the keys that were erased")
+                    }
+                    _ => continue,
+                };
+                let advice = format!("{task}, with `becalm reconcile {command} CLUSTER {name} FILE`");
+                need(reconciliation, role, format!("{command}:{name}"), advice);
+            }
+        }
+    }
+    all
+}
+
+/// The requests that add to this counter after a `once`. A held shard does not let them be sent again before a count.
+pub fn adding_to<'p>(program: &'p Program, name: &str) -> Vec<&'p str> {
+    let adds = |op: &Op| matches!(op, Op::Merge(merge) if program.states[merge.state].name == name);
+    let all =
+        program.requests.iter().filter(|it| onces(&it.flow).iter().flat_map(|it| &it.later).any(|it| adds(&it.op)));
+    all.map(|request| &*request.name).collect()
+}
+
+#[test]
+fn each_call_take_seal_and_erasure_needs_its_reconciliation_at_the_role_that_could_forget_it() {
+    let needed = |text| {
+        let all = by_program(&becalm_resolve::resolve(text).unwrap());
+        Vec::from_iter(BTreeSet::from_iter(all.iter().map(|it| format!("{} at {}", it.name, it.role)))).join(", ")
+    };
+    assert_eq!(
+        needed(include_str!("../../../../../examples/quillmart/quillmart.calm")),
+        "bar:checkout at Checkout, lower:units at Stock, sealed:contents at Checkout"
+    );
+    let till = r#"
+role Till by order: Text, replicas 3
+service pay(order: Text) = POST "https://bank.example/" { json { order } retry for 1 day answer 200 made: {} }
+request settle(order: Text, id: Text, is_void: Bool) = POST "/orders/{order}"
+settle
+  |> if is_void => once id at Till[order] |> erase Till[order] within 1 day |> reply "void"
+  |> once id at Till[order] |> call pay(order) as paid |> reply "paid"
+"#;
+    assert_eq!(needed(till), "bar:settle:2 at Till, erase:Till at Till");
+}

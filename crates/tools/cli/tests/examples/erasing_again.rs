@@ -1,0 +1,43 @@
+//! After a recovery, nothing erasable is served until an operator has repeated the erasures that it may have forgotten.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::fleet::Fleet;
+use crate::runbook::lose_and_recover;
+
+const LOOKS: [&str; 3] =
+    ["GET /pads/{}/notes", "GET /pads/{}/title", r#"POST /pads/{}/titles {"id": "1", "text": "flu"}"#];
+const WRITE: &str = r#"POST /pads/{}/notes {"note": "flu"}"#;
+
+#[test]
+fn a_held_shard_serves_nothing_erasable_and_takes_an_operators_erasures_in_each_hold() {
+    let fleet = Fleet::plan_named("erasable_pads");
+    fleet.launch();
+    let client = fleet.client(3);
+    for pad in ["ada", "bob"] {
+        [WRITE, LOOKS[2]].into_iter().for_each(|it| _ = client.ok(&it.replace("{}", pad)));
+    }
+    let recover = || {
+        lose_and_recover(&fleet, &["pad"]);
+        let resume = fleet.ok("reconcile list .").split_once("run: becalm ").unwrap().1.trim().to_owned();
+        assert!(fleet.fails(&resume).contains("--waive erase:Pad"));
+        resume
+    };
+    recover();
+    for request in LOOKS.into_iter().chain([WRITE]) {
+        let (status, body) = client.attempt(&request.replace("{}", "ada"));
+        assert!([503, 504].contains(&status), "{request}: {body}");
+    }
+    fs::write(fleet.path("erased.csv"), "pad\nada\n").unwrap();
+    assert!(fleet.ok("reconcile erase . Pad erased.csv").contains("1 erased"));
+
+    let resume = recover();
+    fleet.ok("reconcile erase . Pad erased.csv");
+    fleet.ok(&resume);
+    for request in LOOKS.into_iter().chain([WRITE]) {
+        assert_eq!(client.send(&request.replace("{}", "ada")).0, 410, "{request}");
+    }
+    assert_eq!(LOOKS.map(|it| client.ok(&it.replace("{}", "bob"))), [json!(["flu"]), json!("flu"), json!("flu")]);
+}

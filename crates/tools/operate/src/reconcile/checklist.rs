@@ -1,0 +1,84 @@
+//! Which reconciliations a held shard still lacks. Each leaves a receipt in the shard, under the founding that holds it.
+
+use anyhow::{Result, bail, ensure};
+use becalm_node::{Checklist, ChecklistChange, Correction, Finding, Reconciliation};
+
+use super::HeldShard;
+use super::old_cluster::{OLD_CLUSTER, still_answers};
+use crate::admin::Admin;
+
+/// A reconciliation that the program needs wherever a shard of this role is held.
+pub struct Needed {
+    pub reconciliation: Reconciliation,
+    pub role: String,
+    /// The name by which it is waived.
+    pub name: String,
+    /// What it is, and how it is done.
+    pub advice: String,
+}
+
+/// Something that `resume` refuses without, unless it is waived by this name.
+pub struct Omission {
+    pub name: String,
+    pub words: String,
+}
+
+impl Admin<'_> {
+    /// Makes the change in each of these shards that has a checklist, and gives those.
+    pub fn checklists<'h>(
+        &self,
+        held: &'h [HeldShard],
+        change: Option<ChecklistChange>,
+    ) -> Result<Vec<(&'h HeldShard, Checklist)>> {
+        let (shards, mut lists) = (Vec::from_iter(held.iter().filter(|shard| shard.has_groups)), Vec::new());
+        let changes = Vec::from_iter(shards.iter().map(|it| Correction::Checklist { replica: it.replicas[0], change }));
+        self.correct(held, &changes, |index, finding| {
+            let Finding::Checklist(Some(list)) = finding else {
+                let names = self.names(&shards[index].replicas);
+                bail!("the shard of {names} has just been resumed, or recovered again: see `becalm reconcile list`")
+            };
+            lists.push((shards[index], list));
+            Ok(())
+        })?;
+        Ok(lists)
+    }
+
+    pub fn omissions(&self, held: &[HeldShard], needed: &[Needed]) -> Result<Vec<Omission>> {
+        if held.iter().all(|shard| shard.is_drill) {
+            return Ok(Vec::new());
+        }
+        let (old_nodes, lists) = (self.look_for_old_cluster(held)?, self.checklists(held, None)?);
+        let has_answered = || {
+            format!(
+                "The cluster that was backed up has answered since the restore. Begin again at `becalm reconcile calls`, \
+                 which waits for its last calls, or give `--waive {OLD_CLUSTER}`."
+            )
+        };
+        let old = old_nodes.first().map(|address| still_answers(address));
+        let old = old.or_else(|| lists.iter().any(|(_, list)| list.has_met_old_cluster).then(has_answered));
+        let is_undone = |it: &&Needed| {
+            let has_role = |shard: &HeldShard| self.cluster.nodes[shard.replicas[0] as usize].has_role(&it.role);
+            lists.iter().any(|(shard, list)| has_role(shard) && !list.done.contains(&it.reconciliation))
+        };
+        let undone = needed.iter().filter(is_undone).map(|Needed { name, advice, .. }| Omission {
+            name: name.clone(),
+            words: format!("{advice}, or give `--waive {name}`."),
+        });
+        Ok(old.map(|words| Omission { name: OLD_CLUSTER.into(), words }).into_iter().chain(undone).collect())
+    }
+
+    pub(super) fn refuse_omissions(&self, held: &[HeldShard], needed: &[Needed], waived: &[String]) -> Result<()> {
+        let names = Vec::from_iter(needed.iter().map(|it| &*it.name).chain([OLD_CLUSTER]));
+        if let Some(unknown) = waived.iter().find(|it| !names.contains(&it.as_str())) {
+            bail!("nothing was resumed, since there is no {unknown:?} to waive. There are {}", names.join(", "));
+        }
+        let mut left = self.omissions(held, needed)?;
+        left.retain(|it| !waived.contains(&it.name));
+        ensure!(
+            left.is_empty(),
+            "nothing was resumed, since what the cluster has forgotten could happen a second time:{}",
+            String::from_iter(left.iter().map(|it| format!("\n  {}", it.words)))
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,19 @@
+# 1461. An old cluster charged beside its restore
+
+## Who found it
+Independent testing of the documents' warnings: `defaults/old_cluster_charges_beside_its_restore`.
+
+## How it showed
+A backup was restored, reconciled and resumed while its own cluster ran. Both confirmed one cart, and both passed `status`.
+
+## Cause
+No command tried the addresses that the backup has.
+
+## Fix
+`restore` writes them into the cluster file, and `reconcile calls` and `resume` refuse while one answers. Once it has stopped, the quiet time and the reconciliation [begin again](../receipts.md).
+
+## Test
+`a_restore_is_resumed_only_once_the_old_cluster_has_stopped_and_all_is_reconciled_after_that`, `only_another_cluster_of_the_same_name_is_the_old_one` and `an_old_node_that_is_paused_counts_as_running`.
+
+## Cost
+Each admin port shows anyone two digests, of the cluster's name and of its restore's id. An old cluster that comes back only after `resume` is still not noticed.
