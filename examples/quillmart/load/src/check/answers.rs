@@ -71,7 +71,9 @@ fn may_reject(cart: &CartHistory, checkout: &Checkout, reason: Reason, items: &[
             let in_cart = |item| cart.lines.values().any(|line| line.item == item && may_be_wanted(line.id));
             !items.is_empty() && items.iter().all(|&item| cart.shop.is_hot(item) && in_cart(item))
         }
-        Reason::PaymentDeclined => payments.any(|entry| entry.decision == Decision::Declined),
+        Reason::PaymentDeclined => {
+            payments.any(|entry| matches!(entry.decision, Decision::Declined | Decision::Refused))
+        }
         Reason::Unavailable => payments.next().is_none(),
         Reason::Contended => true,
     }

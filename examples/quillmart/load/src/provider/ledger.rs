@@ -19,6 +19,8 @@ const TABLES: usize = 64 * PAGES;
 #[serde(rename_all = "snake_case")]
 pub enum Decision {
     Undecided,
+    /// The first call was refused, and the refusal not saved. So another call is decided afresh.
+    Refused,
     Declined,
     Charged(u64),
 }
@@ -112,8 +114,10 @@ impl Ledger {
             record.misused = true;
             return None;
         }
-        let is_replay = record.decision != Decision::Undecided;
+        let is_replay = !matches!(record.decision, Decision::Undecided | Decision::Refused);
         if !is_replay {
+            // Only a first call is refused, since a service must leave a refused retry to its operator.
+            let decision = if decision == Decision::Refused { Decision::Charged(rand::random()) } else { decision };
             (record.decision, record.ready, record.delay) = (decision, ready, delay);
         }
         Some((record.decision, record.ready, is_replay))
@@ -174,6 +178,14 @@ mod tests {
         let entries = |tag| (0..PAGES).flat_map(|page| ledger.page(tag, page)).collect::<Vec<_>>();
         assert!(matches!(entries("a")[..], [Entry { misused: true, spent_us: 1_000_000, .. }]));
         assert!(entries("b").is_empty());
+    }
+
+    #[test]
+    fn a_refusal_is_not_saved() {
+        let intent = || Intent::parse(b"amount=5&currency=usd&confirm=true&payment_method=pm&description=c").unwrap();
+        let ledger = Ledger::new();
+        let call = || ledger.begin("key", intent(), Decision::Refused, Instant::now(), Duration::ZERO).unwrap().0;
+        assert!(matches!([call(), call()], [Decision::Refused, Decision::Charged(_)]));
     }
 
     #[test]

@@ -58,6 +58,9 @@ pub struct Options {
     /// The share of calls that take effect and then drop the connection.
     #[arg(long, default_value_t = Behaviour::STANDARD.lost)]
     pub lost: f64,
+    /// The share of first calls that get a 400 which is not saved, so that a further call would be charged.
+    #[arg(long, default_value_t = Behaviour::STANDARD.refused)]
+    pub refused: f64,
     /// Answer at once.
     #[arg(long, conflicts_with_all = ["slow", "median_ms"])]
     pub instant: bool,
@@ -80,13 +83,15 @@ pub struct Behaviour {
     pub median_ms: f64,
     pub declined: f64,
     pub lost: f64,
+    #[serde(default)]
+    pub refused: f64,
     pub error_before: f64,
     pub error_after: f64,
 }
 
 impl Behaviour {
     pub const STANDARD: Behaviour =
-        Behaviour { median_ms: 500.0, declined: 0.08, lost: 0.001, error_before: 0.0, error_after: 0.0 };
+        Behaviour { median_ms: 500.0, declined: 0.08, lost: 0.001, refused: 0.0, error_before: 0.0, error_after: 0.0 };
 
     pub fn slow(self) -> Behaviour {
         Behaviour { median_ms: self.median_ms * 4.0, ..self }
@@ -127,7 +132,13 @@ impl Provider {
     pub fn start(options: &Options) -> Result<Provider> {
         reserve_files(1 << 16);
         let median_ms = if options.instant { 0.0 } else { options.median_ms };
-        let plain = Behaviour { median_ms, declined: options.declined, lost: options.lost, ..Behaviour::STANDARD };
+        let plain = Behaviour {
+            median_ms,
+            declined: options.declined,
+            lost: options.lost,
+            refused: options.refused,
+            ..Behaviour::STANDARD
+        };
         let timed = if options.slow { plain.slow() } else { plain };
         let state = State {
             authorization: options.key.as_ref().map(|key| format!("Bearer {key}")),
@@ -224,6 +235,8 @@ impl State {
             || rand::random::<f64>() < behaviour.declined
         {
             Decision::Declined
+        } else if rand::random::<f64>() < behaviour.refused {
+            Decision::Refused
         } else {
             Decision::Charged(rand::random())
         };
@@ -244,6 +257,7 @@ impl State {
             Decision::Undecided => return error(500, "api_error"),
             _ if luck < behaviour.error_before + behaviour.error_after => return error(500, "api_error"),
             _ if luck >= 1.0 - behaviour.lost => return Err(io::Error::other("the reply is lost")),
+            Decision::Refused => error(400, "invalid_request_error"),
             Decision::Declined => match unfinished {
                 Some(status) => reply(200, &json!({ "id": "pi_unfinished", "status": status, "amount": amount })),
                 None => error(402, "card_error"),
