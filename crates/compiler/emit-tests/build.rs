@@ -7,13 +7,14 @@ use std::{env, fs};
 
 use becalm_emit::{Passes, Source};
 
-const PROGRAMS: [(&str, &str); 9] = [
+const PROGRAMS: [(&str, &str); 10] = [
     ("settings", "programs/settings.calm"),
     ("costs", "programs/costs.calm"),
     ("limited", "programs/limited.calm"),
     ("answers", "programs/answers.calm"),
     ("provisos", "programs/provisos.calm"),
     ("echo", "programs/echo.calm"),
+    ("former_tags", "programs/former_tags.calm"),
     ("wide", "programs/wide.calm"),
     ("poll", "../../../examples/poll/poll.calm"),
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),

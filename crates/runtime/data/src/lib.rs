@@ -8,6 +8,7 @@ pub mod budget;
 mod collections;
 pub mod encoding;
 pub mod flow;
+mod former_tags;
 mod gist;
 pub mod int;
 mod json;
@@ -27,6 +28,7 @@ mod token;
 pub use collections::{Collection, List, Map, Set, is_in};
 pub use encoding::{Decoder, Encoder, Value};
 pub use flow::{Closing, Fault};
+pub use former_tags::Retagged;
 pub use gist::gist;
 #[doc(hidden)]
 pub use json::close_object;

@@ -7,7 +7,7 @@ use becalm_node::{Bytes, Cx, Derived, Facts, Increment, Op, Outcome, StepId, Tab
 
 use crate::flow::perform;
 use crate::lattice::by_key;
-use crate::{Encoder, FactReader, Fault, Map, Set, Value, Write, budget, int};
+use crate::{Encoder, FactReader, Fault, Map, Retagged, Set, Value, Write, budget, former_tags, int};
 
 pub enum Merged {
     Done,
@@ -67,6 +67,11 @@ impl<K: Value, V: Value> Lattice<K, V> {
             Outcome::Expired => Merged::Expired,
             other => unexpected(other),
         }
+    }
+
+    /// Gives each write in the form that its key needs. It is for merges before `once`, whose reads no journal has.
+    pub async fn as_stored(&self, cx: &Cx, step: StepId, writes: impl Into<Vec<Retagged>>) -> Vec<Write> {
+        former_tags::choose(cx, step, self.table, writes.into()).await
     }
 
     /// What a rule merges into this state.

@@ -2,6 +2,7 @@
 
 mod budget;
 mod closes;
+mod former_tags;
 mod ids;
 mod largest_carts;
 mod requests;

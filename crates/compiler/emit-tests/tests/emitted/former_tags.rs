@@ -1,0 +1,55 @@
+//! A request that is repeated after an upgrade from format 21 finds the fact that its first try stored.
+
+use becalm_data::Value;
+use becalm_interpret::HttpRequest;
+use becalm_node::{Bytes, Facts};
+use serde_json::{Value as Json, json};
+
+use crate::twins;
+use crate::twins::Twins;
+
+/// A card, and then the text `n` under the short tag of a `?` field with this index.
+fn with_short_tag(index: u8) -> Vec<u8> {
+    vec![9, 9, 0xFF, 0xFE, !index, b'n', 1, 1, 0]
+}
+
+fn place(twins: &Twins, state: &str, key: i64) -> (u16, Bytes) {
+    (twins.reference.context.program.states.iter().find(|it| it.name == state).unwrap().table, key.to_bytes())
+}
+
+fn send(twins: &mut Twins, method: &str, target: &str, body: Json) -> Json {
+    twins.emitted.run(HttpRequest { method, target, authorization: None, body: body.to_string().as_bytes() }).body
+}
+
+#[test]
+fn a_repeat_adds_no_fact_to_the_keys_that_have_its_element_with_the_former_tag() {
+    let mut twins = twins!(former_tags);
+    let (stored, [old, new]) = (Facts::one(&with_short_tag(1), &[]), [0, 1].map(|key| place(&twins, "basket", key)));
+    twins.emitted.facts.insert(old.clone(), stored.clone());
+    let payment = json!({ "method": { "card": { "last4": 1 } }, "note": "n" });
+    send(&mut twins, "POST", "/add", json!({ "shops": [0, 1], "payment": payment }));
+    assert_eq!(twins.emitted.facts[&old], stored);
+    assert!(twins.emitted.facts[&new].len() == 1 && twins.emitted.facts[&new] != stored);
+}
+
+#[test]
+fn an_element_is_not_taken_for_another_whose_present_bytes_are_its_former_ones() {
+    let mut twins = twins!(former_tags);
+    let key = place(&twins, "basket", 0);
+    twins.emitted.facts.insert(key.clone(), Facts::one(&with_short_tag(0), &[]));
+    let payment = json!({ "method": { "card": { "last4": 1 } }, "payer": "n" });
+    send(&mut twins, "POST", "/add", json!({ "shops": [0], "payment": payment }));
+    assert_eq!(twins.emitted.facts[&key].len(), 2);
+}
+
+#[test]
+fn a_maximum_with_the_former_tag_gives_way_to_greater_values_alone() {
+    let mut twins = twins!(former_tags);
+    let stored = Facts::one(&[], &[&with_short_tag(1)[..], &5.to_bytes()].concat());
+    twins.emitted.facts.insert(place(&twins, "latest", 0), stored);
+    for (version, best) in [(4, 5), (7, 7), (6, 7)] {
+        let payment = json!({ "method": { "card": { "last4": 1 } }, "note": "n" });
+        send(&mut twins, "POST", "/put", json!({ "payment": payment, "version": version }));
+        assert_eq!(send(&mut twins, "GET", "/get", json!({})), json!([best]));
+    }
+}

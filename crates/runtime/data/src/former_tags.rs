@@ -1,0 +1,112 @@
+//! Merges that may meet their own values as formats 20 and 21 stored them, with [short tags](crate::optional).
+//!
+//! Replicas know a fact by its bytes. So a request first reads the key, and sends the former bytes where the present ones
+//! would pass for a new fact, or lose to a lesser value. Only a value whose bytes have changed pays for that read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use becalm_node::{Bytes, Cx, Facts, Op, Outcome, StepId, TableId};
+
+use crate::flow::perform;
+use crate::optional::Tags;
+use crate::{Decoder, FactPath, Value, Write};
+
+/// A write, with the fact that format 21 made of it if that differs.
+pub struct Retagged {
+    write: Write,
+    former: Option<Former>,
+}
+
+enum Former {
+    /// The path of an element.
+    Element(Vec<u8>),
+    Max { value: Vec<u8>, has_former_tags: fn(&[u8]) -> bool },
+}
+
+/// The values that a key has at the paths which matter.
+struct Found {
+    values: BTreeMap<Vec<u8>, Vec<u8>>,
+    is_sealed: bool,
+}
+
+fn encoded(value: &impl Value, tags: Tags) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    value.write(tags, &mut bytes);
+    bytes
+}
+
+/// Whether no value has these bytes now. Bytes that one has are that value, whatever they once stood for.
+fn has_former_tags<T: Value>(bytes: &[u8], tags: Tags) -> bool {
+    T::decode(&mut Decoder::new(bytes)).is_some_and(|value| encoded(&value, tags) != bytes)
+}
+
+impl FactPath {
+    pub fn retagged_element<T: Value>(self, element: &T) -> Retagged {
+        let (write, former) = (self.element(element), encoded(element, Tags::OfIdentity));
+        let prefix = &fact_of(&write).0[..fact_of(&write).0.len() - element.to_bytes().len()];
+        let former = has_former_tags::<T>(&former, Tags::OfValue).then(|| Former::Element([prefix, &former].concat()));
+        Retagged { write, former }
+    }
+
+    pub fn retagged_max<T: Value>(self, value: &T, can_be_sealed: bool) -> Retagged {
+        let (write, value) = (self.max(value), encoded(value, Tags::OfIdentity));
+        let matters = (can_be_sealed || fact_of(&write).1 < &value[..]) && has_former_tags::<T>(&value, Tags::OfMax);
+        let has_former_tags = |bytes: &[u8]| has_former_tags::<T>(bytes, Tags::OfMax);
+        Retagged { write, former: matters.then_some(Former::Max { value, has_former_tags }) }
+    }
+}
+
+fn fact_of(write: &Write) -> becalm_node::Fact<'_> {
+    write.facts.iter().next().expect("an element or a candidate is one fact")
+}
+
+impl Retagged {
+    /// The path at which the key's fact decides what to send, if any does.
+    fn deciding_path(&self) -> Option<&[u8]> {
+        Some(match self.former.as_ref()? {
+            Former::Element(path) => path,
+            Former::Max { .. } => fact_of(&self.write).0,
+        })
+    }
+
+    fn former_fact(&self, found: &Found) -> Option<Facts> {
+        let (stored, (path, present)) = (found.values.get(self.deciding_path()?)?, fact_of(&self.write));
+        match self.former.as_ref()? {
+            Former::Element(path) => Some(Facts::one(path, &[])),
+            Former::Max { value, has_former_tags } => {
+                (has_former_tags(stored) && (found.is_sealed || present < &stored[..])).then(|| Facts::one(path, value))
+            }
+        }
+    }
+}
+
+/// Gives each write in the form that its key needs.
+pub(crate) async fn choose(cx: &Cx, step: StepId, table: TableId, writes: Vec<Retagged>) -> Vec<Write> {
+    let mut wanted = BTreeMap::<&Bytes, BTreeSet<&[u8]>>::new();
+    for (key, path) in writes.iter().filter_map(|it| Some((&it.write.key, it.deciding_path()?))) {
+        wanted.entry(key).or_default().insert(path);
+    }
+    let mut found = BTreeMap::new();
+    let mut note = |key: &Bytes, facts: &Facts, is_sealed| {
+        let values = facts.iter().filter(|fact| wanted[key].contains(fact.0));
+        let values = values.map(|(path, value)| (path.to_vec(), value.to_vec())).collect();
+        found.insert(key.clone(), Found { values, is_sealed });
+    };
+    let keys = Vec::from_iter(wanted.keys().map(|&key| key.clone()));
+    let mut unread = Vec::from_iter((!keys.is_empty()).then_some(&keys[..]));
+    while let Some(keys) = unread.pop() {
+        match (perform(cx, step, Op::Read { table, keys: keys.to_vec(), may_give_up: false }).await, keys) {
+            (Outcome::Facts(all), _) => keys.iter().zip(&all).for_each(|(key, facts)| note(key, facts, false)),
+            (Outcome::Final { facts, .. }, [key]) => note(key, &facts, true),
+            // The key is gone, which the merge will find too.
+            (_, [_]) => {}
+            // One of the keys is sealed or gone, or together they hold too much.
+            _ => unread.extend(keys.chunks(keys.len().div_ceil(2))),
+        }
+    }
+    let chosen = |it: Retagged| match found.get(&it.write.key).and_then(|found| it.former_fact(found)) {
+        Some(facts) => Write { facts, ..it.write },
+        None => it.write,
+    };
+    writes.into_iter().map(chosen).collect()
+}
