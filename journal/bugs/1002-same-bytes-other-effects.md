@@ -36,11 +36,7 @@ More edits need `--accept-repeats`: a renamed body parameter, a narrower range, 
 ## Review
 Independent testing found that the fix accepted a merge that moves from behind a `once` and a test to before them (`values/merge_moved_before_a_once_credits_a_refusal`). That needs consent again.
 
-## Still open
-A new `let` that can fault, or a new merge with a `full` arm, can still refuse a repeat with no consent (`values/new_let_refuses_a_paid_repeat`, `values/new_full_arm_refuses_a_counted_repeat`).
-
-A parameter that becomes a claim is taken to keep its value. If clients gave another name than their `sub`, a repeat is another request (`clients/token_edit_pays_a_repeat_twice`).
-The compiler cannot tell, and the manual promises that this edit goes out.
+Later testing found bugs [1210](1210-token-edit-pays-a-repeat-twice.md), [1221](1221-new-let-refuses-a-paid-repeat.md) and [1222](1222-new-full-arm-refuses-a-counted-repeat.md).
 
 ## Wrong guess
 That a parameter's whole type could go into its digest. That refuses a new field which no merge uses, so the digests of records had to be seen through.

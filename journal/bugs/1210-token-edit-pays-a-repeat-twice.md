@@ -1,10 +1,13 @@
-# 1210: an edit that takes a parameter from `sub` lets a repeat pay twice
+# 1210: an edit that takes a parameter from `sub` let a repeat pay twice
 
-**Open.** It was found by independent testing of clients and connectors. [Its test](../../verify/bugs/clients/token_edit_pays_a_repeat_twice.py) is expected to fail.
+**Found** by independent testing of clients and connectors: `clients/token_edit_pays_a_repeat_twice`.
 
-- **Effect twice.** It takes the edit that docs/edits.md lists as "Take a parameter from a signed token", and a client whose name in the body is not its `sub`. That is usual, since most providers' `sub` is an opaque number.
-- Promise: P124, a repeat under another version "takes effect once, and gets the first answer".
-- Seen: the edit needs no `--accept-repeats`. The same bytes give two charges under two keys, and two receipts. It showed in 2 of 2 runs. The control passes.
-- Cause: `Meanings::request` (crates/compiler/edits/src/meaning.rs:57) knows a parameter by its first name alone, and not by where it comes from. So neither the clause of the `once` nor `hazards` (repeats.rs) sees a change.
-- This had been suspected before.
-- Direction: ask for `--accept-repeats` when a parameter that reaches a `once` or a merge moves to a claim. The stored clause must stay as it is.
+**Seen.** A client sent its token, which the old version ignored, and a name in the body that was not its `sub`. After the edit the same bytes were charged again, under another key.
+
+**Cause.** The check of edits took a parameter that becomes a claim to keep its value.
+
+**Fix.** The claim is another value, so the edit needs `--accept-repeats` if that decides a merge or a `once`. It needs none where the same bytes cannot act twice: if the path changes, if the route had a `bearer` secret, or if the request changes nothing.
+
+**Test.** `a_parameter_that_decides_an_effect_becomes_a_claim_only_with_consent`, which failed before.
+
+**Cost.** An edit that the manual of 0.4.0 listed as plain now needs the option.

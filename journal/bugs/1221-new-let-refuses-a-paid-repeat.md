@@ -1,13 +1,13 @@
-# 1221: a new `let` before a `once` refuses a paid repeat
+# 1221: a new `let` before a `once` refused a paid repeat
 
-**Open.** It was found by independent testing of the fixes of values and edits. [Its test](../../verify/bugs/values/new_let_refuses_a_paid_repeat.py) is expected to fail.
+**Found** by independent testing of the fix for [bug 1002](1002-same-bytes-other-effects.md): `values/new_let_refuses_a_paid_repeat`.
 
-**Promise.** P7, P27; edits.md, Repeats.
+**Seen.** `let part = cents / parts` was added before a `once`, with no option. The repeat of a request that had been charged got 422.
 
-**Seen.** `let part = cents / parts` is added before a `once`, with no option. The repeat of a request that was charged and got 200 gets 422.
+**Cause.** A step counted as a test only if it had arms or waited. A runtime error ends an event too.
 
-**Cause.** `crates/compiler/edits/src/repeats.rs:252` counts a step as a guard only if it has arms or waits. Arithmetic that can fail ends an event too.
+**Fix.** Each operation on the way to an effect that can fail counts as a test: a division, an overflow, and an amount that can be negative. The old ranges of the parameters say which can, so `cents * 2` needs no consent if `cents` had a range.
 
-**How bad.** Low to medium: a refusal after a charge, for the requests that make the new expression fail.
+**Test.** `a_new_step_that_can_refuse_a_repeat_needs_consent`. Nine of its steps that can fail were accepted before.
 
-**901701b5.** It accepts the edit too.
+**Cost.** Such edits need `--accept-repeats`. An overflow in the value of a `Max` that the request merged into before still needs none.

@@ -1,13 +1,13 @@
-# 1222: a new merge with a `full` arm refuses a counted repeat
+# 1222: a new merge with a `full` arm refused a counted repeat
 
-**Open.** It was found by independent testing of the fixes of values and edits. [Its test](../../verify/bugs/values/new_full_arm_refuses_a_counted_repeat.py) is expected to fail.
+**Found** by independent testing of the fix for [bug 1002](1002-same-bytes-other-effects.md): `values/new_full_arm_refuses_a_counted_repeat`.
 
-**Promise.** edits.md, Repeats: an edit that could "refuse it after it has taken effect" needs consent.
+**Seen.** A merge with `else full => error 413` was put before an increment, with no option. The repeat of a counted gift got 413.
 
-**Seen.** A merge with `else full => error 413` is put before an increment, with no option. The repeat of a counted gift gets 413. Under either version alone, 413 means that nothing was counted.
+**Cause.** A step before a merge counted as a test only if its arms had effects.
 
-**Cause.** `crates/compiler/edits/src/repeats.rs:253` counts a step before a merge only if its arms have effects.
+**Fix.** Any step with arms counts, unless the other version takes that very step on its way. So an old step may gain the `sealed` arm that sealing needs.
 
-**How bad.** Low to medium: a client that believes the 413 gives again under a new id. The same step before a `once` needs consent.
+**Test.** `a_new_step_that_can_refuse_a_repeat_needs_consent`, which failed for this step before.
 
-**901701b5.** It accepts the edit too.
+**Cost.** To add or remove such a step needs `--accept-repeats`.

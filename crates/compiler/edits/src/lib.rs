@@ -7,8 +7,10 @@
 
 mod changes;
 mod clauses;
+mod derived;
 mod expiry;
 mod identities;
+mod knowledge;
 mod meaning;
 mod mixing;
 mod onces;

@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_ir::{
-    BinaryOp, Clause, Expr, ExprKind, Merge, Op, PathPart, Pattern, Program, Request, Rule, Step, StepId, Type, VarId,
+    BinaryOp, Builtin, Clause, Expr, ExprKind, Merge, Op, PathPart, Pattern, Program, Request, Rule, Span, Step,
+    StepId, Type, VarId,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::knowledge::{ANY, COUNT, Knowledge, Range, Risk, arithmetic, declared, excludes_zero};
 use crate::shapes::first_names;
 
 pub struct Meanings<'a> {
@@ -19,16 +21,34 @@ pub struct Meanings<'a> {
     /// How many loops enclose the present expression, which tells the variables of two loops over one collection apart.
     depth: u64,
     pub steps: BTreeMap<StepId, u64>,
+    pub merges: BTreeMap<StepId, Facts>,
     /// Whether calls, the fields of known records, and tests of what is absent, are seen through. No digest that is made so is stored.
     simplifies: bool,
     /// How many more calls may be seen through in this request.
     calls_left: usize,
     /// The parts of each record and each `some` that has been built, by the digests of the whole and of the part's name.
-    parts: BTreeMap<(u64, u64), u64>,
+    pub parts: BTreeMap<(u64, u64), u64>,
     /// The values whose digests show each of their `?` fields that may be present.
     wholes: BTreeSet<u64>,
     /// The types of the records that the request has had from states and services so far.
     found_records: BTreeSet<Type>,
+    pub known: Knowledge,
+    /// The names of the variants that the old version can be sent.
+    old_variants: BTreeSet<String>,
+    /// The operations of each step that may be runtime errors, and those of the present step so far.
+    pub risks: BTreeMap<StepId, Vec<Risk>>,
+    present_risks: Vec<Risk>,
+    /// The tests, patterns and loops of the present step that lead to the present expression, each with its outcome.
+    conditions: Vec<(u64, bool)>,
+}
+
+/// The digest of what a merge stores, and those of its parts.
+#[derive(Clone)]
+pub struct Facts {
+    pub digest: u64,
+    clauses: Vec<u64>,
+    key: u64,
+    value: u64,
 }
 
 /// Functions that each call the one before twice would otherwise take exponential time.
@@ -46,11 +66,17 @@ impl<'a> Meanings<'a> {
             functions,
             depth: 0,
             steps,
+            merges: BTreeMap::new(),
             simplifies: false,
             calls_left: 0,
             parts,
             wholes,
             found_records,
+            known: Knowledge::default(),
+            old_variants: BTreeSet::new(),
+            risks: BTreeMap::new(),
+            present_risks: Vec::new(),
+            conditions: Vec::new(),
         };
         for function in &program.functions {
             function.params.iter().zip(0..).for_each(|(&id, index)| this.variables[id] = node("argument", [index]));
@@ -60,8 +86,10 @@ impl<'a> Meanings<'a> {
         this
     }
 
-    pub fn simplifying(program: &'a Program) -> Meanings<'a> {
-        Meanings { simplifies: true, ..Meanings::new(program) }
+    /// Digests a program for the requests that its `old` version accepts.
+    pub fn simplifying(program: &'a Program, old: &Program) -> Meanings<'a> {
+        let old_variants = (0..old.enums.len()).flat_map(|id| old.variants_in_use(id)).map(|it| it.0.clone()).collect();
+        Meanings { simplifies: true, old_variants, ..Meanings::new(program) }
     }
 
     /// What the condition of an `if` always is, given what is absent from the request.
@@ -78,6 +106,8 @@ impl<'a> Meanings<'a> {
     pub fn request_with(&mut self, request: &Request, given: impl Fn(&mut Self, VarId) -> u64) {
         self.calls_left = if self.simplifies { MOST_CALLS } else { 0 };
         self.found_records.clear();
+        self.parts.clear();
+        self.known = Knowledge { constants: [none(), truth(false), truth(true)].into(), ..Knowledge::default() };
         for &id in &request.params {
             self.variables[id] = given(self, id);
         }
@@ -91,11 +121,12 @@ impl<'a> Meanings<'a> {
     pub fn rule(&mut self, rule: &Rule) -> u64 {
         self.variables[rule.key] = text("key");
         self.variables[rule.name] = text("watched");
-        node(self.program.first_name_of_state(rule.state), [self.merge(&rule.merge)])
+        node(self.program.first_name_of_state(rule.state), [self.facts(&[], &rule.merge).digest])
     }
 
     fn step(&mut self, step: &Step) {
         let program = self.program;
+        self.present_risks.clear();
         let mut on = |verb: &str, state: usize, clauses: &[Clause], own: &[VarId]| {
             own.iter().for_each(|&id| self.variables[id] = text("own"));
             let operands = self.within(clauses, |this| this.exprs(step.op.expressions()));
@@ -117,7 +148,10 @@ impl<'a> Meanings<'a> {
                 let value = self.expr(value);
                 (self.pattern(pattern, value), vec![])
             }
-            Op::Merge(merge) => (self.merge(merge), vec![]),
+            Op::Merge(merge) => {
+                let facts = self.facts(&[], merge);
+                (self.merges.entry(step.id).insert_entry(facts).get().digest, vec![])
+            }
             Op::Once { identity, key, .. } => (node("once", [self.expr(&key.value), self.exprs(identity)]), vec![]),
             Op::Call { service, args, name } => {
                 (node(&program.services[*service].name, [self.exprs(args)]), vec![*name])
@@ -136,18 +170,38 @@ impl<'a> Meanings<'a> {
             });
         }
         self.steps.insert(step.id, digest);
+        self.risks.insert(step.id, std::mem::take(&mut self.present_risks));
     }
 
-    fn merge(&mut self, Merge { value, state, key, path, identity, clauses }: &Merge) -> u64 {
-        let fact = |this: &mut Self| {
+    /// Digests the facts of a merge, under the digests of any `outer` clauses and under its own.
+    fn facts(&mut self, outer: &[u64], Merge { value, state, key, path, identity, clauses }: &Merge) -> Facts {
+        let (own, (key, value, fact)) = self.under(clauses, |this| {
             let place = [this.expr(&key.value), this.path(path)];
             let mut stored = |part: &Expr| {
                 let digest = this.expr(part);
                 this.as_stored(digest, &part.ty)
             };
-            node("", place.into_iter().chain([stored(value), node("", identity.iter().map(stored))]))
-        };
-        node("merge", [text(self.program.first_name_of_state(*state)), self.within(clauses, fact)])
+            let fact = [stored(value), node("", identity.iter().map(stored))];
+            if identity.is_some() && this.known.range(fact[0]).0 < 0 {
+                this.risk(node("amount", [fact[0]]), None, value.span);
+            }
+            (place[0], fact[0], node("", place.into_iter().chain(fact)))
+        });
+        let (clauses, state) = ([outer, &own].concat(), text(self.program.first_name_of_state(*state)));
+        let digest = node("merge", [state, node("", clauses.iter().copied().chain([fact]))]);
+        Facts { digest, clauses, key, value }
+    }
+
+    /// Digests what a rule derives from the elements that a merge gives to a set, which these fields lead to.
+    pub fn derived(&mut self, rule: &Rule, from: &Facts, fields: &[usize]) -> Facts {
+        let (mut watched, mut ty) = (node("only", [from.value]), &self.program.variables[rule.name].ty);
+        (self.variables[rule.key], self.variables[rule.name], self.calls_left) = (from.key, watched, MOST_CALLS);
+        for &index in fields {
+            let Type::Record(parts) = ty else { break };
+            (watched, ty) = (node("field", [watched, text(first_names(self.program, ty)[index])]), &parts[index].1);
+        }
+        self.known.only_elements.extend(matches!(ty, Type::Set(_)).then_some((watched, from.value)));
+        self.facts(&from.clauses, &rule.merge)
     }
 
     fn path(&mut self, path: &[PathPart]) -> u64 {
@@ -158,10 +212,26 @@ impl<'a> Meanings<'a> {
         node("path", path.iter().map(part))
     }
 
-    pub fn expr(&mut self, Expr { kind, ty, span: _ }: &Expr) -> u64 {
+    pub fn expr(&mut self, expr: &Expr) -> u64 {
+        let digest = self.digest(expr);
+        match &expr.kind {
+            ExprKind::Text(_) | ExprKind::Variant(_, None) => _ = self.known.constants.insert(digest),
+            &ExprKind::Int(value) => {
+                self.known.constants.insert(digest);
+                self.known.ranges.insert(digest, declared(Some((value, value))));
+            }
+            &ExprKind::Setting(id) if let Type::Int(range) = self.program.settings[id].ty => {
+                self.known.ranges.insert(digest, declared(range));
+            }
+            _ => {}
+        }
+        digest
+    }
+
+    fn digest(&mut self, Expr { kind, ty, span }: &Expr) -> u64 {
         match kind {
             ExprKind::Bool(value) => truth(*value),
-            ExprKind::Int(value) => node("int", [*value as u64]),
+            ExprKind::Int(value) => int(*value),
             ExprKind::Text(value) => node("text", [text(value)]),
             ExprKind::Format(parts) => node("format", [self.exprs(parts)]),
             ExprKind::Var(id) => self.variables[*id],
@@ -176,30 +246,25 @@ impl<'a> Meanings<'a> {
             }
             ExprKind::List(items) => node("list", [self.exprs(items)]),
             ExprKind::Variant(index, payload) => node("variant", [*index as u64, self.exprs(payload.as_deref())]),
-            ExprKind::Not(inner) => node("not", [self.expr(inner)]),
-            ExprKind::Negate(inner) => node("negate", [self.expr(inner)]),
-            ExprKind::Binary(op, left, right) => {
-                let has_some = [left, right].iter().any(|it| matches!(it.kind, ExprKind::Variant(_, Some(_))));
-                let (left, right) = (self.expr(left), self.expr(right));
-                let simple =
-                    simplified(*op, left, right, has_some).filter(|_| self.simplifies || *op == BinaryOp::OrElse);
-                let payload = self.known_part(left, text(SOME)).filter(|_| *op == BinaryOp::OrElse);
-                simple.or(payload).unwrap_or_else(|| node(&format!("{op:?}"), [left, right]))
+            ExprKind::Not(inner) => {
+                let inner = self.expr(inner);
+                self.decided(inner).map_or(node("not", [inner]), |value| truth(!value))
             }
-            ExprKind::If(test, then, otherwise) => match self.expr(test) {
-                test if self.simplifies && test == truth(true) => self.expr(then),
-                test if self.simplifies && test == truth(false) => self.expr(otherwise),
-                test => node("if", [test, self.expr(then), self.expr(otherwise)]),
-            },
-            ExprKind::Match(value, arms) => {
-                let value = self.expr(value);
-                let for_none =
-                    arms.iter().find(|(pattern, _)| matches!(pattern, Pattern::Any | Pattern::Variant(0, _)));
-                if let Some((_, arm)) = for_none.filter(|_| self.simplifies && value == none()) {
-                    return self.expr(arm);
+            ExprKind::Negate(inner) => {
+                let inner = self.expr(inner);
+                let (least, greatest) = self.known.range(inner);
+                self.number(node("negate", [inner]), (-greatest, -least), *span)
+            }
+            ExprKind::Binary(op, left, right) => self.binary(*op, left, right, *span),
+            ExprKind::If(test, then, otherwise) => {
+                let test = self.expr(test);
+                if let Some(outcome) = self.decided(test) {
+                    return self.expr(if outcome { then } else { otherwise });
                 }
-                node("match", arms.iter().flat_map(|(pattern, arm)| [self.pattern(pattern, value), self.expr(arm)]))
+                let ways = [self.given_that(test, true, then), self.given_that(test, false, otherwise)];
+                self.known.draws_on(node("if", [test, ways[0], ways[1]]), ways)
             }
+            ExprKind::Match(value, arms) => self.matching(value, arms),
             ExprKind::Let(name, value, body) => {
                 self.variables[*name] = self.expr(value);
                 self.expr(body)
@@ -211,16 +276,126 @@ impl<'a> Meanings<'a> {
                 function.params.iter().zip(args).for_each(|(&param, arg)| self.variables[param] = arg);
                 self.expr(&function.body)
             }
-            ExprKind::Call(id, args) => node("call", [self.functions[*id], self.exprs(args)]),
-            ExprKind::Builtin(builtin, args) => node(&format!("{builtin:?}"), [self.exprs(args)]),
+            ExprKind::Call(id, args) => {
+                let digest = node("call", [self.functions[*id], self.exprs(args)]);
+                self.risk(digest, None, *span)
+            }
+            ExprKind::Builtin(builtin, args) => self.builtin(*builtin, args, *span),
             ExprKind::ListOf(item, clauses) => node("list of", [self.within(clauses, |this| this.expr(item))]),
             ExprKind::MapOf(key, value, clauses) => {
                 node("map of", [self.within(clauses, |it| it.exprs([&**key, value]))])
             }
             ExprKind::TallyOf(key, value, clauses) => {
-                node("tally", [self.within(clauses, |it| it.exprs([&**key, value]))])
+                let digest = node("tally", [self.within(clauses, |it| it.exprs([&**key, value]))]);
+                self.risk(digest, None, *span)
             }
         }
+    }
+
+    fn binary(&mut self, op: BinaryOp, left: &Expr, right: &Expr, span: Span) -> u64 {
+        let has_some = [left, right].iter().any(|it| matches!(it.kind, ExprKind::Variant(_, Some(_))));
+        let is_new = [left, right]
+            .map(|it| matches!(it.kind, ExprKind::Variant(index, _) if self.is_new_variant(&it.ty, index)));
+        let (is_of_numbers, left) = (matches!(left.ty, Type::Int(_)), self.expr(left));
+        let right = match op {
+            BinaryOp::And | BinaryOp::Or => self.given_that(left, op == BinaryOp::And, right),
+            BinaryOp::OrElse if left != none() => self.given_that(left, false, right),
+            _ => self.expr(right),
+        };
+        let differ = is_new[0] && self.known.given.contains(&right) || is_new[1] && self.known.given.contains(&left);
+        let compared = match op {
+            BinaryOp::Equal | BinaryOp::NotEqual if differ => Some(op == BinaryOp::NotEqual),
+            _ => self.known.compare(op, left, right, is_of_numbers),
+        };
+        let simple = simplified(op, left, right, has_some).or(compared.map(truth));
+        let payload = self.known_part(left, text(SOME)).filter(|_| op == BinaryOp::OrElse);
+        if let Some(digest) = simple.filter(|_| self.simplifies || op == BinaryOp::OrElse).or(payload) {
+            return digest;
+        }
+        let (digest, (least, greatest)) = (node(&format!("{op:?}"), [left, right]), self.known.range(right));
+        let may_be_zero = (least..=greatest).contains(&0) && !excludes_zero(right, &self.conditions);
+        if matches!(op, BinaryOp::Divide | BinaryOp::Remainder) && may_be_zero {
+            self.risk(digest, Some(right), span);
+        }
+        match arithmetic(op, self.known.range(left), (least, greatest)) {
+            Some(range) => self.number(digest, range, span),
+            None => self.known.draws_on(digest, [left, right]),
+        }
+    }
+
+    fn matching(&mut self, value: &Expr, arms: &[(Pattern, Expr)]) -> u64 {
+        let (ty, value) = (&value.ty, self.expr(value));
+        let arm_of = |index| arms.iter().find(|it| !matches!(it.0, Pattern::Variant(other, _) if other != index));
+        if let Some((_, arm)) = arm_of(0).filter(|_| self.simplifies && value == none()) {
+            return self.expr(arm);
+        }
+        // A parameter's arms are listed by the variants that a repeat can have, however they are written.
+        let taken: Vec<_> = match ty {
+            Type::Enum(id) if self.known.given.contains(&value) => (0..self.program.enums[*id].variants.len())
+                .filter(|&index| !self.is_new_variant(ty, index))
+                .filter_map(|index| Some((Some(index as u64), arm_of(index)?)))
+                .collect(),
+            // No value has a `later` variant.
+            Type::Enum(id) if self.simplifies => (0..self.program.variants_in_use(*id).len())
+                .filter_map(|index| Some((Some(index as u64), arm_of(index)?)))
+                .collect(),
+            _ => arms.iter().map(|arm| (None, arm)).collect(),
+        };
+        let digest = |(variant, (pattern, arm)): (Option<u64>, &(Pattern, Expr))| {
+            let pattern = self.pattern(pattern, value);
+            let pattern = variant.map_or(pattern, |index| node("payload", [value, index]));
+            [pattern, self.given_that(pattern, true, arm)]
+        };
+        let digests = Vec::from_iter(taken.into_iter().map(digest));
+        self.known.draws_on(node("match", digests.concat()), digests.iter().map(|it| it[1]))
+    }
+
+    fn builtin(&mut self, builtin: Builtin, args: &[Expr], span: Span) -> u64 {
+        let args = Vec::from_iter(args.iter().map(|arg| self.expr(arg)));
+        let digest = node(&format!("{builtin:?}"), [node("", args.clone())]);
+        match builtin {
+            Builtin::Count | Builtin::Sum if is_empty(args[0]) => self.number(digest, (0, 0), span),
+            Builtin::Count => self.number(digest, COUNT, span),
+            Builtin::Sum => {
+                let range = arithmetic(BinaryOp::Multiply, COUNT, self.known.range(args[0]));
+                self.number(digest, range.expect("a product has a range"), span)
+            }
+            _ => digest,
+        }
+    }
+
+    /// Notes the range of an exact result, which is an overflow if it does not fit in an `Int`.
+    fn number(&mut self, digest: u64, exact: Range, span: Span) -> u64 {
+        let range = (exact.0.clamp(ANY.0, ANY.1), exact.1.clamp(ANY.0, ANY.1));
+        self.known.ranges.insert(digest, range);
+        if range == exact { digest } else { self.risk(digest, None, span) }
+    }
+
+    /// Notes that an operation may fail, unless it is never reached.
+    fn risk(&mut self, operation: u64, divisor: Option<u64>, span: Span) -> u64 {
+        let always = |outcome| node("if", [truth(outcome)]);
+        if self.conditions.iter().all(|&(test, outcome)| test != always(!outcome)) {
+            let open = self.conditions.iter().filter(|&&(test, outcome)| test != always(outcome));
+            let digest = node("risk", open.flat_map(|&(test, outcome)| [test, outcome.into()]).chain([operation]));
+            self.present_risks.push(Risk { digest, divisor, span });
+        }
+        operation
+    }
+
+    /// Digests an expression that is evaluated only if a test has this outcome.
+    fn given_that(&mut self, test: u64, outcome: bool, expr: &Expr) -> u64 {
+        self.conditions.push((node("if", [test]), outcome));
+        let digest = self.expr(expr);
+        self.conditions.pop();
+        digest
+    }
+
+    fn decided(&self, test: u64) -> Option<bool> {
+        [false, true].into_iter().find(|&value| self.simplifies && test == truth(value))
+    }
+
+    fn is_new_variant(&self, ty: &Type, index: usize) -> bool {
+        matches!(ty, Type::Enum(id) if !self.old_variants.contains(&self.program.enums[*id].variants[index].0))
     }
 
     pub fn record(&mut self, ty: &Type, values: &[u64]) -> u64 {
@@ -233,13 +408,14 @@ impl<'a> Meanings<'a> {
         };
         let digest = node("record", stored.map(field));
         self.parts.extend(names.iter().zip(values).map(|(name, &value)| ((digest, text(name)), value)));
+        self.known.draws_on(digest, values.iter().copied());
         self.whole(digest)
     }
 
     pub fn some(&mut self, payload: u64) -> u64 {
         let digest = node("variant", [1, node("", [payload])]);
         self.parts.insert((digest, text(SOME)), payload);
-        digest
+        self.known.draws_on(digest, [payload])
     }
 
     /// Notes that a digest shows each `?` field that its value may have.
@@ -249,6 +425,8 @@ impl<'a> Meanings<'a> {
     }
 
     fn part_of(&mut self, outer: u64, part: u64) -> u64 {
+        self.known.draws_on(part, [outer]);
+        self.known.given.extend(self.known.given.contains(&outer).then_some(part));
         if self.wholes.contains(&outer) { self.whole(part) } else { part }
     }
 
@@ -282,24 +460,37 @@ impl<'a> Meanings<'a> {
 
     /// Digests some clauses, and then what is computed under them.
     fn within(&mut self, clauses: &[Clause], inner: impl FnOnce(&mut Self) -> u64) -> u64 {
-        let (outer, mut digests) = (self.depth, Vec::new());
+        let (clauses, inner) = self.under(clauses, inner);
+        node("", clauses.into_iter().chain([inner]))
+    }
+
+    fn under<T>(&mut self, clauses: &[Clause], inner: impl FnOnce(&mut Self) -> T) -> (Vec<u64>, T) {
+        let (outer, conditions, mut digests) = (self.depth, self.conditions.len(), Vec::new());
         for clause in clauses {
             let input = self.expr(clause.input());
             match clause {
                 Clause::Let(name, _) => self.variables[*name] = input,
-                Clause::If(_) => digests.push(node("if", [input])),
+                Clause::If(_) => {
+                    digests.push(node("if", [input]));
+                    self.conditions.push((node("if", [input]), true));
+                }
+                Clause::Each(name, _) if let Some(&element) = self.known.only_elements.get(&input) => {
+                    self.variables[*name] = element
+                }
                 Clause::Each(..) | Clause::EachEntry(..) => {
                     for id in clause.bound() {
                         self.depth += 1;
                         self.variables[id] = self.part_of(input, node("item", [input, self.depth]));
                     }
                     digests.push(node("for", [input]));
+                    self.conditions.push((node("if", [if is_empty(input) { truth(false) } else { input }]), true));
                 }
             }
         }
-        digests.push(inner(self));
+        let inner = inner(self);
         self.depth = outer;
-        node("", digests)
+        self.conditions.truncate(conditions);
+        (digests, inner)
     }
 }
 
@@ -313,8 +504,20 @@ fn simplified(op: BinaryOp, left: u64, right: u64, has_some: bool) -> Option<u64
         }
         BinaryOp::And | BinaryOp::Or if left == truth(op == BinaryOp::Or) => Some(left),
         BinaryOp::And | BinaryOp::Or if left == truth(op == BinaryOp::And) => Some(right),
+        BinaryOp::And | BinaryOp::Or if right == truth(op == BinaryOp::Or) => Some(right),
+        BinaryOp::And | BinaryOp::Or if right == truth(op == BinaryOp::And) => Some(left),
+        BinaryOp::In if is_empty(right) => Some(truth(false)),
         _ => None,
     }
+}
+
+fn is_empty(value: u64) -> bool {
+    let nothing = node("", []);
+    [none(), node("list", [nothing]), node("Empty", [nothing]), node("text", [text("")])].contains(&value)
+}
+
+pub fn int(value: i64) -> u64 {
+    node("int", [value as u64])
 }
 
 fn truth(value: bool) -> u64 {

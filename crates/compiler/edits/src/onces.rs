@@ -15,7 +15,7 @@ struct Once<'a> {
     role: RoleId,
     /// The digests of the tests that lead to it.
     guards: Vec<u64>,
-    /// The digests of the steps that follow it.
+    /// The digests of the steps that follow it, and of its main line's answer.
     body: BTreeSet<u64>,
 }
 
@@ -30,9 +30,9 @@ pub fn displaced(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
 
 fn displacement(old: &Once, olds: &[Once], news: &[Once]) -> Option<Diagnostic> {
     let likeness = |new: &Once| (new.guards == old.guards, new.body.intersection(&old.body).count());
-    let is_added = |new: &Once| olds.iter().all(|old| old.step.id != new.step.id);
     let holder = news.iter().find(|it| it.step.id == old.step.id)?;
-    // If an added one is just as like the old one, nobody can tell which that is.
+    // If an added one is just as like the old one, nobody can tell which that is, unless the holder does just what that did.
+    let is_added = |new: &Once| holder.body != old.body && olds.iter().all(|old| old.step.id != new.step.id);
     let rival =
         news.iter().find(|it| it.role == old.role && (likeness(it), is_added(it)) > (likeness(holder), false))?;
     let error = Diagnostic::new(
@@ -47,15 +47,17 @@ fn displacement(old: &Once, olds: &[Once], news: &[Once]) -> Option<Diagnostic> 
     ))
 }
 
-fn onces<'a>(request: &'a Request, meanings: &Meanings) -> Vec<Once<'a>> {
+fn onces<'a>(request: &'a Request, meanings: &mut Meanings) -> Vec<Once<'a>> {
     let mut onces = Vec::<Once>::new();
     walk(&request.flow, &mut |step, way| {
         if let Op::Once { role, .. } = step.op {
+            let arm = way.iter().rev().find_map(|&(step, arm)| Some(&step.arms[arm?].flow));
+            let answer = arm.unwrap_or(&request.flow).end.expression().map(|it| meanings.expr(it));
             onces.push(Once {
                 step,
                 role,
                 guards: guards(step, way, meanings).into_keys().collect(),
-                body: BTreeSet::new(),
+                body: BTreeSet::from_iter(answer),
             });
         } else if let Some(once) = once_on(way).and_then(|once| onces.iter_mut().find(|it| it.step.id == once.id)) {
             once.body.insert(meanings.steps[&step.id]);

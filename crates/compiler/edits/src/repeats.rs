@@ -6,14 +6,16 @@ use becalm_ir::{ExprKind, Lattice, Merge, Op, PathPart, Program, Request, Span, 
 use becalm_syntax::Diagnostic;
 
 use crate::identities::kind_of_identity;
-use crate::meaning::{Meanings, node, text};
+use crate::knowledge::excludes_zero;
+use crate::meaning::{Facts, Meanings, node, text};
 use crate::requests::{Declared, Pair, compared, pairs, same_route};
-use crate::{Edition, once_on, walk};
+use crate::{Edition, derived, once_on, walk};
 
 const NEW_REQUEST: &str = "declare a new request, with another name and path";
 const OR_ACCEPT: &str = "or, if no client will repeat a request from before this edit, give `--accept-repeats`";
 
 /// A `once` or a merge.
+#[derive(Clone)]
 struct Effect {
     /// The lattice that it merges into, or the id of the `once`.
     target: u64,
@@ -28,10 +30,12 @@ struct Effect {
     /// The number of its type of identity, if its state has several.
     kind: Option<i64>,
     guards: Guards,
+    /// The digests of its guards, and of the other steps on the way and the other risks of its own.
+    passed: BTreeSet<u64>,
     span: Span,
 }
 
-/// The steps on the way that can turn an event aside, each with the way out that leads here.
+/// What can keep an event from an effect: steps on the way, each with the way out that leads there, and runtime errors.
 type Guards = BTreeMap<u64, Span>;
 
 /// What a request does that a repeat could do again.
@@ -39,6 +43,9 @@ type Guards = BTreeMap<u64, Span>;
 struct Effects {
     onces: Vec<Effect>,
     merges: Vec<Effect>,
+    /// What each of the request's own merges stores, and the known [`Meanings::parts`] of that.
+    facts: Vec<(Merge, Facts)>,
+    parts: BTreeMap<(u64, u64), u64>,
     /// The calls to each service, in the order that numbers their idempotency keys.
     calls: BTreeMap<String, Vec<Call>>,
 }
@@ -81,11 +88,16 @@ fn is_effect(op: &Op) -> bool {
 /// Only the bytes that the old version understands are considered. A gateway that serves it gives 503 to the others.
 pub fn hazards(old: &Edition, new: &Edition, only: impl Fn(&Request) -> bool) -> Vec<Diagnostic> {
     let mut errors = Vec::new();
-    for (pair, before, after) in compared(old.program, new.program, effects).filter(|it| only(it.0.new.request)) {
+    let mut rules = Meanings::simplifying(new.program, old.program);
+    for (pair, mut before, mut after) in compared(old.program, new.program, effects).filter(|it| only(it.0.new.request))
+    {
         if let Some(error) = usurped(pair).or_else(|| refused_repeat(pair)) {
             errors.push(error);
             continue;
         }
+        // A new rule also runs on what the old version has stored.
+        before.follow_rules(old.program, new.program, &mut rules);
+        after.follow_rules(new.program, new.program, &mut rules);
         let changed = Vec::from_iter(changed_once(&before, &after).into_iter().chain(changed_merges(&before, &after)));
         errors.extend(changed_ways(&before, &after).filter(|_| changed.is_empty()));
         errors.extend(changed.into_iter().chain(renumbered_calls(&before, &after)));
@@ -113,7 +125,9 @@ fn changed_once(before: &Effects, after: &Effects) -> Option<Diagnostic> {
         after.onces.iter().find(differs)?.span,
         label,
     )
-    .explain("A parameter has another name, type or place, but a client sends the same bytes again.");
+    .explain(
+        "A parameter has another name, type or place, or has become a claim, but a client sends the same bytes again.",
+    );
     Some(error.hint(format!("put the parameter back; or {NEW_REQUEST}; {OR_ACCEPT}")))
 }
 
@@ -150,15 +164,16 @@ fn changed_merges<'a>(before: &'a Effects, after: &'a Effects) -> impl Iterator<
 fn changed_ways(before: &Effects, after: &Effects) -> Option<Diagnostic> {
     let (olds, news) = (before.repeated_by(after), after.repeated_by(before));
     let lacks = |all: &[&Effect], one: &Effect| {
-        !all.iter()
-            .any(|it| (it.target, it.digest) == (one.target, one.digest) && it.guards.keys().eq(one.guards.keys()))
+        !all.iter().any(|it| {
+            (it.target, it.digest) == (one.target, one.digest) && it.has_guards_of(one) && one.has_guards_of(it)
+        })
     };
     let (old, new) = news
         .iter()
         .filter(|new| lacks(&olds, new))
         .find_map(|new| Some((olds.iter().find(|old| old.target == new.target && lacks(&news, old))?, new)))?;
     let title = "a repeat of this request could go another way than its first try";
-    let error = match new.guards.iter().find(|(guard, _)| !old.guards.contains_key(guard)) {
+    let error = match new.guards.iter().find(|(guard, _)| !old.passed.contains(guard)) {
         Some((_, &span)) => Diagnostic::new(title, span, "this is not as it was")
             .also(new.span, "and it decides whether the request comes here"),
         None => Diagnostic::new(title, new.span, "the old version has another test on the way here"),
@@ -166,12 +181,39 @@ fn changed_ways(before: &Effects, after: &Effects) -> Option<Diagnostic> {
     let error = error.explain("It could be refused after it has taken effect, or take effect in a second way.");
     Some(
         error.hint(format!(
-            "change only tests that follow a `once` which the request had; or {NEW_REQUEST}; {OR_ACCEPT}"
+            "change only tests, arms and arithmetic that follow a `once` which the request had; or {NEW_REQUEST}; {OR_ACCEPT}"
         )),
     )
 }
 
+impl Effect {
+    /// The effect of a merge that has this digest, and is on the same way.
+    fn of_merge(self, program: &Program, merge: &Merge, digest: u64) -> Effect {
+        let fields =
+            merge.path.iter().map(|it| if let PathPart::Field(index) = it { *index as u64 } else { text("entry") });
+        let (target, is_counted) = (node(program.first_name_of_state(merge.state), fields), merge.identity.is_some());
+        let digest = if is_counted || is_into_set(program, merge) { digest } else { 0 };
+        Effect { target, digest, is_counted, kind: kind_of_identity(merge), ..self }
+    }
+
+    fn has_guards_of(&self, other: &Effect) -> bool {
+        other.guards.keys().all(|guard| self.passed.contains(guard))
+    }
+}
+
 impl Effects {
+    /// Adds the merges that the rules of `program` make because of those of this `version`.
+    fn follow_rules(&mut self, version: &Program, program: &Program, meanings: &mut Meanings) {
+        meanings.parts = std::mem::take(&mut self.parts);
+        for (index, (merge, facts)) in self.facts.iter().enumerate() {
+            for (merge, derived) in derived::by_rules(program, meanings, (version, merge), facts) {
+                let source = self.merges[index].clone();
+                let digest = if source.digest == 0 { 0 } else { derived.digest };
+                self.merges.push(source.of_merge(program, merge, digest));
+            }
+        }
+    }
+
     /// Whether this version has the `once` that a merge of the other follows.
     fn has_once_of(&self, merge: &Effect) -> bool {
         self.onces.iter().any(|it| Some(it.target) == merge.once.map(u64::from))
@@ -211,7 +253,7 @@ fn renumbered_calls<'a>(before: &'a Effects, after: &'a Effects) -> impl Iterato
 }
 
 fn effects(Declared { program, request }: Declared, meanings: &mut Meanings) -> Effects {
-    let mut effects = Effects::default();
+    let mut effects = Effects { parts: meanings.parts.clone(), ..Effects::default() };
     walk(&request.flow, &mut |step, way| {
         let (once, digest, span) = (once_on(way), meanings.steps[&step.id], step.span);
         let effect = Effect {
@@ -221,7 +263,14 @@ fn effects(Declared { program, request }: Declared, meanings: &mut Meanings) -> 
             once: once.map(|it| it.id),
             is_own: true,
             kind: None,
-            guards: guards(step, way, meanings),
+            guards: guards(step, way, meanings).into_iter().chain(risks(step, way, meanings)).collect(),
+            passed: way
+                .iter()
+                .map(|passed| way_out(passed, meanings))
+                .chain(
+                    way.iter().map(|it| it.0).chain([step]).flat_map(|it| &meanings.risks[&it.id]).map(|it| it.digest),
+                )
+                .collect(),
             span,
         };
         let is_reached = way.iter().all(|(step, arm)| arm.is_none() || meanings.verdict(step) != Some(false));
@@ -231,16 +280,10 @@ fn effects(Declared { program, request }: Declared, meanings: &mut Meanings) -> 
                 effects.calls.entry(program.services[*service].name.clone()).or_default().push(Call { digest, span })
             }
             Op::Merge(merge) if is_reached => {
-                let fields = merge
-                    .path
-                    .iter()
-                    .map(|it| if let PathPart::Field(index) = it { *index as u64 } else { text("entry") });
-                let (target, is_counted) =
-                    (node(program.first_name_of_state(merge.state), fields), merge.identity.is_some());
-                let digest = if is_counted || is_into_set(program, merge) { digest } else { 0 };
-                let is_own = !is_counted || once.is_some_and(|once| has_all_of(merge, &once.op, meanings));
-                let kind = kind_of_identity(merge);
-                effects.merges.push(Effect { target, digest, is_counted, is_own, kind, ..effect });
+                let is_own = merge.identity.is_none() || once.is_some_and(|once| has_all_of(merge, &once.op, meanings));
+                let facts = meanings.merges[&step.id].clone();
+                effects.merges.push(Effect { is_own, ..effect.of_merge(program, merge, digest) });
+                effects.facts.push((merge.clone(), facts));
             }
             _ => {}
         }
@@ -248,19 +291,29 @@ fn effects(Declared { program, request }: Declared, meanings: &mut Meanings) -> 
     effects
 }
 
-/// Any step that can end an event keeps it from the answer that a `once` has stored. A merge has no answer to lose, so
-/// a step that it has passed counts only if it is a test, or if its arms have effects of their own.
+/// The steps on the way that can turn an event aside. A wait counts only before a `once`, whose stored answer it can withhold.
 pub fn guards(effect: &Step, way: &[(&Step, Option<usize>)], meanings: &Meanings) -> Guards {
     let turns = way.iter().filter(|&&(step, arm)| match step.op {
         Op::If { .. } | Op::Narrow { .. } => meanings.verdict(step) != Some(arm.is_some()),
-        _ if arm.is_some() => true,
-        _ if matches!(effect.op, Op::Once { .. }) => !step.arms.is_empty() || step.op.waits_for_data(),
-        _ => step.arms.iter().flat_map(|arm| arm.flow.all_steps()).any(|it| is_effect(&it.op)),
+        _ => !step.arms.is_empty() || step.op.waits_for_data() && matches!(effect.op, Op::Once { .. }),
     });
-    let guard = |&(step, arm): &(&Step, Option<usize>)| {
-        (node(&format!("{:?}", arm.map(|it| &step.arms[it].outcome)), [meanings.steps[&step.id]]), step.span)
-    };
-    turns.map(guard).collect()
+    turns.map(|turn| (way_out(turn, meanings), turn.0.span)).collect()
+}
+
+fn way_out(&(step, arm): &(&Step, Option<usize>), meanings: &Meanings) -> u64 {
+    node(&format!("{:?}", arm.map(|it| &step.arms[it].outcome)), [meanings.steps[&step.id]])
+}
+
+/// The runtime errors that can end an event before an effect. Of the effect's own only divisions count, so that any edit may
+/// give a `Max` a sum in place of a number.
+fn risks(effect: &Step, way: &[(&Step, Option<usize>)], meanings: &Meanings) -> Guards {
+    let (mut tests, mut guards) = (Vec::new(), Guards::new());
+    for &(step, arm) in way.iter().chain([&(effect, None)]) {
+        let counts = |divisor: Option<u64>| divisor.map_or(step.id != effect.id, |it| !excludes_zero(it, &tests));
+        guards.extend(meanings.risks[&step.id].iter().filter(|it| counts(it.divisor)).map(|it| (it.digest, it.span)));
+        tests.push((meanings.steps[&step.id], arm.is_some()));
+    }
+    guards
 }
 
 fn is_into_set(program: &Program, merge: &Merge) -> bool {

@@ -1,7 +1,8 @@
 //! What two versions make of the same bytes of a request: whether the new one accepts them, and the values that each finds.
 
-use becalm_ir::{Expr, ExprKind, Program, Request, Segment, TextRule, Type, VarId};
+use becalm_ir::{Expr, ExprKind, Op, Program, Request, Segment, Step, TextRule, Type, VarId};
 
+use crate::knowledge::declared;
 use crate::meaning::{Meanings, node, none, text};
 
 /// A request, as one version declares it.
@@ -45,7 +46,7 @@ pub fn compared<'a, T>(
     new: &'a Program,
     summary: impl Fn(Declared<'a>, &mut Meanings) -> T,
 ) -> impl Iterator<Item = (Pair<'a>, T, T)> {
-    let (mut before, mut after) = (Meanings::simplifying(old), Meanings::simplifying(new));
+    let (mut before, mut after) = (Meanings::simplifying(old, old), Meanings::simplifying(new, old));
     pairs(old, new).map(move |pair| {
         pair.digest_old(&mut before);
         pair.digest_new(&mut after);
@@ -136,13 +137,18 @@ impl<'a> Pair<'a> {
         self.old.first_name() == self.new.first_name()
     }
 
-    /// The old parameter that has the same value as a new one. A client that gave a parameter which is now a claim is taken
-    /// to have given the claim's value.
+    /// The old parameter that has the same value as a new one. A parameter that has become a claim is taken to have kept its
+    /// value only where no harm can follow if it has not.
     fn counterpart(self, param: VarId) -> Option<VarId> {
         let (Pair { old, new, overlaps }, mut params) = (self, self.old.request.params.iter().copied());
         let is_namesake = |&id: &VarId| old.program.first_name_of_param(id) == new.program.first_name_of_param(param);
         let same_place = params.clone().find(|&id| old.place_of(id, overlaps) == new.place_of(param, overlaps));
-        same_place.or_else(|| new.request.claim_of(param).and(params.find(is_namesake)))
+        let acts = |step: &&Step| {
+            matches!(step.op, Op::Merge(_) | Op::Fold { .. } | Op::Call { .. } | Op::Commit { .. } | Op::Erase { .. })
+        };
+        // A request that has the old `bearer` secret has no token.
+        let may_act_twice = overlaps && old.request.bearer.is_none() && old.request.flow.all_steps().iter().any(acts);
+        same_place.or_else(|| new.request.claim_of(param).filter(|_| !may_act_twice).and(params.find(is_namesake)))
     }
 
     /// A new parameter that refuses a request which the old version accepted. A token's claims are its issuer's concern.
@@ -197,6 +203,7 @@ impl<'a> Pair<'a> {
         let Pair { old, new, overlaps } = self;
         meanings.request_with(new.request, |meanings, id| {
             let (place, ty) = (new.place_of(id, overlaps), new.type_of(id));
+            meanings.known.is_in_claim = matches!(place, Place::Claim(_));
             if let Some(constant) = new.fixed_by(old, id, place) {
                 return meanings.expr(&constant);
             }
@@ -204,8 +211,6 @@ impl<'a> Pair<'a> {
                 (Some(id), _) => {
                     self.given(meanings, text(&format!("{:?}", old.place_of(id, overlaps))), Some(old.type_of(id)), ty)
                 }
-                // A token may have had a claim all along.
-                (None, Place::Claim(claim)) => node("claim", [text(claim)]),
                 (None, _) => self.given(meanings, text(&format!("{place:?}")), None, ty),
             }
         });
@@ -213,16 +218,20 @@ impl<'a> Pair<'a> {
 
     /// Digests the value that a new type makes of the JSON at a place, which has the old type, or else is absent.
     fn given(self, meanings: &mut Meanings, place: u64, old: Option<&Type>, new: &Type) -> u64 {
+        // A token may have had a claim, or a field of one, all along.
+        if old.is_none() && meanings.known.is_in_claim {
+            return node("claim", [place]);
+        }
         let mut part = |name: &str, old: Option<&Type>, new: &Type| self.given(meanings, node(name, [place]), old, new);
         let digest = match (old, new) {
             (None, Type::Option(_)) => none(),
-            (Some(Type::Option(old)), Type::Option(new)) => node("option", [part("", Some(old), new)]),
+            (Some(Type::Option(old)), Type::Option(new)) => holding("option", part("", Some(old), new), meanings),
             (Some(_), Type::Option(new)) => {
                 let payload = self.given(meanings, place, old, new);
                 meanings.some(payload)
             }
-            (Some(Type::List(old)), Type::List(new)) => node("array", [part("", Some(old), new)]),
-            (Some(Type::Set(old)), Type::Set(new)) => node("set", [part("", Some(old), new)]),
+            (Some(Type::List(old)), Type::List(new)) => holding("array", part("", Some(old), new), meanings),
+            (Some(Type::Set(old)), Type::Set(new)) => holding("set", part("", Some(old), new), meanings),
             (Some(Type::Map(old_key, old)), Type::Map(key, new)) => {
                 node("map", [part("key", Some(old_key), key), part("", Some(old), new)])
             }
@@ -238,11 +247,18 @@ impl<'a> Pair<'a> {
                     });
                 node("enum", [place].into_iter().chain(variants))
             }
-            (Some(Type::Bool), Type::Bool)
-            | (Some(Type::Int(_)), Type::Int(_))
-            | (Some(Type::Text(_)), Type::Text(_)) => place,
+            (Some(&Type::Int(range)), Type::Int(_)) => {
+                meanings.known.ranges.insert(place, declared(range));
+                place
+            }
+            (Some(Type::Bool), Type::Bool) | (Some(Type::Text(_)), Type::Text(_)) => place,
             _ => node("of another type", [place]),
         };
+        meanings.known.given.extend(old.map(|_| digest));
         meanings.whole(digest)
     }
+}
+
+fn holding(kind: &str, item: u64, meanings: &mut Meanings) -> u64 {
+    meanings.known.draws_on(node(kind, [item]), [item])
 }

@@ -4,6 +4,8 @@
 mod in_flight;
 #[path = "edits/numbers.rs"]
 mod numbers;
+#[path = "edits/refused_repeats.rs"]
+mod refused_repeats;
 #[path = "edits/repeats.rs"]
 mod repeats;
 #[path = "edits/same_bytes.rs"]

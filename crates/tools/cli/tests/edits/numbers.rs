@@ -79,5 +79,6 @@ fn no_once_is_given_the_answers_of_another() {
     }
     assert_eq!(refusals(&one, &two, Terms::default()), "");
     assert_eq!(refusals(&one, &either("id >= 0", "paid", "refunded"), any_consent()), "");
+    assert_eq!(refusals(&one, &either("id >= 0", "paid", "paid"), any_consent()), "");
     assert_eq!(refusals(&two, &either("back == none", "sold", "returned"), Terms::default()), "");
 }

@@ -91,9 +91,10 @@ fn a_token_can_be_added_to_a_cluster_with_data_and_each_user_keeps_their_answers
     assert_eq!(Client(Cluster::up(&program, &folder, &[]).address).ok(post), json!({"number": 1}));
 
     std::fs::copy(example("chat").join("chat.calm"), &program).unwrap();
-    let refusal = up_command(&program, &folder, &[format!("user_keys={SECRET}")]).output().unwrap();
+    let refusal =
+        up_command(&program, &folder, &[format!("user_keys={SECRET}")]).arg("--accept-repeats").output().unwrap();
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("`user_keys` must be a JSON Web Key Set"));
-    let cluster = Cluster::up(&program, &folder, &settings());
+    let cluster = Cluster::up_with(&program, &folder, &settings(), &["--accept-repeats"]);
     let client = Client(cluster.address);
     assert_eq!(client.send(post).0, 401);
     assert_eq!(["bob", "ann"].map(|user| client.ok(&by(user, post))["number"].clone()), [2, 1]);

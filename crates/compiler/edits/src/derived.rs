@@ -1,0 +1,39 @@
+//! What rules go on to merge because of a request's merge. A repeat must not bring about other such facts either.
+
+use std::collections::BTreeSet;
+
+use becalm_ir::{Expr, ExprKind, Merge, PathPart, Program, Rule};
+
+use crate::meaning::{Facts, Meanings};
+
+/// Each rule of `program` that these facts reach, with what it derives. The `merge` is one of `version`, which may be another.
+pub fn by_rules<'a>(
+    program: &'a Program,
+    meanings: &mut Meanings,
+    (version, merge): (&'a Program, &'a Merge),
+    facts: &Facts,
+) -> Vec<(&'a Merge, Facts)> {
+    let (mut pending, mut seen, mut all) = (vec![(version, merge, facts.clone())], BTreeSet::new(), Vec::new());
+    while let Some((version, merge, facts)) = pending.pop() {
+        let field = |part: &PathPart| if let PathPart::Field(index) = part { Some(*index) } else { None };
+        let fields = Vec::from_iter(merge.path.iter().map_while(field));
+        let watches = |rule: &&Rule| {
+            program.first_name_of_state(rule.state) == version.first_name_of_state(merge.state)
+                && fields.first().is_none_or(|&field| uses_field(rule, field))
+        };
+        for rule in program.rules.iter().filter(watches).filter(|rule| seen.insert(rule.id)) {
+            let derived = meanings.derived(rule, &facts, &fields);
+            pending.push((program, &rule.merge, derived.clone()));
+            all.push((&rule.merge, derived));
+        }
+    }
+    all
+}
+
+fn uses_field(rule: &Rule, field: usize) -> bool {
+    let is_watched = |expr: &Expr| matches!(expr.kind, ExprKind::Var(name) if name == rule.name);
+    let is_other_field =
+        |expr: &&Expr| matches!(&expr.kind, ExprKind::Field(of, index) if is_watched(of) && *index != field);
+    let parts = || rule.merge.expressions().into_iter().flat_map(Expr::subexpressions);
+    parts().filter(|it| is_watched(it)).count() > parts().filter(is_other_field).count()
+}

@@ -1,0 +1,145 @@
+//! No edit that needs no consent lets a repeat be refused, or taken for another request. Those that cannot need none.
+
+use becalm_edits::Terms;
+
+use crate::{edited, refusals};
+
+const PROGRAM: &str = r#"
+setting keys: Secret
+token User signed by keys from "them" for "us"
+enum Speed { slow, fast }
+role Fund by fund: Text, replicas 3
+state total at Fund: Counter
+state tips at Fund: Counter
+state best at Fund: Max<Int>
+state seen at Fund: Set<Text>
+state donors at Fund: Set<Text> limit 1 ordered "the first stays"
+fn share(cents: Int, parts: Int) -> Int = cents / parts
+service charge(cents: Int) = POST "http://bank/charge" { json { cents } retry for 23 hours answer 200 paid: {} }
+request pay(fund: Text, id: Text, cents: Int(1..999), parts: Int(0..12), any: Int) = POST "/pay"
+pay |> once id at Fund[fund] ordered "the first counts" |> call charge(cents) as receipt |> reply {}
+request give(fund: Text, id: Text, cents: Int(1..999), parts: Int(0..12), any: Int, speed: Speed) = POST "/give"
+give
+  |> if match speed { slow => false, fast => cents < 5 } => error 402 "no" "No."
+  |> merge id into seen[fund]
+  |> merge cents into total[fund] by id
+  |> reply {}
+"#;
+
+const GIVING: &str = "|> merge cents into total";
+
+/// The program with a step put before the `once`, and with one put before the increment.
+fn with_step(step: &str) -> [String; 2] {
+    let program = edited(PROGRAM, ("any: Int", "any: Int, z: Option<Int>, word: Option<Text>, all: Option<List<Int>>"));
+    ["|> once", GIVING].map(|place| edited(&program, (place, &format!("|> {step}\n  {place}"))))
+}
+
+#[test]
+fn a_new_step_that_can_refuse_a_repeat_needs_consent() {
+    let mut missed = Vec::new();
+    for step in [
+        "let part = cents / parts",
+        "let part = share(cents, parts)",
+        "let part = [cents % n for n in [1, parts]]",
+        "let part = any * cents",
+        "let part = -any",
+        "let part = sum([any, cents])",
+        "if cents / parts < 0 and z != none => reply {}",
+        "read seen[\"{cents / parts}\"] as known",
+        "merge cents / parts into best[fund]",
+        "merge any into tips[fund] by id",
+        "merge id into donors[fund] else full => error 413 \"full\" \"Nothing was stored.\"",
+    ] {
+        for after in with_step(step) {
+            missed.extend((!refusals(PROGRAM, &after, Terms::default()).contains("another way")).then_some(step));
+            assert_eq!(refusals(PROGRAM, &after, Terms { accepts_repeats: true, ..Terms::default() }), "", "{step}");
+        }
+    }
+    assert!(missed.is_empty(), "{missed:#?}");
+}
+
+#[test]
+fn a_new_step_that_no_repeat_can_fail_needs_none() {
+    let mut refused = Vec::new();
+    for step in [
+        "let part = cents * parts + cents / 10 - count(id)",
+        "let part = parts / cents + share(cents, parts + 1)",
+        "let part = if parts == 0 then 0 else cents / parts",
+        "let part = any / (z ?? 1) + (z ?? 0)",
+        "let part = [1 / n for n in z]",
+        "merge parts * 2 into tips[fund] by id",
+        "merge tip into tips[fund] by id for tip in z",
+        "if (z ?? 0) < 0 => reply {}",
+        "if not (z == none) => reply {}",
+        "if any > 0 and (word ?? \"\") == \"stop\" => reply {}",
+        "if count(all ?? []) > 9 or any in (all ?? []) => reply {}",
+        "if cents > 999 => reply {}",
+    ] {
+        let is_refused = |after: &String| !refusals(PROGRAM, after, Terms::default()).is_empty();
+        refused.extend(with_step(step).iter().any(is_refused).then_some(step));
+    }
+    assert!(refused.is_empty(), "{refused:#?}");
+}
+
+#[test]
+fn a_new_variant_or_a_new_arm_of_an_old_step_needs_none() {
+    let arm = "cents < 5, urgent => any / parts > 3";
+    for edit in [
+        ("fast };;cents < 5", &*format!("fast, urgent }};;{arm}")),
+        ("fast };;cents < 5", &format!("fast, later urgent }};;{arm}")),
+        ("fast };;fast =>;;give\n", "fast, urgent };;_ =>;;give |> if speed == urgent => reply {}\n"),
+        (
+            "seen at Fund: Set<Text>;;seen[fund]",
+            "seen at Fund: Set<Text> sealed with Int;;seen[fund] else sealed => error 409 \"no\" \"No.\"",
+        ),
+    ] {
+        assert_eq!(refusals(PROGRAM, &edited(PROGRAM, edit), Terms::default()), "", "{edit:?}");
+    }
+    let after = edited(PROGRAM, ("fast };;cents < 5", "fast, urgent };;cents < 6, urgent => false"));
+    assert!(refusals(PROGRAM, &after, Terms::default()).contains("another way"));
+}
+
+#[test]
+fn a_parameter_that_decides_an_effect_becomes_a_claim_only_with_consent() {
+    let signed = |program: &str, name: &str| {
+        let (old, new) =
+            (format!("{name}(fund: Text;;/{name}\""), format!("{name}(fund: Text from \"sub\";;/{name}\" bearer User"));
+        refusals(program, &edited(program, (&old, &new)), Terms::default())
+    };
+    assert!(signed(PROGRAM, "pay").contains("could run a second time"));
+    assert!(signed(PROGRAM, "give").contains("counted twice"));
+    assert_eq!(signed(&edited(PROGRAM, ("|> call charge(cents) as receipt ", "")), "pay"), "");
+}
+
+#[test]
+fn a_token_may_have_had_a_new_field_of_its_claim_all_along() {
+    let before = edited(
+        PROGRAM,
+        ("Speed) = POST \"/give\"", "Speed, meta: { plan: Text } from \"meta\") = POST \"/give\" bearer User"),
+    );
+    let unused = edited(&before, ("plan: Text", "plan: Text, team: Option<Text>"));
+    assert_eq!(refusals(&before, &unused, Terms::default()), "");
+    let used = edited(&unused, ("total[fund]", "total[meta.team ?? fund]"));
+    assert!(refusals(&before, &used, Terms::default()).contains("counted twice"));
+}
+
+#[test]
+fn a_merge_and_a_rule_take_each_others_place_only_if_they_make_the_same_fact() {
+    let program = |merge: &str, identity: Option<&str>| {
+        let rule =
+            |by| format!("watch gifts[c] as it |> each gift in it.all |> merge gift.cents into total[c] by {by}");
+        format!(
+            r#"role Card by card: Text, replicas 3  state total at Card: Counter
+            state gifts at Card: {{ all: Set<{{ id: Text, cents: Int }}> }}
+            request give(card: Text, id: Text, cents: Int(1..999)) = POST "/{{card}}"
+            give |> {merge} |> reply {{}}  {}"#,
+            identity.map(rule).unwrap_or_default()
+        )
+    };
+    let (kept, counted) = ("merge { id, cents } into gifts[card].all", "merge cents into total[card] by id");
+    for (old, new) in [(kept, counted), (counted, kept)] {
+        let said = |identity| refusals(&program(old, None), &program(new, Some(identity)), Terms::default());
+        assert!(said("\"gift {gift.id}\"").contains("counted twice"), "{old}");
+        assert_eq!(said("gift.id"), "", "{old}");
+    }
+}
