@@ -106,7 +106,8 @@ impl<'p> Context<'p> {
         body: &[u8],
     ) -> Result<Vec<Value>, Invalid> {
         let query: Vec<_> = query.split('&').map(|pair| pair.split_once('=').unwrap_or((pair, ""))).collect();
-        let body = JsonText::parse(if body.is_empty() { b"{}" } else { body }).and_then(JsonText::object);
+        let has_nothing = body.is_empty() || body.trim_ascii() == b"null";
+        let body = JsonText::parse(if has_nothing { b"{}" } else { body }).and_then(JsonText::object);
         let argument = |param: &VarId| {
             let becalm_ir::Variable { name, ty, .. } = &self.program.variables[*param];
             let from_url = |encoded: &str| match percent_decode_str(encoded).decode_utf8() {

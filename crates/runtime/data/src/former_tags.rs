@@ -20,7 +20,10 @@ pub struct Retagged {
 enum Former {
     /// The path of an element.
     Element(Vec<u8>),
-    Max { value: Vec<u8>, has_former_tags: fn(&[u8]) -> bool },
+    Max {
+        value: Vec<u8>,
+        has_former_tags: fn(&[u8]) -> bool,
+    },
 }
 
 /// The values that a key has at the paths which matter.

@@ -159,8 +159,9 @@ impl Route {
         match self.method {
             "GET" | "DELETE" => self.fields.iter().try_for_each(|(name, shape)| parse_query(shape, name, query, out)),
             _ if self.fields.is_empty() => Ok(()),
-            // Clients that sent no body go on doing so when the route gains its first `Option` field.
-            _ => transcode(&Shape::Record(self.fields), if body.is_empty() { b"{}" } else { body }, out),
+            // Clients that sent no body, or `null`, go on doing so when the route gains its first `Option` field.
+            _ if body.is_empty() || body.trim_ascii() == b"null" => transcode(&Shape::Record(self.fields), b"{}", out),
+            _ => transcode(&Shape::Record(self.fields), body, out),
         }
     }
 }
