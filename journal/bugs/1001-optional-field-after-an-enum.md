@@ -32,13 +32,12 @@ The first fix also showed the fields that format 21 had hidden. Independent test
 | `values/new_release_counts_an_old_record_twice` | A rule derived a second fact from a record that had regained its field | Hidden fields stay hidden |
 | `values/new_release_turns_a_paid_workflow_aside` | A replay found the field in a logged read, and left its journal | Likewise |
 | `values/new_release_loses_merges_into_a_max` | The old tag sorts above the long one, so it beat greater later fields | A `Max` has the high tag |
-| `values/new_release_refuses_a_stored_add` | A repeat has other bytes, so a sealed or full key refuses it | Open |
+| `values/new_release_refuses_a_stored_add` | A repeat has other bytes, so a sealed or full key refuses it | [It is sent with its former bytes](1220-new-release-refuses-a-stored-add.md) |
 
 ## Still open
 These concern values that format 20 or 21 stored with colliding tags.
 
 - A field that was hidden stays so, though `export` shows it. One that was read as the payload's still is.
-- A repeat of its merge is read as the same element, but is another fact. It takes a second place under a `limit`, a sealed or full key refuses it, and a rule may derive from it again.
-- In a `Max` whose payload has `?` fields of its own, an old value still beats a new one that is equal up to that field.
+- In a `Max` whose payload has `?` fields of its own, an old value still beats one from a workflow or a rule that is equal up to that field.
 
 And in any data, two identities that differ only in which of the two records has the field, with the same bytes in it, are taken for one. Other bytes for either would make its repeats pay twice.

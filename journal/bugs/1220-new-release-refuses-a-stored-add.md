@@ -1,17 +1,24 @@
-# 1220: the new release tells a stored add `sealed` or `full`
+# 1220: the new release told a stored add `sealed` or `full`
 
-**Open.** It was found by independent testing of the fixes of values and edits. [Its test](../../verify/bugs/values/new_release_refuses_a_stored_add.py) is expected to fail.
+**Found** by independent testing of the fix for [bug 1001](1001-optional-field-after-an-enum.md): `values/new_release_refuses_a_stored_add`.
 
-**Promise.** P5, P12, P13, P220.
+**Seen.** The repeat of an add that was in the sealed order got the `sealed` arm. The repeat of one that was stored under a full key got `full`. Both had got 200 just before the release.
 
-**Seen.** The repeat of an add that is in the sealed order gets the `sealed` arm. The repeat of one that is stored under a full key gets `full`. Both got 200 just before the release. The journal admits only a second place under a `limit`.
+**Cause.** That fix gave a `?` field after an enum [another tag](../tags.md), and replicas know a fact by its bytes.
 
-**Cause.** `crates/runtime/data/src/optional.rs:74` gives the same element other bytes, and replicas know a fact by its bytes.
+**Fix.** Before `once`, a merge of a value whose bytes have changed first reads the key. If the key has the element with its former bytes, the merge sends those. So the repeat takes no second place under a `limit`, and no rule derives from it again.
+It also sends the former bytes to a `Max` whose stored value has them, if the key is sealed or the present bytes would lose for their tag alone.
 
-**How bad.** A wrong final answer: the client is told that a line which it has bought is not in the order. It takes a repeat across the release, which the full stop makes likely, and such a type.
+**Test.** `emitted/former_tags.rs`. Before the fix the set had two facts, and the `Max` kept version 5 against 7.
 
-**901701b5.** Both repeats get 200. Fix 1001 causes this.
+**Cost.** One more read for such a merge, if its state can be sealed, has a limit or is watched, or is a `Max` whose payload has `?` fields. No other program's emitted code changes.
 
-**Direction.** This and the `Max` both go if a value keeps its short tag wherever the new decoder reads that rightly, or if a merge also recognises its old bytes.
+**Still open.** A workflow or a rule makes no such read, so its value can still lose to a lesser one of format 21 in such a `Max`. A value that wins by its former bytes has its field hidden, as it had in 0.4.0.
 
-The script needs `BECALM_OLD_21`, the `becalm` of 901701b5. It showed in both runs, and its control passed.
+**Options that were dropped.**
+
+| Option | Why not |
+| --- | --- |
+| Read only after `sealed` or `full` | The repeat would still take a second place, and feed rules |
+| Have replicas compare both forms | They know no types, and the long tag does not say what the short one was |
+| Read in workflows too | Journals in flight have no such read, and nothing after a `once` is repeated |
