@@ -1,8 +1,15 @@
-# 1225: a served program that bug 1204's fix rejects cannot be built
+# 1225: a served program that bug 1204's fix rejects could not be built
 
-**Open.** It was found by independent testing of the fixes of calls and recounts. [Its test](../../verify/bugs/calls/served_program_cannot_be_built_or_restored.py) is expected to fail.
+**Found** by independent testing of that fix: `calls/served_program_cannot_be_built_or_restored`.
 
-- **Promise.** docs/operations/upgrades.md: "build the same program that is running". backups.md: "with the same release of Becalm or a later one".
-- **Cause.** `load_sparing` (crates/tools/cli/src/load.rs:32) spares only `errors_unless_deployed`. The new error comes from `becalm_check::check`, which only carried versions skip. So `up` on the folder, `build`, and `up` on a restored backup all fail.
-- **How bad.** Low. Few programs have this shape, nothing is lost, and `up` starts the restored folder once the read is marked `ordered`. A restore on machines with that edit was not tried.
-- **901701b5.** It serves the program. The script needs that compiler as `BECALM_OLD_21`.
+**Seen.** `up` on the folder, `build`, and `up` on a restored backup all rejected a text that 0.4.0 had served.
+
+**Cause.** Only the errors of new rules were spared. The fix of [bug 1204](1204-checker-keeps-a-guard.md) makes old rules find more, and their errors were not.
+
+**Fix.** If a text has errors, the checker goes through it again with the old mistake. If it then passes, its errors are treated as those of new rules are. `upgrade` also spares the version that the nodes serve, so that an upgrade which an earlier release began can be finished.
+
+**Test.** `cli/tests/served_text.rs`. Its first test failed before.
+
+**Cost.** One flag in the checker.
+
+**Wrong guess.** That `build` could spare every error. It cannot tell a deployed text from a new one, so it would build any race.

@@ -7,10 +7,10 @@ use becalm_ir::{
 };
 use becalm_syntax::Diagnostic;
 
-use crate::growth::{Monotonicity, Shape};
+use crate::growth::{Monotonicity, Place, Shape, nonzero_if};
 use crate::holds::HoldState;
 use crate::misuse::{Need, Origin, OriginKind};
-use crate::retry::{Branch, Fork};
+use crate::retry::{Branch, Changeable, Fork};
 use crate::values::{Inputs, RacyRead};
 use crate::{Checker, StreamType};
 
@@ -29,6 +29,10 @@ pub struct Path {
     pub refused: Option<Span>,
     /// The first merge on the way.
     pub merged: Option<Span>,
+    /// Whether any merge on the way is into a counter.
+    pub has_counted: bool,
+    /// The numbers that the tests on the way have shown not to be zero.
+    pub nonzero: Vec<Place>,
     /// The early answer on the way.
     pub answered: Option<Span>,
 }
@@ -39,7 +43,9 @@ impl Path {
         if let Op::Seal { state, key, name } | Op::Close { state, key, name, .. } = &step.op {
             self.stream.close(*name, *state, key.value.span);
         }
+        self.has_counted |= matches!(&step.op, Op::Merge(merge) if merge.identity.is_some());
         match &step.op {
+            Op::If { condition } => self.nonzero.extend(nonzero_if(condition, false)),
             Op::Merge(_) | Op::Fold { .. } | Op::Commit { .. } => self.refused = None,
             Op::Seal { name, .. } | Op::Take { name, .. } => self.holds.push(HoldState::new(step, *name)),
             _ => {}
@@ -50,8 +56,13 @@ impl Path {
 impl<'a> Checker<'a> {
     pub(crate) fn request(&mut self, request: &'a Request) {
         for &param in &request.params {
-            self.values.bind(param, Shape::FIXED, &Inputs::EVENT);
+            let may_change = self.changeable == Changeable::Claim
+                && request.claim_of(param).is_some_and(|claim| claim != "sub")
+                && request.claim_marks.iter().all(|it| it.0 != param);
+            let setting = may_change.then_some(self.program.variables[param].span);
+            self.values.bind(param, Shape::FIXED, &Inputs { setting, ..Inputs::EVENT });
         }
+        request.claim_marks.iter().for_each(|(_, mark)| self.reason(mark));
         let path = Path {
             stream: StreamType::of_request(request),
             holds: Vec::new(),
@@ -60,6 +71,8 @@ impl<'a> Checker<'a> {
             forks: Vec::new(),
             refused: None,
             merged: None,
+            has_counted: false,
+            nonzero: Vec::new(),
             answered: None,
         };
         self.flow(&request.flow, path);
@@ -67,7 +80,7 @@ impl<'a> Checker<'a> {
     }
 
     fn flow(&mut self, flow: &'a Flow, mut path: Path) {
-        for step in &flow.steps {
+        for (position, step) in flow.steps.iter().enumerate() {
             self.mark(step, &path.stream);
             self.may_wait(step, &path);
             if step.op.deadline().is_some() {
@@ -75,10 +88,19 @@ impl<'a> Checker<'a> {
             }
             let inputs = self.step(step, &mut path);
             self.values.end_step();
+            self.no_telling_error(&flow.steps[position..], &flow.end, &path);
 
             let racy = self.fork(step, &inputs, &mut path);
-            let fork =
-                |branch, counted| Fork { step: step.id, span: step.span, branch, setting: inputs.setting, counted };
+            let mut in_arms = step.arms.iter().flat_map(|arm| arm.flow.all_steps());
+            let arms_have_effects = in_arms.any(|it| matches!(it.op, Op::Merge(_) | Op::Once { .. }));
+            let fork = |branch, counted| Fork {
+                step: step.id,
+                span: step.span,
+                branch,
+                setting: inputs.setting,
+                is_only_way_to_effects: branch == Branch::Main && !arms_have_effects,
+                counted,
+            };
             for (index, arm) in step.arms.iter().enumerate() {
                 let mut path = path.clone();
                 path.forks.extend(racy.then(|| fork(Branch::Arm(index), self.counted_anyway(step, &arm.outcome))));
@@ -86,13 +108,14 @@ impl<'a> Checker<'a> {
             }
             path.forks.extend(racy.then(|| fork(Branch::Main, None)));
             if let Some(merged) = path.merged.filter(|_| racy) {
-                self.note_switches(merged, &path);
+                self.note_switches(merged, path.has_counted, &path);
             }
             path.merged = path.merged.or(matches!(step.op, Op::Merge(_)).then_some(step.span));
             path.go_on_from(step);
-            assert!(!self.values.growth.has_guards(), "a guard does not outlast its step");
+            assert!(self.keeps_guards || !self.values.growth.has_guards(), "a guard does not outlast its step");
             self.streams.insert(step.id, path.stream.clone());
         }
+        self.no_telling_error(&[], &flow.end, &path);
         self.end(&flow.end, &path);
     }
 
@@ -274,11 +297,12 @@ impl<'a> Checker<'a> {
     }
 
     fn arm(&mut self, step: &Step, arm: &'a Arm, inputs: &Inputs, mut path: Path) {
-        assert!(!self.values.growth.has_guards(), "a step's guard does not hold in its arms");
+        assert!(self.keeps_guards || !self.values.growth.has_guards(), "a step's guard does not hold in its arms");
         if let Some(name) = arm.binds {
             self.values.bind(name, Shape::FIXED, inputs);
         }
         match (&step.op, &arm.outcome) {
+            (Op::If { condition }, _) => path.nonzero.extend(nonzero_if(condition, true)),
             (Op::Merge(_), _) => path.refused = Some(step.span),
             (&(Op::Read { state, name, .. } | Op::Close { state, name, .. }), Outcome::Late) => {
                 path.shortfalls.push(RacyRead { span: step.span, state, name })

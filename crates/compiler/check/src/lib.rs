@@ -17,6 +17,7 @@ mod merge;
 mod misuse;
 mod retry;
 mod rules;
+mod runtime_errors;
 mod services;
 mod size;
 mod stream;
@@ -36,8 +37,18 @@ pub use warnings::warnings;
 /// The further errors of a program that has passed [`check`]. A version that a build only carries is spared them, since
 /// its workflows are in flight already.
 pub fn errors_unless_deployed(program: &Program) -> Vec<Diagnostic> {
-    let errors = [unmarked_settings(program), services::errors(program).collect(), merge::acts_on_shortfalls(program)];
+    let mut checker = Checker::new(program);
+    program.requests.iter().for_each(|request| checker.request(request));
+    checker.hidden_races.dedup();
+    let mut claims = retry::unmarked_claims(program);
+    claims.retain(|error| checker.errors.iter().all(|other| other.primary != error.primary));
+    let errors = [unmarked_settings(program), claims, services::errors(program).collect(), checker.hidden_races];
     errors.into_iter().flatten().take(MAX_DIAGNOSTICS).collect()
+}
+
+/// Whether release 0.4.0 overlooked all the errors that [`check`] finds, so that a cluster or a backup may have this program.
+pub fn was_accepted(program: &Program) -> bool {
+    Checker { keeps_guards: true, ..Checker::new(program) }.infer().1.is_empty()
 }
 
 /// What was inferred about a program that passed.
@@ -61,26 +72,7 @@ pub fn check(program: &Program) -> Result<Checked, Vec<Diagnostic>> {
 
 /// What is inferred about a program, beside its errors. A version that has served must build whatever a later checker finds in it.
 pub fn infer(program: &Program) -> (Checked, Vec<Diagnostic>) {
-    let mut checker = Checker::new(program);
-    checker.sizes();
-    checker.limits();
-    program.settings.iter().flat_map(|setting| &setting.ordered).for_each(|mark| checker.reason(mark));
-    let answers = program.services.iter().flat_map(|service| &service.answers);
-    answers.flat_map(|answer| &answer.counts).for_each(|mark| checker.reason(mark));
-    for request in &program.requests {
-        if checker.errors.len() < MAX_DIAGNOSTICS {
-            checker.request(request);
-        }
-    }
-    checker.expiries();
-    let recursive_rules = checker.rules();
-    let Checker { mut errors, streams, values, locks, .. } = checker;
-    let sealed_at = locks.into_iter().filter_map(|(state, lock)| Some((state, lock.sealed_at()?))).collect();
-    errors.sort_by_key(|error| error.primary.span);
-    // An arm for several outcomes is checked once for each.
-    errors.dedup();
-    errors.truncate(MAX_DIAGNOSTICS);
-    (Checked { streams, shapes: values.growth.into_shapes(), recursive_rules, sealed_at }, errors)
+    Checker::new(program).infer()
 }
 
 /// What is known of the program as a whole. What is known of one path through a flow is in [`flow::Path`].
@@ -98,8 +90,13 @@ struct Checker<'a> {
     errors: Vec<Diagnostic>,
     /// The uses of settings in which a retry that saw another value would do harm.
     racy_settings: Vec<Diagnostic>,
-    /// The merges in `late` arms into the states that fell short.
-    acts_on_shortfalls: Vec<Diagnostic>,
+    /// What a retry may find changed, in this walk.
+    changeable: retry::Changeable,
+    /// The races behind `late` arms and runtime errors.
+    hidden_races: Vec<Diagnostic>,
+    failures: growth::Failures<'a>,
+    /// Whether to make the mistake of release 0.4.0, for [`was_accepted`].
+    keeps_guards: bool,
 }
 
 impl<'a> Checker<'a> {
@@ -114,8 +111,34 @@ impl<'a> Checker<'a> {
             streams: BTreeMap::new(),
             errors: Vec::new(),
             racy_settings: Vec::new(),
-            acts_on_shortfalls: Vec::new(),
+            changeable: retry::Changeable::Setting,
+            hidden_races: Vec::new(),
+            failures: growth::Failures::of_requests(program),
+            keeps_guards: false,
         }
+    }
+
+    fn infer(mut self) -> (Checked, Vec<Diagnostic>) {
+        let program = self.program;
+        self.sizes();
+        self.limits();
+        program.settings.iter().flat_map(|setting| &setting.ordered).for_each(|mark| self.reason(mark));
+        let answers = program.services.iter().flat_map(|service| &service.answers);
+        answers.flat_map(|answer| &answer.counts).for_each(|mark| self.reason(mark));
+        for request in &program.requests {
+            if self.errors.len() < MAX_DIAGNOSTICS {
+                self.request(request);
+            }
+        }
+        self.expiries();
+        let recursive_rules = self.rules();
+        let Checker { mut errors, streams, values, locks, .. } = self;
+        let sealed_at = locks.into_iter().filter_map(|(state, lock)| Some((state, lock.sealed_at()?))).collect();
+        errors.sort_by_key(|error| error.primary.span);
+        // An arm for several outcomes is checked once for each.
+        errors.dedup();
+        errors.truncate(MAX_DIAGNOSTICS);
+        (Checked { streams, shapes: values.growth.into_shapes(), recursive_rules, sealed_at }, errors)
     }
 
     fn variable_name(&self, variable: VarId) -> &'a str {

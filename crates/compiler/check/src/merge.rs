@@ -20,14 +20,6 @@ pub fn address(merge: &Merge) -> impl Iterator<Item = &Expr> {
     std::iter::once(&merge.key.value).chain(entry_keys(&merge.path)).chain(&merge.identity)
 }
 
-/// An error for each merge in a `late` arm into the state that fell short, which is check-then-act.
-pub fn acts_on_shortfalls(program: &Program) -> Vec<Diagnostic> {
-    let mut checker = Checker::new(program);
-    program.requests.iter().for_each(|request| checker.request(request));
-    checker.acts_on_shortfalls.dedup();
-    checker.acts_on_shortfalls
-}
-
 impl<'a> Checker<'a> {
     pub(crate) fn merge_step(&mut self, step: &Step, merge: &'a Merge, path: &Path) -> Inputs {
         let stream = &path.stream;
@@ -57,7 +49,7 @@ impl<'a> Checker<'a> {
             self.errors.push(routed_by(error, test));
         }
         if let Some(&shortfall) = path.shortfalls.iter().find(|read| changed.contains(&read.state)) {
-            self.acts_on_shortfalls.push(self.check_then_act(step, merge, shortfall, stream));
+            self.hidden_races.push(self.check_then_act(step, merge, shortfall, stream));
         }
         inputs
     }

@@ -1,20 +1,46 @@
 //! What must be the same on a retry: whatever tells a repeat of an event from a new one.
 //!
 //! Before its `once` nothing is logged, so a retry takes its racy reads anew. It may also meet other settings, because
-//! they change by restarting one machine at a time.
+//! they change by restarting one machine at a time; and it may bring a newer token, with other claims.
 
 use becalm_ir::{Clause, Expr, Key, Lattice, Merge, Op, Outcome, PathPart, Program, Span, StateId, Step, StepId};
 use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 use crate::Checker;
 use crate::flow::Path;
-use crate::growth::Monotonicity;
+use crate::growth::{Growth, Monotonicity};
 use crate::merge::{address, target};
 use crate::values::{Number, Values};
 
 const RUNS_TWICE: &str = "A retry would be taken for a new event: it would run, and make its calls, a second time.";
-const NEW_SETTING: &str = "a retry may come to a machine where this setting is different";
-const OR_MARK_IT: &str = "or accept this with `ordered \"reason\"` after the setting's declaration";
+
+/// What a retry may find changed. One walk follows one kind, as the `setting` of its [`Inputs`](crate::values::Inputs).
+#[derive(Clone, Copy, PartialEq)]
+pub enum Changeable {
+    Setting,
+    /// Any unmarked claim but `sub`.
+    Claim,
+}
+
+impl Changeable {
+    fn noun(self) -> &'static str {
+        match self {
+            Changeable::Setting => "setting",
+            Changeable::Claim => "claim",
+        }
+    }
+
+    fn label(self) -> &'static str {
+        match self {
+            Changeable::Setting => "a retry may come to a machine where this setting is different",
+            Changeable::Claim => "a retry may have a newer token, in which this claim is different",
+        }
+    }
+
+    fn or_mark_it(self) -> String {
+        format!("or accept this with `ordered \"reason\"` after the {}'s declaration", self.noun())
+    }
+}
 
 /// Gives an error for each use of an unmarked setting that a retry may find changed, in a program that has passed
 /// [`check`](crate::check). It is no part of that, since a version with workflows in flight must build as it is.
@@ -22,7 +48,21 @@ pub fn unmarked_settings(program: &Program) -> Vec<Diagnostic> {
     let marked = (0..program.settings.len()).filter(|&id| program.settings[id].ordered.is_some());
     let mut checker = Checker { values: Values::new(program, marked.collect()), ..Checker::new(program) };
     program.requests.iter().for_each(|request| checker.request(request));
-    let mut errors = checker.racy_settings;
+    in_order(checker.racy_settings)
+}
+
+/// The same for claims. Any use of one that is marked is allowed, since it may be one that never changes.
+pub fn unmarked_claims(program: &Program) -> Vec<Diagnostic> {
+    let values = Values::new(program, (0..program.settings.len()).collect());
+    let mut checker = Checker { values, changeable: Changeable::Claim, ..Checker::new(program) };
+    program.requests.iter().filter(|it| it.token.is_some()).for_each(|request| checker.request(request));
+    for hint in checker.errors.iter_mut().flat_map(|error| &mut error.hint) {
+        *hint = format!("{hint}; {}", Changeable::Claim.or_mark_it());
+    }
+    in_order([checker.errors, checker.racy_settings].concat())
+}
+
+fn in_order(mut errors: Vec<Diagnostic>) -> Vec<Diagnostic> {
     errors.sort_by_key(|error| error.primary.span);
     // A named stream is walked once for each use.
     errors.dedup_by_key(|error| error.primary.span);
@@ -38,6 +78,8 @@ pub struct Fork {
     pub branch: Branch,
     /// A setting that has a say in it.
     pub setting: Option<Span>,
+    /// Whether this is the main line, and no arm has a merge or a `once`.
+    pub is_only_way_to_effects: bool,
     /// What the step itself may have counted, although it was refused and took this arm.
     pub counted: Option<CountedAnyway>,
 }
@@ -77,49 +119,57 @@ impl<'a> Checker<'a> {
     /// A retry must come to this very `once`, with the same key and identity, or it is not known for a retry.
     pub(crate) fn same_on_retry(&mut self, step: &Step, identity: &[Expr], key: &Key, path: &Path) {
         const TITLE: &str = "the identity of an event can differ on a retry";
+        let noun = self.changeable.noun();
         for field in std::iter::once(&key.value).chain(identity) {
             let error = match (self.values.racy_reads(field).first(), self.values.setting(field)) {
                 (Some(racy_read), _) => Diagnostic::new(TITLE, field.span, "this can")
                     .also(racy_read.span, "a retry reads this again, and may see another value")
                     .hint("identify the event by fields of the request, and read after `once`"),
-                (None, Some(setting)) => decided_by(setting, TITLE, field.span)
-                    .hint("identify the event by fields of the request, and use the setting after `once`"),
+                (None, Some(setting)) => decided_by(self.changeable, setting, TITLE, field.span)
+                    .hint(format!("identify the event by fields of the request, and use the {noun} after `once`")),
                 (None, None) => continue,
             };
             self.errors.push(error.explain(RUNS_TWICE));
         }
         self.on_one_branch(step.span, None, path);
-        self.note_switches(step.span, path);
+        self.note_switches(step.span, true, path);
     }
 
     /// Notes each setting that could make a retry of this merge store other facts, or none.
     pub(crate) fn note_settings(&mut self, step: &Step, merge: &Merge, setting: Option<Span>, path: &Path) {
-        self.note_switches(step.span, path);
-        if let Some(setting) = setting.filter(|_| *target(self.program, merge) != Lattice::Counter) {
+        let is_counted = *target(self.program, merge) == Lattice::Counter;
+        self.note_switches(step.span, is_counted, path);
+        if let Some(setting) = setting.filter(|_| !is_counted) {
+            let (noun, or_mark_it) = (self.changeable.noun(), self.changeable.or_mark_it());
             let error = Diagnostic::new(
-                "a changed setting would make a retry store a second fact",
+                format!("a changed {noun} would make a retry store a second fact"),
                 step.span,
                 "each try merges its own",
             )
-            .also(setting, NEW_SETTING)
+            .also(setting, self.changeable.label())
             .explain("Nothing that was merged is taken back, so whatever counts these facts would count both.")
-            .hint(format!("put `once` before this merge; or apply the setting on reading; {OR_MARK_IT}"));
+            .hint(format!("put `once` before this merge; or apply the {noun} on reading; {or_mark_it}"));
             self.racy_settings.push(error);
         }
     }
 
     /// Notes each setting that could turn a retry away from `here`, where its first try has taken effect.
-    pub(crate) fn note_switches(&mut self, here: Span, path: &Path) {
-        for (fork, setting) in path.forks.iter().filter_map(|fork| Some((fork, fork.setting?))) {
+    ///
+    /// A claim may refuse a request for which nothing `is_counted` or run, as an expired token does. To send that anew is harmless.
+    pub(crate) fn note_switches(&mut self, here: Span, is_counted: bool, path: &Path) {
+        let (noun, or_mark_it) = (self.changeable.noun(), self.changeable.or_mark_it());
+        let may_refuse = self.changeable == Changeable::Claim && !is_counted;
+        let forks = path.forks.iter().filter(|fork| !(may_refuse && fork.is_only_way_to_effects));
+        for (fork, setting) in forks.filter_map(|fork| Some((fork, fork.setting?))) {
             let error = Diagnostic::new(
-                "a changed setting could refuse a request that has taken effect",
+                format!("a changed {noun} could refuse a request that has taken effect"),
                 fork.span,
                 "a retry can go another way here",
             )
-            .also(setting, NEW_SETTING)
+            .also(setting, self.changeable.label())
             .also(here, "although its first try has come here")
             .explain("Its client would be told that nothing was done, and might send the request again as a new one.")
-            .hint(format!("put `once` before this test, so that a retry is given the first answer; {OR_MARK_IT}"));
+            .hint(format!("put `once` before this test, so that a retry is given the first answer; {or_mark_it}"));
             self.racy_settings.push(error);
         }
     }
@@ -131,9 +181,12 @@ impl<'a> Checker<'a> {
         let Some((operand, setting)) = operands.find_map(|it| Some((it.span, self.values.setting(it)?))) else {
             return;
         };
-        let error = decided_by(setting, "a setting decides what is counted", operand)
+        let noun = self.changeable.noun();
+        let error = decided_by(self.changeable, setting, &format!("a {noun} decides what is counted"), operand)
             .explain("A counter knows a repeat by its key, identity and amount. If one changed, it would count both.")
-            .hint("in a request, put `once` before this merge; or count without the setting, and apply it on reading");
+            .hint(format!(
+                "in a request, put `once` before this merge; or count without the {noun}, and apply it on reading"
+            ));
         self.errors.push(error);
     }
 
@@ -151,11 +204,12 @@ impl<'a> Checker<'a> {
             return None;
         }
         let has_loop = merge.clauses.iter().any(|clause| matches!(clause, Clause::Each(..) | Clause::EachEntry(..)));
+        let rounds = if self.keeps_guards { Growth::clauses } else { Growth::rounds };
         let reason = if step.op.has_several_keys() {
             "One key that refuses is enough for this arm. The others keep what this try, or an earlier one, has added."
         } else if *outcome == Outcome::Full {
             "`full` speaks only for this try. An earlier one that got no answer may still arrive, and both would count."
-        } else if has_loop && self.values.growth.rounds(&merge.clauses) != Monotonicity::Fixed {
+        } else if has_loop && rounds(&mut self.values.growth, &merge.clauses) != Monotonicity::Fixed {
             "An earlier try may have found fewer increments to make, and made them before the key was sealed."
         } else {
             return None;
@@ -181,7 +235,7 @@ impl<'a> Checker<'a> {
             let differs = |effect: &&Effect| increment.is_none() || effect.increment != increment;
             if let Some(other) = seen.iter().filter(differs).find(|effect| effect.branch != fork.branch) {
                 let both_run = increment.is_none() && other.increment.is_none();
-                return self.errors.push(on_two_branches(fork, here, other.span, both_run));
+                return self.errors.push(on_two_branches(self.changeable, fork, here, other.span, both_run));
             }
             // Two that differ are enough, since whatever comes later differs from one of them.
             if seen.len() < 2 && seen.iter().all(|effect| differs(&effect)) {
@@ -191,12 +245,12 @@ impl<'a> Checker<'a> {
     }
 }
 
-fn on_two_branches(fork: &Fork, here: Span, other: Span, both_run: bool) -> Diagnostic {
-    let error = |title| Diagnostic::new(title, here, "one try can come here").also(other, "and another here");
+fn on_two_branches(changeable: Changeable, fork: &Fork, here: Span, other: Span, both_run: bool) -> Diagnostic {
+    let error = |title: &str| Diagnostic::new(title, here, "one try can come here").also(other, "and another here");
     let race = |title| error(title).also(fork.span, "this can go either way");
     let error = match fork.setting {
-        Some(setting) => error("a setting decides where a request is run or counted")
-            .also(setting, NEW_SETTING)
+        Some(setting) => error(&format!("a {} decides where a request is run or counted", changeable.noun()))
+            .also(setting, changeable.label())
             .explain("A retry that went the other way would take effect a second time."),
         None if both_run => race("a retry can come to another `once`").explain(RUNS_TWICE),
         None => race("a retry can count a request twice")
@@ -212,9 +266,9 @@ fn after_a_refusal(fork: &Fork, here: Span, reason: &str) -> Diagnostic {
         .hint("put `once` first and merge into one key, so that a refusal is final; or give an `error` here")
 }
 
-fn decided_by(setting: Span, title: &str, operand: Span) -> Diagnostic {
+fn decided_by(changeable: Changeable, setting: Span, title: &str, operand: Span) -> Diagnostic {
     if setting == operand {
-        return Diagnostic::new(title, operand, NEW_SETTING);
+        return Diagnostic::new(title, operand, changeable.label());
     }
-    Diagnostic::new(title, operand, "this depends on a setting").also(setting, NEW_SETTING)
+    Diagnostic::new(title, operand, "this depends on a setting").also(setting, changeable.label())
 }

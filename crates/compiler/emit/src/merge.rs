@@ -19,7 +19,9 @@ impl Emitter<'_> {
             let write = self.write(merge, is_retagged);
             quote!([#write])
         } else {
-            self.gather("writes", &merge.clauses, Expr::size_of(merge.expressions()), &mut |this| this.write(merge, is_retagged))
+            self.gather("writes", &merge.clauses, Expr::size_of(merge.expressions()), &mut |this| {
+                this.write(merge, is_retagged)
+            })
         };
         let cases = vec![
             self.case(operation, Outcome::Sealed, quote!(Merged::Sealed), false),
@@ -40,7 +42,9 @@ impl Emitter<'_> {
     /// of an element as one, but a seal, a limit and a rule all tell them apart.
     fn may_meet_former_tags(&self, merge: &Merge) -> bool {
         let program = self.program;
-        let StateKind::Lattice { lattice, limit, seal_note, .. } = &program.states[merge.state].kind else { return false };
+        let StateKind::Lattice { lattice, limit, seal_note, .. } = &program.states[merge.state].kind else {
+            return false;
+        };
         let is_watched = program.rules.iter().any(|rule| rule.state == merge.state);
         let matters = match merge.path.iter().fold(lattice, Lattice::descend) {
             Lattice::Set(_) => limit.is_some() || seal_note.is_some() || is_watched,

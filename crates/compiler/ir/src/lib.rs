@@ -198,6 +198,8 @@ pub struct Request {
     pub token: Option<TokenId>,
     /// The parameters that come from that token alone, each with the name of its claim. One for `sub` is a `Text`.
     pub claims: Vec<(VarId, String)>,
+    /// The claims whose author accepts that a retry may find them changed.
+    pub claim_marks: Vec<(VarId, Mark)>,
     pub flow: Flow,
     pub span: Span,
 }

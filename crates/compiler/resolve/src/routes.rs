@@ -35,7 +35,21 @@ impl Resolver {
                 let (name, method) = (endpoint.name.text.clone(), endpoint.method);
                 let (params, path, (bearer, token)) = (params?, path?, credential?);
                 let claims = resolver.claims(&endpoint.params, &params, &path, token)?;
-                Resolved::Ok(Request { name, params, method, path, bearer, token, claims, flow, span: *span })
+                let marks = params.iter().zip(&endpoint.params);
+                let claim_marks =
+                    marks.filter_map(|(&id, it)| Some((id, it.claim.as_ref()?.ordered.clone()?))).collect();
+                Resolved::Ok(Request {
+                    name,
+                    params,
+                    method,
+                    path,
+                    bearer,
+                    token,
+                    claims,
+                    claim_marks,
+                    flow,
+                    span: *span,
+                })
             });
             self.program.requests.extend(request);
         }

@@ -55,7 +55,7 @@ impl Resolver {
         path: &[Segment],
         token: Option<TokenId>,
     ) -> Resolved<Vec<(VarId, String)>> {
-        let claims = || params.iter().zip(written).filter_map(|(&id, param)| Some((id, param.claim.as_ref()?)));
+        let claims = || params.iter().zip(written).filter_map(|(&id, param)| Some((id, &param.claim.as_ref()?.name)));
         self.distinct("claim", claims().map(|(_, claim)| claim))?;
         self.all(claims(), |resolver, (id, Name { text, span })| {
             let error = |title| Diagnostic::new(title, *span, "");

@@ -40,14 +40,20 @@ pub struct Number {
     pub span: Span,
 }
 
-/// `name[?] [was first]: Type [from "claim"]`: a parameter, or a field of a record type.
+#[derive(Clone, Debug)]
+pub struct Claim {
+    pub name: Name,
+    pub ordered: Option<Mark>,
+}
+
+/// `name[?] [was first]: Type [from "claim" [mark]]`: a parameter, or a field of a record type.
 #[derive(Clone, Debug)]
 pub struct Typed {
     pub name: Name,
     pub is_optional: bool,
     pub was: Option<Name>,
     pub ty: Type,
-    pub claim: Option<Name>,
+    pub claim: Option<Claim>,
 }
 
 #[derive(Clone, Debug)]

@@ -26,11 +26,11 @@ pub fn load(path: &Path) -> Result<Loaded> {
     load_sparing(path, |_| false)
 }
 
-/// Like [`load`], but a program that `is_deployed` is only warned of errors in its services. To mend them would make it
-/// another version than the one that its cluster or its backup serves.
+/// Like [`load`], but a program that `is_deployed` is only warned of the errors that earlier releases overlooked. To mend them
+/// would make it another version than the one that its cluster or its backup serves.
 pub fn load_sparing(path: &Path, is_deployed: impl FnOnce(&Loaded) -> bool) -> Result<Loaded> {
-    let loaded = load_leniently(path)?;
-    let errors = becalm_check::errors_unless_deployed(&loaded.program);
+    let (loaded, mut errors) = load_with_overlooked_errors(path)?;
+    errors.extend(becalm_check::errors_unless_deployed(&loaded.program));
     let is_spared = || becalm_check::unmarked_settings(&loaded.program).is_empty() && is_deployed(&loaded);
     if !errors.is_empty() && !is_spared() {
         return Err(loaded.source.reject(&errors));
@@ -39,13 +39,20 @@ pub fn load_sparing(path: &Path, is_deployed: impl FnOnce(&Loaded) -> bool) -> R
     Ok(loaded)
 }
 
-/// Asks for no marks on settings or answers. It is for a program that has already been deployed, or has been generated.
+/// Rejects only what no release has accepted. It is for a program that has already been deployed, or has been generated.
 pub fn load_leniently(path: &Path) -> Result<Loaded> {
+    Ok(load_with_overlooked_errors(path)?.0)
+}
+
+fn load_with_overlooked_errors(path: &Path) -> Result<(Loaded, Vec<Diagnostic>)> {
     let source = Source::read(path)?;
     let program = becalm_resolve::resolve(&source.text).map_err(|errors| source.reject(&errors))?;
-    let checked = becalm_check::check(&program).map_err(|errors| source.reject(&errors))?;
+    let (checked, errors) = becalm_check::infer(&program);
+    if !errors.is_empty() && !becalm_check::was_accepted(&program) {
+        return Err(source.reject(&errors));
+    }
     initial_values(&program).map_err(|error| source.reject(&[*error]))?;
-    Ok(Loaded { source, program, checked })
+    Ok((Loaded { source, program, checked }, errors))
 }
 
 /// Evaluates the states' initial values, because only that shows whether one is a runtime error, and the checker does

@@ -9,7 +9,7 @@ use becalm_cluster::{Cluster, Deployed};
 use becalm_edits::Terms;
 use becalm_operate::admin::{Admin, TIMEOUT};
 
-use crate::load::{Loaded, load};
+use crate::load::{Loaded, load_sparing};
 use crate::rollout::{self, Running, check_settings};
 use crate::versions::{self, Bygone, Fate, REMEMBERED, version_of};
 
@@ -25,7 +25,8 @@ pub struct Args {
 }
 
 pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
-    let (cluster, edited) = (rollout.load_cluster()?, load(&path)?);
+    let cluster = rollout.load_cluster()?;
+    let edited = load_sparing(&path, |it| is_served(&cluster, it).unwrap_or(false))?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let (running, new) = (Running::ask(&admin, &cluster)?, version_of(&edited));
     let old = match Vec::from_iter(running.served().into_iter().filter(|&it| it != new))[..] {
@@ -62,6 +63,10 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
     rollout.pass(&admin, &cluster, &build, new)?;
     println!("Every node serves version {new:016x}.");
     Ok(())
+}
+
+fn is_served(cluster: &Cluster, version: &Loaded) -> Result<bool> {
+    Ok(Running::ask(&Admin::new(cluster, TIMEOUT)?, cluster)?.served().contains(&version_of(version)))
 }
 
 /// The consent for the build. An upgrade that has `begun` keeps its own for as long as that will do, and so its binaries.

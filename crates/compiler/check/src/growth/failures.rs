@@ -1,13 +1,19 @@
-//! Finds the runtime errors that more facts can bring about in a rule.
+//! Finds the runtime errors that more facts can bring about in a rule, and those that they can bring about or take away in a request.
 //!
 //! A runtime error drops what one round of a rule was deriving. That is harmless if it depends only on fixed values, or
 //! can only go away as the watched value grows. But if a round can derive a fact now and fail later, whether that fact
 //! exists depends on when the rule ran. `tests/soundness` tries the accepted rules on extreme numbers.
+//!
+//! Any growing sum can overflow, and requests may compute those. So there an overflow counts only if the program's own
+//! literals bring it within reach of small numbers.
 
 use std::collections::HashMap;
 
-use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, FunctionId, Pattern, Program, Rule, Span, Type};
+use becalm_ir::{
+    BinaryOp, Builtin, Clause, End, Expr, ExprKind, FunctionId, Op, Pattern, Program, Rule, Span, Step, Type, VarId,
+};
 
+use super::divisors::{Place, nonzero_if, place_of};
 use super::{Growth, Monotonicity, Shape};
 use crate::merge::address;
 
@@ -26,9 +32,11 @@ type Magnitude = u128;
 const ANY: Magnitude = 1 << 63;
 /// No collection or text that fits in memory is longer.
 const COUNT: Magnitude = 1 << 40;
+/// What a request's parameters, stored numbers and counts are taken to be.
+const SMALL: Magnitude = 1 << 6;
 
-/// A function, its arguments, and whether the call is behind a gate.
-type Call = (FunctionId, Vec<(Shape, Magnitude)>, bool);
+/// A function, its arguments with whether each is known not to be zero, and whether the call is behind a gate.
+type Call = (FunctionId, Vec<(Shape, Magnitude, bool)>, bool);
 
 pub struct Failures<'a> {
     growth: Growth<'a>,
@@ -36,11 +44,74 @@ pub struct Failures<'a> {
     magnitudes: Vec<Magnitude>,
     /// The calls that were found harmless, with their results.
     calls: HashMap<Call, Magnitude>,
+    is_in_request: bool,
+    /// The numbers that the enclosing tests have shown not to be zero.
+    tested: Vec<Place>,
+    /// Whether each variable is known not to be zero, by its definition.
+    is_nonzero: Vec<bool>,
 }
 
 impl<'a> Failures<'a> {
     pub fn new(program: &'a Program) -> Self {
-        Failures { growth: Growth::new(program), magnitudes: vec![ANY; program.variables.len()], calls: HashMap::new() }
+        Failures {
+            growth: Growth::new(program),
+            magnitudes: vec![ANY; program.variables.len()],
+            calls: HashMap::new(),
+            is_in_request: false,
+            tested: Vec::new(),
+            is_nonzero: vec![false; program.variables.len()],
+        }
+    }
+
+    pub fn of_requests(program: &'a Program) -> Self {
+        let magnitudes = vec![SMALL; program.variables.len()];
+        let mut this = Failures { is_in_request: true, magnitudes, ..Failures::new(program) };
+        for &param in program.requests.iter().flat_map(|request| &request.params) {
+            this.is_nonzero[param] = excludes_zero(&program.variables[param].ty);
+        }
+        this
+    }
+
+    /// Returns the first such failure in a step, or else in the answer. `flow` has the shapes of their variables.
+    pub fn in_flow(&mut self, step: Option<&Step>, end: &End, flow: &Growth, tested: &[Place]) -> Result<(), Failure> {
+        let mut exprs = step.map_or(Vec::from_iter(end.expression()), |step| step.op.expressions());
+        self.growth.drop_guards();
+        self.tested = tested.to_vec();
+        exprs.iter().flat_map(|it| it.variables()).for_each(|id| self.growth.bind(id, flow.variable(id).clone()));
+        let mut gate = None;
+        match step.map(|step| (&step.op, &step.ordered)) {
+            Some((Op::Let { name, value }, _)) => return self.define(*name, value, None),
+            Some((Op::Close { name, identity, .. }, None)) => {
+                self.expr(identity, Some(self.growth.program.variables[*name].span))?;
+            }
+            Some((Op::Merge(becalm_ir::Merge { clauses, .. }) | Op::Read { clauses, .. }, _)) => {
+                gate = clauses.iter().try_fold(None, |gate, clause| self.clause(clause, gate))?;
+                exprs.drain(..clauses.len());
+            }
+            _ => {}
+        }
+        self.greatest(exprs, gate).map(drop)
+    }
+
+    fn define(&mut self, name: VarId, value: &Expr, gate: Gate) -> Result<(), Failure> {
+        self.magnitudes[name] = self.expr(value, gate)?;
+        self.is_nonzero[name] = self.is_nonzero(value);
+        Ok(())
+    }
+
+    fn is_nonzero(&mut self, expr: &Expr) -> bool {
+        let mut is_positive_sum =
+            |one: &Expr, other| matches!(one.kind, ExprKind::Int(1..)) && self.growth.shape(other).non_negative();
+        let by_form = match &expr.kind {
+            ExprKind::Int(value) => *value != 0,
+            ExprKind::Binary(BinaryOp::Add, a, b) => is_positive_sum(a, b) || is_positive_sum(b, a),
+            ExprKind::Var(variable) => self.is_nonzero[*variable],
+            ExprKind::Setting(id) => excludes_zero(&self.growth.program.settings[*id].ty),
+            ExprKind::Negate(inner) => self.is_nonzero(inner),
+            ExprKind::Binary(BinaryOp::Multiply, a, b) => self.is_nonzero(a) && self.is_nonzero(b),
+            _ => false,
+        };
+        by_form || place_of(expr).is_some_and(|place| self.tested.contains(&place))
     }
 
     /// Returns the first such failure in a rule whose watched value has this shape.
@@ -68,6 +139,11 @@ impl<'a> Failures<'a> {
     /// Binds the clause's variables, and returns the gate of what follows it.
     fn clause(&mut self, clause: &Clause, gate: Gate) -> Result<Gate, Failure> {
         let magnitude = self.expr(clause.input(), gate)?;
+        match clause {
+            Clause::If(condition) => self.tested.extend(nonzero_if(condition, true)),
+            Clause::Let(name, value) => self.is_nonzero[*name] = self.is_nonzero(value),
+            Clause::Each(..) | Clause::EachEntry(..) => {}
+        }
         clause.bound().into_iter().for_each(|name| self.magnitudes[name] = magnitude);
         Ok(behind(gate, self.growth.clause(clause), clause.input()))
     }
@@ -77,22 +153,33 @@ impl<'a> Failures<'a> {
     }
 
     fn expr(&mut self, expr: &Expr, gate: Gate) -> Result<Magnitude, Failure> {
-        let guards = self.growth.sharpened.len();
+        let (guards, tested) = (self.growth.sharpened.len(), self.tested.len());
         let magnitude = self.evaluate(expr, gate)?;
+        self.tested.truncate(tested);
         self.growth.drop_guards_after(guards);
         Ok(if matches!(expr.ty, Type::Bool | Type::Text(_)) { 0 } else { magnitude })
     }
 
+    /// Judges an expression that is evaluated only if a condition has this outcome.
+    fn expr_if(&mut self, condition: &Expr, outcome: bool, expr: &Expr, gate: Gate) -> Result<Magnitude, Failure> {
+        let tested = self.tested.len();
+        self.tested.extend(nonzero_if(condition, outcome));
+        let magnitude = self.expr(expr, gate);
+        self.tested.truncate(tested);
+        magnitude
+    }
+
     fn evaluate(&mut self, expr: &Expr, gate: Gate) -> Result<Magnitude, Failure> {
         use BinaryOp::*;
+        let (unknown, count) = if self.is_in_request { (SMALL, SMALL) } else { (ANY, COUNT) };
         match &expr.kind {
             ExprKind::Int(value) => Ok(value.unsigned_abs().into()),
             ExprKind::Var(variable) => Ok(self.magnitudes[*variable]),
-            ExprKind::Setting(_) => Ok(ANY),
-            ExprKind::Builtin(Builtin::Count, args) => self.greatest(args, gate).map(|_| COUNT),
+            ExprKind::Setting(_) => Ok(unknown),
+            ExprKind::Builtin(Builtin::Count, args) => self.greatest(args, gate).map(|_| count),
             ExprKind::Builtin(Builtin::Sum, args) => {
                 let magnitude = self.greatest(args, gate)?;
-                self.operation(expr, gate, COUNT * magnitude)
+                self.operation(expr, gate, count * magnitude)
             }
             ExprKind::Negate(operand) => {
                 let magnitude = self.expr(operand, gate)?;
@@ -105,23 +192,25 @@ impl<'a> Failures<'a> {
                     (Multiply, _) => self.operation(expr, gate, a * b),
                     (Remainder, ExprKind::Int(1..)) => Ok(b),
                     (_, ExprKind::Int(divisor @ 1..)) => Ok(a / Magnitude::from(divisor.unsigned_abs())),
-                    _ => self.operation(expr, gate, ANY),
+                    _ if !self.is_in_request => self.operation(expr, gate, ANY),
+                    _ if self.is_nonzero(right) || gate.is_none() && self.growth.shape(right).is_fixed() => Ok(a),
+                    _ => Err(Failure { at: expr.span, gate }),
                 }
             }
-            ExprKind::Binary(And | Or | OrElse, left, right) => {
+            ExprKind::Binary(op @ (And | Or | OrElse), left, right) => {
                 let (magnitude, inner) = (self.expr(left, gate)?, self.behind_value(gate, left));
-                Ok(self.expr(right, inner)?.max(magnitude))
+                Ok(self.expr_if(left, *op == And, right, inner)?.max(magnitude))
             }
             ExprKind::If(condition, then, otherwise) => {
                 self.expr(condition, gate)?;
                 let inner = self.behind_value(gate, condition);
-                let magnitude = self.expr(otherwise, inner)?;
+                let magnitude = self.expr_if(condition, false, otherwise, inner)?;
                 self.growth.assume(condition);
-                Ok(self.expr(then, inner)?.max(magnitude))
+                Ok(self.expr_if(condition, true, then, inner)?.max(magnitude))
             }
             ExprKind::Match(value, arms) => self.matching(value, arms, gate),
             ExprKind::Let(name, value, body) => {
-                self.magnitudes[*name] = self.expr(value, gate)?;
+                self.define(*name, value, gate)?;
                 self.growth.shapes[*name] = self.growth.shape(value);
                 self.expr(body, gate)
             }
@@ -132,7 +221,7 @@ impl<'a> Failures<'a> {
             }
             ExprKind::TallyOf(key, amount, clauses) => {
                 let [keys, amounts] = self.comprehension(clauses, [key, amount], gate)?;
-                Ok(self.operation(expr, gate, COUNT * amounts)?.max(keys))
+                Ok(self.operation(expr, gate, count * amounts)?.max(keys))
             }
             _ => self.greatest(expr.children(), gate),
         }
@@ -171,14 +260,15 @@ impl<'a> Failures<'a> {
     }
 
     fn call(&mut self, id: FunctionId, args: &[Expr], gate: Gate) -> Result<Magnitude, Failure> {
-        let args = args.iter().map(|arg| Ok((self.growth.shape(arg), self.expr(arg, gate)?)));
+        let args = args.iter().map(|arg| Ok((self.growth.shape(arg), self.expr(arg, gate)?, self.is_nonzero(arg))));
         let call = (id, args.collect::<Result<Vec<_>, _>>()?, gate.is_some());
         if let Some(&magnitude) = self.calls.get(&call) {
             return Ok(magnitude);
         }
         let function = &self.growth.program.functions[id];
-        for (&param, (shape, magnitude)) in function.params.iter().zip(&call.1) {
+        for (&param, (shape, magnitude, is_nonzero)) in function.params.iter().zip(&call.1) {
             (self.growth.shapes[param], self.magnitudes[param]) = (shape.clone(), *magnitude);
+            self.is_nonzero[param] = *is_nonzero;
         }
         let magnitude = self.expr(&function.body, gate)?;
         self.calls.insert(call, magnitude);
@@ -187,7 +277,11 @@ impl<'a> Failures<'a> {
 
     /// Judges an operation that cannot fail if `magnitude`, which bounds its exact result, fits in an `Int`.
     fn operation(&mut self, expr: &Expr, gate: Gate, magnitude: Magnitude) -> Result<Magnitude, Failure> {
-        if magnitude < ANY || gate.is_none() && self.fails_no_more_later(expr) {
+        let mut is_steady = || match self.is_in_request {
+            true => self.growth.shape(expr).is_fixed(),
+            false => self.fails_no_more_later(expr),
+        };
+        if magnitude < ANY || gate.is_none() && is_steady() {
             Ok(magnitude.min(ANY))
         } else {
             Err(Failure { at: expr.span, gate })
@@ -220,4 +314,8 @@ impl<'a> Failures<'a> {
 /// The gate of what is evaluated only if `value` chooses it, where that choice moves as `choice` says.
 fn behind(gate: Gate, choice: Monotonicity, value: &Expr) -> Gate {
     gate.or((choice != Monotonicity::Fixed).then_some(value.span))
+}
+
+fn excludes_zero(ty: &Type) -> bool {
+    matches!(ty, Type::Int(Some((least, greatest))) if !(*least..=*greatest).contains(&0))
 }

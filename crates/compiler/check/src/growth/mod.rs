@@ -3,6 +3,7 @@
 //! Its promise: evaluate an expression twice, with variables related as their shapes say. If neither run faults, the
 //! two results are related as the expression's shape says. `tests/soundness` tries that on random expressions.
 
+mod divisors;
 mod failures;
 mod monotonicity;
 mod operators;
@@ -12,6 +13,7 @@ use std::collections::HashMap;
 
 use becalm_ir::{BinaryOp, Builtin, Clause, EnumId, Expr, ExprKind, FunctionId, Pattern, Program, Span, Type, VarId};
 
+pub(crate) use divisors::{Place, nonzero_if};
 pub(crate) use failures::{Failure, Failures};
 pub use monotonicity::{Loss, Monotonicity};
 pub use shape::Shape;

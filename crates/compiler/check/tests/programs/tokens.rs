@@ -24,3 +24,37 @@ programs! { reject;
         any |> once mail at Desk[mail] |> reply mail
         go |> reply {}"#
 }
+
+/// The titles of the errors that keep a request with these steps from being deployed.
+fn errors_with_a_plan(mark: &str, steps: &str) -> String {
+    let (program, checked) = crate::check(&format!(
+        r#"setting keys: Secret  token User signed by keys from "them" for "us"
+        role Desk by user: Text, replicas 3  state points at Desk: Counter  state notes at Desk: Set<Text>
+        request go(user: Text from "sub", plan: Text from "plan" {mark}, id: Text) = POST "/" bearer User
+        go |> {steps} |> reply {{}}"#
+    ));
+    checked.expect("a version that has served still builds");
+    String::from_iter(becalm_check::errors_unless_deployed(&program).into_iter().map(|error| error.title))
+}
+
+#[test]
+fn a_claim_that_a_newer_token_may_change_decides_nothing_about_a_repeat_unless_it_is_marked() {
+    let (once, gold) = (r#"at Desk[user] ordered "the first counts""#, r#"if plan != "gold" => error 403 "no" "No.""#);
+    for steps in [
+        format!("once id, plan {once}"),
+        format!("{gold} |> once id {once}"),
+        format!("{gold} |> merge 1 into points[user] by id"),
+        "let amount = count(plan) |> merge amount into points[user] by id".into(),
+        "merge id into notes[plan]".into(),
+        r#"if plan == "gold" => merge "gold" into notes[user] |> reply {} |> merge "basic" into notes[user]"#.into(),
+    ] {
+        assert_ne!(errors_with_a_plan("", &steps), "", "{steps}");
+        assert_eq!(errors_with_a_plan(r#"ordered "it never changes""#, &steps), "", "{steps}");
+    }
+    for steps in [
+        format!("once id {once} |> {gold} |> merge count(plan) into points[user] by id"),
+        format!("{gold} |> merge id into notes[user]"),
+    ] {
+        assert_eq!(errors_with_a_plan("", &steps), "", "{steps}");
+    }
+}

@@ -126,12 +126,16 @@ impl Parser<'_> {
     }
 
     fn request(&mut self, start: usize) -> Parsed<Request> {
-        let endpoint = self.endpoint(|parser| parser.after("from", |parser| parser.plain_text("a claim in quotes")))?;
+        let endpoint = self.endpoint(|parser| parser.after("from", Self::claim))?;
         Ok(Request { endpoint, bearer: self.after("bearer", Self::name)?, span: self.since(start) })
     }
 
+    fn claim(&mut self) -> Parsed<Claim> {
+        Ok(Claim { name: self.plain_text("a claim in quotes")?, ordered: self.mark("ordered")? })
+    }
+
     /// `claim` parses what may follow the type of a parameter.
-    fn endpoint(&mut self, claim: fn(&mut Self) -> Parsed<Option<Name>>) -> Parsed<Endpoint> {
+    fn endpoint(&mut self, claim: fn(&mut Self) -> Parsed<Option<Claim>>) -> Parsed<Endpoint> {
         let (name, was) = (self.name()?, self.was()?);
         self.attached("(").expect("(")?;
         let params = self.until(")", |parser| {

@@ -96,7 +96,8 @@ impl<'s> Case<'s> {
         };
         let mut runs = runs::Runs::of(history, &scenario.fenced_at_once())?;
         // A merge may first look for its facts as an earlier format stored them. The program sees nothing of that read.
-        let is_a_look = |it: &runs::Performed| it.reads() && matches!(under_test.step(it.step).op, becalm_ir::Op::Merge(_));
+        let is_a_look =
+            |it: &runs::Performed| it.reads() && matches!(under_test.step(it.step).op, becalm_ir::Op::Merge(_));
         runs.attempts.values_mut().for_each(|attempt| attempt.steps.retain(|it| !is_a_look(it)));
         let mut replayed = replay::replay(&judge, &runs, counts)?;
         calls::check(&replayed.ledger, history)?;

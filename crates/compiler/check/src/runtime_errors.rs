@@ -1,0 +1,33 @@
+//! A runtime error is a way out of a step, so what has arrived may not decide whether a request meets one.
+
+use becalm_ir::{End, Op, Step};
+use becalm_syntax::Diagnostic;
+
+use crate::Checker;
+use crate::flow::Path;
+use crate::growth::Failure;
+
+impl Checker<'_> {
+    /// Judges the first of the steps that remain, or else the answer.
+    pub(crate) fn no_telling_error(&mut self, steps: &[Step], end: &End, path: &Path) {
+        let found = self.failures.in_flow(steps.first(), end, &self.values.growth, &path.nonzero);
+        let Err(Failure { at, gate }) = found else { return };
+        // A lower bound says that more may arrive, and nothing is lost if it cannot be given.
+        if path.stream.may_repeat() && only_gives_a_lower_bound(steps, end) {
+            return;
+        }
+        let title = "a runtime error can depend on arrival order";
+        let error = Diagnostic::new(title, at, "whether this fails depends on what has arrived")
+            .explain("The error ends the event, so of two requests one could go on and the other not, as their order falls.")
+            .hint("test first that the divisor is not zero; or use `take` or `fold` to admit only so many; or mark the read");
+        self.hidden_races.push(gate.into_iter().fold(error, |error, gate| error.also(gate, "this is still growing")));
+    }
+}
+
+fn only_gives_a_lower_bound(steps: &[Step], end: &End) -> bool {
+    let only_looks = |step: &Step| {
+        matches!(step.op, Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } | Op::Read { .. } | Op::Close { .. })
+            && step.arms.iter().all(|arm| only_gives_a_lower_bound(&arm.flow.steps, &arm.flow.end))
+    };
+    matches!(end, End::Reply { so_far: Some(_), .. }) && steps.iter().all(only_looks)
+}
