@@ -243,6 +243,7 @@ impl Coroutine {
             Some(Outcome::Facts(values)) => self.last_read.saw(values.iter().map(|it| Seen::digest(it.view(), false))),
             Some(Outcome::Final { facts, .. }) => self.last_read.saw([Seen::digest(facts.view(), true)]),
             Some(Outcome::Reduced(keys)) => self.last_read.saw(keys.iter().map(|key| key.digest)),
+            Some(Outcome::NoteLost(_)) => return Next::RuntimeError(Reply::note_lost()),
             _ => {}
         }
         self.cx.0.outcome.set(outcome);

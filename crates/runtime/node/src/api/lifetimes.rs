@@ -22,6 +22,8 @@ pub struct Lifetimes {
     onces: Vec<(StepId, RoleId)>,
     /// Each role that can have erased bytes under any version, with the role that erases them.
     purged: Vec<(RoleId, RoleId)>,
+    /// The states to whose open keys some node has given a lifetime, by the cluster's guards.
+    expiring_elsewhere: Vec<TableId>,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +68,9 @@ impl Lifetimes {
 
     /// Gives each lifetime the safer of its own duration and the promised one. What has no lifetime here gets none.
     pub(crate) fn restrain(&mut self, restraints: &Restraints) {
+        let promised =
+            restraints.durations.iter().filter(|it| matches!(it.0, Expiring::IdleKeys(_)) && it.1 < Micros::MAX);
+        self.expiring_elsewhere = promised.filter_map(|it| it.0.table()).collect();
         for Duration { lifetime, own, in_force } in &mut self.durations {
             let promised = restraints.durations.iter().find(|it| it.0 == lifetime.of).map_or(*own, |it| it.1);
             *in_force = match lifetime.of {
@@ -84,6 +89,11 @@ impl Lifetimes {
     /// How long these things are kept, unless this node's program gives them no lifetime.
     pub fn of(&self, things: Expiring) -> Option<Micros> {
         self.iter().find(|(lifetime, _)| lifetime.of == things).map(|(_, duration)| duration)
+    }
+
+    /// Whether this node or another has served a version in which the open keys of this state expire.
+    pub(crate) fn has_been_served(&self, table: TableId) -> bool {
+        self.of(Expiring::IdleKeys(table)).is_some() || self.expiring_elsewhere.contains(&table)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&'static Lifetime, Micros)> {
@@ -106,12 +116,14 @@ impl Lifetimes {
     }
 }
 
-/// The role of an `erase`, and those of the states that it covers.
+/// The roles of the states that an `erase` covers, and each role with Raft groups. A workflow's journal has what it has read,
+/// and its request may have been retired since, but a role never loses its groups.
 fn roles_erased_by(program: &Program, role: RoleId) -> impl Iterator<Item = RoleId> {
     let decided = program.schema.lifetimes.iter().filter(move |it| it.role == role);
     let tables =
         decided.filter_map(|it| if let Expiring::IdleKeys(id) = it.of { program.schema.table(id) } else { None });
-    tables.map(|table| table.role).chain([role])
+    let coordinated = (0..).zip(program.schema.roles).filter(|(_, it)| it.coordinated).map(|(id, _)| id);
+    tables.map(|table| table.role).chain(coordinated)
 }
 
 impl Expiring {

@@ -354,6 +354,15 @@ impl Reply {
         Reply::plain_problem(500, "partly_done", detail)
     }
 
+    /// The answer of an event that has read a key whose seal has no note.
+    pub fn note_lost() -> Reply {
+        Reply::plain_problem(
+            500,
+            "lost",
+            "What this request names was closed, and a disaster has lost the record of that.",
+        )
+    }
+
     /// The answer of an event that went over its budget before it had stored anything.
     pub fn over_budget() -> Reply {
         Fault::OverBudget.reply()

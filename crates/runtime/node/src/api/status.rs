@@ -46,6 +46,12 @@ pub struct Status {
     /// The keys with reservations from before some shard's forced recovery that have yet to become facts here; and one more
     /// while the replica is still looking for such keys.
     pub unpromoted_reservations: u64,
+    /// Whether the replica has yet to learn which of its keys their deciding groups have erased or sealed.
+    #[serde(default)]
+    pub audit_unfinished: bool,
+    /// Where erased bytes may have outstayed the program's `within`. The host adds its files.
+    #[serde(default)]
+    pub overdue_copies: Vec<String>,
     /// How often the snapshots that this node is fetching have had to begin again, because they fell behind the writes.
     pub snapshot_restarts: u64,
     /// Whether two peers agree that this node's clock has all but stopped. The node does not lead meanwhile.
@@ -144,6 +150,7 @@ impl Status {
             ("held", self.held.is_some().into()),
             ("served_after_rollback", self.served_after_rollback.into()),
             ("unpromoted_reservations", self.unpromoted_reservations),
+            ("overdue_copies", self.overdue_copies.len() as u64),
             ("snapshot_restarts", self.snapshot_restarts),
             ("clock_is_slow", self.clock_is_slow.into()),
             ("unreachable_shards", self.unreachable_shards),

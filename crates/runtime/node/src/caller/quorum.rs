@@ -111,6 +111,8 @@ pub enum Stage {
     Probe(Probe),
     /// Gives a majority the key's tombstone, whatever its phase.
     Erase,
+    /// Gives a majority a seal with no note, unless they have a true one or a tombstone.
+    SealWithoutNote,
     /// Some replica has said that the key is sealed, or gone. That is told only once a majority knows it, or a later read could
     /// find the key open. `outcome` is `None` for a read, which gives the sealed value.
     Sealed {
@@ -242,7 +244,7 @@ impl Quorum {
         self.choose_recipients(env, peers);
         let is_direct = match self.stage {
             Stage::Check { .. } => self.merger != Some(Merger::Ordinary),
-            Stage::Probe { .. } | Stage::Reserve { .. } | Stage::Erase => true,
+            Stage::Probe { .. } | Stage::Reserve { .. } | Stage::Erase | Stage::SealWithoutNote => true,
             _ => self.is_claim(),
         };
         self.coordinator = peers.coordinator(env, self.shard).filter(|_| !is_direct);
@@ -343,6 +345,10 @@ impl Quorum {
                 ToReplica::SealDecision { phase: *phase, sealed_value: facts, payload }
             }
             Stage::Erase => ToReplica::WriteSealBack { sealed_value: facts, payload: &[], suppliers: self.suppliers() },
+            Stage::SealWithoutNote => {
+                let payload = SealPayload::WITHOUT_NOTE;
+                ToReplica::WriteSealBack { sealed_value: facts, payload, suppliers: self.suppliers() }
+            }
             Stage::Sealed { payload, .. } => {
                 ToReplica::WriteSealBack { sealed_value: facts, payload, suppliers: self.suppliers() }
             }
@@ -422,7 +428,7 @@ impl Quorum {
             (self.stage, self.facts) = replace(&mut **before, (Stage::Read, Facts::default()));
         }
         (self.stage, self.facts) = match replace(&mut self.stage, Stage::Read) {
-            same @ (Stage::SealDecision { .. } | Stage::Check { .. } | Stage::Erase) => {
+            same @ (Stage::SealDecision { .. } | Stage::Check { .. } | Stage::Erase | Stage::SealWithoutNote) => {
                 (same, std::mem::take(&mut self.facts))
             }
             // A promotion has no caller that still waits for its facts, so they may only be forced.

@@ -111,11 +111,13 @@ fn route_again(env: &Env, exchange: &LeaderExchange) -> Option<Work> {
             return Some(Work::undo_in_doubt(env, operation_id, table, keys));
         }
         LeaderRequest::ConfirmIncrement { ref increment, .. } => of_key(&increment.key),
-        LeaderRequest::JudgeMerge { ref key, .. } => of_key(key),
+        LeaderRequest::JudgeMerge { ref key, .. } | LeaderRequest::AuditKey { ref key, .. } => of_key(key),
         LeaderRequest::Confirm(ref take) => of_key(&take.key),
         LeaderRequest::Reconcile { ref correction, .. } => correction.group(env)?,
         LeaderRequest::Watermark { of, .. } => of.group(layout),
-        LeaderRequest::ListHolds { .. } | LeaderRequest::ListValues { .. } => return None,
+        LeaderRequest::ListHolds { .. } | LeaderRequest::ListValues { .. } | LeaderRequest::ListVerdicts { .. } => {
+            return None;
+        }
     };
     Some(Work::for_leaders(env, [(group, request)]))
 }

@@ -33,6 +33,9 @@ impl Replica {
         ) {
             return covered("heavy value waited for a checkpoint");
         }
+        if !is_catching_up && request.shows_or_adds_facts() && !self.is_audited(disk, &key) {
+            return self.reply(env, &key, (to, correlation_id), FromReplica::Frozen(Phase::default()), false);
+        }
         let (request, is_claim) = match request {
             ToReplica::Claim { founding, .. } | ToReplica::Reserve { forced: Some((_, founding)), .. }
                 if founding != self.reservations.founding_at(&key) =>
@@ -142,8 +145,10 @@ impl Replica {
         let stored @ StoredValue { payload, facts, .. } = StoredValue::decode(disk.cache.get_at(slot));
         let is_as_seen = |digest| digest == Seen::digest(facts, phase == Phase::SEALED) && !stored.is_gone();
         let reply = match request {
-            // This must not pass for a copy of the seal that the key once had.
-            ToReplica::WriteSealBack { .. } if stored.is_gone() => FromReplica::Final(facts, payload),
+            // Neither a tombstone nor more than the sender has may pass for a copy of its seal.
+            ToReplica::WriteSealBack { payload: sent, .. } if stored.is_gone() || sent == SealPayload::WITHOUT_NOTE => {
+                FromReplica::Final(facts, payload)
+            }
             ToReplica::SealDecision { .. }
             | ToReplica::SealByDigest { .. }
             | ToReplica::WriteBack { .. }

@@ -6,7 +6,7 @@
 
 use super::{MergeResult, Replica, Source, StoredValue, large};
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::storage::key::{Key, hash_of, is_tombstone};
+use crate::storage::key::{Key, hash_of, is_tombstone, is_verdict};
 use crate::storage::{Disk, Record};
 use crate::stored::GONE;
 use crate::wire::Phase;
@@ -21,7 +21,10 @@ impl Replica {
         let keys = disk.keys;
         let tombstone = if is_tombstone(named) { Key::from_slice(named) } else { keys.tombstone(named) };
         let mut dead = vec![Key::from_slice(named)];
-        if is_tombstone(named) || self.reservations.are_in_use() {
+        if is_verdict(named) {
+            self.audit.note_verdict();
+            dead.clear();
+        } else if is_tombstone(named) || self.reservations.are_in_use() {
             dead = disk.cache.lattice_keys_with(hash_of(named));
             dead.retain(|key| keys.tombstone(self.reservations.owner_of(key).as_ref().unwrap_or(key)) == tombstone);
         }

@@ -15,8 +15,8 @@ use crate::caller::{Caller, Owner, Responder, RpcId, Work};
 use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::storage::key::hashes;
+use crate::stored::StoredValue;
 use crate::stored::frozen::hash_key;
-use crate::stored::{SealPayload, StoredValue};
 use crate::wire::{Incarnations, Listing, MAX_REPLICAS, Message, Phase};
 use crate::{
     Bytes, END_OF_EXPORT, ExportPage, GroupId, MILLISECOND, Micros, Op, Outcome, SECOND, Shard, TableId, TableKind,
@@ -197,10 +197,9 @@ impl Export {
         for (key, copies) in copies {
             let are_alike = copies.len() == majority && copies.iter().all(|copy| *copy == copies[0]);
             match copies[0].as_ref().filter(|_| are_alike).and_then(|bytes| StoredValue::received(bytes)) {
-                Some(StoredValue { phase: Phase::SEALED, payload, facts }) => self.add(
-                    key,
-                    Outcome::Final { facts: facts.to_facts(), payload: SealPayload::decode(payload).note.into() },
-                ),
+                Some(StoredValue { phase: Phase::SEALED, payload, facts }) => {
+                    self.add(key, Outcome::of_sealed(facts.to_facts(), payload))
+                }
                 Some(StoredValue { facts, .. }) => self.add(key, Outcome::Facts(vec![facts.to_facts()])),
                 None => unread.push(key),
             }

@@ -10,6 +10,7 @@ impl Node {
         self.env.lifetimes.restrain(&restraints);
         if let Some(storage_node) = &mut self.storage_node {
             storage_node.replica.expiry.follow_lifetimes(&self.env);
+            storage_node.replica.audit.review();
         }
         if let Some(gateway) = &mut self.gateway {
             gateway.close_requests(&mut self.env, &mut self.caller, restraints.closed_requests);

@@ -7,7 +7,7 @@ use super::{Estate, groups};
 use crate::lineage;
 use crate::sim_hooks::{Bug, planted};
 use crate::stored::key::Space;
-use crate::stored::record::{BackupCut, Identity, Rollback, Stage};
+use crate::stored::record::{BackupCut, Identity, Rollback, SavedAudit, Stage};
 use crate::stored::recut::Unmuted;
 use crate::stored::{ClockReadings, ClockState, DIGEST_PARTS, Entries, Founding, LastSeen, Meta, SavedSweep};
 use crate::{Bytes, Incarnation, NodeId, Position};
@@ -56,7 +56,8 @@ pub fn build(estate: &Estate, replica_index: usize, digests: &[u64], writer: &mu
             Meta::HasTombstones => {
                 (Vec::from_iter(estate.all::<bool>(meta).next().map(|it| meta.entry(&it))), Some(Meta::Unmuted))
             }
-            Meta::Unmuted => (vec![meta.entry(&estate.unmuted())], None),
+            Meta::Unmuted => (vec![meta.entry(&estate.unmuted())], Some(Meta::Audit)),
+            Meta::Audit => (Vec::from_iter(estate.audit(identity.founding.nonce).map(|it| meta.entry(&it))), None),
         };
         entries.into_iter().for_each(|(key, value)| writer.put(&key, value.0));
     }
@@ -127,6 +128,19 @@ impl Estate<'_> {
             all.entries.extend(entries.filter(|(start, end, _)| start < end));
         }
         all
+    }
+
+    /// An heir owes each audit that any source did.
+    fn audit(&self, founding: u64) -> Option<SavedAudit> {
+        self.all::<SavedAudit>(Meta::Audit).next()?;
+        let all = self.sources.iter().map(|(_, source)| source.meta::<SavedAudit>(Meta::Audit).unwrap_or_default());
+        let joined = all.reduce(|mut first, second| {
+            first.erased.retain(|table| second.erased.contains(table));
+            first.owes_seals |= second.owes_seals;
+            first.has_verdicts |= second.has_verdicts;
+            first
+        });
+        Some(SavedAudit { founding, ..joined? })
     }
 
     /// A sweep that was under way begins again. The baseline keeps only what every source had.

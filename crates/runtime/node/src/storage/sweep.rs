@@ -2,18 +2,23 @@
 //!
 //! It begins at a random place. So nothing of it is stored, and the replicas of a shard seldom find the same key at once.
 
+use std::collections::VecDeque;
+
 use super::Disk;
 use super::key::{Hashes, Key, Space};
 use crate::env::Env;
 use crate::stored::Stamp;
 use crate::{MILLISECOND, Micros, SECOND, Time};
 
-/// A step reads about this much of the store, so a sweep never reads more than 6.6 MB a second.
+/// A step reads about this much of the store, so a sweep reads no more than 6.6 MB a second.
 const BYTES_PER_STEP: usize = 32 << 10;
 const SHORTEST_PAUSE: Micros = 5 * MILLISECOND;
+/// A sweep that has a deadline may read five times as fast, which is faster than a purge rewrites the store.
+const SHORTEST_PAUSE_IN_A_HURRY: Micros = MILLISECOND;
 /// A step looks through about this much of the cache.
 const CACHE_BYTES_PER_STEP: usize = 256 << 10;
 const FEWEST_STEPS: u64 = 4;
+const MARKS_PER_ROUND: u64 = 64;
 /// A round takes half of the shortest lifetime, and no longer than this, unless there is too much to read in that time.
 const LONGEST_ROUND: Micros = 24 * 3600 * SECOND;
 
@@ -24,7 +29,19 @@ pub struct Sweep {
     next_hash: u64,
     /// How many more hashes it looks at, unless it goes on for ever.
     left: Option<u64>,
+    shortest_pause: Micros,
+    /// How many hashes it has looked at, and that count at some earlier times. The first is a round ago, or the beginning.
+    passed: u64,
+    marks: VecDeque<(u64, Time)>,
     pub step_at: Time,
+}
+
+impl Disk {
+    /// How many hashes one search may cover, so that it looks through only a little of the cache.
+    pub fn hashes_per_search(&self) -> u64 {
+        let shard = self.keys.hashes().end - self.keys.hashes().start;
+        shard.div_ceil(1 + (self.cache.bytes() / CACHE_BYTES_PER_STEP) as u64)
+    }
 }
 
 impl Sweep {
@@ -36,6 +53,9 @@ impl Sweep {
             round: LONGEST_ROUND.min(shortest_lifetime / 2),
             next_hash,
             left: None,
+            shortest_pause: SHORTEST_PAUSE,
+            passed: 0,
+            marks: [(0, env.now)].into(),
             step_at: env.now,
         }
     }
@@ -43,6 +63,27 @@ impl Sweep {
     /// A sweep that ends after one round, at its greatest pace.
     pub fn one_round(env: &mut Env, space: Space, hashes: Hashes) -> Sweep {
         Sweep { left: Some(hashes.end - hashes.start), ..Sweep::new(env, space, hashes, 0) }
+    }
+
+    /// The same sweep, which does its best to take no longer than this for a round.
+    pub fn with_deadline(self, round: Micros) -> Sweep {
+        Sweep { round: self.round.min(round), shortest_pause: SHORTEST_PAUSE_IN_A_HURRY, ..self }
+    }
+
+    /// The time since which the sweep has looked at every hash, or else that of its beginning.
+    pub fn complete_since(&self) -> Time {
+        self.marks[0].1
+    }
+
+    fn pass(&mut self, now: Time, hashes: u64) {
+        let all = self.hashes.end - self.hashes.start;
+        if self.marks.back().is_some_and(|&(passed, _)| self.passed >= passed + all.div_ceil(MARKS_PER_ROUND)) {
+            self.marks.push_back((self.passed, now));
+        }
+        self.passed += hashes;
+        while self.marks.get(1).is_some_and(|&(passed, _)| self.passed >= passed + all) {
+            self.marks.pop_front();
+        }
     }
 
     /// Gives the next keys that may need attention, by their stamps and values. Those may be out of date, so read each again.
@@ -53,12 +94,11 @@ impl Sweep {
         is_wanted: impl Fn(&[u8], Option<Stamp>, &[u8]) -> bool,
     ) -> Vec<Key> {
         let (from, all) = (self.next_hash, self.hashes.end - self.hashes.start);
-        let shard = disk.keys.hashes().end - disk.keys.hashes().start;
-        let in_cache = shard.div_ceil(1 + (disk.cache.bytes() / CACHE_BYTES_PER_STEP) as u64);
-        let to = self.hashes.end.min(from + in_cache.min(all.div_ceil(FEWEST_STEPS)));
+        let to = self.hashes.end.min(from + disk.hashes_per_search().min(all.div_ceil(FEWEST_STEPS)));
         let (keys, end) = disk.cache.search_hashes(self.space, from..to, BYTES_PER_STEP, is_wanted);
         let share = u128::from(self.round) * u128::from(end - from) / u128::from(all);
-        self.step_at = now + SHORTEST_PAUSE.max(share as Micros);
+        self.step_at = now + self.shortest_pause.max(share as Micros);
+        self.pass(now, end - from);
         self.next_hash = if end == self.hashes.end { self.hashes.start } else { end };
         self.left = self.left.map(|left| left.saturating_sub(end - from));
         if self.left == Some(0) {

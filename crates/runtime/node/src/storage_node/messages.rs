@@ -93,7 +93,9 @@ impl StorageNode {
                 let tombstone = Some(&key)
                     .filter(|key| !self.disk.cache.has(key))
                     .and_then(|key| self.disk.cache.tombstone_if_any(key));
-                reserved.into_iter().chain(tombstone).chain([key]).collect()
+                let verdicts = tombstone.iter().flat_map(|_| self.replica.possible_verdicts(&self.disk, &key));
+                let verdicts = Vec::from_iter(verdicts.map(|(verdict, _)| verdict));
+                reserved.into_iter().chain(tombstone).chain(verdicts).chain([key]).collect()
             }
             Message::ToLeader(_, ToLeader { group, request }) if self.leads(*group) => {
                 keys_read_by(&self.disk, &postcard::from_bytes(request).ok()?)
@@ -147,6 +149,7 @@ impl StorageNode {
             Message::ToReplica(correlation_id, key, request) => {
                 self.replica.follow_incarnations(&self.lifecycle.identity.incarnations);
                 self.replica.reservations.founding = self.lifecycle.identity.founding.nonce;
+                self.replica.audit.follow(env, &mut self.disk, caller, self.lifecycle.identity.founding.nonce);
                 self.replica.serve(env, &mut self.disk, self.catch_up.is_some(), (node, correlation_id), key, request);
                 self.replica.reservations.promote(env, caller);
             }

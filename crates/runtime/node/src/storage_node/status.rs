@@ -107,6 +107,7 @@ impl StorageNode {
         status.runs_workflows = self.program.has_workflows_at(&env.config.layout, env.config.node);
         status.served_after_rollback = self.lifecycle.rollback == Rollback::Exposed;
         status.unpromoted_reservations = replica.promotion_sweep.outstanding();
+        replica.audit.describe(now, env, status);
         status.digest = replica.digest();
         status.recut = self.recut_state(env);
         status.quiescent &= self.is_ready()

@@ -43,6 +43,8 @@ pub enum Meta {
     Rules,
     /// An [`Unmuted`](super::recut::Unmuted). Only a source's tail has it, and an heir until its first checkpoint.
     Unmuted,
+    /// A [`SavedAudit`](super::record::SavedAudit). Data that lacks this has been audited for nothing.
+    Audit,
 }
 
 impl Meta {
@@ -60,6 +62,7 @@ impl Meta {
             Meta::SureTime => 73,
             Meta::Recut => 72,
             Meta::HasTombstones => 74,
+            Meta::Audit => 75,
             Meta::Rules => 80,
             Meta::BackupCut => 90,
             Meta::Unmuted => 91,

@@ -151,8 +151,15 @@ fn assemble(space: Space, hash: u32, table: TableId, name: &[u8]) -> Key {
     key
 }
 
+/// A verdict counts as one, since it is stored and copied in the same way.
 pub fn is_tombstone(stored: &[u8]) -> bool {
     split(Space::Lattice, stored).is_some_and(|(table, name)| table == 0 && name.len() == TOMBSTONE_NAME)
+        || is_verdict(stored)
+}
+
+/// Whether this is a *verdict*: the key of a group's [marker](super::Marker), in the space of the lattices.
+pub fn is_verdict(stored: &[u8]) -> bool {
+    matches!(split(Space::Lattice, stored), Some((0, [super::Name::MARKER, digest @ ..])) if digest.len() == 10)
 }
 
 /// The key of another space that has the same hash, table and name.

@@ -227,6 +227,8 @@ pub enum Outcome {
     /// A key of the merge is gone, and nobody can tell whether it had the facts first; or the answer of a `once` is erased, and
     /// this attempt may have begun its workflow. No flow is given this.
     MaybeMerged,
+    /// The key that was read has these facts, and a seal with no note. A flow ends at this with a runtime error.
+    NoteLost(Facts),
 }
 
 /// What has become of the reservation in one key.
@@ -280,10 +282,19 @@ pub struct Fence {
 }
 
 impl Outcome {
+    /// What a read gives of a key that is sealed with this [payload](super::SealPayload).
+    pub(crate) fn of_sealed(facts: Facts, payload: &[u8]) -> Outcome {
+        match payload {
+            super::SealPayload::WITHOUT_NOTE => Outcome::NoteLost(facts),
+            _ => Outcome::Final { facts, payload: super::SealPayload::decode(payload).note.into() },
+        }
+    }
+
     pub(crate) fn bytes_read(&self) -> usize {
         match self {
             Outcome::Facts(facts) => facts.iter().map(|facts| facts.view().bytes().len()).sum(),
             Outcome::Final { facts, payload } => facts.view().bytes().len() + payload.len(),
+            Outcome::NoteLost(facts) => facts.view().bytes().len(),
             Outcome::Reduced(keys) => keys.iter().map(|key| key.value.len()).sum(),
             Outcome::Values(values) => values.iter().flatten().map(|value| value.len()).sum(),
             _ => 0,

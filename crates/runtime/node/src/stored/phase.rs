@@ -39,6 +39,10 @@ pub struct SealPayload<'a> {
 }
 
 impl SealPayload<'_> {
+    /// The payload of a *seal with no note*, which takes the place of one that a forced recovery has forgotten. Its copies
+    /// are joined, so it keeps each acknowledged fact. The true seal replaces it, if some replica has that after all.
+    pub const WITHOUT_NOTE: &'static [u8] = &[0; size_of::<FencingToken>() + 1];
+
     /// Whether a seal with this payload says that its key is gone. Such a one has at most a token.
     pub fn is_gone(bytes: &[u8]) -> bool {
         bytes.len() <= size_of::<FencingToken>()

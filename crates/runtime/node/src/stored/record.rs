@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::key::Hashes;
 use super::raft::{LogEnd, RaftEntry, RaftHardState, SnapshotMeta};
 use super::{ClockReadings, ClockState, Entries, Founding, Incarnations, LastSeen, PerGroup, Phase};
-use crate::{Bytes, FactsRef, Incarnation, Micros, NodeId, Position, Term};
+use crate::{Bytes, FactsRef, Incarnation, Micros, NodeId, Position, TableId, Term};
 
 /// A record of the log. Each says what changed, not what was asked, so that replay needs no judgement.
 #[derive(Serialize, Deserialize)]
@@ -53,6 +53,19 @@ pub enum Record<'a> {
     },
     /// The latest cut that this batch may depend on.
     BackupCut(BackupCut),
+    Audit(Box<SavedAudit>),
+}
+
+/// What a replica's lattices have been compared with, of all that their deciding groups remember.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct SavedAudit {
+    /// The nonce of the founding for which the next two fields hold.
+    pub founding: u64,
+    /// The states that have no key left which was erased before they were audited.
+    pub erased: Vec<TableId>,
+    /// Whether a forced recovery may have forgotten seals, and no audit has ended since.
+    pub owes_seals: bool,
+    pub has_verdicts: bool,
 }
 
 /// The cut of a backup. Numbers only rise, and a cut that is closed never opens again.

@@ -31,6 +31,10 @@ impl<'a> StoredValue<'a> {
         self.phase == Phase::SEALED && SealPayload::is_gone(self.payload)
     }
 
+    pub fn lacks_its_note(self) -> bool {
+        self.payload == SealPayload::WITHOUT_NOTE
+    }
+
     fn split(mut bytes: &[u8]) -> Option<(Phase, &[u8], &[u8])> {
         // Shifted by one, so that "sealed" takes one byte too.
         let phase = Phase(take_varint(&mut bytes)?.wrapping_sub(1));
@@ -39,13 +43,14 @@ impl<'a> StoredValue<'a> {
     }
 
     /// Writes this stored value after `change`, and says how many paths that added. A seal *replaces* the facts: one
-    /// that only this replica had was never acknowledged, and is not in the sealed value.
+    /// that only this replica had was never acknowledged, and is not in the sealed value. A seal with no note had no fence, so it
+    /// keeps them.
     pub fn write_changed(self, change: StoredValue, out: &mut Vec<u8>) -> usize {
         put_varint(out, change.phase.0.wrapping_add(1));
         if change.phase == Phase::SEALED {
             put_varint(out, change.payload.len() as u64);
             out.extend_from_slice(change.payload);
-            if !crate::sim_hooks::planted(crate::sim_hooks::Bug::SealKeepsLocalFacts) {
+            if !change.lacks_its_note() && !crate::sim_hooks::planted(crate::sim_hooks::Bug::SealKeepsLocalFacts) {
                 out.extend_from_slice(change.facts.bytes());
                 return 0;
             }

@@ -56,6 +56,11 @@ pub enum LeaderRequest {
     /// Asks the group that decides on a key's end what became of a merge that found the key open, and then gone. The merge
     /// `is_young` if it had begun less than a lifetime before. Gives `Done`, `Expired` or `MaybeMerged`.
     JudgeMerge { role: RoleId, table: TableId, key: Bytes, is_young: bool },
+    /// Asks what the group has decided of a lattice's key. Gives `Expired` if it is erased, or else `Sealed` or `Done`.
+    AuditKey { table: TableId, key: Bytes },
+    /// Asks for the verdicts of the first of these hashes: those of erased keys, and perhaps those of sealed ones. Gives them,
+    /// and the hash at which they end, encoded as its one value.
+    ListVerdicts { hashes: Range<u64>, with_seals: bool },
 }
 
 /// Which effect of which workflow an operation is, and the version of that workflow, which has a fold's update.

@@ -138,6 +138,17 @@ pub struct Count {
 pub struct Suppliers(pub Incarnations);
 
 impl ToReplica<'_> {
+    /// Whether the answer would be wrong at a replica that had forgotten the key's seal or erasure.
+    pub fn shows_or_adds_facts(&self) -> bool {
+        use ToReplica::*;
+        match self {
+            Merge { .. } | Check { .. } | Read | Peek | Fence { .. } => true,
+            Reserve { .. } | Claim { .. } | HasReserved { .. } => true,
+            Watch { .. } | Subscribe { .. } => false,
+            WriteBack { .. } | SealDecision { .. } | SealByDigest { .. } | WriteSealBack { .. } => false,
+        }
+    }
+
     /// Whether this is a forced write from a replica that has since lost its data. Its successor may lack the facts, and
     /// so may have said that the key is too full for them, or have given their place to others. A seal
     /// may be from another history, and would erase what has been acknowledged since.

@@ -246,7 +246,7 @@ fn an_erasure_is_finished_after_a_rollback_to_a_version_that_has_none() {
 #[test]
 fn the_nodes_that_can_have_erased_bytes_go_on_purging_after_a_rollback() {
     let within = |role| Lifetimes::new(&ROLLED_BACK[0], None, &[vec![], vec![]]).erased_within(|it| it == role);
-    assert_eq!([0, 1, 2].map(within), [Some(LIFETIME), Some(LIFETIME), None]);
+    assert_eq!([0, 1, 2].map(within), [Some(LIFETIME); 3]);
 }
 
 #[test]

@@ -30,6 +30,11 @@ fn charges(cluster: &Cluster) -> usize {
     BTreeSet::from_iter(&cluster.calls).len()
 }
 
+/// A key whose seal has no note cannot be read. It acknowledges the facts that it has, and no others.
+fn is_sealed_with_b(cluster: &mut Cluster) -> bool {
+    ["add k c", "add k b"].map(|it| cluster.ask(it)) == ["Sealed", "Done"]
+}
+
 #[test]
 fn a_key_whose_survivor_missed_only_the_commit_is_not_thawed_and_paid_for_again() {
     let mut cluster = with_a_key();
@@ -53,7 +58,7 @@ fn a_key_whose_survivor_missed_the_fence_is_not_paid_for_again() {
     recover(&mut cluster);
     cluster.ask("buy k 2");
     assert_eq!(charges(&cluster), 1, "the key is paid for twice");
-    assert_eq!(cluster.ask("add k b"), "Done", "a client has frozen the key");
+    assert_eq!(cluster.ask("add k b"), "Sealed", "a client has frozen the key");
 }
 
 #[test]
@@ -66,7 +71,7 @@ fn a_commit_does_not_erase_an_add_that_was_acknowledged_after_its_fence_was_forg
     let is_acknowledged = cluster.ask("add k b") == "Done";
     cluster.stuck = None;
     cluster.wait(10 * SECOND);
-    assert!(!is_acknowledged || cluster.ask("read k").contains('b'), "a commit has erased an acknowledged add");
+    assert!(!is_acknowledged || is_sealed_with_b(&mut cluster), "a commit has erased an acknowledged add");
     assert_eq!(
         (["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), charges(&cluster)),
         (["sealed a", "Sealed"].map(String::from), 1)
@@ -93,15 +98,15 @@ fn a_late_copy_of_a_forgotten_commit_does_not_erase_adds_once_the_key_is_fenced_
     cluster.stuck = Some("k");
     assert_eq!(cluster.ask("buy k 1"), "504");
     recover(&mut cluster);
+    assert_eq!(cluster.ask("add k b"), "Done");
     let before = cluster.history.len();
     cluster.stuck = None;
     cluster.wait(10 * SECOND);
     let is_to_the_key = |(from, to, _): &&(NodeId, NodeId, Vec<u8>)| !SETS.contains(from) && SETS.contains(to);
     let copies = Vec::from_iter(cluster.history[before..].iter().filter(is_to_the_key).cloned());
-    assert_eq!(cluster.ask("add k b"), "Done");
     cluster.ask("buy k 2");
     cluster.deliver_again(copies);
-    assert!(cluster.ask("read k").contains('b'), "a commit has erased an acknowledged add");
+    assert!(is_sealed_with_b(&mut cluster), "a commit has erased an acknowledged add");
 }
 
 #[test]
@@ -119,7 +124,7 @@ fn a_fence_that_is_delayed_for_the_whole_of_a_recovery_does_not_let_its_commit_e
     cluster.cut_links.clear();
     cluster.stuck = None;
     cluster.wait(10 * SECOND);
-    assert_eq!(cluster.ask("read k"), "open ab", "a commit has erased an acknowledged add");
+    assert!(is_sealed_with_b(&mut cluster), "a commit has erased an acknowledged add");
 }
 
 /// Whatever key it is sent for, it seals `k`.

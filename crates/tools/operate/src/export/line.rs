@@ -6,7 +6,8 @@ use becalm_node::{Fact, Facts, Outcome};
 
 use crate::key::{int, value, whole};
 
-/// `{"key":…,"value":…}`, and `"sealed":…` with the note of a sealed key. `None` unless the bytes are of the state's types.
+/// `{"key":…,"value":…}`, and `"sealed":…` with the note of a sealed key, or `null` if that is lost.
+/// `None` unless the bytes are of the state's types.
 pub fn line(program: &Program, state: &State, key: &[u8], outcome: &Outcome) -> Option<String> {
     let json = |ty: &Type, bytes: &[u8]| Some(whole(program, ty, bytes)?.to_json(ty, program));
     let of_facts = |lattice: &Lattice, facts: &Facts| {
@@ -16,6 +17,9 @@ pub fn line(program: &Program, state: &State, key: &[u8], outcome: &Outcome) -> 
         (StateKind::Lattice { lattice, .. }, Outcome::Facts(facts)) => (of_facts(lattice, facts.first()?)?, None),
         (StateKind::Lattice { lattice, seal_note: Some(note), .. }, Outcome::Final { facts, payload }) => {
             (of_facts(lattice, facts)?, Some(json(note, payload)?))
+        }
+        (StateKind::Lattice { lattice, .. }, Outcome::NoteLost(facts)) => {
+            (of_facts(lattice, facts)?, Some(serde_json::Value::Null))
         }
         (StateKind::Bounded, Outcome::Units(units)) => ((*units.first()?).into(), None),
         (StateKind::Ordered { ty, .. }, Outcome::Values(values)) => (json(ty, values.first()?.as_ref()?)?, None),

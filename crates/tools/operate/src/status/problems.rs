@@ -67,6 +67,10 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "Facts of requests that a forced recovery may have forgotten have yet to appear",
             "This passes by itself, once each of their keys is no longer frozen. `becalm workflows` lists what holds those.",
         ),
+        "overdue_copies" => (
+            "Erased bytes may stay in some copies for longer than the program's `within`",
+            "The list of overdue copies names them, and docs/operations/expiry.md says what to do about each.",
+        ),
         "snapshot_restarts" => (
             "A node that is catching up has had to begin again, because it fell behind the writes",
             "Give it a faster disk or link, or lessen the load. Its shard is a replica short until it has finished.",
@@ -170,6 +174,7 @@ mod tests {
             (Status { held: Some(7), ..well() }, "`becalm resume`"),
             (Status { served_after_rollback: true, ..well() }, "acknowledge-rollback"),
             (Status { unpromoted_reservations: 1, ..well() }, "no longer frozen"),
+            (Status { overdue_copies: vec!["data/images".into()], ..well() }, "store-1: data/images"),
             (Status { snapshot_restarts: 2, ..well() }, "faster disk or link"),
             (Status { clock_is_slow: true, ..well() }, "machine's clock"),
             (Status { full: true, ..well() }, "more `memory`"),

@@ -20,12 +20,11 @@ impl Quorum {
         let enough = majority(self.votes) || self.votes != 0 && self.trusts_one_replica();
         match self.stage {
             Stage::Sealed { ref payload, ref mut outcome, .. } if enough => {
-                let note = SealPayload::decode(payload).note;
-                let read = || Outcome::Final { facts: std::mem::take(&mut self.facts), payload: note.into() };
+                let read = || Outcome::of_sealed(std::mem::take(&mut self.facts), payload);
                 return SubRequestStatus::Done(outcome.take().map_or_else(read, |outcome| *outcome));
             }
             Stage::Probe(probe) if enough => return self.judge_probe(env, correlation_id, probe),
-            Stage::Merge { .. } | Stage::SealDecision { .. } | Stage::Erase if enough => {
+            Stage::Merge { .. } | Stage::SealDecision { .. } | Stage::Erase | Stage::SealWithoutNote if enough => {
                 return SubRequestStatus::Done(Outcome::Done);
             }
             Stage::SealDecision { ref payload, .. } if self.votes != 0 && self.flagged != 0 => {
@@ -35,10 +34,15 @@ impl Quorum {
                 let unfenced = std::mem::take(&mut self.flagged);
                 self.write_seal_back(env, correlation_id, unfenced);
             }
-            // Only a forced recovery can make a majority forget a fence. The commit is forgotten with it.
-            Stage::SealDecision { .. } if majority(self.flagged) => {
-                env.notice("a key's shard has forgotten a fence, so the key stays open although its seal is committed");
-                return SubRequestStatus::Done(Outcome::Done);
+            // Only a forced recovery can make a majority forget a fence. The decision would erase what has been
+            // acknowledged since. So a key that was to expire stays, and one that was to be sealed keeps all of its facts.
+            Stage::SealDecision { ref payload, .. } if majority(self.flagged) => {
+                env.notice("a key's shard has forgotten a fence, so the key keeps the facts that it has now");
+                if SealPayload::is_gone(payload) {
+                    return SubRequestStatus::Done(Outcome::Done);
+                }
+                self.stage = Stage::SealWithoutNote;
+                self.begin_round(env, correlation_id, u8::MAX);
             }
             Stage::Fence { token }
                 if majority(self.votes) && !majority(self.flagged) && !planted(Bug::FenceWithoutWriteBack) =>

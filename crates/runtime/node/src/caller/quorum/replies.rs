@@ -1,11 +1,13 @@
 //! What each reply of a replica means at each stage of a quorum.
 
+use std::mem::replace;
+
 use super::{Quorum, Stage};
 use crate::caller::{Merger, Probe, Purpose, Responder, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::wire::{CorrelationId, FromReplica, Phase, SealPayload, ToReplica};
-use crate::{Outcome, Reserved};
+use crate::{FactsRef, Outcome, Reserved};
 
 impl Quorum {
     pub(super) fn count_reply(
@@ -28,7 +30,8 @@ impl Quorum {
         let voter = 1 << from.replica_index;
         match (reply, &self.stage) {
             (FromReplica::Final(_, payload), Stage::Erase) if SealPayload::is_gone(payload) => self.votes |= voter,
-            (_, Stage::Erase) => return SubRequestStatus::Waiting,
+            (FromReplica::Final(..), Stage::SealWithoutNote) => self.votes |= voter,
+            (_, Stage::Erase | Stage::SealWithoutNote) => return SubRequestStatus::Waiting,
             (FromReplica::Changed, _) if self.frozen & voter != 0 => return SubRequestStatus::Woken,
             (FromReplica::Facts(_, facts), Stage::Merge { .. } | Stage::Reserve { .. }) => {
                 self.fill_those_that_wait(env, correlation_id, voter, facts);
@@ -88,6 +91,17 @@ impl Quorum {
             (FromReplica::Final(_, payload), Stage::Sealed { .. }) if SealPayload::is_gone(payload) => {
                 self.count_tombstone(env, correlation_id, voter)
             }
+            (FromReplica::Final(facts, theirs), Stage::Sealed { payload, .. })
+                if payload[..] == *SealPayload::WITHOUT_NOTE
+                    && (theirs != SealPayload::WITHOUT_NOTE || facts != self.facts.view()) =>
+            {
+                self.join_seal_without_note(env, correlation_id, voter, facts, theirs)
+            }
+            (FromReplica::Final(_, SealPayload::WITHOUT_NOTE), Stage::Sealed { payload, .. })
+                if payload[..] != *SealPayload::WITHOUT_NOTE =>
+            {
+                self.write_seal_back(env, correlation_id, voter)
+            }
             (FromReplica::Final(..) | FromReplica::Stored(Phase::SEALED), Stage::Sealed { payload, .. })
                 if !SealPayload::is_gone(payload) =>
             {
@@ -140,6 +154,24 @@ impl Quorum {
             _ => return SubRequestStatus::Waiting,
         }
         self.judge(env, correlation_id)
+    }
+
+    /// Handles a seal that differs from the one with no note which has been seen: a true one, or one with other facts.
+    fn join_seal_without_note(&mut self, env: &mut Env, id: CorrelationId, voter: u8, facts: FactsRef, payload: &[u8]) {
+        let joined = match payload {
+            SealPayload::WITHOUT_NOTE if self.facts.view().covers(facts) => {
+                return self.write_seal_back(env, id, voter);
+            }
+            SealPayload::WITHOUT_NOTE => self.facts.view().union(facts),
+            _ => facts.to_facts(),
+        };
+        let Stage::Sealed { before, .. } = replace(&mut self.stage, Stage::Read) else {
+            unreachable!("a seal has been seen")
+        };
+        (self.stage, self.facts) = *before;
+        self.handle_sealed(voter, joined.view(), payload);
+        self.votes = 0;
+        self.write_seal_back(env, id, u8::MAX);
     }
 
     /// Counts a replica's word that the key is gone. If it had been taken for sealed, the votes for that are void.

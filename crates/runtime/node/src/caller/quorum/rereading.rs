@@ -107,7 +107,7 @@ impl Quorum {
         self.begin_round(env, correlation_id, replica_mask);
     }
 
-    fn begin_round(&mut self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8) {
+    pub(super) fn begin_round(&mut self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8) {
         (self.votes, self.flagged, self.frozen, self.suppliers) = (0, 0, 0, 0);
         self.round += 1;
         self.send(env, correlation_id, replica_mask);

@@ -3,9 +3,10 @@
 use super::idle_keys::decision_of;
 use crate::leader::Context;
 use crate::leader::workflow::was_sealed;
+use crate::sim_hooks::{Bug, planted};
 use crate::storage::key::Key;
 use crate::stored::{Marker, Name};
-use crate::{Bytes, Outcome, RoleId, TableId};
+use crate::{Bytes, Outcome, RoleId, TableId, TableKind};
 
 impl Context<'_> {
     /// The answer that is stored under `eraser` is spared. If another request has erased the key first, that takes a marker of
@@ -17,6 +18,29 @@ impl Context<'_> {
         } else if !has_answered {
             self.put_marker(eraser, self.erasure_by(eraser));
         }
+    }
+
+    /// The states that an erasure at this role takes its key from, if it begins now.
+    pub fn states_erased_at(&self, role: RoleId) -> impl Iterator<Item = TableId> {
+        self.env.tables.iter().map(|table| table.id).filter(move |&table| self.env.eraser_of(table) == Some(role))
+    }
+
+    /// Ends the key in those of these states that are ordered.
+    pub fn erase_values(&mut self, key: &Bytes, tables: &[TableId]) {
+        for &table in tables {
+            if self.env.known_table(table).kind == TableKind::Ordered && !planted(Bug::ErasureSparesOrderedValues) {
+                let value = Name::Value(key).key(self.disk, table);
+                self.put_marker(&value, Marker::Gone);
+                self.proposer.remove(value);
+            }
+        }
+    }
+
+    /// Whether a committed erasure covers this key of a state. The state may have become erasable only since.
+    pub fn is_key_erased(&self, table: TableId, key: &[u8]) -> bool {
+        let marker = |role| Name::marker_of(self.disk.keys, &Name::Erased(role, key).key(self.disk, 0));
+        self.env.eraser_of(table).is_some_and(|role| !self.disk.cache.get_uncached(&marker(role)).is_empty())
+            && !planted(Bug::ErasureSparesOrderedValues)
     }
 
     pub(super) fn erasure_of(&self, role: RoleId, key: &[u8]) -> Option<Marker> {

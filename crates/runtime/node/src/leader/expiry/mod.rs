@@ -4,6 +4,7 @@ mod elapsed;
 mod erased;
 mod idle_keys;
 mod sweep;
+mod verdicts;
 
 pub use elapsed::Elapsed;
 pub use idle_keys::IdleKeys;

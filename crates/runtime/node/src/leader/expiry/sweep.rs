@@ -3,24 +3,43 @@
 use crate::bytes::{decode, try_decode};
 use crate::clocks::Ageing;
 use crate::consensus::Group;
+use crate::env::Env;
 use crate::leader::Context;
 use crate::leader::counters::Counters;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::Sweep;
 use crate::storage::key::{Key, Space, hashes, split};
 use crate::stored::{Answer, Marker, Name, OrderedValue, Stamp};
-use crate::{Expiring, Micros, StepId, Time};
+use crate::{Expiring, Micros, Status, StepId, Time};
 
 pub struct GroupSweep(Option<Sweep>);
+
+/// How soon the answers that are erased in this shard must have left its files, if any can be.
+fn erased_within(env: &Env) -> Option<Micros> {
+    let (shard, _) = env.shard_and_index(env.config.node)?;
+    env.lifetimes.erasures().filter(|&(role, _)| env.config.layout.hosts(shard, role)).map(|it| it.1).min()
+}
 
 impl GroupSweep {
     /// A group that has lost its last lifetime may still have the answers of a retired request.
     pub fn new(cx: &mut Context, group: &Group) -> GroupSweep {
         let hashes = hashes(&group.partitions);
         GroupSweep(match cx.elapsed.shortest_lifetime {
+            Some(lifetime) if let Some(within) = erased_within(cx.env) => {
+                Some(Sweep::new(cx.env, Space::Group, hashes, lifetime).with_deadline(within / 4))
+            }
             Some(lifetime) => Some(Sweep::new(cx.env, Space::Group, hashes, lifetime)),
             None => cx.elapsed.has_begun().then(|| Sweep::one_round(cx.env, Space::Group, hashes)),
         })
+    }
+
+    /// Reports a sweep that is so far behind that a purge may not follow it in time.
+    pub fn describe(&self, now: Time, env: &Env, status: &mut Status) {
+        let copy = String::from("stored answers, whose sweep is behind");
+        let is_behind = |(sweep, within): (&Sweep, Micros)| now.since(sweep.complete_since()) > within / 2;
+        if self.0.as_ref().zip(erased_within(env)).is_some_and(is_behind) && !status.overdue_copies.contains(&copy) {
+            status.overdue_copies.push(copy);
+        }
     }
 
     pub fn next_timer(&self) -> Time {
@@ -86,6 +105,7 @@ fn ageing_of(cx: &Context, now: Micros, key: &[u8], value: &[u8]) -> Ageing {
                 };
                 (lifetime, Answer::stamp_if_given(value)?)
             }
+            Name::VALUE if cx.is_key_erased(table, &Name::of_value(key, table)?) => return Some(Ageing::Due),
             Name::VALUE => {
                 let lifetime = lifetimes.of(Expiring::IdleKeys(table))?;
                 (lifetime, try_decode(postcard::take_from_bytes::<&[u8]>(value).ok()?.1))

@@ -30,7 +30,7 @@ use crate::leader::Context;
 use crate::sim_hooks::covered;
 use crate::storage::key::partition_of;
 use crate::stored::Marker;
-use crate::{Bytes, Fence, FencingToken, Next, Op, Outcome, Partition, StepId, TableId, Verdict};
+use crate::{Bytes, Fence, Next, Op, Outcome, Partition, StepId, TableId, Verdict};
 
 /// Whether a majority of the key's replicas has acknowledged a commit by a workflow in this partition.
 pub fn was_sealed(cx: &Context, partition: Partition, table: TableId, key: &Bytes) -> bool {
@@ -96,20 +96,14 @@ impl Workflow {
     }
 
     /// The outcome of the pending step. A key that was sealed is not sealed again, whatever its replicas now say.
-    /// No leader can make a hold of such a fence, so it is lifted at once.
-    pub(super) fn unless_sealed_before(&self, cx: &mut Context, shared: &SchedulerState, outcome: Outcome) -> Outcome {
+    /// No leader can make a hold of such a fence, so a seal with no note takes its place.
+    pub(super) fn unless_sealed_before(&self, cx: &mut Context, outcome: Outcome) -> Outcome {
         match (&self.obligations.pending, &outcome) {
-            (Some((_, Intent::Op { op: Op::Seal { table, key }, number, .. })), Outcome::SealedValue(_))
+            (Some((_, Intent::Op { op: Op::Seal { table, key }, .. })), Outcome::SealedValue(_))
                 if was_sealed(cx, partition_of(&self.name), *table, key) =>
             {
                 covered("seal that its key had forgotten");
-                let work = Work::reopen(
-                    cx.env,
-                    *table,
-                    key.clone(),
-                    FencingToken(*number),
-                    shared.doubted_below(self.id.partition),
-                );
+                let work = Work::seal_without_note(cx.env, *table, key.clone());
                 cx.caller.begin(cx.env, Owner::Reopening, work);
                 Outcome::Sealed
             }

@@ -1,0 +1,53 @@
+//! A group's answers to the [audit](crate::crdt) of a replica.
+//!
+//! Each is made from the store, after a commit. So it has every erasure that began before the question came, under any leader.
+
+use crate::bytes::{decode, encode};
+use crate::crdt::verdict_on;
+use crate::leader::Context;
+use crate::leader::workflow::was_sealed;
+use crate::storage::key::{Hashes, Space, in_space, split};
+use crate::stored::{Marker, Name};
+use crate::wire::LeaderRequest;
+use crate::{Bytes, Outcome};
+
+/// An answer reads about this much of the store.
+const BYTES_PER_PAGE: usize = 128 << 10;
+
+impl Context<'_> {
+    pub fn answer_audit(&self, request: LeaderRequest) -> Outcome {
+        match request {
+            LeaderRequest::ListVerdicts { hashes, with_seals } => self.list_verdicts(hashes, with_seals),
+            LeaderRequest::AuditKey { table, key } if self.is_key_erased(table, &key) => Outcome::Expired,
+            LeaderRequest::AuditKey { table, key } => {
+                if was_sealed(self, self.disk.keys.partition(&key), table, &key) {
+                    Outcome::Sealed
+                } else {
+                    Outcome::Done
+                }
+            }
+            _ => unreachable!("an audit asks nothing else"),
+        }
+    }
+
+    fn list_verdicts(&self, hashes: Hashes, with_seals: bool) -> Outcome {
+        let is_wanted = |key: &[u8], _, value: &[u8]| match split(Space::Group, key) {
+            _ if value.is_empty() => false,
+            Some((_, [Name::SEALED, ..])) => with_seals,
+            Some((_, [Name::MARKER, ..])) => match decode(value) {
+                Marker::Erased(_) => true,
+                Marker::Sealed => with_seals,
+                Marker::Gone | Marker::Condemned(_) => false,
+            },
+            _ => false,
+        };
+        let hashes = hashes.start..hashes.end.min(hashes.start + self.disk.hashes_per_search());
+        let (found, end) = self.disk.cache.search_hashes(Space::Group, hashes, BYTES_PER_PAGE, is_wanted);
+        let verdicts = found.into_iter().map(|key| {
+            let is_marker = matches!(split(Space::Group, &key), Some((_, [Name::MARKER, ..])));
+            let verdict = if is_marker { in_space(Space::Lattice, &key) } else { verdict_on(self.disk, &key) };
+            Bytes::from(&verdict[..])
+        });
+        Outcome::Values(vec![Some(encode(&(Vec::from_iter(verdicts), end)).into())])
+    }
+}

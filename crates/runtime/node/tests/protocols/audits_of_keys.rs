@@ -1,0 +1,185 @@
+//! A replica learns of the erasures and seals that the deciding group remembers: after a forced recovery, and once a state
+//! has become erasable.
+
+use becalm_node::*;
+
+use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS};
+use crate::expiry::{EXPIRING, cluster_of};
+use crate::program::{role, show};
+use crate::scripts;
+
+const SURVIVOR: NodeId = SETS[2];
+
+const fn lifetime(of: Expiring) -> Lifetime {
+    Lifetime { of, role: 1, seconds: |_| 10_000, setting: None }
+}
+
+static BEFORE: Schema = Schema { lifetimes: &[lifetime(Expiring::ErasedBytes(1))], ..*scripts::GATEWAY.schema };
+static AFTER: Schema = Schema {
+    lifetimes: &[lifetime(Expiring::ErasedBytes(1)), lifetime(Expiring::IdleKeys(0))],
+    ..*scripts::GATEWAY.schema
+};
+/// Both have an erasure that names no state. The second makes the lattice erasable.
+static SPARING: [Program; 3] = roles(&BEFORE);
+static ERASING: [Program; 3] = roles(&AFTER);
+
+const fn roles(schema: &'static Schema) -> [Program; 3] {
+    [
+        Program { schema, ..scripts::ROLES[0] },
+        Program { schema, ..role(1, &[(0, 1, erase)]) },
+        Program { schema, ..scripts::ROLES[2] },
+    ]
+}
+
+fn erase(cx: Cx, event: &[u8]) -> Flow {
+    let key = event.split(|&it| it == b' ').nth(1).unwrap().into();
+    Box::pin(async move { show(cx.perform(1, Op::Erase { role: 1, key, tables: vec![] }).await) })
+}
+
+fn make_erasable(cluster: &mut Cluster, nodes: impl IntoIterator<Item = NodeId>) {
+    [cluster.edited_sets, cluster.edited, cluster.edited_units] = ERASING.each_ref().map(Some);
+    nodes.into_iter().for_each(|node| cluster.start(node));
+}
+
+/// The survivor has a fact of the key `old`, and never hears of the key `new`, or of what `script` does to both.
+fn with_a_survivor_that_missed(roles: &'static [Program; 3], script: &str, answer: &str) -> Cluster {
+    let mut cluster = cluster_of(roles);
+    assert_eq!(["add old a", "add other a"].map(|it| cluster.ask(it)), ["Done"; 2]);
+    cluster.wait(SECOND);
+    cluster.cut_off.insert(SURVIVOR);
+    assert_eq!(cluster.ask("add new a"), "Done");
+    assert_eq!(["old", "new"].map(|key| cluster.ask(&format!("run {key} 1 {script}"))), [answer; 2]);
+    cluster
+}
+
+fn recover(cluster: &mut Cluster) {
+    SETS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    cluster.cut_off.remove(&SURVIVOR);
+    cluster.leaves_held = true;
+    cluster.found(SURVIVOR);
+    cluster.wait(3 * SECOND);
+    cluster.leaves_held = false;
+}
+
+fn is_auditing(cluster: &Cluster) -> [bool; 3] {
+    SETS.map(|node| cluster.status(node).audit_unfinished)
+}
+
+#[test]
+fn a_forced_recovery_undoes_no_erasure_that_the_deciding_group_remembers() {
+    let cluster = &mut with_a_survivor_that_missed(&ERASING, "!", "Done");
+    recover(cluster);
+    cluster.input_once(SURVIVOR, Input::Checkpoint);
+    cluster.wait(SECOND);
+    assert!(!cluster.data(SURVIVOR).store.keys().any(|key| key.ends_with(b"old")), "it stays until it is asked for");
+    assert_eq!(["read old", "add new b"].map(|it| cluster.ask(it)), ["Expired"; 2]);
+    assert_eq!(["read other", "add unused a"].map(|it| cluster.ask(it)), ["open a", "Done"]);
+}
+
+#[test]
+fn a_key_whose_seal_was_forgotten_takes_no_new_fact() {
+    for roles in [&scripts::ROLES, &EXPIRING] {
+        let cluster = &mut with_a_survivor_that_missed(roles, "sC", ":sealed a:committed");
+        recover(cluster);
+        assert_eq!(["add old b", "add new b", "add old a"].map(|it| cluster.ask(it)), ["Sealed", "Sealed", "Done"]);
+        assert_eq!(["read old", "run new 2 sC", "read other"].map(|it| cluster.ask(it)), ["500", ":Sealed", "open a"]);
+        cluster.quiesce();
+    }
+}
+
+#[test]
+fn a_seal_with_no_note_expires() {
+    let cluster = &mut with_a_survivor_that_missed(&EXPIRING, "sC", ":sealed a:committed");
+    recover(cluster);
+    cluster.wait(crate::expiry::LATEST);
+    assert_eq!(cluster.ask("read old"), "Expired");
+}
+
+#[test]
+fn a_commit_whose_fence_was_forgotten_still_ends_the_adds() {
+    let cluster = &mut cluster_of(&scripts::ROLES);
+    cluster.cut_off.insert(SURVIVOR);
+    cluster.stuck = Some("");
+    assert_eq!(cluster.ask("run k 1 scC"), "504");
+    recover(cluster);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.stuck = None;
+    cluster.wait(20 * SECOND);
+    assert_eq!(["add k b", "add k a"].map(|it| cluster.ask(it)), ["Sealed", "Done"]);
+}
+
+#[test]
+fn no_key_is_served_until_its_deciding_group_has_answered_even_after_a_restart() {
+    let cluster = &mut with_a_survivor_that_missed(&scripts::ROLES, "sC", ":sealed a:committed");
+    cluster.cut_off.extend(FLOWS);
+    recover(cluster);
+    SETS.into_iter().for_each(|node| cluster.start(node));
+    cluster.wait(3 * SECOND);
+    assert_eq!(["read old", "add new b"].map(|it| cluster.ask(it)), ["503", "504"]);
+    assert_eq!(is_auditing(cluster), [true; 3]);
+    cluster.cut_off.clear();
+    cluster.wait(10 * SECOND);
+    assert_eq!((is_auditing(cluster), cluster.ask("add new b")), ([false; 3], "Sealed".into()));
+}
+
+#[test]
+fn verdicts_outlast_restarts_and_new_disks_and_need_no_leader() {
+    let cluster = &mut with_a_survivor_that_missed(&scripts::ROLES, "sC", ":sealed a:committed");
+    recover(cluster);
+    cluster.cut_off.extend(FLOWS);
+    for node in SETS {
+        cluster.restart_with(node, Data::default());
+        cluster.wait(10 * SECOND);
+        cluster.start(node);
+        cluster.wait(3 * SECOND);
+    }
+    assert_eq!(["add new b", "add unused b"].map(|it| cluster.ask(it)), ["Sealed", "Done"]);
+}
+
+#[test]
+fn a_recovery_that_forgot_no_seal_stores_nothing_more() {
+    let cluster = &mut cluster_of(&scripts::ROLES);
+    assert_eq!(["add k a", "run k 1 sC"].map(|it| cluster.ask(it)), ["Done", ":sealed a:committed"]);
+    cluster.quiesce();
+    let digest = cluster.status(SURVIVOR).digest;
+    recover(cluster);
+    assert_eq!((cluster.ask("read k"), cluster.status(SURVIVOR).digest), ("sealed a".into(), digest));
+}
+
+#[test]
+fn a_state_that_becomes_erasable_loses_the_keys_that_were_erased_before() {
+    let cluster = &mut cluster_of(&SPARING);
+    let requests = ["add used a", "add other a", "run used 1 !", "run unused 1 !"];
+    assert_eq!(requests.map(|it| cluster.ask(it)), ["Done"; 4]);
+    assert_eq!(cluster.ask("read used"), "open a");
+    make_erasable(cluster, 0..GATE);
+    cluster.wait(3 * SECOND);
+    assert_eq!(["read used", "add unused a", "read other"].map(|it| cluster.ask(it)), ["Expired", "Expired", "open a"]);
+}
+
+#[test]
+fn an_erasure_takes_the_states_that_its_own_version_lacks() {
+    let cluster = &mut cluster_of(&ERASING);
+    assert_eq!(["add k a", "run k 1 !", "read k"].map(|it| cluster.ask(it)), ["Done", "Done", "Expired"]);
+}
+
+#[test]
+fn a_sweep_that_is_behind_is_reported_until_it_has_made_a_round() {
+    static HASTY: Schema = Schema {
+        lifetimes: &[Lifetime { seconds: |_| 8, ..lifetime(Expiring::ErasedBytes(1)) }],
+        ..*scripts::GATEWAY.schema
+    };
+    static ROLES: [Program; 3] = roles(&HASTY);
+    let cluster = &mut cluster_of(&ROLES);
+    let overdue_after = |cluster: &mut Cluster, span| {
+        cluster.wait(span);
+        FLOWS.iter().map(|&node| cluster.status(node).overdue_copies.len()).sum::<usize>()
+    };
+    (0..20).for_each(|_| assert_eq!(overdue_after(cluster, SECOND / 2), 0));
+    FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    cluster.leaves_held = true;
+    cluster.found(FLOWS[2]);
+    assert_eq!(overdue_after(cluster, 8 * SECOND), 1);
+    cluster.leaves_held = false;
+    assert_eq!(overdue_after(cluster, 4 * SECOND), 0);
+}

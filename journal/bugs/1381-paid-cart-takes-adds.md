@@ -1,0 +1,16 @@
+# 1381. After a forced recovery, a paid cart took adds that could never be bought
+
+## How it showed
+Independent testing of the manual's warnings found it, with `defaults/paid_cart_takes_adds_after_a_recovery`. The carts' shard was recovered from a replica that had missed a checkout. The cart read as open, and an add got 200, while each checkout got `cart_sealed`.
+
+## Cause
+The fix of [105](105-forced-recovery-forgets-a-seal.md) made the deciding group remember the seal, and told the key's replicas nothing. It took sealing the key again to mean erasing what had been acknowledged since.
+
+## Fix
+The [audit of keys](../audit-of-keys.md) gives such a key a seal with no note, which keeps its facts and takes no more. So does a commit whose fence has been forgotten.
+
+## Test
+`protocols/audits_of_keys.rs`.
+
+## Cost
+A read of such a key gets 500 `lost`, where it got a wrong `open`. The order is still in the checkout's stored answer.
