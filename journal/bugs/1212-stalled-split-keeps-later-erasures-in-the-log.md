@@ -1,6 +1,6 @@
 # 1212: a split that waits keeps erased contents in the healthy replicas' logs
 
-**Open.** It was found by independent testing of the core. [Its test](../../verify/bugs/core/stalled_split_keeps_later_erasures_in_the_log.py) is expected to fail.
+It was found by independent testing of the core, with `core/stalled_split_keeps_later_erasures_in_the_log`. [1382](1382-erased-bytes-outstay-their-time.md) has the fix.
 
 **How bad.** A leak that nothing reports, from one ordinary fault: a machine dies, or a zone is cut off, during a split. It has the trigger of the known `scaling/stalled_split_keeps_erased_data.py`, but other files and other data. That one finds older keys in images and staged heirs. This one finds keys that were written after the split began, in the live log.
 

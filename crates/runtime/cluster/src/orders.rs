@@ -49,6 +49,9 @@ pub struct Standing {
     pub is_checkpointing: bool,
     /// The id of the last [`Order::Pin`] that has ended, and the image's folder or else what went wrong.
     pub image: Option<(String, Result<PathBuf, String>)>,
+    /// Whether the images that have been pinned since the last [`Order::Release`] keep erased bytes that a purge would take.
+    #[serde(default)]
+    pub image_is_stale: bool,
 }
 
 /// What a replica leaves behind when it stops for a move. Its next start deletes this, so while it is there and the data

@@ -18,6 +18,9 @@ use crate::{Agent, folders, with_each};
 /// How long a node may take over a checkpoint or an image.
 const NODE_PATIENCE: Duration = Duration::from_secs(50);
 
+/// A copy that waits is made afresh only after this many times as long as it took.
+const IDLE_PER_COPY: u128 = 6;
+
 /// The nodes of a recut that are on one machine.
 #[derive(Clone, PartialEq)]
 pub struct Estate {
@@ -124,16 +127,22 @@ impl<'a> Writer<'a> {
         let mut rounds = Vec::new();
         loop {
             // The tending closes the sources only while this says that they are copied, so no long round delays a switch.
+            let is_stale = draft.is_some() && self.has_waited_too_long(began, &rounds);
             let mut state = self.agent.state();
             let map = state.cluster.map.clone().expect("a recut is in a map");
             let stage = self.stage(&map);
-            let must_copy = draft.is_none() || matches!(stage, Stage::Copying) && copied_at < map.version;
+            let is_stale = is_stale && matches!(stage, Stage::Copying) && copied_at == map.version;
+            let must_copy = is_stale || draft.is_none() || matches!(stage, Stage::Copying) && copied_at < map.version;
             let progress = state.jobs.entry(self.estate.job()).or_default();
             (progress.copied_at, progress.began) = ((!must_copy).then_some(copied_at), Some(began));
             drop(state);
             match stage {
                 Stage::Dropped => return Ok(()),
                 Stage::Committed(layout) => return self.finish(&layout, draft, &rounds),
+                _ if is_stale => {
+                    (draft, rounds) = (None, Vec::new());
+                    self.with_sources(|node| self.admin.order(node, &Order::Release))?;
+                }
                 _ if must_copy => {
                     (copied_at, began) = (map.version, Instant::now());
                     draft = Some(self.copy(&map, draft, rounds.len())?);
@@ -142,6 +151,15 @@ impl<'a> Writer<'a> {
                 _ => self.agent.await_change(&mut seen, Duration::from_millis(100)),
             }
         }
+    }
+
+    /// Whether the copy should be made afresh, because it keeps bytes that may have been erased since. It is idle for most
+    /// of the time all the same, so that every machine is soon ready at once.
+    fn has_waited_too_long(&self, last_round_began: Instant, rounds: &[u128]) -> bool {
+        let is_stale =
+            |&id: &NodeId| self.admin.standing(&self.cluster.nodes[id as usize]).is_ok_and(|it| it.image_is_stale);
+        last_round_began.elapsed().as_millis() > IDLE_PER_COPY * rounds.iter().sum::<u128>()
+            && self.estate.sources.iter().any(is_stale)
     }
 
     fn layout_of(&self, map: &Map) -> Layout {

@@ -16,6 +16,7 @@ pub struct Orders {
     pub queue: Vec<Order>,
     /// See [`Standing::image`].
     pub image: Option<(String, Result<PathBuf, String>)>,
+    pub image_is_stale: bool,
     /// See [`becalm_node::Status::addresses`].
     pub(super) addresses: u64,
     /// These two are as the node's latest map has them.
@@ -30,7 +31,16 @@ impl Orders {
     pub fn new(setup: &NodeSetup) -> Orders {
         let (cluster, layout) = (setup.cluster.clone(), setup.layout.clone());
         let addresses = digest_of_addresses(&cluster);
-        Orders { queue: Vec::new(), image: None, addresses, cluster, layout, id: setup.id, saving: None }
+        Orders {
+            queue: Vec::new(),
+            image: None,
+            image_is_stale: false,
+            addresses,
+            cluster,
+            layout,
+            id: setup.id,
+            saving: None,
+        }
     }
 
     /// Answers a signed request, if it is one of an agent's.
@@ -65,6 +75,7 @@ impl Orders {
             recut: node.recut_state(),
             is_checkpointing: node.is_checkpointing(),
             image: self.image.clone(),
+            image_is_stale: self.image_is_stale,
         }
     }
 

@@ -1,7 +1,7 @@
 //! Damaged data that was set aside: a numbered folder for each time, with the log and the store as they were.
 //!
-//! It may be the only copy of some writes. So it is deleted only to make room, and only while the node says that its
-//! peers have all that the data's incarnation had. Data whose incarnation is not known is left to the operator.
+//! It may be the only copy of some writes. So it is deleted only to make room or for the sake of erasures, and only while
+//! the node says that its peers have all that the data's incarnation had. Data whose incarnation is not known is left to the operator.
 
 use std::fs;
 use std::io;
@@ -62,7 +62,7 @@ impl Aside {
         for folder in self.numbers()?.into_iter().map(|number| self.folder(number)) {
             let is_of_incarnation = unless_missing(fs::read(folder.join(LABEL)))? == Some(label(incarnation));
             if is_of_incarnation && lacks_room(size(&folder)?) {
-                tracing::warn!(aside = %folder.display(), "deleting damaged data to make room; its peers have it all");
+                tracing::warn!(aside = %folder.display(), "deleting damaged data to make room or to erase it; its peers have it all");
                 present(&folder)?.iter().try_for_each(|part| fs::remove_dir_all(folder.join(part)))?;
                 sync(&folder)?;
                 fs::remove_file(folder.join(LABEL))?;
@@ -70,6 +70,12 @@ impl Aside {
             }
         }
         Ok(())
+    }
+
+    /// The folders that still have a log or a store.
+    pub fn with_data(&self) -> io::Result<Vec<PathBuf>> {
+        let folders = self.numbers()?.into_iter().map(|number| self.folder(number));
+        Ok(folders.filter(|folder| !present(folder).is_ok_and(|parts| parts.is_empty())).collect())
     }
 
     /// Chooses where `parts` go. The latest folder is used if it lacks them, as it does when a crash interrupted the move.

@@ -89,7 +89,7 @@ impl Leftovers {
         create_folder(&self.folder())
     }
 
-    fn folder(&self) -> PathBuf {
+    pub fn folder(&self) -> PathBuf {
         self.data.join("leftovers")
     }
 }

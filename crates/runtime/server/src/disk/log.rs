@@ -102,6 +102,11 @@ impl Log {
         &self.file
     }
 
+    /// The first position that any of the log's files can have.
+    pub fn first(&self) -> Position {
+        self.segments[0].first
+    }
+
     pub fn last(&self) -> Position {
         self.last
     }

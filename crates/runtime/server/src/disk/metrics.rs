@@ -24,8 +24,6 @@ pub struct Metrics {
     /// How many images are pinned.
     pub images: AtomicU64,
     pub purges: AtomicU64,
-    /// 1 while the last purge is so old that erased bytes may outstay their time.
-    pub purge_late: AtomicU64,
 }
 
 impl Metrics {
@@ -47,7 +45,6 @@ impl Metrics {
             ("disk_damaged", &self.damaged),
             ("disk_leftovers", &self.leftovers),
             ("disk_pinned_images", &self.images),
-            ("disk_purge_late", &self.purge_late),
         ];
         status.counters.extend(counters.map(read));
         status.gauges.extend(gauges.map(read));

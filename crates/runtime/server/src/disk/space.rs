@@ -55,6 +55,9 @@ impl DiskState {
             self.metrics.damaged.store(self.folder.aside.exists().into(), Relaxed);
             self.metrics.leftovers.store(Leftovers::of(&self.options.storage.data).exist().into(), Relaxed);
             self.make_room(low);
+            if self.options.erased_within.is_some() {
+                self.look_for_other_copies();
+            }
             if closed.recv_timeout(self.options.look_every) != Err(RecvTimeoutError::Timeout) {
                 return;
             }
@@ -62,11 +65,12 @@ impl DiskState {
     }
 
     /// Deletes data that was set aside, if the node allows it, and there is no room above the margin for as much again.
-    /// Waiting until space is low would be too late: a node whose disk is full may not hear from its peers.
+    /// Waiting until space is low would be too late: a node whose disk is full may not hear from its peers. A node that can
+    /// have erased keys needs no such reason, since no purge reaches that data.
     fn make_room(&self, is_low: bool) {
         let Some(incarnation) = *self.dispensable.lock().expect("no holder panics") else { return };
         let (free, margin) = (self.metrics.free_bytes.load(Relaxed), self.metrics.margin_bytes.load(Relaxed));
-        let lacks_room = |bytes| is_low || margin > 0 && free < margin + bytes;
+        let lacks_room = |bytes| is_low || self.options.erased_within.is_some() || margin > 0 && free < margin + bytes;
         if let Err(error) = self.folder.aside.make_room(incarnation, lacks_room) {
             tracing::warn!(%error, "cannot delete the data that was set aside");
         }

@@ -84,7 +84,10 @@ impl DiskState {
                     LogJob::Checkpoint(changes) => {
                         _ = store.send(StoreJob::Checkpoint(log.mark(changes.position()), changes))
                     }
-                    LogJob::Release(position) => self.retry_while_full(|| log.release(position))?,
+                    LogJob::Release(position) => {
+                        self.retry_while_full(|| log.release(position))?;
+                        self.first_in_log.store(log.first().0, Relaxed);
+                    }
                     LogJob::Cut(purge) => {
                         commit(&mut log, &mut anchors, latest.take())?;
                         log.cut();

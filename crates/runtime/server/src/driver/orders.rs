@@ -46,6 +46,7 @@ impl Driver {
             self.node.flush(now);
             self.perform_effects(now)?;
         }
+        self.admin.orders.image_is_stale = !self.images.pinned.is_empty() && self.disk().has_stale_images();
         Ok(())
     }
 

@@ -48,6 +48,8 @@ pub struct Report {
     pub wrong_clocks: Vec<WrongClock>,
     /// Where nodes keep to the cluster's guards, and not to their own program or settings: the words, and those nodes.
     pub kept_promises: BTreeMap<String, Vec<String>>,
+    /// Each node that may have erased bytes past their time, with where.
+    pub overdue_copies: Vec<(String, String)>,
     /// The time that counters cover. Without it, they are since each node's start.
     pub seconds: Option<f64>,
     pub roles: Vec<Role>,
@@ -175,7 +177,9 @@ impl Report {
 
         let (mut hot_keys, mut stuck_calls) = (Vec::new(), Vec::new());
         let mut kept_promises = BTreeMap::<_, Vec<_>>::new();
+        let mut overdue_copies = Vec::new();
         for (node, status) in answered() {
+            overdue_copies.extend(status.overdue_copies.iter().map(|copy| (node.name.clone(), copy.clone())));
             for words in status.shortfalls.iter().chain(&status.kept_durations) {
                 kept_promises.entry(words.clone()).or_default().push(node.name.clone());
             }
@@ -217,6 +221,7 @@ impl Report {
             healthy: ready && problems.is_empty(),
             problems,
             kept_promises,
+            overdue_copies,
             wrong_clocks: clocks::find(&nodes),
             seconds: baseline.map(|baseline| baseline.seconds_ago),
             roles: Role::all(&nodes),

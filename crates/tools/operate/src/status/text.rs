@@ -26,7 +26,7 @@ const IF_WRONG_CLOCK: &str = "Set each clock, and restart that machine's nodes. 
 
 /// The gauges that show files which a node keeps for the operator, with what to do about each.
 const KEPT_FILES: [(&str, &str); 3] = [
-    ("disk_purge_late", "Erased data may outstay its `within`; make room for a copy of DATA/store, or allow more time"),
+    ("disk_purge_late", "Erased data may outstay its `within`, since a purge is late or an older copy is kept"),
     ("disk_damaged", "Damaged data was set aside; look at the disk, and delete DATA/damaged once `--ready` passes"),
     ("disk_leftovers", "Leftover files were kept; move DATA/leftovers away, or delete it once `--ready` passes"),
 ];
@@ -57,6 +57,7 @@ impl Display for Report {
                 |(node, count): &(String, u64)| if *count > 1 { format!("{node}: {count}") } else { node.clone() };
             advise(out, title, nodes.iter().map(case), advice)?;
         }
+        list(out, "Overdue copies", self.overdue_copies.iter().map(|(node, copy)| format!("{node}: {copy}")))?;
         for (gauge, title) in KEPT_FILES {
             list(out, title, self.nodes.iter().filter(|node| node.gauges.get(gauge) == Some(&1)).map(describe_node))?;
         }

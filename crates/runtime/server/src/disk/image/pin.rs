@@ -98,6 +98,11 @@ impl Disk {
         self.request(position, Some(base.id), true)
     }
 
+    /// See [`Standing::image_is_stale`](becalm_cluster::Standing::image_is_stale).
+    pub fn has_stale_images(&self) -> bool {
+        self.shared.options.erased_within.is_some() && self.shared.ages().are_images_stale()
+    }
+
     pub fn data_folder(&self) -> &Path {
         &self.shared.options.storage.data
     }
@@ -201,6 +206,8 @@ impl DiskState {
                 std::mem::take(&mut pinned).into_keys().for_each(|id| self.delete_image(id, 0));
             }
             self.metrics.images.store(pinned.len() as u64, Relaxed);
+            let mut ages = self.ages();
+            ages.images = (!pinned.is_empty()).then(|| ages.images.unwrap_or_default());
         }
     }
 

@@ -1,0 +1,31 @@
+# 1382. Erased bytes outstayed their time, and `status` passed
+
+## How it showed
+Independent testing of erasure, of scaling, of the core and of the manual's warnings found five cases.
+
+| Script | Where the bytes were | Fix |
+| --- | --- | --- |
+| `expiry/erased_bytes_stay_at_a_role_that_read_them` | In the log of a role whose workflow had read them | Every role with Raft groups purges. |
+| `expiry/slow_sweep_leaves_erased_answers` | In answers that the sweep had not reached | At an erasing role a round takes a quarter of `within`, and may read 33 MB a second. |
+| `defaults/erased_bytes_stay_in_data_set_aside` | In `DATA/damaged` | A node that purges deletes that as soon as a majority has all of it. |
+| `scaling/stalled_split_keeps_erased_data` | In the images and heirs of a split that waited | The agent drops those, and copies afresh, once they are a quarter of `within` old and it has waited several times as long as it copied. |
+| `core/stalled_split_keeps_later_erasures_in_the_log` ([1212](1212-stalled-split-keeps-later-erasures-in-the-log.md)) | In log files that those images had leased | The same. |
+
+## Cause
+A purge covered the store, the log and the anchor of some nodes, and counted as done whatever else had a copy.
+
+## Fix
+Besides the above, a node keeps the age of each copy: store, log, images, sweep, audit, and the folders that were set aside, staged or kept. `status` fails and names one that is too old. What may be an only copy is never deleted for this.
+
+A new process took its oldest table's age for that of its last purge. Ordinary merges renew tables too, so a node that restarted often might never purge its log. The file `DATA/purged` now has that time.
+
+## Wrong guesses
+- Purging only at the roles whose requests read an erasable state. That duty would have to outlast the request, and so be a new clause. Having Raft groups is one already.
+- Letting a purge end every older image. A copy that takes longer than the time between purges would never end.
+- Failing `status` at half of `within`, as the warning does. A node that is in time would then fail it.
+
+## Test
+`server/src/disk/overdue.rs` and `protocols/audits_of_keys.rs` test the reports.
+
+## Cost
+More roles rewrite their stores four to eight times in each `within`. An erasing role sweeps twice as often. A split that waits copies for up to a sixth of the time. Damaged data is not kept for inspection.
