@@ -2,6 +2,7 @@
 //!
 //! A sealed key never changes, so any one replica may let it go. An open key may be gaining a fact elsewhere, or be about to be
 //! sealed. So the replica only *nominates* it, and [the group that decides its seals](crate::leader) does the rest.
+//! A nomination needs a majority, since a fact may have been on one replica for long before it could be acknowledged.
 
 use std::collections::BTreeMap;
 
@@ -82,7 +83,7 @@ impl Replica {
         }
         let found =
             sweep.step(env.now, disk, |key, stamp, value| ageing_of(tables, now, key, stamp, value) != Ageing::Young);
-        let (mut gone, mut nominations) = (Entries::new(), BTreeMap::<GroupId, Vec<Nomination>>::new());
+        let (mut gone, mut nominations) = (Entries::new(), Vec::new());
         for key in &found {
             if disk.lacks_room_for(key, true) {
                 continue;
@@ -101,14 +102,33 @@ impl Replica {
                 }
                 (Ageing::Due, StoredValue { facts, .. }) => {
                     let (table, key) = split(Space::Lattice, key).expect("it is a lattice's key");
-                    let role = env.known_table(table).sealed_at.expect("some role decides on idle keys");
                     let digest = Nomination::digest(env.config.layout.seed, facts);
-                    let group = env.config.layout.group_of(role, key);
-                    nominations.entry(group).or_default().push(Nomination { table, key: key.into(), digest });
+                    nominations.push(Nomination { table, key: key.into(), digest });
                 }
             }
         }
-        tell(env, gone, nominations);
+        if !gone.is_empty() {
+            tell_peers(env, gone);
+        }
+        support(env, 0, nominations);
+    }
+
+    /// Supports those of its peers' nominations whose facts this replica has held for a lifetime too.
+    pub fn second(&mut self, env: &mut Env, disk: &mut Disk, supporters: u8, mut keys: Vec<Nomination>) {
+        keys.retain(|Nomination { table, key, digest }| {
+            let (key, now) = (disk.keys.lattice(*table, key), disk.sure_time);
+            if env.held.is_some() || !disk.keys.owns(&key) || disk.lacks_room_for(&key, true) {
+                return false;
+            }
+            self.large.write_back(&mut disk.cache, &key);
+            let slot = &mut Slot::of(&key);
+            let (stamp, value) = (disk.cache.stamp_at(slot), disk.cache.get_at(slot));
+            let StoredValue { phase, facts, .. } = StoredValue::decode(value);
+            phase.is_open()
+                && ageing_of(&self.expiry.tables, now, &key, stamp, value) == Ageing::Due
+                && Nomination::digest(env.config.layout.seed, facts) == *digest
+        });
+        support(env, supporters, keys);
     }
 
     /// The ages of these entries in whole seconds, for a peer that is catching up. They are 0 where none is known, and
@@ -143,16 +163,34 @@ fn restamp(disk: &mut Disk, key: &Key, stamp: Stamp) {
     disk.log(&Record::Stamped { key, stamp });
 }
 
-/// Neither message is sent again: anti-entropy brings a peer the tombstones, and the next round nominates the keys.
-fn tell(env: &mut Env, gone: Entries, nominations: BTreeMap<GroupId, Vec<Nomination>>) {
+/// This is not sent again, since anti-entropy brings a peer the tombstones.
+fn tell_peers(env: &mut Env, gone: Entries) {
     let (own, layout) = (env.config.node, env.config.layout.clone());
-    if !gone.is_empty() {
-        let (shard, _) = env.shard_and_index(own).expect("a replica is in a shard");
-        let message = Message::from(PeerMessage::Repair { number: 0, entries: gone });
-        let peers = layout.replicas(shard).iter().filter(|&&node| node != own);
-        peers.for_each(|&node| env.outbox.send_durably(node, &message));
+    let (shard, _) = env.shard_and_index(own).expect("a replica is in a shard");
+    let message = Message::from(PeerMessage::Repair { number: 0, entries: gone });
+    let peers = layout.replicas(shard).iter().filter(|&&node| node != own);
+    peers.for_each(|&node| env.outbox.send_durably(node, &message));
+}
+
+/// Adds this replica to the supporters of these nominations. They go to their groups if that makes a majority, and otherwise
+/// to the other replicas. Nothing is sent again, since the next round nominates the keys too.
+fn support(env: &mut Env, supporters: u8, keys: Vec<Nomination>) {
+    let layout = env.config.layout.clone();
+    let (shard, index) = env.shard_and_index(env.config.node).expect("a replica is in a shard");
+    let (supporters, replicas) = (supporters | 1 << index, layout.replicas(shard));
+    if keys.is_empty() {
+        return;
+    } else if supporters.count_ones() as usize <= replicas.len() / 2 {
+        let message = Message::from(PeerMessage::Second { supporters, keys });
+        let others = replicas.iter().enumerate().filter(|(index, _)| supporters & 1 << index == 0);
+        return others.for_each(|(_, &node)| env.outbox.send(node, &message));
     }
-    for (group, keys) in nominations {
+    let mut by_group = BTreeMap::<GroupId, Vec<Nomination>>::new();
+    for nomination in keys {
+        let role = env.known_table(nomination.table).sealed_at.expect("some role decides on idle keys");
+        by_group.entry(layout.group_of(role, &nomination.key)).or_default().push(nomination);
+    }
+    for (group, keys) in by_group {
         let message = Message::Idle(group.index, keys);
         layout.replicas(group.shard).iter().for_each(|&node| env.outbox.send(node, &message));
     }

@@ -284,6 +284,9 @@ impl StorageNode {
                 replica.handle_fingerprints(env, disk, from, number, &fingerprints)
             }
             PeerMessage::Repair { number, entries } => replica.handle_repair(env, disk, from.node, number, &entries),
+            PeerMessage::Second { supporters, keys } if lifecycle.is_serving() => {
+                replica.second(env, disk, supporters, keys)
+            }
             PeerMessage::Repaired { number } => replica.repair.handle_receipt(env, from.replica_index, number),
             PeerMessage::Group(group, GroupMessage::Read { term, caller: reader, correlation_id, request }) => {
                 let read = ToLeader { group, request };

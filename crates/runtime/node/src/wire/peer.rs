@@ -60,6 +60,11 @@ pub enum PeerMessage<'a> {
     },
     /// A message for the Raft group with this index.
     Group(u8, #[serde(borrow)] GroupMessage<'a>),
+    /// The replicas in this mask of replica indexes nominate these keys. The receiver adds its own word where it can.
+    Second {
+        supporters: u8,
+        keys: Vec<super::Nomination>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

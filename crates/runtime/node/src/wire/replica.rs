@@ -12,7 +12,7 @@ pub struct KeyRef<'a> {
     pub key: &'a [u8],
 }
 
-/// A replica's word that it has held the facts with this digest, and no others, for the whole of an open key's lifetime.
+/// The word of some replicas that each has held the facts with this digest, and no others, for the whole of an open key's lifetime.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Nomination {
     pub table: TableId,

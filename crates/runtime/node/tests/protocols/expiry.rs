@@ -269,3 +269,28 @@ fn the_answers_of_a_retired_request_go_only_if_they_had_a_lifetime() {
     let ends = [(&EXPIRING, &CARRIED, LATEST), (&EXPIRING, &DROPPED, LATEST), (&scripts::ROLES, &DROPPED, LATEST)];
     assert_eq!(ends.map(|(before, after, time)| is_kept(before, after, time)), [false, false, true]);
 }
+
+#[test]
+fn a_fact_that_raced_with_a_seal_renews_its_key_when_a_majority_gets_it() {
+    let cluster = &mut cluster_of(&EXPIRING);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    // The check passes, and then only one replica gets the fact, and only the others the fence.
+    cluster.disconnect(&SETS, &SETS);
+    let (merges, add) = (cluster.figure(SETS[0], "merges"), cluster.send_checked("add k b"));
+    cluster.disconnect(&[GATE], &SETS[1..]);
+    assert_eq!(cluster.answer(add), "504");
+    assert!(cluster.figure(SETS[0], "merges") > merges);
+    cluster.disconnect(&FLOWS, &SETS[..1]);
+    cluster.stuck = Some("");
+    assert_eq!(cluster.ask("run k 1 scR"), "504");
+    cluster.cut_links.clear();
+    cluster.wait(LATEST);
+    cluster.stuck = None;
+    while cluster.ask("run k 1 scR") == "504" {}
+    assert!(cluster.ask("run k 1 scR").starts_with(":sealed a:"));
+    assert_eq!(cluster.ask("add k b"), "Done");
+    cluster.wait(LIFETIME - 2 * SECOND);
+    assert_eq!(cluster.ask("read k"), "open ab");
+    cluster.wait(LATEST);
+    assert_eq!(cluster.ask("read k"), "Expired");
+}

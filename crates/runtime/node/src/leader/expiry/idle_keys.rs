@@ -1,4 +1,4 @@
-//! Decides that a lattice's open key goes, once a replica has nominated it. `verify/models/seal.rs` has these rules.
+//! Decides that a lattice's open key goes, once a majority has nominated it. `verify/models/seal.rs` has these rules.
 //!
 //! 1. The leader takes the lock that a seal would take, and waits for a commit, which proves that it knew of every other lock.
 //! 2. It fences the key. The value that this reads has every acknowledged fact.
@@ -30,7 +30,8 @@ const FENCE_TIME: Micros = 2 * SECOND;
 
 #[derive(Default)]
 pub struct IdleKeys {
-    nominated: VecDeque<Nomination>,
+    /// Each majority sends a key's nomination, and one attempt serves them all.
+    nominated: BTreeMap<LockKey, u128>,
     /// Each has its key's lock, and a number of its own. An inherited token may be another shard's.
     attempts: BTreeMap<u64, (Fence, Stage)>,
     /// When each fence is given up, soonest first.
@@ -47,7 +48,7 @@ enum Stage {
 impl IdleKeys {
     pub fn nominate(&mut self, nomination: Nomination) {
         if self.nominated.len() < MOST_NOMINATED {
-            self.nominated.push_back(nomination);
+            self.nominated.insert((nomination.table, nomination.key), nomination.digest);
         }
     }
 }
@@ -65,7 +66,7 @@ impl SchedulerState {
             && cx.proposer.has_room()
             && !cx.caller.has_queue()
         {
-            let Nomination { table, key, digest } = self.idle_keys.nominated.pop_front().expect("there is one");
+            let ((table, key), digest) = self.idle_keys.nominated.pop_first().expect("there is one");
             let (partition, lock_key) = (cx.disk.keys.partition(&key), (table, key));
             let is_locked = self.lock(cx, partition, &lock_key).is_some() && !planted(Bug::ExpiryIgnoresLocks);
             // A key that this group has sealed is open only if its replicas have forgotten that.

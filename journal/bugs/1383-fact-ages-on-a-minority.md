@@ -1,0 +1,23 @@
+# 1383. A fact aged on a minority, and its key expired just after the fact's 200
+
+## How it showed
+Independent testing of the core found it, with `core/add_that_raced_a_seal_does_not_renew` and `core/add_on_a_minority_does_not_renew`.
+An add raced with a checkout's fence, and one replica stored it. The add got 504 while the seal was held, and 200 after its release. With a lifetime of 40 s and a hold of 50 s, the cart got 410 from 1 to 18 s after that 200.
+The same happened with no seal, while three of five replicas were down.
+
+## Cause
+A replica stamps a key when it stores a fact, even if it alone has that. Its word was enough to nominate the key, and the leader only compared the value with what its fence read.
+
+## Fix
+A nomination goes to the replica's peers first. Each that has held the same facts for a lifetime supports it, and only a majority sends it to the leader. A fact can be acknowledged or read as soon as a majority has it, so that is when its lifetime begins.
+
+Restamping at a release would have mended the first case alone, and let rejected checkouts keep a cart for ever. Asking every replica would let one slow clock delay every expiry.
+
+## Test
+`a_fact_that_raced_with_a_seal_renews_…`, in `protocols/expiry.rs`.
+
+## Cost
+A message to each peer for each batch of nominations, and a read there. An open key goes when a majority finds it due, and not the first replica.
+
+## Still open
+A new disk takes its ages from the first peer that it pulls from. If that is the replica which stored the fact early, the two are a majority, and the key is early by as much as before.
