@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 
 use crate::client::Client;
-use crate::fleet::{Fleet, MACHINES};
+use crate::fleet::{Fleet, MACHINES, printed};
 use crate::live_edits::{edited, roll};
+use crate::operations::wait_for;
 use crate::service::Service;
 
 /// As `FORGET` says.
@@ -122,7 +123,7 @@ fn an_edit_adds_erase_and_the_bytes_leave_every_file_even_of_a_machine_that_was_
     assert!(is_done, "{said}");
     let is_in_a_table =
         || files_with("gone-text", &fleet.path("m3")).iter().any(|it| it.parent().unwrap().ends_with("tables"));
-    crate::operations::wait_for(|| is_in_a_table().then_some(()));
+    wait_for(|| is_in_a_table().then_some(()));
     fleet.client(1).ok(&format!("POST /pads/gone-open/notes {}", json!({"note": "gone-text".repeat(6000)})));
     fleet.stop(3);
 
@@ -173,4 +174,61 @@ fn an_edit_gives_old_keys_a_lifetime_only_with_its_flag_and_a_rollback_revives_n
     assert!(is_done, "{said}");
     all.into_iter().for_each(|request| assert_eq!(client.send(request).0, 410, "{request}"));
     assert_eq!(client.ok("GET /pads/kept-filed"), json!(["0-kept-text", "1-kept-text"]));
+}
+
+/// Writes a pad whose texts have `word`, and has another role's workflow copy them into its journal and its answer.
+fn write_pad(client: Client, word: &str) {
+    client.ok(&format!("POST /pads/{word}/notes {}", json!({"note": format!("{word}-text")})));
+    client.ok(&format!("POST /pads/{word}/titles {}", json!({"id": "1", "words": format!("{word}-text")})));
+    client.ok(&format!("POST /pads/{word} {{}}"));
+}
+
+/// The time is not the point here, so it allows for a busy machine.
+#[track_caller]
+fn assert_leaves_every_machine(fleet: &Fleet, word: &str) {
+    let deadline = Instant::now() + 10 * WITHIN;
+    MACHINES.into_iter().for_each(|machine| assert_leaves_the_files(fleet, &format!("{word}-text"), machine, deadline));
+}
+
+#[test]
+fn erased_bytes_leave_every_file_after_a_new_disk_a_backup_and_a_forced_recovery_or_status_names_the_copy() {
+    let fleet = &Fleet::plan_named("kept_notes");
+    fleet.launch();
+    fs::write(fleet.path("edited"), erasing_program("10 years")).unwrap();
+    let (is_done, said) = roll(fleet, "upgrade . edited --accept-expiry", r#"ln -sfn "$BECALM_BIN" bin"#);
+    assert!(is_done, "{said}");
+    let (client, erase) = (fleet.client(1), |word: &str| fleet.client(1).ok(&format!("DELETE /pads/{word}")));
+    ["copied", "missed", "kept"].into_iter().for_each(|word| write_pad(client, word));
+
+    fleet.ok("backup . --to place");
+    fleet.stop(2);
+    fs::remove_dir_all(fleet.path("m2")).unwrap();
+    fleet.start_prepared(2);
+    fleet.await_health();
+    erase("copied");
+
+    // The survivor has missed the erasure, which the role that decided it remembers.
+    assert!(!files_with("missed-text", &fleet.path("m3/data/pad-3")).is_empty());
+    fleet.stop(3);
+    erase("missed");
+    for machine in [1, 2] {
+        fleet.stop(machine);
+        fs::remove_dir_all(fleet.path(&format!("m{machine}/data/pad-{machine}"))).unwrap();
+    }
+    MACHINES.into_iter().for_each(|machine| fleet.start_prepared(machine));
+    wait_for(|| fleet.becalm("force-recover . pad-3 --accept-loss").status.success().then_some(()));
+    fleet.resume();
+    ["copied", "missed"].into_iter().for_each(|word| assert_leaves_every_machine(fleet, word));
+    assert_eq!(client.send("GET /pads/missed").0, 410);
+    assert_eq!(client.ok("GET /pads/kept"), json!(["kept-text"]));
+
+    // Data that may be an only copy stays, and is named.
+    let kept = fleet.path("m1/data/pad-1.kept-1");
+    fs::create_dir(&kept).unwrap();
+    fs::File::open(&kept).unwrap().set_modified(std::time::SystemTime::now() - WITHIN).unwrap();
+    wait_for(|| printed(&fleet.becalm("status .")).contains("pad-1.kept-1").then_some(()));
+    fleet.fails("status .");
+    fleet.ok("status . --ready --wait 60");
+    fs::remove_dir(kept).unwrap();
+    fleet.await_health();
 }
