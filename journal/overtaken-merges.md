@@ -15,6 +15,7 @@ The runtime took that for "stored nothing", which [made money](bugs/1240-stored-
 | --- | --- | --- |
 | Expiry, and the merge is younger than the state's shortest lifetime | Expired | Facts that were seen are on a majority. The fence would have found them, and the key would have lived for another lifetime. So would a seal that had them. |
 | Erasure of an open key | Done | The key was open after the step began. "Merged, then erased" is a legal order whether or not a copy landed. |
+| Erasure of a sealed key, whose value the group [still has](bugs/1223-closing-an-inbox-strands-gifts-with-no-fault.md) | Done, or sealed | That value has the facts, or lacks them. |
 | Anything else | Unknown | A gateway says 504. A workflow has a runtime error after a lasting effect: 500 `partly_done`, or it keeps its holds for an operator. |
 
 4. In an erasable state, the cause is asked of the group that decides the key's end. It has the marks of erasures and seals, and now keeps one for an expiry too. It answers after a commit.
@@ -40,6 +41,6 @@ The runtime took that for "stored nothing", which [made money](bugs/1240-stored-
 | Several keys | One that is certainly expired decides, since a merge of several keys is a lasting effect anyway. Otherwise one that is unknown does. |
 
 ## What is left
-- An operator is needed if a workflow has a hold, and its merge's key is sealed and then erased in flight, or the merge is in flight for a whole lifetime. Only receipts would end that.
+- An operator is needed if a workflow has a hold or a call, and its merge outlasts the copy of its key's sealed value, or a whole lifetime. Only receipts would end that.
 - A gateway has one clock, and a leader adds its own time to the age with which it began to send. If that clock stands still for a whole lifetime, the merge passes for young.
 - A forced recovery of the deciding shard can forget an erasure or a seal, and the verdict with it.

@@ -1,13 +1,20 @@
-# 1223: `seal |> commit |> erase` leaves paid workflows to an operator, with no fault
+# 1223: `seal |> commit |> erase` left paid workflows to an operator, with no fault
 
-**Open.** It was found by independent testing of the fixes of erasure and restores. [Its test](../../verify/bugs/merges/closing_an_inbox_strands_gifts_with_no_fault.py) is expected to fail.
+## How it showed
+Independent testing of the fixes of erasure and restores found it, with `merges/closing_an_inbox_strands_gifts_with_no_fault`. Gifts were paid for and merged while their inboxes were sealed and erased.
+Some took neither their `sealed` arm nor their `expired` arm, and got 504 until an operator abandoned them: 7 at the 12th closing. 901701b5 stranded none of 6,290, so [the fix of 1240](1240-stored-merge-told-expired.md) had caused it.
 
-**How bad.** New with the fix of 1240, in plain use. A workflow that has paid takes neither its `sealed` arm nor its `expired` arm, so a refund in the first would never run. Every repeat gets 504 until an operator abandons it. The fix's documents list the case, as one that happens "above all during a failover". Its journal says that it needs a hold, but the checker forbids such a merge under a hold. A call is enough.
+## Cause
+A merge that had passed its check waited at the frozen key, and the tombstone replaced the seal before it asked again. The deciding group knew only that there had been a seal, and so said that the outcome was unknown.
 
-**Promise.** A program that worked at 901701b5 no longer does. language.md demands the `expired` arm so that such an event is not left to an operator.
+## Fix
+In an erasable state, the group keeps a copy of each sealed value. The merge sends its facts with its question, and is done if the copy has them, and otherwise `sealed`. That holds after a change of leader too.
+The copy goes after an hour, or the state's shortest lifetime. If its key is erased, it goes once it is an eighth of `within` old.
 
-**Seen.** In 2 of 2 runs: 7 gifts at the 12th closing, and with `one`, 2 at the 9th. The control passes 60 closings. 901701b5 stranded none of 6,290 gifts in 60 closings.
+Digests of the facts would not have done: for a `Max` they cannot tell a greater value from a lesser. Nor would the replicas' refusals, which a new leader has not heard.
 
-**Cause.** `crates/runtime/node/src/leader/expiry/erased.rs:32` gives `MaybeMerged`, and `leader/workflow/body.rs:59` makes that a runtime error. By the code, a merge that passed its check is parked at the frozen key, and the tombstone replaces the seal before it has asked again. A check of several keys passes a frozen key, so all that come during the hold are exposed.
+## Test
+`a_gift_that_a_seal_left_out_…` and `a_gift_whose_key_was_sealed_with_it_…`, in `protocols/overtaken_merges.rs`.
 
-**Direction.** Let the end of a sealed key still say which facts it had, such as by keyed digests that the deciding group keeps for a while. Short of that: a merge that is not inherited, and that a majority has refused as frozen under the token that then sealed the key, is certainly `Sealed`.
+## Cost
+A seal in an erasable state writes its value once more. A merge that is in flight for longer than the copy lasts still waits for an operator.

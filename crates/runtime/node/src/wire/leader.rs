@@ -54,8 +54,8 @@ pub enum LeaderRequest {
     /// Undoes a take whose units may have been sold. A shard that is not held keeps its hold, and gives `Busy` if it has one.
     UndoInDoubt { operation_id: OperationId, table: TableId, keys: Vec<Bytes> },
     /// Asks the group that decides on a key's end what became of a merge that found the key open, and then gone. The merge
-    /// `is_young` if it had begun less than a lifetime before. Gives `Done`, `Expired` or `MaybeMerged`.
-    JudgeMerge { role: RoleId, table: TableId, key: Bytes, is_young: bool },
+    /// `is_young` if it had begun less than a lifetime before. Gives `Done`, `Sealed`, `Expired` or `MaybeMerged`.
+    JudgeMerge { role: RoleId, table: TableId, key: Bytes, facts: crate::Facts, is_young: bool },
     /// Asks what the group has decided of a lattice's key. Gives `Expired` if it is erased, or else `Sealed` or `Done`.
     AuditKey { table: TableId, key: Bytes },
     /// Asks for the verdicts of the first of these hashes: those of erased keys, and perhaps those of sealed ones. Gives them,

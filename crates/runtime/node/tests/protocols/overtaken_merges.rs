@@ -149,7 +149,7 @@ fn a_gift_that_was_read_and_erased_is_debited_by_a_leader_that_had_lost_the_repl
 
 #[test]
 fn a_gateway_does_not_deny_an_add_that_was_stored_and_erased() {
-    for (schema, is_sealed, answer) in [(&ERASABLE, false, "Done"), (&ERASABLE, true, "504"), (&LIMITED, false, "504")]
+    for (schema, is_sealed, answer) in [(&ERASABLE, false, "Done"), (&ERASABLE, true, "Done"), (&LIMITED, false, "504")]
     {
         let cluster = &mut cluster_of(schema);
         let add = merge_unheard(cluster, "add k x", &[GATE]);
@@ -203,10 +203,37 @@ fn a_gift_that_comes_too_late_to_save_its_key_is_released_even_if_the_key_is_the
 }
 
 #[test]
-fn a_gift_whose_key_was_sealed_and_erased_keeps_its_hold() {
+fn a_gift_that_a_seal_left_out_is_told_so_after_the_erasure() {
+    let cluster = &mut cluster_of(&ERASABLE);
+    // The check is answered, and nothing that follows it arrives.
+    let leader = cluster.leader(FLOWS);
+    cluster.disconnect(&SETS, &FLOWS);
+    cluster.send("give k");
+    cluster.wait(SECOND / 2);
+    cluster.cut_links.clear();
+    cluster.disconnect(&FLOWS, &SETS);
+    SETS.into_iter().for_each(|node| cluster.deliver_lost(node, leader));
+    cluster.wait(SECOND / 2);
+    assert_eq!([cluster.ask("seal k"), cluster.ask("erase k")], ["sealed ", "Done"]);
+    fail_over(cluster);
+    assert_eq!((&*cluster.ask("give k"), debited(cluster)), ("Sealed", 0));
+}
+
+#[test]
+fn a_gift_whose_key_was_sealed_with_it_and_erased_is_done() {
     let cluster = &mut cluster_of(&ERASABLE);
     merge_unheard(cluster, "give k", &FLOWS);
     assert_eq!([cluster.ask("seal k"), cluster.ask("erase k")], ["sealed gift", "Done"]);
+    fail_over(cluster);
+    assert_eq!((&*cluster.ask("give k"), debited(cluster)), ("Done", 1));
+}
+
+#[test]
+fn a_gift_whose_key_was_sealed_and_erased_long_ago_keeps_its_hold() {
+    let cluster = &mut cluster_of(&ERASABLE);
+    merge_unheard(cluster, "give k", &FLOWS);
+    assert_eq!([cluster.ask("seal k"), cluster.ask("erase k")], ["sealed gift", "Done"]);
+    cluster.wait(LIFETIME / 2);
     assert_left_to_an_operator(cluster);
 }
 

@@ -10,7 +10,7 @@ use crate::caller::{Caller, Merger, Work};
 use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::wire::{CorrelationId, LeaderRequest};
-use crate::{Outcome, Time};
+use crate::{Facts, Outcome, Time};
 
 /// When a merge began. That is before any copy of its facts was sent, by any node.
 #[derive(Clone, Copy, PartialEq)]
@@ -45,12 +45,12 @@ impl Work {
 }
 
 impl Quorum {
-    /// The stage that the exchange was at before it turned to a read, or to the write-back of a seal.
-    fn main_stage(&self) -> &Stage {
+    /// The stage that the exchange was at before it turned to a read, or to the write-back of a seal, with its facts.
+    fn main_stage(&self) -> (&Stage, &Facts) {
         match (&self.interrupted, &self.stage) {
-            (Some(interrupted), _) => &interrupted.stage,
-            (None, Stage::Sealed { before, .. }) => &before.0,
-            (None, stage) => stage,
+            (Some(interrupted), _) => (&interrupted.stage, &interrupted.facts),
+            (None, Stage::Sealed { before, .. }) => (&before.0, &before.1),
+            (None, stage) => (stage, &self.facts),
         }
     }
 }
@@ -61,7 +61,7 @@ impl Caller {
     pub(in crate::caller) fn judge_tombstone(&mut self, env: &mut Env, id: CorrelationId) -> Outcome {
         let rpc = self.rpcs.get(id.rpc).expect("it is in flight");
         let quorum = match &rpc.work.sub_requests[id.sub_request as usize].exchange {
-            Exchange::Quorum(quorum) if matches!(quorum.main_stage(), Stage::Merge { .. }) => quorum,
+            Exchange::Quorum(quorum) if matches!(quorum.main_stage().0, Stage::Merge { .. }) => quorum,
             _ => return Outcome::Expired,
         };
         let (lifespan, age) = match (env.lifespans.of(quorum.table), quorum.start) {
@@ -77,7 +77,8 @@ impl Caller {
             return Outcome::MaybeMerged;
         }
         let group = env.config.layout.group_of(role, &quorum.key);
-        let request = LeaderRequest::JudgeMerge { role, table: quorum.table, key: quorum.key.clone(), is_young };
+        let (key, facts) = (quorum.key.clone(), quorum.main_stage().1.clone());
+        let request = LeaderRequest::JudgeMerge { role, table: quorum.table, key, facts, is_young };
         // It has an index of its own, so that a coordinator's late outcome cannot pass for the group's.
         let question = CorrelationId::new(id.rpc, rpc.work.sub_requests.len() as u32);
         rpc.work.sub_requests.extend(Work::for_leaders(env, [(group, request)]).sub_requests);

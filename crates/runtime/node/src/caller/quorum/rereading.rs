@@ -19,7 +19,7 @@ use crate::{Bytes, Facts, Outcome, Reserved};
 /// What the exchange goes back to. A read leaves nothing that could land later, so `asked` is put back too.
 pub struct Interrupted {
     pub(super) stage: Stage,
-    facts: Facts,
+    pub facts: Facts,
     asked: u8,
 }
 

@@ -6,7 +6,7 @@ use crate::leader::workflow::was_sealed;
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::key::Key;
 use crate::stored::{Marker, Name};
-use crate::{Bytes, Outcome, RoleId, TableId, TableKind};
+use crate::{Bytes, Facts, Outcome, RoleId, TableId, TableKind};
 
 impl Context<'_> {
     /// The answer that is stored under `eraser` is spared. If another request has erased the key first, that takes a marker of
@@ -49,12 +49,12 @@ impl Context<'_> {
 
     /// The outcome of a merge that found this key open, and then gone. An erasure waits for the lock of a seal or an expiry,
     /// so either has left its mark by then.
-    pub fn judge_merge(&self, role: RoleId, table: TableId, key: Bytes, is_young: bool) -> Outcome {
+    pub fn judge_merge(&self, role: RoleId, table: TableId, key: Bytes, facts: &Facts, is_young: bool) -> Outcome {
         let has_expired = self.marker(&decision_of(self, &(table, key.clone()))) == Some(Marker::Gone);
         if has_expired || self.erasure_of(role, &key).is_none() {
             Outcome::after_expiry(is_young)
         } else if was_sealed(self, self.disk.keys.partition(&key), table, &key) {
-            Outcome::MaybeMerged
+            self.judge_by_sealed_value(table, &key, facts.view())
         } else {
             Outcome::Done
         }

@@ -3,6 +3,7 @@
 mod elapsed;
 mod erased;
 mod idle_keys;
+mod sealed_values;
 mod sweep;
 mod verdicts;
 

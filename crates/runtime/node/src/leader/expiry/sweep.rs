@@ -10,7 +10,7 @@ use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::Sweep;
 use crate::storage::key::{Key, Space, hashes, split};
 use crate::stored::{Answer, Marker, Name, OrderedValue, Stamp};
-use crate::{Expiring, Micros, Status, StepId, Time};
+use crate::{Expiring, Micros, Status, StepId, TableKind, Time};
 
 pub struct GroupSweep(Option<Sweep>);
 
@@ -59,7 +59,7 @@ impl GroupSweep {
             match ageing_of(cx, now, &key, &value) {
                 Ageing::Young => {}
                 Ageing::Due if let Some((fold, _)) = Name::of_fold_outcome(&key) => counters.offer_outcome(fold, key),
-                Ageing::Due if kind_of(&key) == Some(Name::BARRED) => cx.proposer.remove(key),
+                Ageing::Due if leaves_no_marker(cx, &key) => cx.proposer.remove(key),
                 Ageing::Due => expire(cx, key),
                 Ageing::Unknown => {
                     let value = value.into_owned();
@@ -68,6 +68,18 @@ impl GroupSweep {
             }
             cx.proposer.may_end_entry(cx.env);
         }
+    }
+}
+
+fn stamp_of_value(stored: &[u8]) -> Option<Stamp> {
+    try_decode(postcard::take_from_bytes::<&[u8]>(stored).ok()?.1)
+}
+
+/// Whether nothing need take the place of this key: it is a bar, or the copy of a sealed value.
+fn leaves_no_marker(cx: &Context, key: &[u8]) -> bool {
+    match split(Space::Group, key) {
+        Some((table, [Name::VALUE, ..])) => cx.env.known_table(table).kind != TableKind::Ordered,
+        _ => kind_of(key) == Some(Name::BARRED),
     }
 }
 
@@ -105,10 +117,14 @@ fn ageing_of(cx: &Context, now: Micros, key: &[u8], value: &[u8]) -> Ageing {
                 };
                 (lifetime, Answer::stamp_if_given(value)?)
             }
+            Name::VALUE if cx.env.table(table).is_some_and(|it| matches!(it.kind, TableKind::Lattice { .. })) => {
+                let lifetime = cx.lifetime_of_sealed_value(table, &Name::of_value(key, table)?);
+                return stamp_of_value(value).is_none_or(|it| it.age(now) >= lifetime).then_some(Ageing::Due);
+            }
             Name::VALUE if cx.is_key_erased(table, &Name::of_value(key, table)?) => return Some(Ageing::Due),
             Name::VALUE => {
                 let lifetime = lifetimes.of(Expiring::IdleKeys(table))?;
-                (lifetime, try_decode(postcard::take_from_bytes::<&[u8]>(value).ok()?.1))
+                (lifetime, stamp_of_value(value))
             }
             // This would keep the name of a key that goes, and its marker says as much.
             Name::SEALED => {

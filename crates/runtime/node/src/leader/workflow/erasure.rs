@@ -7,13 +7,22 @@
 //!
 //! It needs no fence, since it erases whatever the key has. [The sweep](crate::leader::expiry) deletes the stored answers later.
 
-use super::{SchedulerState, Workflow};
+use super::{PendingSettlement, SchedulerState, Workflow};
 use crate::consensus::journal::Intent;
 use crate::leader::Context;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{Op, StepId};
 
 impl Workflow {
+    /// Leaves a copy of each value that the pending commit seals, for the merges that an erasure may overtake.
+    pub(super) fn keep_sealed_values(&self, cx: &mut Context) {
+        for settlement in &self.obligations.unsent {
+            if let PendingSettlement::SealDecision { fence, sealed_value, payload: Some(_), .. } = settlement {
+                cx.keep_sealed_value(fence.table, &fence.key, sealed_value.view());
+            }
+        }
+    }
+
     pub(super) fn erase(&mut self, cx: &mut Context, shared: &mut SchedulerState, step: StepId, op: Op) {
         let Op::Erase { role, key, mut tables } = op.clone() else { unreachable!("this is called for an erasure") };
         tables.extend(Vec::from_iter(cx.states_erased_at(role).filter(|it| !tables.contains(it))));
