@@ -176,7 +176,7 @@ fn an_edit_gives_old_keys_a_lifetime_only_with_its_flag_and_a_rollback_revives_n
     assert_eq!(client.ok("GET /pads/kept-filed"), json!(["0-kept-text", "1-kept-text"]));
 }
 
-/// Writes a pad whose texts have `word`, and has another role's workflow copy them into its journal and its answer.
+/// Writes a pad whose texts have `word`, and has a workflow copy them into its journal and its answer.
 fn write_pad(client: Client, word: &str) {
     client.ok(&format!("POST /pads/{word}/notes {}", json!({"note": format!("{word}-text")})));
     client.ok(&format!("POST /pads/{word}/titles {}", json!({"id": "1", "words": format!("{word}-text")})));
@@ -198,7 +198,7 @@ fn erased_bytes_leave_every_file_after_a_new_disk_a_backup_and_a_forced_recovery
     let (is_done, said) = roll(fleet, "upgrade . edited --accept-expiry", r#"ln -sfn "$BECALM_BIN" bin"#);
     assert!(is_done, "{said}");
     let (client, erase) = (fleet.client(1), |word: &str| fleet.client(1).ok(&format!("DELETE /pads/{word}")));
-    ["copied", "missed", "kept"].into_iter().for_each(|word| write_pad(client, word));
+    ["copied", "missed", "kept"].into_iter().for_each(|word| write_pad(fleet.client(1), word));
 
     fleet.ok("backup . --to place");
     fleet.stop(2);
