@@ -1,13 +1,19 @@
-# 1215: a leader's slow clock stretches every deadline of its group
+# 1215. One slow clock stretched every deadline of its group
 
-**Open.** It was found by independent testing of the core. [Its test](../../verify/bugs/core/one_slow_clock_stretches_deadlines.py) is expected to fail.
+## How it showed
+By independent testing of the core, in `core/one_slow_clock_stretches_deadlines`. With the leader's clock at 0.6 times the rate, waits of 40 s ended 33 s late.
+An earlier tester had seen sure time run up to 0.6% slow with no fault, which is minutes in a day's wait.
 
-**How bad.** Late, and never wrong. Takes stay held for that much longer, and `status` passes. It takes one clock that runs slow, which the guarantees allow: "one clock in a shard may be wrong in any way".
+## Cause
+Each step of sure time was the lesser of the replica's own advance and one peer's. So the count never outran a slow clock, and each late packet lost time for good.
+The calendar's seconds also went by the leader's clock alone.
 
-**Promise.** P156: "A wait ends about 5 s after its deadline". Only a change of leader, a split or a merge may add to that. By the code, answers and ordered values expire late in the same way (P114).
+## Fix
+Each clock has a tally, and [the count is the second highest](../sure-time.md). The reminders of deadlines [go by that count](../shares.md).
 
-**Seen.** With the leader's clock at 0.6 times the rate, waits of 40 s ended 33 s late, in 2 of 2 runs. The control's were 4.1 s late. With a follower's clock at 0.6 or 0.8, they were at most 5.5 s late.
+## Test
+`a_wait_ends_within_seconds_of_its_deadline_whichever_clock_is_slow`, in `protocols/slow_clocks.rs`, failed before.
+So did `an_hour_loses_no_time_to_varying_delays_or_to_one_slow_clock`: with delays of up to 100 ms and three right clocks, it lost 189 s.
 
-**Cause.** `SureTime::handle_reading` (`crates/runtime/node/src/clocks/sure_time.rs:70`) adds the lesser of its own clock's advance and one peer's, so the count never outruns the node's own clock. `Elapsed::now` (`leader/expiry/elapsed.rs:51`) uses only the leader's count, and that leader keeps the lead.
-
-**Direction.** Count the lesser of two peers' advances too, since one of any two clocks is right. Or have a leader whose clock is slower than both peers' hand over.
+## Cost
+A few more comparisons for each packet from a peer. If one replica is down and one of the other two clocks is slow, waits are still long: nothing tells that from the other clock being fast.

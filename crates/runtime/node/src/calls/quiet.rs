@@ -94,12 +94,12 @@ mod tests {
         quiet.advance(&time, SECOND, |_| true);
         quiet.note_halt(workflow);
         quiet.note_commit(workflow, 2);
-        (0..10).for_each(|step| hear(&mut time, step));
+        (0..20).for_each(|step| hear(&mut time, step));
         quiet.advance(&time, SECOND, |index| index < 2);
         assert_eq!(quiet.left(workflow, &time), None);
         quiet.advance(&time, SECOND, |_| true);
         assert!(quiet.left(workflow, &time) >= Some(SECOND));
-        (10..20).for_each(|step| hear(&mut time, step));
+        (20..40).for_each(|step| hear(&mut time, step));
         quiet.advance(&time, SECOND, |_| true);
         assert!(quiet.left(workflow, &time) == Some(0) && quiet.halts.is_empty());
     }

@@ -8,7 +8,7 @@ use crate::leader::Leader;
 use crate::storage::Record;
 use crate::stored::record::Rollback;
 use crate::wire::Header;
-use crate::{MILLISECOND, Status, Time};
+use crate::{MILLISECOND, SECOND, Status, Time};
 
 impl StorageNode {
     pub fn header(&self, env: &Env) -> Header {
@@ -101,6 +101,8 @@ impl StorageNode {
         status.data_missing = self.is_waiting();
         status.another_history = self.lifecycle.has_another_history(now, &progress);
         status.gauges.push(("founded_at_seconds".into(), self.lifecycle.identity.founding.seconds));
+        let founded_for = env.clocks.sure.since_founding(self.lifecycle.identity.founding.nonce);
+        status.gauges.push(("founded_for_seconds".into(), founded_for / SECOND));
         status.gauges.push(("sure_time_milliseconds".into(), env.clocks.sure.passed() / MILLISECOND));
         status.founding = (!self.is_waiting()).then_some(self.lifecycle.identity.founding.nonce);
         status.held = env.held.filter(|_| !self.is_waiting());

@@ -4,6 +4,9 @@ use becalm_node::*;
 
 use crate::cluster::{Cluster, QUIET_TIME};
 
+/// The quiet time, the 3.5 s by which its leader's count of it could be fast, and a heartbeat or two.
+const UNTIL_QUIET: Micros = QUIET_TIME + 4 * SECOND;
+
 impl Cluster {
     /// A `resolve` that is refused has halted its call, so the operator here gives it again after the quiet time.
     pub fn input(&mut self, node: NodeId, input: Input) {
@@ -15,7 +18,7 @@ impl Cluster {
             if refusal != Some(ResolveRefusal::MayBeInFlight) {
                 return;
             }
-            self.wait(QUIET_TIME + SECOND);
+            self.wait(UNTIL_QUIET);
         }
         self.input_once(node, input)
     }
@@ -26,7 +29,7 @@ impl Cluster {
             let (workflow, idempotency_key) = (listed.workflow, listed.calls.pop().unwrap());
             self.input(leader, Input::HaltCall { workflow, idempotency_key });
         }
-        self.wait(QUIET_TIME + SECOND);
+        self.wait(UNTIL_QUIET);
     }
 
     pub fn resolve_by_hand(&mut self, node: NodeId, workflow: u64, idempotency_key: String) {

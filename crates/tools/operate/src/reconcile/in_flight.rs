@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::Node;
 use becalm_node::{
-    Abandonment, LastingEffect, REMEMBERED_DECISIONS, ResolveRefusal, SECOND, Status, StuckCall, Tuning, WaitsFor,
+    Abandonment, LastingEffect, REMEMBERED_DECISIONS, ResolveRefusal, SECOND, StuckCall, Tuning, WaitsFor,
     WorkflowSummary,
 };
 use serde_json::json;
@@ -32,14 +32,14 @@ pub enum Answered {
 impl Admin<'_> {
     /// The calls from before a recovery from old data, once their quiet time is over. `report` is told the seconds that are left.
     pub fn restored_calls(&self, patience: Duration, mut report: impl FnMut(u64)) -> Result<Vec<StuckCall>> {
-        let (began, deadline) = (Instant::now(), Instant::now() + patience);
+        let deadline = Instant::now() + patience;
         loop {
             let listed = self.at_each_leader(|leader, groups| {
                 let calls = self.list_twice(leader, groups)?.filter_map(|it| it.stuck_call);
                 Ok(calls.filter(|call| call.may_have_been_decided).collect())
             });
             let of_calls = listed.iter().flatten().filter_map(|call| call.quiet_seconds_left);
-            let left = of_calls.fold(self.quiet_seconds_left(began), u64::max);
+            let left = of_calls.fold(self.quiet_seconds_left(), u64::max);
             match listed {
                 Ok(calls) if left == 0 && calls.iter().all(|call| !call.may_be_in_flight) => return Ok(calls),
                 listed if Instant::now() >= deadline => {
@@ -55,15 +55,16 @@ impl Admin<'_> {
     }
 
     /// What is left of the quiet time since the last founding. The cluster knows nothing of the calls that were sent after its backup.
-    /// Whatever the nodes' clocks say, that was before this command `began`.
-    fn quiet_seconds_left(&self, began: Instant) -> u64 {
+    /// Each replica gives the least time that has passed since its own, so the longest of a founding's replicas counts.
+    fn quiet_seconds_left(&self) -> u64 {
         let quiet = self.cluster.quiet_seconds.map_or(Tuning::default().quiet_time / SECOND, |it| it.get().into());
-        let left = |status: &Status| {
-            let gauge = |name| status.gauges.iter().find(|it| it.0 == name).map(|it| it.1);
-            Some((gauge("founded_at_seconds")? + quiet + 1).saturating_sub(gauge("clock_seconds")?))
-        };
-        let most = (quiet + 1).saturating_sub(began.elapsed().as_secs());
-        self.ask_all().iter().flatten().filter_map(left).max().unwrap_or(most).min(most)
+        let mut ages = BTreeMap::new();
+        for status in self.ask_all().iter().flatten().filter(|it| it.founding.is_some()) {
+            let age = status.gauges.iter().find(|it| it.0 == "founded_for_seconds").map_or(0, |it| it.1);
+            let longest = ages.entry(status.founding).or_insert(age);
+            *longest = age.max(*longest);
+        }
+        quiet.saturating_sub(ages.into_values().min().unwrap_or(0))
     }
 
     /// Gives stuck calls these statuses and bodies, by their idempotency keys. The result lacks each that is not stuck.

@@ -1,0 +1,48 @@
+//! One clock that runs slow makes no wait longer, and one that is set makes none shorter.
+
+use becalm_node::*;
+
+use crate::cluster::{Cluster, FLOWS, GATE};
+use crate::early_answers::scripted;
+use crate::reconciling::recover_and_hold;
+use crate::scripts::STOCK;
+
+/// Lets so many seconds pass by every clock but one, which runs at this many tenths of their rate.
+fn wait_with_a_slow_clock(cluster: &mut Cluster, slow: NodeId, tenths: u64, seconds: u64) {
+    for _ in 0..seconds * 50 {
+        let others = (0..=GATE).filter(|&node| node != slow);
+        others.for_each(|node| *cluster.fast.entry(node).or_default() += (10 - tenths) * 2 * MILLISECOND);
+        let end = cluster.now + tenths * 2 * MILLISECOND;
+        cluster.now = end;
+        (0..=GATE).for_each(|node| cluster.flush(node));
+        cluster.drain();
+        cluster.history.clear();
+    }
+}
+
+#[test]
+fn a_wait_ends_within_seconds_of_its_deadline_whichever_clock_is_slow() {
+    for (slow, tenths) in FLOWS.into_iter().flat_map(|node| [(node, 6), (node, 9)]) {
+        let mut cluster = scripted(|tuning| tuning.longest_deadline = 100 * SECOND);
+        cluster.wait(5 * SECOND);
+        assert_eq!(cluster.ask("run k 0 tedC"), "early");
+        for (seconds, held) in [(100, 1), (7, 0)] {
+            wait_with_a_slow_clock(&mut cluster, slow, tenths, seconds);
+            assert_eq!(cluster.ask("count u"), (STOCK - held).to_string(), "node {slow} ran at 0.{tenths}");
+        }
+    }
+}
+
+#[test]
+fn the_time_since_a_founding_is_not_overstated_when_the_founders_clock_leaps() {
+    let mut cluster = Cluster::new();
+    cluster.wait(100 * SECOND);
+    recover_and_hold(&mut cluster, &[FLOWS]);
+    let began = cluster.now;
+    for node in FLOWS {
+        cluster.fast.insert(node, 600 * SECOND);
+        cluster.wait(10 * SECOND);
+    }
+    let (counted, passed) = (FLOWS.map(|it| cluster.figure(it, "founded_for_seconds")), (cluster.now - began) / SECOND);
+    assert!(counted.iter().all(|it| (passed - 6..=passed).contains(it)), "{counted:?} s in {passed}");
+}
