@@ -1,9 +1,16 @@
-# 1217: a service's second outage gets more than 64 retries at a time
+# 1217. A service's second outage met more than 64 retries at a time
 
-**Open.** It was found by independent testing of clients and connectors. [Its test](../../verify/bugs/clients/second_outage_passes_the_limit_of_retries.py) is expected to fail.
+## How it showed
+By independent testing of clients and connectors, in `clients/second_outage_passes_the_limit_of_retries`. After 3,000 calls had drained from a first outage, one leader had 167 retries open in the second.
 
-- **Other broken promise,** and small. An ordinary fault: a service is down twice under one leader.
-- Promise: P309, "at most 64 retries in flight" while a service is down.
-- Seen: after 3,000 calls had drained from a first outage, one leader had 167 retries open in the second. It showed in 2 of 2 runs. The control has exactly 64.
-- Cause: `SlowStart::note_retry` (crates/runtime/node/src/calls/slow_start.rs:22) forgets a 1,024th of its count at each failure, and nothing while it is idle.
-- Direction: begin again at 64 once the service's backlog is empty.
+## Cause
+`SlowStart` forgot a 1,024th of its count at each failure, and nothing while it was idle. Even a trickle of answered retries raised it without bound.
+
+## Fix
+It begins again at 64 once fewer than 32 places have been in use for 3 s, or a whole round of retries has failed.
+
+## Test
+In `protocols/shares.rs`, `a_service_that_fails_again_before_it_has_caught_up_…` had 82 in flight before. `a_services_second_outage_meets_no_more_retries_than_its_first` has the idle case.
+
+## Cost
+A service that fails for a moment while it catches up drains more slowly afterwards. One that goes down just then still has the retries that were in flight, and one more round.

@@ -17,7 +17,7 @@ const CONGESTED_FOR: Micros = 10 * SECOND;
 /// A workflow that has not come to its call in this time is waiting for something else.
 const PROMISED_FOR: Micros = 5 * SECOND;
 /// A call is *brisk* if it takes less than this. And admission stops while the queue's oldest has waited longer.
-const BRISK: Micros = SECOND;
+pub const BRISK: Micros = SECOND;
 /// Once the queue's oldest has waited this long, even calls that are no slower than usual must make way.
 const LONGEST_WAIT: Micros = 5 * SECOND;
 /// This is longer than the host waits for a connection, so a backlog that lasts is reported again in time.

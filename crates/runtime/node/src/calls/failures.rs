@@ -4,9 +4,10 @@
 
 use std::collections::BTreeMap;
 
+use super::services::{Ticket, Urgency};
 use crate::{CallId, FailedAttempt, Micros, SECOND, Time, Unresolved};
 
-/// So many calls are remembered. Ids are hashes, so the one that makes way for another is as good as random.
+/// So many calls are remembered. The one with the next id makes way for another, which is as good as random: ids are hashes.
 const MOST_CALLS: usize = 1 << 14;
 /// The log is told of each service's failures at most this often.
 const TELL_EVERY: Micros = 5 * SECOND;
@@ -38,37 +39,44 @@ impl FailedAttempt {
 
 #[derive(Default)]
 pub struct Failures {
-    /// Each has the number of its call's attempts, if none of them has been sent, and otherwise 0.
-    last: BTreeMap<CallId, (Time, FailedAttempt, u8)>,
+    last: BTreeMap<CallId, LastFailure>,
     told_at: BTreeMap<(&'static str, bool), Time>,
+}
+
+struct LastFailure {
+    at: Time,
+    failure: FailedAttempt,
+    /// The number of the call's attempts, if none of them has been sent, and otherwise 0.
+    unsent_attempts: u8,
+    has_hung: bool,
 }
 
 impl Failures {
     /// Returns a line for the log, if one is due. Attempts with no response cannot crowd out those that had one.
     /// The call `is_unsent` if neither this attempt nor any earlier one has left a node.
-    pub fn note(
-        &mut self,
-        now: Time,
-        id: CallId,
-        service: &'static str,
-        failure: FailedAttempt,
-        is_unsent: bool,
-    ) -> Option<String> {
+    pub fn note(&mut self, now: Time, ticket: Ticket, failure: FailedAttempt, is_unsent: bool) -> Option<String> {
+        let (Ticket { id, service, .. }, has_hung) = (ticket, ticket.has_hung && !is_unsent);
         if self.last.len() == MOST_CALLS && !self.last.contains_key(&id) {
-            self.last.pop_first();
+            let next = *self.last.range(id..).chain(&self.last).next().expect("the table is full").0;
+            self.last.remove(&next);
         }
         let topic = (service, failure.reason == Unresolved::NoResponse);
         let line = self.told_at.get(&topic).is_none_or(|&at| now >= at + TELL_EVERY).then(|| {
             self.told_at.insert(topic, now);
             format!("has not resolved a call to `{service}`, which got {failure}")
         });
-        let unsent_attempts = if is_unsent { self.last.get(&id).map_or(0, |it| it.2) + 1 } else { 0 };
-        self.last.insert(id, (now, failure, unsent_attempts));
+        let unsent_attempts = if is_unsent { self.last.get(&id).map_or(0, |it| it.unsent_attempts) + 1 } else { 0 };
+        self.last.insert(id, LastFailure { at: now, failure, unsent_attempts, has_hung });
         line
     }
 
     pub fn is_unsent(&self, id: CallId) -> bool {
-        self.last.get(&id).is_some_and(|it| (1..MOST_FIRST_ATTEMPTS).contains(&it.2))
+        self.last.get(&id).is_some_and(|it| (1..MOST_FIRST_ATTEMPTS).contains(&it.unsent_attempts))
+    }
+
+    /// The urgency of a retry for which no client waits.
+    pub fn urgency_in_background(&self, id: CallId) -> Urgency {
+        self.last.get(&id).map_or(Urgency::Unproven, |it| if it.has_hung { Urgency::Hung } else { Urgency::Background })
     }
 
     pub fn forget(&mut self, id: CallId) {
@@ -76,12 +84,12 @@ impl Failures {
     }
 
     pub fn last(&self, id: CallId) -> Option<FailedAttempt> {
-        self.last.get(&id).map(|(_, failure, _)| failure.clone())
+        self.last.get(&id).map(|it| it.failure.clone())
     }
 
     /// When the pause ends that the service has asked of this call, if it has not yet. `left` is of its time for retries.
     pub fn paused_until(&self, now: Time, id: CallId, left: impl FnOnce() -> Micros) -> Option<Time> {
-        let (at, failure, _) = self.last.get(&id).filter(|(_, failure, _)| failure.retry_after > 0)?;
+        let LastFailure { at, failure, .. } = self.last.get(&id).filter(|it| it.failure.retry_after > 0)?;
         Some(*at + pause_asked_for(failure.retry_after, left() + now.since(*at))).filter(|&until| until > now)
     }
 }

@@ -11,10 +11,10 @@ use std::ops::Range;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
-use super::congestion::Congestion;
+use super::congestion::{BRISK, Congestion};
 use super::failures::Failures;
 use super::quiet::QuietTimes;
-use super::slow_start::SlowStart;
+use super::slow_start::{LEAST_PLACES, SlowStart};
 use crate::flow_control::Queue;
 use crate::sim_hooks::covered;
 use crate::{
@@ -39,16 +39,23 @@ pub struct Services {
     pub quiet_times: BTreeMap<u8, QuietTimes>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     /// A first attempt, which may have any place in its window.
     First,
     /// A retry that a client waits for, or a first attempt that none does. With all other retries, these may have half of a window.
     Awaited,
-    /// Any other retry. These may have an eighth of a window, so a service that is down is not flooded. While retries
-    /// resolve their calls they may have three eighths, since each may be keeping holds.
+    /// Any other retry, of a call whose last attempt failed promptly. With those below, these may have an eighth of a window,
+    /// so a service that is down is not flooded. While retries resolve their calls they may have three eighths, since each
+    /// may be keeping holds.
     Background,
+    /// The same, if this node does not know how the call's last attempt ended.
+    Unproven,
+    /// The same, if that attempt hung.
+    Hung,
 }
+
+const URGENCIES: usize = Urgency::Hung as usize + 1;
 
 /// One attempt at a call.
 #[derive(Clone, Copy)]
@@ -65,6 +72,8 @@ pub struct Ticket {
     pub provisos: &'static Provisos,
     /// Whether an earlier attempt may have been sent. That is known only when this one is, since a ticket may wait long.
     pub is_in_doubt: bool,
+    /// Whether the attempt, now that it is over, has kept its place for longer than a brisk one does.
+    pub has_hung: bool,
     /// From then on no response is dropped, since the call might not be retried in time.
     pub half_over_at: Time,
     pub body_bytes: usize,
@@ -111,7 +120,7 @@ impl Place {
 #[derive(Default)]
 struct Window {
     /// The places that are taken, by urgency.
-    taken: [usize; 3],
+    taken: [usize; URGENCIES],
     /// The first attempts that are in flight and have not been abandoned, oldest first.
     abandonable: BTreeSet<(Time, CallId)>,
     /// How many have been abandoned, and are about to give their places back.
@@ -145,6 +154,7 @@ impl Services {
         let window = self.windows.entry(ticket.service).or_default();
         let class = ticket.urgency as usize;
         window.congestion.end_promise(ticket.workflow);
+        window.note_use(now);
         let is_next = ticket.is_holding_up || window.queue.first_class().is_none_or(|first| class < first);
         let is_granted = is_next && window.congestion.queued() == 0 && window.admits(class, free);
         if is_granted {
@@ -283,14 +293,16 @@ impl Services {
 
     /// Frees the place of an attempt that is over.
     pub fn end(&mut self, now: Time, id: CallId, is_answered: bool) -> Option<Ticket> {
-        let Place { ticket, sent_at, .. } = self.attempts.remove(&id)?;
+        let Place { mut ticket, sent_at, .. } = self.attempts.remove(&id)?;
         let window = self.windows.entry(ticket.service).or_default();
+        window.note_use(now);
         window.taken[ticket.urgency as usize] -= ticket.places();
         self.taken -= ticket.places();
         if let Some(sent_at) = sent_at {
             if ticket.urgency == Urgency::First && !window.abandonable.remove(&(sent_at, id)) {
                 window.abandoned -= 1;
             }
+            ticket.has_hung = now.since(sent_at) >= BRISK;
             window.congestion.note_call(now, now.since(sent_at));
             if is_answered {
                 window.usual = (15 * window.usual + now.since(sent_at)) / 16;
@@ -303,7 +315,7 @@ impl Services {
         if ticket.urgency != Urgency::First {
             let window = self.windows.entry(ticket.service).or_default();
             window.resolves_retries = is_resolved;
-            if let Some(slow_start) = window.slow_start.as_mut().filter(|_| ticket.urgency == Urgency::Background) {
+            if let Some(slow_start) = window.slow_start.as_mut().filter(|_| ticket.urgency >= Urgency::Background) {
                 slow_start.note_retry(is_resolved);
             }
         }
@@ -344,9 +356,19 @@ impl Window {
     }
 
     fn owes_retries(&self, free: usize) -> bool {
-        let [_, awaited, background] = self.taken;
-        8 * (awaited + background) < self.eighths_for_retries() * self.size(free)
-            && self.admits(Urgency::Background as usize, free)
+        let next = (Urgency::Awaited as usize..URGENCIES).find(|&class| self.queue.len_of(class) > 0);
+        8 * self.taken_from(Urgency::Awaited) < self.eighths_for_retries() * self.size(free)
+            && next.is_some_and(|class| self.admits(class.max(Urgency::Background as usize), free))
+    }
+
+    /// The places that are taken at this urgency and at all lesser ones.
+    fn taken_from(&self, urgency: Urgency) -> usize {
+        self.taken[urgency as usize..].iter().sum()
+    }
+
+    fn note_use(&mut self, now: Time) {
+        let taken = self.taken_from(Urgency::Background);
+        self.slow_start.iter_mut().for_each(|it| it.note_use(now, taken));
     }
 
     fn eighths_for_retries(&self) -> usize {
@@ -373,12 +395,18 @@ impl Window {
     }
 
     fn admits(&self, class: usize, free: usize) -> bool {
-        let [first, awaited, background] = self.taken;
-        let all = first + awaited + background;
         let size = self.size(free);
-        let may_retry = 8 * background < self.eighths_for_retries() * size
-            && self.slow_start.as_ref().is_none_or(|it| background < it.places());
-        let fits = [true, 2 * (awaited + background) < size, may_retry];
-        all < 4 * free && fits[..=class].iter().all(|&fits| fits)
+        let in_background = (self.eighths_for_retries() * size).div_ceil(8);
+        // A few places are enough for attempts that end promptly, and a backlog needs all the rest.
+        let kept = (in_background / 8).min(LEAST_PLACES / 4);
+        let in_background = in_background.min(self.slow_start.as_ref().map_or(usize::MAX, SlowStart::places));
+        let fits = [
+            self.taken_from(Urgency::First) < 4 * free,
+            2 * self.taken_from(Urgency::Awaited) < size,
+            self.taken_from(Urgency::Background) < in_background,
+            self.taken_from(Urgency::Unproven) < in_background - kept,
+            self.taken_from(Urgency::Hung) < in_background - 2 * kept,
+        ];
+        fits[..=class].iter().all(|&fits| fits)
     }
 }

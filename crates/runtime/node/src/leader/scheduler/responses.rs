@@ -35,7 +35,7 @@ pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, N
     if is_unsent {
         cx.env.services.note_unsent(cx.env.now, ticket);
     }
-    let line = cx.env.services.failures.note(cx.env.now, ticket.id, ticket.service, failure, is_unsent);
+    let line = cx.env.services.failures.note(cx.env.now, ticket, failure, is_unsent);
     cx.env.effects.extend(line.map(Effect::Notice));
     None
 }

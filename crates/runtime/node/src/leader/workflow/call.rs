@@ -184,11 +184,11 @@ impl Workflow {
             _ if is_holding_up => Urgency::First,
             // Calls that follow an answer leave at least half of their window's places to other services.
             Attempt::First { .. } if !has_a_client => Urgency::Awaited,
-            _ if !has_a_client => Urgency::Background,
+            _ if !has_a_client => env.services.failures.urgency_in_background(id),
             Attempt::First { .. } => Urgency::First,
             // A caller that is still waiting asks again before its lease is over.
             _ if env.now < self.asked_at + 3 * WAIT_LEASE => Urgency::Awaited,
-            _ => Urgency::Background,
+            _ => env.services.failures.urgency_in_background(id),
         };
         let (service, resolves, body_bytes) = (calling.call.service, calling.resolves, calling.call.body.len());
         let (workflow, abridger, half_over_at) = (self.id, self.body.abridger(), calling.half_over_at(env));
@@ -203,6 +203,7 @@ impl Workflow {
             abridger,
             provisos: self.body.provisos(),
             is_in_doubt: true,
+            has_hung: false,
             half_over_at,
             body_bytes,
         };
