@@ -275,8 +275,8 @@ mod tests {
     }
 
     #[test]
-    fn a_response_may_have_a_thousand_headers() {
-        let response = format!("HTTP/1.1 200 \r\n{}\r\n{{}}", "Set-Cookie: a=b\r\n".repeat(1024));
+    fn a_responses_head_may_be_as_long_as_its_body() {
+        let response = format!("HTTP/1.1 200 \r\n{}\r\n{{}}", "Set-Cookie: a=b\r\n".repeat(15_000));
         assert_eq!(exchange(&response).0, Some((200, b"{}".into())));
     }
 

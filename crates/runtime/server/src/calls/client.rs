@@ -245,7 +245,7 @@ impl Client {
             let reusable = attempt.carrier.take_if(|_| is_sent && attempt.reader.leaves_connection_usable());
             self.finish(id);
             reusable.into_iter().for_each(|index| self.release(index));
-        } else if !self.budget.hold(attempt.service, &mut attempt.counted, attempt.reader.body_length()) {
+        } else if !self.budget.hold(attempt.service, &mut attempt.counted, attempt.reader.bytes_held()) {
             return Err("too many long responses are coming at once".into());
         } else if stream.socket.is_readable() {
             self.ready.push(index);

@@ -1,6 +1,6 @@
 //! Reads one response of HTTP/1.1 from bytes as they come. RFC 9112, section 6.3, says where its body ends.
 
-use std::mem::{MaybeUninit, take};
+use std::mem::take;
 
 use becalm_node::{BYTES_PER_PLACE, CallResponse, UNKNOWN_BODY};
 use httparse::{Header, ParserConfig, Status};
@@ -10,8 +10,8 @@ use super::{Failure, Headers};
 
 pub const MAX_RESPONSE: usize = 256 << 10;
 /// This also bounds a trailer, and the line that begins a chunk.
-const MAX_HEAD: usize = 32 << 10;
-const MAX_HEADERS: usize = 1024;
+const MAX_HEAD: usize = MAX_RESPONSE;
+const MAX_HEADERS: usize = 16 << 10;
 /// The most that a response may take to send, which is enough for chunks of one byte.
 const MAX_SENT: usize = 8 * MAX_RESPONSE;
 const TOO_LONG: &str = "the response is too long";
@@ -75,6 +75,11 @@ impl Reader {
         self.response.body.len()
     }
 
+    /// The memory that the response takes so far.
+    pub fn bytes_held(&self) -> usize {
+        self.body_length() + self.unparsed.len()
+    }
+
     /// Whether the next bytes on the connection can only be the response to another call.
     pub fn leaves_connection_usable(&self) -> bool {
         self.is_whole() && self.keeps_connection
@@ -82,6 +87,10 @@ impl Reader {
 
     pub fn read(&mut self, bytes: &[u8]) -> Result<(), Failure> {
         self.bytes_read += bytes.len();
+        if self.is_within_a_head(bytes) {
+            self.unparsed.extend_from_slice(bytes);
+            return Ok(());
+        }
         let mut joined = take(&mut self.unparsed);
         let mut rest = bytes;
         if !joined.is_empty() {
@@ -99,7 +108,19 @@ impl Reader {
         Ok(())
     }
 
-    /// The service has closed the connection in good order.
+    /// Whether these bytes neither end the head that has begun nor make it too long. A head that comes in many parts is so
+    /// parsed only twice.
+    fn is_within_a_head(&self, bytes: &[u8]) -> bool {
+        let has_a_blank_line = || {
+            let end = [&self.unparsed[self.unparsed.len().saturating_sub(2)..], bytes].concat();
+            end.windows(2).any(|it| it == b"\n\n") || end.windows(3).any(|it| it == b"\n\r\n")
+        };
+        self.expected == Expected::Head
+            && (1..MAX_HEAD.saturating_sub(bytes.len())).contains(&self.unparsed.len())
+            && !has_a_blank_line()
+    }
+
+    /// The service has closed the connection.
     pub fn read_end(&mut self) -> Result<(), Failure> {
         self.keeps_connection = false;
         if self.expected == Expected::BodyUntilClosed {
@@ -162,8 +183,8 @@ impl Reader {
     }
 
     fn read_head(&mut self, bytes: &[u8]) -> Result<Option<usize>, Failure> {
-        let (mut headers, mut head) =
-            ([const { MaybeUninit::uninit() }; MAX_HEADERS], httparse::Response::new(&mut []));
+        let lines = bytes.iter().filter(|&&byte| byte == b'\n').count();
+        let (mut headers, mut head) = (Box::new_uninit_slice(lines.min(MAX_HEADERS)), httparse::Response::new(&mut []));
         let mut config = ParserConfig::default();
         config.allow_obsolete_multiline_headers_in_responses(true).allow_spaces_after_header_name_in_responses(true);
         let parsed = config.parse_response_with_uninit_headers(&mut head, bytes, &mut headers)?;

@@ -53,14 +53,15 @@ impl Stream {
         self.socket.write(&records)
     }
 
-    /// Reads once, and passes on what that gave. Returns whether the service has closed the stream in good order.
+    /// Reads once, and passes on what that gave. Returns whether the service has closed the stream. Many do so without
+    /// TLS's `close_notify`, and no close shows that a response is whole: the reader sees to that.
     pub fn receive(
         &mut self,
         buffer: &mut [u8],
         mut pass_on: impl FnMut(&[u8]) -> Result<(), Failure>,
     ) -> Result<bool, Failure> {
         let mut bytes = match self.socket.read(buffer) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof && self.tls.is_none() => return Ok(true),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(true),
             Ok([]) => return Ok(false),
             bytes => bytes?,
         };

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::hash::{BuildHasher, RandomState};
+use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
 use becalm_data::gist;
@@ -11,7 +12,7 @@ use becalm_node::{FailedAttempt, pause_asked_for};
 use becalm_server::content::{Coding, retry_after};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::Request;
-use hyper::body::{Body, Bytes};
+use hyper::body::{Body, Bytes, Incoming};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -23,7 +24,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// As in a cluster, a longer response does not resolve a call.
 const MAX_RESPONSE_BYTES: usize = 256 << 10;
-const MAX_HEADERS: usize = 1024;
+const MAX_HEADERS: usize = 16 << 10;
 
 pub struct External {
     client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
@@ -128,10 +129,23 @@ impl External {
         let headers = response.headers().iter();
         let headers = headers.filter_map(|(name, value)| Some((name.to_string(), value.to_str().ok()?.to_owned())));
         let headers = headers.collect();
-        let body = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await?.to_bytes().into();
+        let body = read_body(response.into_body(), is_unframed).await?;
         let response = Response { status, headers, body: coding.decode(status, body)? };
         Ok(Received { response, is_unframed, retry_after })
     }
+}
+
+/// A body that `is_unframed` ends with its connection, even without TLS's `close_notify`.
+async fn read_body(body: Incoming, is_unframed: bool) -> Result<Vec<u8>, Box<dyn Error + Send + Sync>> {
+    let (mut body, mut bytes) = (Limited::new(body, MAX_RESPONSE_BYTES), Vec::new());
+    let kind_of = |error: &dyn Error| error.source()?.downcast_ref().map(io::Error::kind);
+    while let Some(frame) = body.frame().await {
+        match frame {
+            Err(error) if is_unframed && kind_of(&*error) == Some(ErrorKind::UnexpectedEof) => break,
+            frame => bytes.extend(frame?.into_data().unwrap_or_default()),
+        }
+    }
+    Ok(bytes)
 }
 
 fn explain(objection: Objection) -> String {

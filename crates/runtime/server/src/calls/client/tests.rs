@@ -108,13 +108,19 @@ fn a_call_that_is_abandoned_in_a_handshake_is_not_sent_when_the_service_goes_on(
 }
 
 #[test]
-fn over_tls_a_body_with_no_length_is_whole_only_after_close_notify() {
-    for (length, notifies, is_whole) in [("", true, true), ("", false, false), ("Content-Length: 2\r\n", false, true)] {
+fn over_tls_a_body_that_shows_its_own_end_needs_no_length_and_no_close_notify() {
+    for (length, body, notifies, is_whole) in [
+        ("", "{}", true, true),
+        ("", "{}", false, true),
+        ("", "12", false, false),
+        ("Content-Length: 2\r\n", "{}", false, true),
+        ("Content-Length: 3\r\n", "{}", false, false),
+    ] {
         let mut scene = Scene::new("https");
         scene.start(1);
         let mut service = scene.accept_tls();
         read_request(&mut service);
-        write!(service, "HTTP/1.1 200 \r\n{length}\r\n{{}}").unwrap();
+        write!(service, "HTTP/1.1 200 \r\n{length}\r\n{body}").unwrap();
         if notifies {
             service.conn.send_close_notify();
             service.flush().unwrap();
