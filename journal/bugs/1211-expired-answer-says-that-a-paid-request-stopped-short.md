@@ -1,10 +1,24 @@
-# 1211: a finished request whose answer has gone is told 500 `partly_done`
+# 1211. A step before a `once` gave a repeat the wrong answer
 
-**Open.** It was found by independent testing of clients and connectors. [Its test](../../verify/bugs/clients/expired_answer_says_that_a_paid_request_stopped_short.py) is expected to fail.
+## How it showed
+By independent testing of clients and of expiry.
 
-- **Wrong answer,** with no loss. Plain use: a request merges before its `once`, and is repeated after its answer has expired or been erased.
-- Promise: P111, such a repeat "gets 410"; P150, erased answers "get 410 for good".
-- Seen: two requests had paid and ended. Their repeats got 500, "the rest could not be done", though the rest was the payment. It showed in 2 of 2 runs. The control passes.
-- Cause: `Gateway::resume` (crates/runtime/node/src/gateway/mod.rs:243) takes any 410 from a `once` for a workflow that stopped with no effect. An answer that has gone has the same bytes. The merge counts as stored even if it added nothing.
-- Doubt: docs/language.md gives 500 for a *step* that meets what is gone after a lasting effect. P111 and P150 have no such exception.
-- Direction: tell an answer that has gone from a stored refusal, and pass it on as 410.
+- In `clients/expired_answer_says_that_a_paid_request_stopped_short`, a request that had merged, paid and ended was repeated after its answer had gone. It got 500 `partly_done`, and not 410.
+- In `expiry/expired_key_hides_a_kept_answer`, a repeat met an expired key before its `once`. It got 410, though its answer had 90 days left.
+
+## Cause
+- An answer that had gone had the same bytes as that of a workflow which stopped with no effect.
+- The gateway's step ends the event before any group has been asked for an answer.
+
+## Fix
+- An answer that has gone is a 410 with a `detail` of its own, which denies no effect, and so is passed on.
+- The checker rejects a step on a state that expires, if a `once` can follow it. A program that is deployed already is only warned.
+
+To look the answer up after such a step would not do: the `once`'s key, its identity and the way to it can all depend on what has expired.
+
+## Test
+`a_repeat_whose_answer_has_expired_is_told_so_although_it_merges_before_its_once`, in the interpreter, got 500 before. `no_step_on_a_key_that_expires_may_come_before_a_once` is in the checker.
+
+## Cost
+Such a program must move its `once` up at its next edit, and has the bug until then.
+A new request at an erased key cannot be told from a repeat. So it gets 410 too, although a merge before its `once` has been made.

@@ -1,10 +1,42 @@
 //! Expiry: it is marked, it shares a key's lock with the seals, and it never leaves a workflow to an operator.
 
-use becalm_ir::{Flow, Op, Outcome, Past, Span, Step};
+use becalm_ir::{Flow, Op, Outcome, Past, Program, Span, StateId, Step};
 use becalm_syntax::Diagnostic;
 
 use crate::Checker;
 use crate::marks::ADD_MARK;
+
+/// Gives an error for each step that can end a retry with 410 before that has come to its `once`.
+pub fn hidden_answers(program: &Program) -> Vec<Diagnostic> {
+    let mut errors = Vec::new();
+    program.requests.iter().for_each(|request| _ = first_once(program, &request.flow, &mut errors));
+    errors.sort_by_key(|error| error.primary.span);
+    // A named stream is walked once for each use.
+    errors.dedup_by_key(|error| error.primary.span);
+    errors
+}
+
+/// Where some path of a flow has a `once`. Each step on the way there whose state expires is an error.
+fn first_once(program: &Program, flow: &Flow, errors: &mut Vec<Diagnostic>) -> Option<Span> {
+    let mut once = None;
+    for step in flow.steps.iter().rev() {
+        once = step.arms.iter().fold(once, |once, arm| once.or(first_once(program, &arm.flow, errors)));
+        errors
+            .extend(program.expiring_state(&step.op).zip(once).map(|(state, once)| hides(program, step, state, once)));
+        if let Op::Once { .. } = step.op {
+            once = Some(step.span);
+        }
+    }
+    once
+}
+
+fn hides(program: &Program, step: &Step, state: StateId, once: Span) -> Diagnostic {
+    let label = format!("a retry gets 410 here once its key of `{}` has expired", program.states[state].name);
+    Diagnostic::new("a key that expires could hide the answer of a `once`", step.span, label)
+        .also(once, "although its first try has come here, and its answer is still kept")
+        .explain("A client that had lost the first reply would never learn what was done.")
+        .hint("put `once` before this step, so that a retry is given the first answer")
+}
 
 impl Checker<'_> {
     /// Comes after every request has been checked, so that the locks are known.

@@ -34,6 +34,11 @@ impl Answer {
         Answer::problem(500, "partly_done", detail)
     }
 
+    /// The answer for a repeat whose own has expired or been erased. It says nothing of what the workflow did.
+    pub fn gone() -> Answer {
+        Answer::problem(410, "expired", "This request's identity has expired, and cannot be used again.")
+    }
+
     /// The answer for a workflow with no lasting effect that an operator has ended.
     pub fn cancelled() -> Answer {
         let detail = "An operator cancelled this request while it was waiting.";

@@ -321,6 +321,8 @@ impl<'p> Event<'p> {
                 let program = self.scope.context.program;
                 if !program.may_lose_its_answer(op) && program.expiring_state(op).is_none() {
                     return Ok(Turn::Stay(Resumed::Impossible));
+                } else if let Op::Once { .. } = op {
+                    return Ok(Turn::Answer(Answer::gone()));
                 }
                 self.second_read = None;
                 return step

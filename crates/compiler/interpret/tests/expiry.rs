@@ -35,6 +35,7 @@ request peek(box: Int) = GET "/turns/{box}"
 request supply(box: Int) = PUT "/tokens/{box}"
 request left(box: Int) = GET "/tokens/{box}"
 request both(box: Int, other: Int) = PUT "/both/{box}/{other}"
+request note(box: Int) = PUT "/notes/{box}"
 request tell(box: Int, id: Int) = PUT "/tell/{box}/{id}"
 
 add |> merge n into draft[box] else sealed => error 409 "sealed" "" else full => error 413 "full" "" |> reply {}
@@ -66,6 +67,7 @@ peek |> read turns[box] as n ordered "as it stands" |> reply n
 supply |> merge 2 into tokens[box] by box |> reply {}
 left |> read tokens[box] as free ordered "as it stands" |> reply free
 both |> merge 0 into tags[other] |> merge 0 into tags[box] |> reply {}
+note |> merge 1 into tokens[box] by box |> once box at Desk[box] for 10 seconds |> reply {}
 tell
   |> once id at Desk[box]
   |> take 1 from tokens[box] as token ordered "one each" else short, busy, unavailable => reply "no"
@@ -316,4 +318,11 @@ fn a_key_may_go_late_and_a_new_fact_can_save_it_until_then() {
     let add = machine.start("PUT /drafts/1/6 {}").unwrap();
     assert!(machine.step(add));
     assert_eq!([599, 600].map(|seconds| machine.at(seconds).ask("GET /drafts/1")), ["200 [5,6]", GONE]);
+}
+
+#[test]
+fn a_repeat_whose_answer_has_expired_is_told_so_although_it_merges_before_its_once() {
+    let mut machine = machine();
+    assert_eq!(machine.ask("PUT /notes/1 {}"), "200 {}");
+    assert_eq!(machine.at(10).ask("PUT /notes/1 {}"), GONE);
 }

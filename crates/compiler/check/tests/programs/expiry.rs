@@ -90,3 +90,21 @@ programs! { reject;
            |> merge id into recent[key] else expired => reply {}
            |> reply {}"#
 }
+
+#[test]
+fn no_step_on_a_key_that_expires_may_come_before_a_once() {
+    let errors = |flow: String| {
+        let (program, checked) = crate::check(&crate::with_prelude(&format!(
+            r#"state recent at Box: Set<Text> expires after 1 day at Desk ordered "a late word"
+            go {flow} |> reply 1"#
+        )));
+        checked.expect("a version that has served still builds");
+        becalm_check::errors_unless_deployed(&program).len()
+    };
+    let once = r#"|> once id at Desk[key] ordered "the first counts""#;
+    for step in ["|> merge id into recent[key]", "|> read recent[key] as all until count(all) >= 1"] {
+        assert_eq!(errors(format!("{step} {once}")), 1, "{step}");
+        assert_eq!(errors(format!("{step} |> if n == 0 => {} |> reply 0", &once[3..])), 1, "{step}");
+        assert_eq!([errors(format!("{once} {step}")), errors(step.into())], [0, 0], "{step}");
+    }
+}

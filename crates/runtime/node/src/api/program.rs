@@ -337,6 +337,11 @@ impl Reply {
         Reply::plain_problem(504, "unknown", "The request could not be settled in time. Send it again.")
     }
 
+    /// What a repeat is told once its answer has expired or been erased. It says nothing of what the workflow did.
+    pub fn gone() -> Reply {
+        Reply::plain_problem(410, "expired", "This request's identity has expired, and cannot be used again.")
+    }
+
     /// The answer of a workflow that an operator has cancelled.
     pub fn cancelled() -> Reply {
         Reply::plain_problem(409, "cancelled", "An operator cancelled this request while it was waiting.")

@@ -15,7 +15,7 @@ use super::Context;
 use crate::bytes::decode_if_any;
 use crate::storage::key::Key;
 use crate::stored::{Answer, Marker, Name, Stamp};
-use crate::{Expiring, Fault, SECOND};
+use crate::{Expiring, Reply, SECOND};
 
 impl Context<'_> {
     /// What the group keeps in place of this stored key, if anything. A group that has never had a lifetime need not look.
@@ -38,7 +38,7 @@ impl Context<'_> {
     pub fn answer_in(&self, name: &Key, stored: Option<Answer>) -> Option<Answer> {
         match stored {
             Some(Answer::Stamped(_, reply, fences)) => Some(Answer::Given(reply, fences)),
-            None => (self.marker(name)? == Marker::Gone).then(|| Answer::Given(Fault::Expired.reply(), Vec::new())),
+            None => (self.marker(name)? == Marker::Gone).then(|| Answer::Given(Reply::gone(), Vec::new())),
             other => other,
         }
     }

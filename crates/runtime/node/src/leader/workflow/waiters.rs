@@ -8,7 +8,7 @@ use super::{SchedulerState, Workflow};
 use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::wire::{CorrelationId, FromReplica, Message};
-use crate::{Fault, NodeId, Outcome, Reply};
+use crate::{NodeId, Outcome, Reply};
 
 /// The most callers that may wait for one workflow's answer. Beyond this the earliest are forgotten, and ask again.
 const MAX_WAITERS: usize = 64;
@@ -63,8 +63,7 @@ impl Workflow {
         is_committed: bool,
     ) {
         if to.came_after_erasure && cx.is_erased(&self.name) {
-            let outcome =
-                if to.came_after_answer { Outcome::Answer(Fault::Expired.reply()) } else { Outcome::MaybeMerged };
+            let outcome = if to.came_after_answer { Outcome::Answer(Reply::gone()) } else { Outcome::MaybeMerged };
             return cx.proposer.then(Then::Reply(to.node, to.correlation_id, outcome));
         }
         let outcome = shared.outcome_of(self.id.partition, reply.clone(), self.obligations.given_up.clone());

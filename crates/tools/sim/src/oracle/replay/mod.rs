@@ -81,7 +81,7 @@ pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result
         if replay.is_answer_erased(span, admission, reply)? {
             continue;
         }
-        if answer.is_some() && *reply == becalm_node::Fault::Expired.reply() && same_answer(answer, reply).is_err() {
+        if answer.is_some() && *reply == Reply::gone() {
             replay.check_expired_answer(&runs.workflows[&answers[&admission.identity()].0], span, reply)?;
             continue;
         }
@@ -389,7 +389,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         let ir::Op::Once { role, .. } = self.judge.under_test.step(admission.step).op else { unreachable!() };
         let Some(erasures) = self.erasures.get(&(role, admission.key)) else { return Ok(false) };
         let mut of_others = erasures.iter().filter(|it| it.1.identity() != admission.identity()).map(|it| it.0);
-        if *told == becalm_node::Fault::Expired.reply() {
+        if *told == Reply::gone() {
             return Ok(of_others.any(|erasure| erasure.began < span.ended));
         }
         let Some(erased) = of_others.map(|it| it.ended).min().filter(|&ended| ended < span.began) else {
