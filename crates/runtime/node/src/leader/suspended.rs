@@ -1,7 +1,7 @@
 //! The suspended set: where workflows that wait for long are kept, in the store and not in memory.
 //!
 //! A suspended workflow's journal is stored under its number, beside its answer. Its answer key leads there, unless it has
-//! answered already, and so does one [`Reminder`] in the calendar.
+//! answered already, and so does one [`Reminder`] in the calendar of retries or that of waits. A deadline has another.
 //!
 //! A look at it does what a new leader does with an inherited journal, and sends again whatever may be unacknowledged.
 //! All that a new leader would know besides is stored too: its [`Claims`], and the [`Notes`] that no journal has.
@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Context;
-use super::calendar::Calendar;
+use super::calendar::{Calendar, Kind};
 use super::fold_counts::{FoldAt, count_fold};
 use super::workflow::{Lock, LockKey};
 use crate::api::BITS_IN_PARTITION;
@@ -18,6 +18,7 @@ use crate::consensus::journal::{Intent, JournalEntry};
 use crate::consensus::{Change, Name, Resident};
 use crate::sim_hooks::covered;
 use crate::storage::key::{Key, hash_of, hashes, partition_of};
+use crate::stored::DeadlineLeads;
 use crate::stored::suspended::DirectoryEntry;
 pub use crate::stored::suspended::{Notes, Reminder};
 use crate::{Bytes, Micros, Partition, SECOND, TableId, Term, WaitsFor, WorkflowId, WorkflowNumber, WorkflowSummary};
@@ -26,12 +27,16 @@ use crate::{Bytes, Micros, Partition, SECOND, TableId, Term, WaitsFor, WorkflowI
 pub const MAX_REPORTED: usize = 1000;
 /// The least work that it takes to look at a suspended workflow: its lookups, its writes, and a read or a call.
 pub const WORK_OF_A_LOOK: usize = 100_000;
+/// The work that it takes to write a reminder, or to find that one is stale.
+pub const WORK_OF_A_REMINDER: usize = WORK_OF_A_LOOK / 10;
 /// There is no need to back off any further than keeps a group to this many ordinary looks a second.
 const FEW_LOOKS: u64 = 100;
 /// No pause is longer than this many seconds, unless it would then take more than `MANY_LOOKS` a second to look at the
-/// whole set. That is half of what a node's looks may do, which leaves the retries of calls their turns.
+/// whole set. That is half of what a node's looks may do.
 const LONGEST_PAUSE: u64 = 30;
 const MANY_LOOKS: u64 = 1000;
+/// A deadline's reminder is put at most this far ahead, and then moved on, since it stays if its wait ends sooner.
+const HORIZON: Micros = 3600 * SECOND;
 /// How much of the store is read at a time, to find the workflows that need new reminders.
 const REFILL_BYTES: usize = 4 << 10;
 
@@ -44,7 +49,9 @@ pub struct SuspendedSet {
     weight: u64,
     /// A forced recovery may have put the store and `len` together from two different moments.
     may_be_miscounted: bool,
-    pub calendar: Calendar,
+    /// In the order of their kinds.
+    pub calendars: [Calendar; 3],
+    pub deadline_leads: DeadlineLeads,
     /// Up to 1,000 of the suspended workflows that are awaiting their version, errored or stuck at a call, as they were
     /// last seen.
     pub troubled: BTreeMap<WorkflowId, WorkflowSummary>,
@@ -70,7 +77,9 @@ impl SuspendedSet {
             len: from.suspended,
             weight: from.suspended_weight,
             may_be_miscounted: from.forced_in > Term::default(),
-            calendar: Calendar::new(home, from.calendar),
+            calendars: [(Kind::Retries, from.calendar), (Kind::Waits, from.waits), (Kind::Deadlines, from.deadlines)]
+                .map(|(kind, state)| Calendar::new(kind, home, state)),
+            deadline_leads: from.deadline_leads.clone(),
             troubled: BTreeMap::new(),
         }
     }
@@ -88,6 +97,7 @@ impl SuspendedSet {
         cx.proposer.change(&Change::End(id));
         self.resize(cx, 1, reminder.work);
         self.remind(cx, reminder, partition, false);
+        self.remind_of_deadline(cx, reminder, partition);
     }
 
     /// Moves a suspended workflow's journal from the store back into memory. Its `claims` must be as they were put.
@@ -123,20 +133,54 @@ impl SuspendedSet {
     /// reminder is written at once, so the workflow has one whatever becomes of this look, or of this leader.
     ///
     /// While some looks are left out, their order `must_shuffle`, or the same ones would be left out every time.
-    pub fn next_due(&mut self, cx: &mut Context, must_shuffle: bool) -> Option<(WorkflowId, StoredJournal)> {
-        let entry = self.calendar.pop(cx)?;
+    pub fn next_due(
+        &mut self,
+        cx: &mut Context,
+        kind: Kind,
+        must_shuffle: bool,
+    ) -> Option<(WorkflowId, StoredJournal)> {
+        let entry = self.calendars[kind as usize].pop(cx)?;
         let (reminder, partition) = Reminder::try_decode(&entry).unwrap_or_else(|| undecodable("a reminder"));
         // When reminders had no partition, no two workflows of a group had one number.
         let partition = partition.or_else(|| Some(self.entries(cx, reminder.workflow).first()?.partition))?;
         let id = WorkflowId { number: reminder.workflow, partition };
         let journal = self.journal(cx, id).filter(|journal| journal.bytes.len() == reminder.journal_bytes)?;
-        self.remind(cx, reminder, partition, must_shuffle);
-        Some((id, journal))
+        if kind != Kind::Deadlines {
+            self.remind(cx, reminder, partition, must_shuffle);
+        }
+        // A deadline is among the retries only if it is from before it had a calendar of its own.
+        if kind != Kind::Waits {
+            self.remind_of_deadline(cx, reminder, partition);
+        }
+        let is_early = self.deadline_of(reminder, partition).is_some_and(|it| it > cx.elapsed.now(cx.env));
+        (kind != Kind::Deadlines || !is_early).then_some((id, journal))
     }
 
-    /// Gives some more workflows their reminders, if a forced recovery has emptied the calendar.
+    pub fn has_due(&self, kind: Kind) -> bool {
+        self.calendars[kind as usize].is_behind()
+    }
+
+    /// A reminder's deadline, in the group's elapsed time.
+    fn deadline_of(&self, reminder: Reminder, partition: Partition) -> Option<Micros> {
+        reminder.deadline.map(|it| it.saturating_sub(self.deadline_leads.at(partition)))
+    }
+
+    /// Schedules a look at the deadline. A few more follow in case that one is cut short. A wait that outlasts those needs
+    /// a shard which is down, and is left to its other reminder.
+    fn remind_of_deadline(&mut self, cx: &mut Context, reminder: Reminder, partition: Partition) {
+        let Some(deadline) = self.deadline_of(reminder, partition) else { return };
+        let now = cx.elapsed.now(cx.env);
+        let wait = match now.checked_sub(deadline) {
+            None => (deadline - now).min(HORIZON - cx.env.random() % (HORIZON / 2)),
+            Some(overdue) if overdue < LONGEST_PAUSE * SECOND => 3 * overdue + SECOND,
+            Some(_) => return,
+        };
+        self.calendars[Kind::Deadlines as usize].push_after(cx, wait, reminder.entry(partition));
+    }
+
+    /// Gives some more workflows their reminders, if a forced recovery or a recut has emptied the calendars.
     pub fn refill_calendar(&mut self, cx: &mut Context) {
-        while let Some(from) = self.calendar.refill_from()
+        while let Some(from) = self.calendars[Kind::Retries as usize].refill_from()
             && cx.proposer.has_room()
             && cx.run_queue.has_time(cx.env)
         {
@@ -156,10 +200,11 @@ impl SuspendedSet {
                     deadline: last_deadline(&journal.bytes),
                 };
                 self.remind(cx, reminder, workflow.partition, true);
-                cx.run_queue.charge(cx.env, journal_bytes);
+                self.remind_of_deadline(cx, reminder, workflow.partition);
+                cx.run_queue.charge(cx.env, WORK_OF_A_REMINDER + journal_bytes);
             }
             cx.run_queue.charge(cx.env, WORK_OF_A_LOOK);
-            self.calendar.set_refill_from(cx, next);
+            self.calendars[Kind::Retries as usize].set_refill_from(cx, next);
             cx.proposer.may_end_entry(cx.env);
         }
     }
@@ -175,16 +220,15 @@ impl SuspendedSet {
         let longest = LONGEST_PAUSE.max(whole_round);
         let pause = by_age.min(self.len.saturating_mul(weight) / FEW_LOOKS).clamp(least, longest);
         let pause = if reminder.is_calling { pause.max(reminder.waited / 30).clamp(2, 60) } else { pause };
-        // Looks that fell behind would make every deadline late, so those before one keep to a fraction of what can be done.
-        let left = reminder.deadline.map(|it| cx.elapsed.time_until(cx.env, it).div_ceil(SECOND)).filter(|&it| it > 0);
+        // A wait with a deadline is sure of a look then, so those before it keep to a fraction of what can be done.
+        let left = self.deadline_of(reminder, partition).map(|it| it.saturating_sub(cx.elapsed.now(cx.env)));
+        let left = left.filter(|&it| it > 0).map(|it| it / SECOND + LONGEST_PAUSE);
         let pause = if left.is_some() { pause.max(2 * whole_round) } else { pause };
         // Jitter changes the order of the looks, so that the same workflows do not get a service's places every time.
         let pause = (pause - cx.env.random() % (pause / 2 + 1)).min(left.unwrap_or(u64::MAX));
         reminder.waited = reminder.waited.saturating_add(pause);
-        match reminder.deadline {
-            Some(deadline) => self.calendar.push(cx, pause, &(reminder, partition, deadline)),
-            None => self.calendar.push(cx, pause, &(reminder, partition)),
-        }
+        let kind = if reminder.is_calling { Kind::Retries } else { Kind::Waits };
+        self.calendars[kind as usize].push(cx, pause, reminder.entry(partition));
     }
 
     /// Lists a workflow that is leaving memory in `troubled`, if an operator should hear of it.
@@ -299,7 +343,7 @@ pub fn ends_at_a_call(journal: &[u8]) -> bool {
 }
 
 /// The deadline of the wait at which a journal ends, if it has one.
-fn last_deadline(journal: &[u8]) -> Option<Micros> {
+pub fn last_deadline(journal: &[u8]) -> Option<Micros> {
     if let JournalEntry::Deadline(_, deadline) = decode_all(journal).last()? { Some(deadline) } else { None }
 }
 

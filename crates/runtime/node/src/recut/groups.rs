@@ -4,18 +4,20 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::Estate;
-use super::homes::{self, Home};
+use super::homes::Home;
+use super::lists::Lists;
+use super::reordering::Reordering;
 use super::stores::{Source, Writer};
 use crate::bytes::{decode, decode_all, encode, put};
 use crate::lineage;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::stored::journal::{Intent, JournalEntry};
 use crate::stored::raft::SnapshotMeta;
 use crate::stored::record::{GroupRecord, UndoState};
 use crate::stored::{
-    CalendarState, Change, DedupRecord, DedupTable, Entries, Meta, Name, OperationId, Recoveries, Resident, TakeRecords,
+    CalendarState, Change, DeadlineLeads, DedupRecord, DedupTable, Entries, Meta, Name, OperationId, Recoveries,
+    Resident, TakeRecords,
 };
-use crate::{Bytes, Micros, Partition, Recut, Shard, Term};
+use crate::{Bytes, Micros, Partition, Term};
 
 /// One group of a source, as it stood at the vote.
 pub struct SourceGroup<'a> {
@@ -23,41 +25,7 @@ pub struct SourceGroup<'a> {
     pub partitions: Range<Partition>,
     resident: Resident,
     undo: UndoState,
-    /// The recut and the group's shard, if the heirs have their replicas in another order.
-    reordering: Option<(&'a Recut, Shard)>,
-}
-
-impl SourceGroup<'_> {
-    /// Whether the group's journals may differ at an heir that begins with this elapsed time.
-    pub fn must_rewrite_journals(&self, elapsed: Micros) -> bool {
-        self.reordering.is_some() || self.resident.elapsed > elapsed
-    }
-
-    /// One of the group's journals, with its readings of clocks in the heir's order, and its deadlines in the heir's time.
-    pub fn for_heir(&self, journal: &[u8], elapsed: Micros) -> Bytes {
-        if !self.must_rewrite_journals(elapsed) {
-            return journal.into();
-        }
-        let mut bytes = Vec::new();
-        for mut entry in decode_all(journal) {
-            match &mut entry {
-                JournalEntry::Began(_, Intent::Call { since })
-                | JournalEntry::TimerRestarted(since)
-                | JournalEntry::Checked(since)
-                    if let Some((recut, shard)) = self.reordering =>
-                {
-                    covered("a call's start reordered by a merge");
-                    *since = lineage::readings_for_heirs(recut, shard, *since);
-                }
-                JournalEntry::Deadline(_, deadline) => {
-                    *deadline = deadline.saturating_sub(self.resident.elapsed.saturating_sub(elapsed))
-                }
-                _ => {}
-            }
-            put(&mut bytes, &entry);
-        }
-        bytes.into()
-    }
+    reordering: Reordering,
 }
 
 /// Puts each group's first partition right, and returns each group's [`Meta::Group`].
@@ -65,19 +33,15 @@ pub fn build(estate: &Estate, writer: &mut Writer) -> Entries {
     let (layout, sources) = (estate.layout, source_groups(estate));
     // A tier with only lattices has no members.
     let Some(generation) = sources.iter().map(|it| it.undo.generation + 1).max() else { return Entries::new() };
-    sources
-        .iter()
-        .filter(|it| layout.span(estate.heir).contains(&it.partitions.start))
-        .for_each(|it| homes::clear(it, writer));
     let term = lineage::first_term(layout.recut_that_made(estate.heir).expect("it is an heir")).0;
     let incarnations = &lineage::first_incarnations(layout, estate.heir)[..layout.replicas(estate.heir).len()];
     let mut voters = Vec::from_iter(incarnations.iter().map(|incarnation| incarnation.0));
     voters.sort_unstable();
     let entries = layout.groups(estate.heir).map(|(group, partitions)| {
         let sources = Vec::from_iter(sources.iter().filter(|it| lineage::overlap(&it.partitions, &partitions)));
-        // By the least count, nothing seems older than it is. A group that has not begun to count has no stamps.
-        let elapsed = sources.iter().map(|it| it.resident.elapsed).filter(|&it| it > 0).min().unwrap_or(0);
-        let resident = resident(&mut Home::new(estate.keys, partitions, elapsed, writer), &sources).encode().into();
+        let mut home = Home::new(estate.keys, partitions, writer);
+        sources.iter().for_each(|source| home.inherit(source, layout.tiers.len()));
+        let resident = resident(&mut home, estate.lists, &sources).encode().into();
         let snapshot = GroupRecord::SnapshotMeta(SnapshotMeta { index: 1, term, voters: voters.clone(), resident });
         let records = [snapshot, GroupRecord::Undo(UndoState { generation, ..UndoState::default() })];
         Meta::Group(group.index).entry(&Vec::from(records.map(|record| Bytes(encode(&record)))))
@@ -90,9 +54,9 @@ fn source_groups<'a>(estate: &Estate<'a>) -> Vec<SourceGroup<'a>> {
     for &(shard, source) in &estate.sources {
         for (id, partitions) in estate.layout.groups(shard) {
             let Some(records) = source.meta::<Vec<Bytes>>(Meta::Group(id.index)) else { continue };
-            let reordering = estate.recut.order_of(shard).map(|_| (estate.recut, shard));
             let (resident, undo) = Default::default();
-            let mut group = SourceGroup { source, partitions, resident, undo, reordering };
+            let mut group =
+                SourceGroup { source, partitions, resident, undo, reordering: Reordering::of(estate.recut, shard) };
             for record in &records {
                 match decode(record) {
                     GroupRecord::SnapshotMeta(snapshot) => {
@@ -113,17 +77,19 @@ fn source_groups<'a>(estate: &Estate<'a>) -> Vec<SourceGroup<'a>> {
     groups
 }
 
-fn resident(home: &mut Home, sources: &[&SourceGroup]) -> Resident {
+fn resident(home: &mut Home, lists: &Lists, sources: &[&SourceGroup]) -> Resident {
     let (mut heir, mut tables) = (Resident::default(), Vec::new());
     for source in sources {
-        home.inherit(source);
-        // The sizes of the suspended set follow from the directory, and so does the calendar.
+        // The sizes of the suspended set follow from the directory, and so do the calendars.
         let Resident {
             journals,
             dedup_records,
             suspended: _,
             suspended_weight: _,
             calendar: _,
+            waits: _,
+            deadlines: _,
+            deadline_leads: _,
             forced_in,
             forced_from_old_data_in,
             forced_journals,
@@ -131,19 +97,38 @@ fn resident(home: &mut Home, sources: &[&SourceGroup]) -> Resident {
             elapsed: _,
         } = &source.resident;
         let journals = journals.sorted().into_iter().filter(|(id, _)| home.partitions.contains(&id.partition));
-        journals.for_each(|(id, journal)| heir.journals.append(id, &source.for_heir(journal, home.elapsed)));
+        journals.for_each(|(id, journal)| {
+            heir.journals.append(id, source.reordering.of_journal(journal).as_deref().unwrap_or(journal))
+        });
         heir.forced_journals.extend(forced_journals.iter().filter(|id| home.partitions.contains(&id.partition)));
         heir.forced_in = heir.forced_in.max(*forced_in);
         heir.forced_from_old_data_in = heir.forced_from_old_data_in.max(*forced_from_old_data_in);
         tables.push(dedup_records.as_changes());
     }
-    heir.elapsed = home.elapsed;
+    // By the least count, nothing seems older than it is. A group that has not begun to count has no stamps.
+    heir.elapsed = sources.iter().map(|it| it.resident.elapsed).filter(|&it| it > 0).min().unwrap_or(0);
+    heir.deadline_leads = deadline_leads(&home.partitions, heir.elapsed, sources);
     heir.forced_runs = forced_runs(&home.partitions, sources);
     heir.dedup_records = dedup_table(home, &tables);
-    (heir.suspended, heir.suspended_weight) = (home.suspended, home.suspended_weight);
+    (heir.suspended, heir.suspended_weight) = lists.suspended_at(home.partitions.start);
     let must_refill = heir.suspended > 0 && !planted(Bug::HeirHasNoReminders);
     heir.calendar = CalendarState { refill_from: must_refill.then_some(0), ..CalendarState::default() };
     heir
+}
+
+/// Each partition's deadlines keep the time that they had at its source, although the heir has only this `elapsed` time.
+fn deadline_leads(own: &Range<Partition>, elapsed: Micros, sources: &[&SourceGroup]) -> DeadlineLeads {
+    let mut leads = DeadlineLeads::default();
+    for SourceGroup { partitions, resident, .. } in sources {
+        let shared = partitions.start.max(own.start)..partitions.end.min(own.end);
+        for first in [shared.start].into_iter().chain(resident.deadline_leads.0.range(shared).map(|run| *run.0)) {
+            let lead = resident.deadline_leads.at(first).saturating_add(resident.elapsed.saturating_sub(elapsed));
+            if lead != leads.at(first) {
+                leads.0.insert(first, lead);
+            }
+        }
+    }
+    leads
 }
 
 /// Each partition keeps its own past. Another group's recovery may have had a later term than this one's newest workflows,

@@ -1,7 +1,8 @@
 //! What a recut does with each kind of a group's stored keys.
 //!
 //! Most follow their partition, and are only copied. The rest are about the group as a whole, and are in its first partition,
-//! which is its *home*. Those are deleted, and made again in the homes of the heirs.
+//! which is its *home*. Those are not copied, but made again in the homes of the heirs: here if a group has few of them, and
+//! otherwise by [`Lists`](super::lists::Lists).
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -11,17 +12,15 @@ use serde::de::DeserializeOwned;
 
 use super::groups::SourceGroup;
 use super::stores::Writer;
-use crate::bytes::{decode, decode_all, decode_if_any, encode};
-use crate::leader::weight_of;
-use crate::sim_hooks::covered;
+use crate::bytes::{decode_all, decode_if_any, encode};
 use crate::stored::journal::{Intent, JournalEntry};
 use crate::stored::key::{Keys, Space, hashes, split};
 use crate::stored::suspended::{DirectoryEntry, FOLD_BLOCK, FoldCounts};
 use crate::stored::{Findings, Name, OperationId, Sender};
-use crate::{Bytes, HeldUnits, Op, Pairing, Partition, TableId, TierId, WorkflowNumber};
+use crate::{Bytes, HeldUnits, Op, PARTITIONS, Pairing, Partition, TableId, TierId, WorkflowNumber};
 
 #[derive(PartialEq)]
-enum Fate {
+pub enum Fate {
     FollowsItsPartition,
     Dropped,
     /// Each of these is divided among the heirs, and joined with those of other sources.
@@ -34,7 +33,8 @@ enum Fate {
 
 macro_rules! fates {
     ($($variant:ident $tag:ident => $fate:ident,)*) => {
-        fn fate_of(name: &[u8]) -> Fate {
+        pub fn fate_of(key: &[u8]) -> Fate {
+            let Some((_, name)) = split(Space::Group, key) else { return Fate::FollowsItsPartition };
             // This does not compile until every variant has a fate.
             let _ = |name: Name| match name { $(Name::$variant { .. } => {})* };
             match name[0] {
@@ -61,7 +61,7 @@ fates! {
     Lowered LOWERED => FollowsItsPartition,
     RefusedLine REFUSED_LINE => FollowsItsPartition,
     Recounted RECOUNTED => FollowsItsPartition,
-    // The heir's first leader refills the calendar from the directory.
+    // The heir's first leader refills the calendars from the directory.
     Due DUE => Dropped,
     DueCount DUE_COUNT => Dropped,
     // The watermark of a retired group keeps every fold.
@@ -76,33 +76,11 @@ fates! {
     Pairings PAIRINGS => Pairings,
 }
 
-/// Visits the key, the name and the value of all that is in a source's home.
-fn scan(group: &SourceGroup, mut visit: impl FnMut(&[u8], &[u8], &[u8])) {
-    let home = group.partitions.start;
-    group.source.scan_groups(hashes(&(home..home + 1)), |key, value| {
-        visit(key, split(Space::Group, key).expect("it is a group's key").1, value)
-    });
-}
-
-/// Deletes the heir's copies of what was about a source's group as a whole.
-pub fn clear(group: &SourceGroup, writer: &mut Writer) {
-    scan(group, |key, name, _| {
-        if fate_of(name) != Fate::FollowsItsPartition {
-            writer.put(key, Vec::new());
-        }
-    });
-}
-
 /// The home of one group of an heir, while it is filled.
 pub struct Home<'a, 'store> {
     keys: Keys,
     pub partitions: Range<Partition>,
     writer: &'a mut Writer<'store>,
-    /// The size of the directory so far, and its weight.
-    /// The elapsed time that the group begins with.
-    pub elapsed: crate::Micros,
-    pub suspended: u64,
-    pub suspended_weight: u64,
 }
 
 impl AsRef<Keys> for Home<'_, '_> {
@@ -112,13 +90,8 @@ impl AsRef<Keys> for Home<'_, '_> {
 }
 
 impl<'a, 'store> Home<'a, 'store> {
-    pub fn new(
-        keys: Keys,
-        partitions: Range<Partition>,
-        elapsed: crate::Micros,
-        writer: &'a mut Writer<'store>,
-    ) -> Self {
-        Home { keys, partitions, elapsed, writer, suspended: 0, suspended_weight: 0 }
+    pub fn new(keys: Keys, partitions: Range<Partition>, writer: &'a mut Writer<'store>) -> Self {
+        Home { keys, partitions, writer }
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
@@ -133,50 +106,34 @@ impl<'a, 'store> Home<'a, 'store> {
         decode_if_any(&self.writer.get(&name.key(self, 0)))
     }
 
-    pub fn inherit(&mut self, source: &SourceGroup) {
+    /// Takes this group's part of all that a source has in its home, but for the lists. The layout has so many `tiers`.
+    pub fn inherit(&mut self, group: &SourceGroup, tiers: usize) {
+        let (keys, home) = (self.keys, group.partitions.start);
+        self.add_findings(group.source.get(&Name::Findings(home).key(&keys, 0)).unwrap_or_default());
+        if let Some(pairings) = group.source.get::<Vec<Pairing>>(&Name::Pairings(home).key(&keys, 0)) {
+            let name = Name::Pairings(self.partitions.start);
+            let all = [self.get(&name).unwrap_or_default(), pairings];
+            self.put(name, 0, &BTreeSet::from_iter(all.into_iter().flatten()));
+        }
         let mut folds = BTreeSet::new();
-        scan(source, |_, name, value| {
-            if fate_of(name) == Fate::FoldCounts {
-                let (_, tier, _): (u8, TierId, u16) = decode(name);
-                folds.extend(decode::<FoldCounts>(value).into_keys().map(|partition| (partition, tier)));
+        for tier in (0..tiers).map(|tier| tier as TierId) {
+            for block in 0..PARTITIONS as Partition / FOLD_BLOCK {
+                let counts = group.source.get::<FoldCounts>(&Name::SuspendedFolds(home, tier, block).key(&keys, 0));
+                folds.extend(counts.into_iter().flatten().map(|(partition, _)| (partition, tier)));
             }
-        });
-        scan(source, |_, name, value| match fate_of(name) {
-            Fate::FollowsItsPartition | Fate::Dropped | Fate::FoldCounts => {}
-            Fate::Directory => {
-                decode_all(value).for_each(|entry| self.list_workflow(source, decode(&name[1..]), entry, &folds))
-            }
-            Fate::StoredHold => self.list_hold(decode(&name[1..]), decode(value)),
-            Fate::Findings => self.add_findings(decode(value)),
-            Fate::Pairings => {
-                let name = Name::Pairings(self.partitions.start);
-                let all = [self.get(&name).unwrap_or_default(), decode::<Vec<Pairing>>(value)];
-                self.put(name, 0, &BTreeSet::from_iter(all.into_iter().flatten()));
-            }
-        });
+        }
+        // A workflow is suspended at a fold only while that fold's shard is down.
+        if !folds.is_empty() {
+            group.source.scan_groups(hashes(&(home..home + 1)), |key, entries| {
+                let Some(number) = Name::of_suspended(key) else { return };
+                decode_all(entries).for_each(|entry| self.count_fold(number, entry, &folds));
+            });
+        }
     }
 
     /// `folds` says where any of the source's suspended workflows awaited a fold.
-    fn list_workflow(
-        &mut self,
-        source: &SourceGroup,
-        number: WorkflowNumber,
-        entry: DirectoryEntry,
-        folds: &BTreeSet<(Partition, TierId)>,
-    ) {
-        if !self.partitions.contains(&entry.partition) {
-            return;
-        }
-        covered("suspended workflow given to an heir");
-        let key = Name::Suspended(self.partitions.start, number).key(self, 0);
-        self.writer.put(&key, [self.writer.get(&key), encode(&entry)].concat());
-        (self.suspended, self.suspended_weight) = (self.suspended + 1, self.suspended_weight + weight_of(entry.work));
-        if source.must_rewrite_journals(self.elapsed)
-            && let Some(journal) = self.get::<Bytes>(&Name::Journal(entry.partition, number))
-        {
-            self.put(Name::Journal(entry.partition, number), 0, &source.for_heir(&journal, self.elapsed));
-        }
-        let journal = Some(Name::Journal(entry.partition, number)).filter(|_| !folds.is_empty());
+    fn count_fold(&mut self, number: WorkflowNumber, entry: DirectoryEntry, folds: &BTreeSet<(Partition, TierId)>) {
+        let journal = self.partitions.contains(&entry.partition).then_some(Name::Journal(entry.partition, number));
         let Some(key) = journal.and_then(|name| awaited_fold(&self.get::<Bytes>(&name)?)) else { return };
         // Only the program knows the tier of a state. To count a fold in a second tier only keeps more outcomes there.
         let partition = self.keys.partition(&key);

@@ -12,30 +12,43 @@
 
 mod groups;
 mod homes;
+mod lists;
 mod meta;
+mod reordering;
 mod stores;
 
 pub use stores::{HeirStore, Source, Tail};
 
-use crate::bytes::Bytes;
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use crate::bytes::{Bytes, decode, encode};
 use crate::crdt::digest_of_value;
 use crate::sim_hooks::{Bug, planted};
-use crate::stored::key::{Keys, Space, bound};
+use crate::stored::key::{Hashes, Keys, Space, bound, hashes, partition_of, split};
 use crate::stored::parts::Head;
 use crate::stored::recut::RecutRecord;
-use crate::stored::{Entries, Meta, Stamp};
-use crate::{Incarnation, Layout, NodeId, Recut, Shard, Store, Tuning, lineage};
+use crate::stored::{Entries, Meta, Name, Stamp};
+use crate::{Incarnation, Layout, NodeId, Partition, Recut, Shard, Store, Tuning, lineage};
+use homes::{Fate, fate_of};
+use lists::Lists;
+use reordering::Reordering;
 use stores::Writer;
 
 /// Builds one replica of an heir. It is a pure function of its sources' data, and needs no program.
 ///
-/// The host first copies every key of the heir's partitions, in every space but the first, and has the builder count them.
+/// The host first copies every key of the heir's partitions, in every space but the first, as [`HeirBuilder::copy_of`] says,
+/// and has the builder count them. With each copy it also has the builder [follow](HeirBuilder::follow_homes) the sources' homes.
 pub struct HeirBuilder {
     node: NodeId,
     keys: Keys,
     large_bytes: usize,
     /// The digest of each of the heir's buckets.
     digests: Vec<u64>,
+    lists: Lists,
+    /// Each source's, with its partitions.
+    reorderings: Vec<(Range<Partition>, Reordering)>,
 }
 
 /// What an heir is made from.
@@ -44,6 +57,7 @@ struct Estate<'a> {
     recut: &'a Recut,
     heir: Shard,
     keys: Keys,
+    lists: &'a Lists,
     /// The sources that had any of the heir's partitions.
     sources: Vec<(Shard, Source<'a>)>,
 }
@@ -51,8 +65,44 @@ struct Estate<'a> {
 impl HeirBuilder {
     /// `layout` is the one after the recut, which need not be decided yet.
     pub fn new(layout: &Layout, node: NodeId, tuning: &Tuning) -> Result<HeirBuilder, String> {
-        let keys = Keys::of(layout, heir_of(layout, node)?.0, tuning.bucket_bits);
-        Ok(HeirBuilder { node, keys, large_bytes: tuning.large_bytes, digests: vec![0; keys.buckets() as usize] })
+        let (heir, _) = heir_of(layout, node)?;
+        let (keys, recut) =
+            (Keys::of(layout, heir, tuning.bucket_bits), layout.recut_that_made(heir).expect("it is an heir"));
+        Ok(HeirBuilder {
+            node,
+            keys,
+            large_bytes: tuning.large_bytes,
+            digests: vec![0; keys.buckets() as usize],
+            lists: Lists::new(layout, heir, keys),
+            reorderings: recut.sources.iter().map(|&it| (layout.span(it), Reordering::of(recut, it))).collect(),
+        })
+    }
+
+    /// What the host must write under a key of the heir's partitions, for which a source has this, unless it is not copied.
+    pub fn copy_of<'a>(&self, key: &[u8], stored: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        let reordered = || {
+            split(Space::Group, key).filter(|(_, name)| name[0] == Name::JOURNAL && !stored.is_empty())?;
+            let (_, reordering) = self.reorderings.iter().find(|it| it.0.contains(&partition_of(key)))?;
+            Some(encode(&reordering.of_journal(decode(stored))?).into())
+        };
+        (fate_of(key) == Fate::FollowsItsPartition).then(|| reordered().unwrap_or(stored.into()))
+    }
+
+    /// The keys in the homes of the sources' groups from which the heir inherits. Those need not be among its partitions.
+    pub fn homes(&self) -> Vec<Range<[u8; 5]>> {
+        self.hashes_of_homes().map(|it| bound(Space::Group, it.start)..bound(Space::Group, it.end)).collect()
+    }
+
+    fn hashes_of_homes(&self) -> impl Iterator<Item = Hashes> + use<> {
+        let homes = BTreeSet::from_iter(self.lists.parts.iter().map(|part| part.from));
+        homes.into_iter().map(|home| hashes(&(home..home + 1)))
+    }
+
+    /// Must be given each of those keys that has changed since the last copy. A deleted one has an empty value.
+    pub fn follow_homes<B: AsRef<[u8]>>(&mut self, store: &mut dyn HeirStore, changes: impl Iterator<Item = (B, B)>) {
+        let mut writer = Writer::new(store);
+        changes.for_each(|(key, value)| self.lists.follow(&mut writer, key.as_ref(), value.as_ref()));
+        writer.flush();
     }
 
     /// Counts all that the first copy has put in the heir's store.
@@ -127,29 +177,36 @@ impl HeirBuilder {
             || !sources.iter().zip(&recut.votes).all(has_voted)
         {
             return Err("each source needs a whole tail, from the very vote by which the recut was decided".into());
-        } else if Keys::of(layout, heir, self.keys.bucket_bits()).hashes() != self.keys.hashes() {
+        } else if Keys::of(layout, heir, self.keys.bucket_bits()).hashes() != self.keys.hashes()
+            || Lists::new(layout, heir, self.keys).parts != self.lists.parts
+        {
             return Err("the heir was begun for other partitions".into());
         }
         let mut sources = Vec::from_iter(recut.sources.iter().copied().zip(sources.iter().copied()));
         sources.retain(|&(shard, _)| lineage::overlap(&layout.span(shard), &layout.span(heir)));
-        let estate = Estate { layout, recut, heir, keys: self.keys, sources };
-        self.apply_tails(&estate, store);
+        self.apply_tails(&sources, store);
+        let estate = Estate { layout, recut, heir, keys: self.keys, lists: &self.lists, sources };
         let mut writer = Writer::new(store);
         let incarnation = meta::build(&estate, replica_index, &self.digests, &mut writer);
         writer.flush();
         Ok(incarnation)
     }
 
-    fn apply_tails(&mut self, estate: &Estate, store: &mut dyn HeirStore) {
+    fn apply_tails(&mut self, sources: &[(Shard, Source)], store: &mut dyn HeirStore) {
         let mut entries = Entries::new();
         for space in SPACES.into_iter().filter(|&space| follows_its_partition(space)) {
             let is_lost = space == Space::Lattice && planted(Bug::HeirLacksTheTail);
-            let changes = estate.sources.iter().flat_map(|(_, source)| source.tail.within(space, self.keys.hashes()));
-            entries.extend(changes.filter(|_| !is_lost).cloned());
+            let changes = sources.iter().flat_map(|(_, source)| source.tail.within(space, self.keys.hashes()));
+            let copy = |(key, stored): &(Bytes, Bytes)| Some((key.clone(), self.copy_of(key, stored)?[..].into()));
+            entries.extend(changes.filter(|_| !is_lost).filter_map(copy));
         }
         store.uncount(self, &Vec::from_iter(entries.iter().map(|(key, _)| &key[..])));
         store.put(&entries);
         entries.iter().for_each(|(key, stored): &(Bytes, Bytes)| self.count(store, key, stored));
+        let homes = self.hashes_of_homes();
+        let changes =
+            homes.flat_map(|home| sources.iter().flat_map(move |it| it.1.tail.within(Space::Group, home.clone())));
+        self.follow_homes(store, changes.map(|(key, value)| (&key[..], &value[..])));
     }
 }
 
@@ -173,7 +230,7 @@ macro_rules! spaces {
 spaces! {
     Meta => false,
     Lattice => true,
-    // Those in each group's first partition are then put right, by `homes.rs`.
+    // `homes.rs` says which of those in each group's first partition do not.
     Group => true,
     // `Meta::Unmuted` says which of its entries still count.
     Frozen => true,

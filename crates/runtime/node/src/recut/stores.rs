@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::de::DeserializeOwned;
 
 use super::HeirBuilder;
-use crate::bytes::{decode, decode_all};
+use crate::bytes::{decode, decode_all, decode_if_any};
 use crate::stored::key::{Hashes, Space, bound};
 use crate::stored::record::Record;
 use crate::stored::{Entries, Meta};
@@ -73,6 +73,10 @@ impl Source<'_> {
         self.tail.get(&meta.key()).map(|bytes| decode(bytes))
     }
 
+    pub(super) fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Option<T> {
+        decode_if_any(&self.tail.get(key).map(|it| it.to_vec()).or_else(|| self.store.get(key))?)
+    }
+
     /// Visits the groups' keys that have these hashes, in no particular order.
     pub(super) fn scan_groups(&self, hashes: Hashes, mut visit: impl FnMut(&[u8], &[u8])) {
         let (from, to) = (bound(Space::Group, hashes.start), bound(Space::Group, hashes.end));
@@ -123,7 +127,8 @@ impl<'a> Writer<'a> {
     }
 
     pub fn flush(&mut self) {
-        self.store.put(&Vec::from_iter(std::mem::take(&mut self.buffer)));
-        self.bytes = 0;
+        if std::mem::take(&mut self.bytes) > 0 {
+            self.store.put(&Vec::from_iter(std::mem::take(&mut self.buffer)));
+        }
     }
 }

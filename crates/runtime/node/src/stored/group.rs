@@ -46,6 +46,10 @@ pub enum Change<'a> {
     ForcedRun(Partition, Recoveries),
     /// See [`Resident::elapsed`].
     Elapsed(crate::Micros),
+    /// See [`Resident::waits`], [`Resident::deadlines`] and [`Resident::deadline_leads`].
+    Waits(CalendarState),
+    Deadlines(CalendarState),
+    DeadlineLead(Partition, crate::Micros),
 }
 
 /// The short-lived part of the group's state. It is bounded by the work in progress, and lives in memory, so that only
@@ -58,7 +62,15 @@ pub struct Resident {
     pub suspended: u64,
     /// How many ordinary looks it would take to look at them all.
     pub suspended_weight: u64,
+    /// The calendar of retries. Up to format 22 it had the reminders of the next two as well.
     pub calendar: CalendarState,
+    /// The calendar of suspended workflows that are at no call.
+    pub waits: CalendarState,
+    /// The calendar of their deadlines.
+    pub deadlines: CalendarState,
+    /// How far the time of deadlines is ahead of `elapsed` in each run of partitions, by where the run begins. A recut gives
+    /// its heir the least of its sources' times, and this spares it from rewriting every journal.
+    pub deadline_leads: DeadlineLeads,
     /// The term of the last forced recovery, or 0. What leaders did before it may be forgotten.
     pub forced_in: Term,
     /// The term of the last that had only data which may be old, or 0. Even what every replica had may be forgotten.
@@ -69,6 +81,16 @@ pub struct Resident {
     pub forced_runs: BTreeMap<Partition, Recoveries>,
     /// The time that has surely passed while the group had a leader and a lifetime. It is 0 if it has never had both.
     pub elapsed: crate::Micros,
+}
+
+/// See [`Resident::deadline_leads`].
+#[derive(Clone, Default)]
+pub struct DeadlineLeads(pub BTreeMap<Partition, crate::Micros>);
+
+impl DeadlineLeads {
+    pub fn at(&self, partition: Partition) -> crate::Micros {
+        self.0.range(..=partition).next_back().map_or(0, |(_, &lead)| lead)
+    }
 }
 
 /// See [`Resident::forced_in`] and [`Resident::forced_from_old_data_in`].
@@ -93,8 +115,8 @@ pub struct ResidentHead {
     forced_journals: BTreeSet<WorkflowNumber>,
 }
 
-/// Where the group's calendar stands.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+/// Where one of the group's calendars stands.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct CalendarState {
     /// The last second that has begun.
     pub now: u64,
@@ -103,6 +125,7 @@ pub struct CalendarState {
     pub next: u32,
     pub entries: u64,
     /// The position in the directory of suspended workflows from which they have yet to be given reminders, if any.
+    /// The calendar of retries has this for all three.
     pub refill_from: Option<u64>,
 }
 
@@ -149,10 +172,14 @@ impl Resident {
             Change::Watermark(senders, watermark) => self.dedup_records.raise(&senders, &watermark),
             Change::Suspended(size, weight) => (self.suspended, self.suspended_weight) = (size, weight),
             Change::Calendar(state) => self.calendar = state,
+            Change::Waits(state) => self.waits = state,
+            Change::Deadlines(state) => self.deadlines = state,
+            Change::DeadlineLead(first, lead) => _ = self.deadline_leads.0.insert(first, lead),
             Change::Elapsed(elapsed) => self.elapsed = elapsed,
             Change::Forced(term) => {
                 self.forced_runs.values_mut().for_each(|run| run.last = term);
-                (self.forced_in, self.calendar) = (term, CalendarState::after_forced_recovery(term))
+                (self.forced_in, self.calendar) = (term, CalendarState::after_forced_recovery(term));
+                [self.waits, self.deadlines] = [CalendarState { refill_from: None, ..self.calendar }; 2];
             }
             // Its entry also says that this is the last recovery of every partition.
             Change::ForcedFromOldData(term) => {
@@ -214,6 +241,11 @@ impl Resident {
         if self.elapsed > 0 {
             put(&mut out, &Change::Elapsed(self.elapsed));
         }
+        if [self.waits, self.deadlines] != [CalendarState::default(); 2] {
+            put(&mut out, &Change::Waits(self.waits));
+            put(&mut out, &Change::Deadlines(self.deadlines));
+        }
+        self.deadline_leads.0.iter().for_each(|(&first, &lead)| put(&mut out, &Change::DeadlineLead(first, lead)));
         out.extend(dedup_changes);
         out
     }

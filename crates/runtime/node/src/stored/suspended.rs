@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::bytes::try_decode;
+use crate::bytes::{encode, put, try_decode};
 use crate::{Micros, Partition, WorkflowNumber};
 
 /// Says that it is time to look at a suspended workflow again. An entry of the calendar is this, then the workflow's
 /// partition, and then its `deadline` if it has one.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Reminder {
     pub workflow: WorkflowNumber,
     /// A journal grows between one suspension and the next, so its size tells a stale reminder.
@@ -19,12 +19,18 @@ pub struct Reminder {
     pub is_calling: bool,
     /// The seconds for which the workflow has made no progress.
     pub waited: u64,
-    /// The deadline of the workflow's wait, in the group's elapsed time.
+    /// The deadline of the workflow's wait, as its journal has it.
     #[serde(skip)]
     pub deadline: Option<Micros>,
 }
 
 impl Reminder {
+    pub fn entry(self, partition: Partition) -> Vec<u8> {
+        let mut entry = encode(&(self, partition));
+        self.deadline.iter().for_each(|deadline| put(&mut entry, deadline));
+        entry
+    }
+
     /// Decodes an entry of the calendar, which has no partition if format 18 or 19 wrote it.
     pub fn try_decode(entry: &[u8]) -> Option<(Reminder, Option<Partition>)> {
         let (reminder, rest) = postcard::take_from_bytes(entry).ok()?;

@@ -1,5 +1,6 @@
 //! The steps of a recut, as a host takes them.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -11,11 +12,12 @@ struct Map(BTreeMap<Vec<u8>, Vec<u8>>);
 
 impl Store for Map {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        touch(1);
         self.0.get(key).cloned()
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.0.range(from.to_vec()..to.to_vec()).all(|(key, value)| visit(key, value));
+        self.0.range(from.to_vec()..to.to_vec()).inspect(|_| touch(1)).all(|(key, value)| visit(key, value));
     }
 }
 
@@ -26,6 +28,7 @@ impl HeirStore for Map {
 
     fn put(&mut self, entries: &[(Bytes, Bytes)]) {
         assert!(entries.is_sorted_by(|a, b| a.0 < b.0), "a table's keys must ascend");
+        touch(entries.len());
         self.0.extend(entries.iter().map(|(key, value)| (key.to_vec(), value.to_vec())));
         self.0.retain(|_, value| !value.is_empty());
     }
@@ -111,8 +114,11 @@ impl Cluster {
 fn build(layout: &Layout, node: NodeId, sources: &[Data]) -> (Data, Incarnation) {
     let span = layout.span(layout.shard_and_index(node).unwrap().0);
     let is_own = |(key, _): &(Vec<u8>, _)| key[0] > 0 && span.contains(&(u16::from_be_bytes([key[1], key[2]]) >> 2));
-    let mut store = Map(sources.iter().flat_map(|data| data.store.clone()).filter(is_own).collect());
     let mut builder = HeirBuilder::new(layout, node, &Tuning { bucket_bits: 4, ..Tuning::default() }).unwrap();
+    let all = || sources.iter().flat_map(|data| data.store.clone());
+    let copy = |(key, value): (Vec<u8>, Vec<u8>)| builder.copy_of(&key, &value).map(|it| (key, it.into_owned()));
+    let mut store = Map(all().filter(is_own).filter_map(copy).collect());
+    builder.follow_homes(&mut store, all().filter(|(key, _)| key[0] > 0));
     builder.count_all(&store);
     let sources = Vec::from_iter(sources.iter().map(|data| {
         let mut tail = Tail::default();
@@ -120,12 +126,21 @@ fn build(layout: &Layout, node: NodeId, sources: &[Data]) -> (Data, Incarnation)
         (Map(data.store.clone()), tail)
     }));
     let sources = Vec::from_iter(sources.iter().map(|(store, tail)| HeirSource { store, tail }));
+    TOUCHED.set(0);
     let incarnation = builder.finish(layout, &mut store, &sources).unwrap();
+    ENTRIES_TO_FINISH.set(ENTRIES_TO_FINISH.get() + TOUCHED.get());
     // A later build has a later position, as one would that had copied more checkpoints.
     let checkpoint = Position(1000 * (1 + BUILT.replace(BUILT.get() + 1)));
     (Data { store: store.0, checkpoint, ..Data::default() }, incarnation)
 }
 
+fn touch(entries: usize) {
+    TOUCHED.set(TOUCHED.get() + entries);
+}
+
 thread_local! {
-    static BUILT: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+    static TOUCHED: Cell<usize> = const { Cell::new(0) };
+    /// How many entries have been read or written to finish heirs, which is while requests wait.
+    pub static ENTRIES_TO_FINISH: Cell<usize> = const { Cell::new(0) };
+    static BUILT: Cell<u64> = const { Cell::new(0) };
 }

@@ -114,14 +114,15 @@ impl Disk {
     pub fn of_heir(layout: &Layout, node: NodeId, tuning: &Tuning, sources: &[(&Backup, &Disk)]) -> Disk {
         let span = layout.span(layout.shard_and_index(node).expect("an heir is in a shard").0);
         let is_own = |key: &[u8]| key[0] > 0 && span.contains(&(u16::from_be_bytes([key[1], key[2]]) >> 2));
-        let own = |all: &Map| Map::from_iter(all.clone().into_iter().filter(|(key, _)| is_own(key)));
+        let mut builder = HeirBuilder::new(layout, node, tuning).expect("the node is an heir");
+        let copy = |(key, value): (&Vec<u8>, &Vec<u8>)| Some((key.clone(), builder.copy_of(key, value)?.into_owned()));
+        let own = |all: &Map| Map::from_iter(all.iter().filter(|(key, _)| is_own(key)).filter_map(copy));
         let early = Map::from_iter(sources.iter().flat_map(|(copy, _)| own(&copy.store)));
         let last = Map::from_iter(sources.iter().flat_map(|(_, disk)| own(&disk.store.borrow())));
 
         // A real store knows which keys were written. The head of a long value may be, and yet be the same.
         // In a state that expires, it comes after a stamp.
         let is_head = |value: &[u8]| matches!(value, [0x80, 0, ..] | [0x81, 0, _, _, _, _, 0x80, 0, ..]);
-        let mut builder = HeirBuilder::new(layout, node, tuning).expect("the node is an heir");
         let mut store = Shared(Rc::new(early.clone().into()));
         builder.count_all(&store);
         early
@@ -131,6 +132,13 @@ impl Disk {
         store.0.replace(last.clone());
         let written = last.iter().filter(|&(key, value)| early.get(key) != Some(value) || is_head(value));
         written.for_each(|(key, value)| builder.count(&store, key, value));
+        for (copy, disk) in sources {
+            let (early, last, nothing) = (&copy.store, disk.store.borrow(), Vec::new());
+            let deleted = early.keys().filter(|&key| !last.contains_key(key)).map(|key| (key, &nothing));
+            let written = last.iter().filter(|&(key, value)| early.get(key) != Some(value));
+            builder.follow_homes(&mut store, early.iter().filter(|(key, _)| key[0] > 0));
+            builder.follow_homes(&mut store, deleted.chain(written).filter(|(key, _)| key[0] > 0));
+        }
 
         let read = |(_, disk): &(&Backup, &Disk)| {
             let mut tail = Tail::default();

@@ -10,7 +10,8 @@ use crate::consensus::{Answer, Resident};
 use crate::env::Env;
 use crate::flow_control::Holder;
 use crate::leader::Context;
-use crate::leader::suspended::{MAX_REPORTED, StoredJournal, WORK_OF_A_LOOK, ends_at_a_call};
+use crate::leader::calendar::Calendar;
+use crate::leader::suspended::{StoredJournal, WORK_OF_A_LOOK, WORK_OF_A_REMINDER};
 use crate::leader::workflow::{Footprint, Workflow};
 use crate::wire::{CorrelationId, FromReplica, Message};
 use crate::{MILLISECOND, Micros, NodeId, Time, WorkflowId, metered};
@@ -22,11 +23,6 @@ const MAX_JOURNAL_BYTES: usize = 20 << 20;
 const SEARCH_EVERY: Micros = 100 * MILLISECOND;
 /// The work that looks which achieve nothing may do in a microsecond, which is at most a fifth of a core.
 const LOOKING_RATE: usize = 200;
-/// The work that it takes to find that a reminder is stale.
-const WORK_OF_A_STALE_REMINDER: usize = WORK_OF_A_LOOK / 10;
-
-/// The survey has at least one in this many turns. It is even, so that the others go on alternating.
-const SURVEY_EVERY: u8 = 8;
 
 #[derive(Default)]
 pub struct Paging {
@@ -36,13 +32,13 @@ pub struct Paging {
     /// The workflows that the last search found waiting, with the largest last.
     waiting: Vec<(usize, WorkflowId)>,
     /// When the looks so far will have been paid for, at `LOOKING_RATE`.
-    paid_at: Time,
+    pub paid_at: Time,
     /// The work that has been refunded, which further looks spend before they are charged.
     refunded: usize,
     /// Whether the next look waits for something other than the time.
-    is_held_up: bool,
-    /// Counts the turns that looks have taken, up to [`SURVEY_EVERY`].
-    turn: u8,
+    pub is_held_up: bool,
+    /// The number of the last of the [turns](super::turns) that looks have taken.
+    pub turn: usize,
 }
 
 impl Paging {
@@ -67,7 +63,7 @@ impl Paging {
     /// Refunds a look that has led to progress, at a workflow that takes this much work to replay, and the reminder
     /// which that has made stale. So workflows leave the suspended set as fast as they could have entered it.
     pub fn refund(&mut self, work: usize) {
-        self.refunded += WORK_OF_A_LOOK + work + WORK_OF_A_STALE_REMINDER;
+        self.refunded += WORK_OF_A_LOOK + work + WORK_OF_A_REMINDER;
     }
 
     /// Whether this work on a suspended workflow is to be charged. Clients may ask for a cheap one at any rate, so to
@@ -127,7 +123,7 @@ impl Scheduler {
         }
         self.deliver_waiting_responses(cx);
         self.shared.suspended.refill_calendar(cx);
-        self.shared.suspended.calendar.tick(cx);
+        self.shared.suspended.calendars.iter_mut().for_each(|calendar| calendar.tick(cx));
         self.survey.tick(cx.env, &self.shared.suspended);
         self.watches.tick(cx.env.now);
         self.look(cx);
@@ -137,10 +133,10 @@ impl Scheduler {
     }
 
     pub(super) fn next_look(&self) -> Time {
-        let calendar = &self.shared.suspended.calendar;
+        let ticks = self.shared.suspended.calendars.iter().map(Calendar::next_tick);
         let is_wanted = self.has_looks_due() && !self.paging.is_held_up;
         let sweep_at = if self.is_crowded() { self.looks.next_sweep() } else { Time::MAX };
-        calendar.next_tick().min(sweep_at).min(if is_wanted { self.paging.paid_at } else { Time::MAX })
+        ticks.fold(sweep_at, Time::min).min(if is_wanted { self.next_turn_at() } else { Time::MAX })
     }
 
     /// Whether the looks in memory may be keeping out other looks, or new workflows.
@@ -191,63 +187,6 @@ impl Scheduler {
             self.running.values().filter(|it| (is_short || self.is_in_the_way(it)) && it.awaits_a_dead_shard(cx));
         for id in BTreeSet::from_iter(in_vain.map(|workflow| workflow.id)) {
             self.with(cx, id, Workflow::lose_patience);
-        }
-    }
-
-    fn has_looks_due(&self) -> bool {
-        self.shared.suspended.calendar.is_behind() || !self.watches.woken.is_empty() || self.survey.is_due()
-    }
-
-    /// Those that their keys have woken take turns with those whose reminders are due. The survey has the turns that are left,
-    /// and a few of the calendar's, since that may never catch up, and `status` fails until the survey is over.
-    fn next_due(&mut self, cx: &mut Context) -> Option<(WorkflowId, StoredJournal)> {
-        self.paging.turn = (self.paging.turn + 1) % SURVEY_EVERY;
-        let is_surveys_turn = self.paging.turn == 0;
-        let is_calendars_turn = self.paging.turn % 2 == 1 && self.shared.suspended.calendar.is_behind();
-        match self.watches.woken.pop_front_if(|_| !is_calendars_turn) {
-            Some(id) => Some((id, self.shared.suspended.journal(cx, id)?)),
-            None if (is_surveys_turn || !self.shared.suspended.calendar.is_behind()) && self.survey.is_due() => {
-                let (id, journal) = self.survey.next(cx, &self.shared.suspended, &mut self.paging)?;
-                if ends_at_a_call(&journal.bytes) {
-                    self.examine(cx, id, &journal);
-                    return None;
-                }
-                (!self.watches.has(id)).then_some((id, journal))
-            }
-            None => self.shared.suspended.next_due(cx, self.looks.are_being_dropped(cx.env.now)),
-        }
-    }
-
-    /// Finds out whether a suspended workflow's call is stuck. A look would cut short the pause before its retry.
-    fn examine(&mut self, cx: &mut Context, id: WorkflowId, journal: &StoredJournal) {
-        if self.shared.suspended.troubled.len() < MAX_REPORTED {
-            let (replayed, work) = metered(|| self.replay(cx, id, &journal.bytes, Some(journal.notes)));
-            cx.run_queue.charge(cx.env, work);
-            self.paging.charge(cx.env, work);
-            if let Some(replayed) = replayed {
-                let summary = replayed.summary(cx.env, &self.shared, cx.env.now);
-                self.shared.suspended.note(summary);
-            }
-        }
-    }
-
-    /// The first look needs no time to be left in the iteration, since the run queue may take all of every one.
-    fn look(&mut self, cx: &mut Context) {
-        let mut is_first = true;
-        // Looks are made in bursts, so that their writes share an entry.
-        while self.has_looks_due() && self.paging.paid_at <= cx.env.now + SEARCH_EVERY / 10 {
-            let is_out_of_memory = self.paging.total.looked_at >= memory_for_looks(cx.env).max(self.looks.spared() + 1);
-            self.paging.is_held_up =
-                is_out_of_memory || self.shared.responses.are_too_many(cx.env) || !cx.proposer.has_room();
-            if self.paging.is_held_up || !is_first && !cx.run_queue.has_time(cx.env) {
-                return;
-            }
-            is_first = false;
-            let due = self.next_due(cx);
-            match due.filter(|(id, _)| !self.running.contains_key(id) && !self.shared.responses.has_one_for(*id)) {
-                Some((id, journal)) => self.look_at(cx, id, &journal, None),
-                None => self.paging.charge(cx.env, WORK_OF_A_STALE_REMINDER),
-            }
         }
     }
 
@@ -305,7 +244,7 @@ impl Scheduler {
         }
     }
 
-    fn look_at(
+    pub(super) fn look_at(
         &mut self,
         cx: &mut Context,
         id: WorkflowId,
@@ -320,7 +259,7 @@ impl Scheduler {
 
     /// Replays a suspended workflow, sets it going for the `waiter` that has asked, if any, and then runs `after`. Returns
     /// the work of the replay.
-    fn page_in(
+    pub(super) fn page_in(
         &mut self,
         cx: &mut Context,
         id: WorkflowId,
@@ -369,6 +308,6 @@ impl Scheduler {
 }
 
 /// A workflow stays until its look is over, so looks must leave memory for new workflows.
-fn memory_for_looks(env: &Env) -> usize {
+pub(super) fn memory_for_looks(env: &Env) -> usize {
     env.share(env.memory.allowance(Holder::Workflows)) / 4
 }

@@ -1,27 +1,22 @@
 //! A new leader's one round of looks at the suspended workflows that it has inherited, by which it learns what to watch,
 //! and what to report.
 //!
-//! It only brings looks forward. It takes the turns that woken workflows and reminders leave, and makes way for clients.
+//! It only brings looks forward. It has few turns while others are due, and makes way for clients.
 
-use super::paging::Paging;
 use crate::caller::WAIT_LEASE;
 use crate::env::Env;
 use crate::leader::Context;
-use crate::leader::suspended::{StoredJournal, SuspendedSet, WORK_OF_A_LOOK};
+use crate::leader::suspended::{StoredJournal, SuspendedSet};
 use crate::sim_hooks::covered;
 use crate::{Time, WorkflowId, metered};
 
-/// How much of the directory is read at a time, at the least.
+/// How much of the directory is read at a time.
 const PAGE_BYTES: usize = 4 << 10;
-/// Each page costs a pass over all that the cache has of the directory's partition. So a page has a byte for each so
-/// much work that the last one took, and the number of passes does not grow with the cache.
-const WORK_PER_BYTE: usize = 32;
 
 pub struct Survey {
     page: Vec<WorkflowId>,
     /// Where in the directory the next page begins.
     next_page: Option<u64>,
-    page_bytes: usize,
     paused_until: Option<Time>,
     /// How many recuts the layout had when the survey began.
     recuts: Option<usize>,
@@ -29,13 +24,7 @@ pub struct Survey {
 
 impl Survey {
     pub fn new(suspended: &SuspendedSet) -> Survey {
-        Survey {
-            page: Vec::new(),
-            next_page: (!suspended.is_empty()).then_some(0),
-            page_bytes: PAGE_BYTES,
-            paused_until: None,
-            recuts: None,
-        }
+        Survey { page: Vec::new(), next_page: (!suspended.is_empty()).then_some(0), paused_until: None, recuts: None }
     }
 
     pub fn is_due(&self) -> bool {
@@ -51,7 +40,7 @@ impl Survey {
         self.paused_until = Some(now + 2 * WAIT_LEASE);
     }
 
-    /// A pause needs no timer, because the calendar ticks while any workflow is suspended.
+    /// A pause needs no timer, because a calendar ticks while any workflow is suspended.
     /// The survey begins again after a recut, since heirs have none of their sources' subscriptions.
     pub fn tick(&mut self, env: &Env, suspended: &SuspendedSet) {
         self.paused_until.take_if(|until| env.now >= *until);
@@ -62,19 +51,12 @@ impl Survey {
     }
 
     /// Takes one small step, which may give a workflow to look at.
-    pub fn next(
-        &mut self,
-        cx: &mut Context,
-        suspended: &SuspendedSet,
-        paging: &mut Paging,
-    ) -> Option<(WorkflowId, StoredJournal)> {
+    pub fn next(&mut self, cx: &mut Context, suspended: &SuspendedSet) -> Option<(WorkflowId, StoredJournal)> {
         let Some(id) = self.page.pop() else {
             let from = self.next_page?;
-            let ((found, next_page), work) = metered(|| suspended.list(cx, from, self.page_bytes));
+            let ((found, next_page), work) = metered(|| suspended.list(cx, from, PAGE_BYTES));
             (self.page, self.next_page) = (found.into_iter().map(|(_, id)| id).collect(), next_page);
             cx.run_queue.charge(cx.env, work.max(PAGE_BYTES));
-            paging.charge(cx.env, work.saturating_sub(WORK_OF_A_LOOK));
-            self.page_bytes = PAGE_BYTES.max(work / WORK_PER_BYTE);
             return None;
         };
         let journal = suspended.journal(cx, id)?;

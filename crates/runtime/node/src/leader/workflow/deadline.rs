@@ -31,14 +31,20 @@ impl Workflow {
         self.obligations.deadline.filter(|it| it.0 == step).map(|it| it.1)
     }
 
-    fn is_overdue(&self, cx: &Context, step: StepId) -> bool {
-        self.deadline_at(step).is_some_and(|deadline| cx.elapsed.now(cx.env) >= deadline)
+    /// How far the time of this workflow's deadlines is ahead of its group's.
+    fn lead(&self, shared: &SchedulerState) -> Micros {
+        shared.suspended.deadline_leads.at(self.id.partition)
+    }
+
+    fn is_overdue(&self, cx: &Context, shared: &SchedulerState, step: StepId) -> bool {
+        self.deadline_at(step).is_some_and(|it| cx.elapsed.now(cx.env) >= it.saturating_sub(self.lead(shared)))
     }
 
     /// Notes that the flow asks for a read, and returns whether that must end as `Late` instead of being made.
-    pub(super) fn note_read(&mut self, cx: &Context, step: StepId) -> bool {
+    pub(super) fn note_read(&mut self, cx: &Context, shared: &SchedulerState, step: StepId) -> bool {
         let is_late = self.lateness == Lateness::Late;
-        self.lateness = if !is_late && self.is_overdue(cx, step) { Lateness::Overdue } else { Lateness::InTime };
+        self.lateness =
+            if !is_late && self.is_overdue(cx, shared, step) { Lateness::Overdue } else { Lateness::InTime };
         is_late
     }
 
@@ -54,6 +60,7 @@ impl Workflow {
         let duration = duration.min(cx.env.config.tuning.longest_deadline) + MOST_OVERCOUNTED;
         cx.elapsed.begin(cx.proposer);
         let latest = cx.elapsed.now(cx.env) + if planted(Bug::LateAtOnce) { 0 } else { duration };
+        let latest = latest.saturating_add(self.lead(shared));
         // A forced recovery can set the group's time back by any amount.
         if self.deadline_at(step).is_none_or(|deadline| deadline > latest) {
             covered(if self.deadline_at(step).is_some() { "deadline set again" } else { "deadline set" });
@@ -65,16 +72,16 @@ impl Workflow {
     }
 
     /// When a workflow that watches a key at this step should next see whether its deadline has passed.
-    pub(super) fn next_deadline_check(&self, cx: &mut Context, step: StepId) -> Time {
+    pub(super) fn next_deadline_check(&self, cx: &mut Context, shared: &SchedulerState, step: StepId) -> Time {
         let Some(deadline) = self.deadline_at(step) else { return Time::MAX };
-        cx.env.now + cx.elapsed.time_until(cx.env, deadline).max(SHORTEST_TIMER)
+        cx.env.now + cx.elapsed.time_until(cx.env, deadline.saturating_sub(self.lead(shared))).max(SHORTEST_TIMER)
     }
 
     /// Handles that timer. Once the deadline has passed, the watch ends, so that the key is read a last time.
     pub(super) fn check_deadline(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         let State::Watching { step, rpc, .. } = self.state else { unreachable!("only a watch has this timer") };
-        if !self.is_overdue(cx, step) {
-            self.state = State::Watching { step, rpc, until: self.next_deadline_check(cx, step) };
+        if !self.is_overdue(cx, shared, step) {
+            self.state = State::Watching { step, rpc, until: self.next_deadline_check(cx, shared, step) };
             return;
         }
         if planted(Bug::LateWithoutReading) {

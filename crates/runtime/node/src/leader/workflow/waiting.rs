@@ -9,7 +9,7 @@ use crate::consensus::Name;
 use crate::consensus::journal::Intent;
 use crate::env::Env;
 use crate::leader::Context;
-use crate::leader::suspended::{Notes, Reminder, StoredJournal};
+use crate::leader::suspended::{Notes, Reminder, StoredJournal, last_deadline};
 use crate::sim_hooks::covered;
 use crate::{LastRead, Micros, Next, Op, Reply, SECOND, StuckCall, Time, WaitsFor, WorkflowSummary};
 
@@ -184,7 +184,10 @@ impl Workflow {
                 journal_bytes: journal.len(),
                 work: self.work_estimate(),
                 is_calling: self.is_at_a_call(),
-                deadline: if let State::Watching { step, .. } = self.state { self.deadline_at(step) } else { None },
+                deadline: match self.state {
+                    State::Watching { step, .. } => self.deadline_at(step),
+                    _ => self.obligations.deadline.and_then(|_| last_deadline(journal)),
+                },
                 // A clock that has leapt would say days, and the long pause that follows could outlast a call's retries.
                 waited: cx.env.now.since(self.wait.since).min(cx.env.config.tuning.suspend_after) / SECOND,
             };

@@ -44,8 +44,9 @@ pub struct Heir {
     draft: Draft,
 }
 
-/// Is shown the heir's store as it was before a copy, with each entry as it is stored, and then with none.
-pub(super) type Visit<'a> = dyn FnMut(&Tree, Option<(&[u8], &[u8])>) -> io::Result<()> + 'a;
+/// Is shown the heir's store as it was before a copy, with each entry as it is stored, and then with none. It gives what is to
+/// be written in that entry's place, if anything.
+pub(super) type Visit<'a> = dyn FnMut(&Tree, Option<(Slice, Slice)>) -> io::Result<Option<(Slice, Slice)>> + 'a;
 
 impl Heir {
     /// Begins in a folder that is missing or empty, or that holds an unfinished heir. The `sources` must be in the order
@@ -71,7 +72,8 @@ impl Heir {
 
     /// Applies the checkpoints of images, one of each source. Any images that were given last must still be there.
     /// This reads only the tables that have changed, and so none for an image that merely extends the last.
-    pub(super) fn copy(mut self, sources: &[&Image], visit: &mut Visit) -> io::Result<Heir> {
+    /// It also returns how each source has changed.
+    pub(super) fn copy(mut self, sources: &[&Image], visit: &mut Visit) -> io::Result<(Heir, Vec<Difference>)> {
         let follows = |(earlier, later): (&Image, &&Image)| {
             let (earlier, later) = (&earlier.manifest, &later.manifest);
             earlier.run == later.run && earlier.checkpoint <= later.checkpoint && earlier.position <= later.position
@@ -91,17 +93,13 @@ impl Heir {
             let of_source = sources.iter().zip(&differences);
             of_source.flat_map(move |(source, difference)| difference.within(&keys_of(space, partitions(source))))
         });
-        let entries = entries.map(|entry| entry.map(Some)).chain([Ok(None)]).filter_map(|entry| {
-            let show = |entry: Option<(Slice, Slice)>| {
-                visit(&self.tree, entry.as_ref().map(|(key, value)| (&key[..], &value[..]))).map(|()| entry)
-            };
-            entry.and_then(show).transpose()
-        });
+        let entries = entries.map(|entry| entry.map(Some)).chain([Ok(None)]);
+        let entries = entries.filter_map(|entry| entry.and_then(|entry| visit(&self.tree, entry)).transpose());
         self.tree.put_stored(self.position + 1, entries, u64::MAX)?;
         // A compaction can take as long as the first copy, and requests may be waiting for this one. The node does it later.
         while (self.sources.is_empty() || self.tree.compaction_is_behind()) && self.tree.compact_once()? {}
         (self.sources, self.position) = (sources.iter().map(|&it| it.clone()).collect(), self.position + 1);
-        Ok(self)
+        Ok((self, differences))
     }
 
     /// Adds entries to the checkpoint. They must be sorted.

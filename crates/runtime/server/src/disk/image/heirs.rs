@@ -6,6 +6,7 @@
 //! **A finished heir has an anchor.** None may start until all are finished, and every source's anchor has been erased.
 //! Until then they may be deleted, and written again.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::io;
 use std::ops::Range;
@@ -112,11 +113,12 @@ impl Unfinished {
         }
         // A compaction makes the difference as long to read as the tables that it rewrote, so that is read only once.
         let (is_first, mut replaced, mut heads, mut unpaced) = (heir.sources.is_empty(), Vec::new(), Vec::new(), 0);
-        let heir = heir.copy(&images, &mut |tree, entry| {
+        let (heir, differences) = heir.copy(&images, &mut |tree, entry| {
             if entry.is_none() || replaced.len() == 4 * READERS * KEYS_FOR_A_READER {
                 uncount(tree, &mut builder, &std::mem::take(&mut replaced))?;
             }
-            let Some((key, value)) = entry.map(|(key, value)| long_keys::unfold(key, value)) else { return Ok(()) };
+            let Some((stored_key, stored)) = entry else { return Ok(None) };
+            let (key, value) = long_keys::unfold(&stored_key, &stored);
             unpaced += key.len() + value.len();
             if let Some(pace) = pace.as_ref().filter(|_| unpaced >= STEP_BYTES) {
                 pace(std::mem::take(&mut unpaced));
@@ -125,11 +127,28 @@ impl Unfinished {
             if !builder.count_if_whole(key, value) {
                 heads.push((key.to_vec(), value.to_vec()));
             }
-            Ok(())
+            Ok(match builder.copy_of(key, value) {
+                None => None,
+                Some(Cow::Borrowed(_)) => Some((stored_key, stored)),
+                Some(Cow::Owned(rewritten)) => {
+                    assert!(key == &*stored_key, "only the values of short keys are rewritten");
+                    Some((stored_key, rewritten.into()))
+                }
+            })
         })?;
+        let heir = follow_homes(heir, &mut builder, &differences)?;
         Checked::run(&heir.tree, |store| heads.iter().for_each(|(key, value)| builder.count(store, key, value)))?;
         Ok(Unfinished { heir, builder, storage })
     }
+}
+
+fn follow_homes(heir: Heir, builder: &mut HeirBuilder, differences: &[Difference]) -> io::Result<Heir> {
+    let homes = builder.homes().into_iter().map(|keys| Slice::from(keys.start)..Slice::from(keys.end));
+    let changes = homes.flat_map(|keys| differences.iter().flat_map(move |it| it.within(&keys)));
+    let mut error = None;
+    let changes = changes.map_while(|change| change.map_err(|it| error = Some(it)).ok());
+    let (heir, ()) = Checked::run(heir, |store| builder.follow_homes(store, changes))?;
+    error.map_or(Ok(heir), Err)
 }
 
 /// Takes what the store has under these keys out of the builder's digests.

@@ -1,0 +1,126 @@
+//! Scans of the store and the cache together, in the order of hashes. What the cache has changed hides what the store has.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::{Cache, Generation, Item, length_of, spread};
+use crate::storage::key::{Hashes, Key, Space, bound, hash_of};
+use crate::storage::parts::Head;
+use crate::stored::Stamp;
+use crate::wire::Entries;
+use crate::{Bytes, count_work};
+
+const WORK_OF_PASSING_AN_ITEM: usize = 32;
+
+impl Cache {
+    /// The lattices' entries of whole buckets from the start of the range, up to about `budget` bytes; and the bucket
+    /// after them.
+    pub fn scan_buckets(&self, buckets: Range<u32>, budget: usize) -> (Entries, u32) {
+        let keys = self.keys;
+        let hashes = keys.start_of(buckets.start)..keys.start_of(buckets.end);
+        let end_of_bucket = |hash| keys.start_of(keys.bucket_of_hash(hash) + 1);
+        let (entries, end) = self.scan(Space::Lattice, hashes.clone(), budget, end_of_bucket);
+        (entries, if end == hashes.end { buckets.end } else { keys.bucket_of_hash(end as u32 - 1) + 1 })
+    }
+
+    /// The groups' entries from the start of the range, up to about `budget` bytes; and the hash after them.
+    pub fn scan_groups(&self, hashes: Hashes, budget: usize) -> (Entries, u64) {
+        self.scan_hashes(Space::Group, hashes, budget)
+    }
+
+    /// Like [`Cache::scan_groups`], for any space.
+    pub fn scan_hashes(&self, space: Space, hashes: Hashes, budget: usize) -> (Entries, u64) {
+        self.scan(space, hashes, budget, |hash| u64::from(hash) + 1)
+    }
+
+    /// The keys from the start of the range that are wanted by their stamp and their value or head, until about `budget` bytes of
+    /// the store have been read; and the hash after them. A key may be given for a value that it no longer has.
+    pub fn search_hashes(
+        &self,
+        space: Space,
+        hashes: Hashes,
+        budget: usize,
+        is_wanted: impl Fn(&[u8], Option<Stamp>, &[u8]) -> bool,
+    ) -> (Vec<Key>, u64) {
+        let (mut found, mut end, mut size) = (Vec::new(), hashes.end, 0);
+        self.store.scan_with_deleted(&bound(space, hashes.start), &bound(space, hashes.end), &mut |key, stored| {
+            let (hash, (stamp, value)) = (u64::from(hash_of(key)), Stamp::split(key, stored));
+            if hash < end {
+                found.extend(is_wanted(key, stamp, value).then(|| Key::from_slice(key)));
+                size += key.len() + length_of(key, value);
+                end = if size > budget { hash + 1 } else { end };
+            }
+            hash < end
+        });
+        for table in self.young.table_of(hashes.start as u32)..=self.young.table_of((end - 1) as u32) {
+            let items = self.old.tables[table].iter().chain(&self.young.tables[table]);
+            let items =
+                items.filter(|item| (hashes.start..end).contains(&item.hash.into()) && item.data[0] == space as u8);
+            let wanted = items.filter(|item| is_wanted(item.key(), item.stamp(), item.value()));
+            found.extend(wanted.map(|item| Key::from_slice(item.key())));
+        }
+        found.sort_unstable();
+        found.dedup();
+        (found, end)
+    }
+
+    /// Every lattice's key with this hash that the store or the cache knows of, even as one that has no value.
+    pub fn lattice_keys_with(&self, hash: u32) -> Vec<Key> {
+        self.search_hashes(Space::Lattice, hash.into()..u64::from(hash) + 1, usize::MAX, |_, _, _| true).0
+    }
+
+    /// `stop_after` gives the first place at which the scan may stop, once it has taken in a hash.
+    fn scan(&self, space: Space, hashes: Hashes, budget: usize, stop_after: impl Fn(u32) -> u64) -> (Entries, u64) {
+        let (mut found, mut end) = (BTreeMap::<Bytes, Bytes>::new(), hashes.end);
+        let mut add = |size: &mut usize, end: &mut u64, key: &[u8], value: &[u8]| {
+            let is_within = u64::from(hash_of(key)) < *end;
+            if is_within {
+                found.insert(key.into(), value.into());
+                *size += key.len() + length_of(key, value);
+                *end = if *size > budget { stop_after(hash_of(key)).min(*end) } else { *end };
+            }
+            is_within
+        };
+        let (from, to, mut size) = (bound(space, hashes.start), bound(space, hashes.end), 0);
+        let visit = &mut |key: &[u8], stored: &[u8]| add(&mut size, &mut end, key, Stamp::split(key, stored).1);
+        match space {
+            // After an outage, a snapshot or a wave of deadlines, nearly all of these can have been deleted.
+            Space::Group | Space::Frozen | Space::Undo => self.store.scan_with_deleted(&from, &to, visit),
+            _ => self.store.scan(&from, &to, visit),
+        }
+        let (mut table, mut sizes) = (self.young.table_of(hashes.start as u32), [0; 2]);
+        while hashes.start < end && table <= self.young.table_of((end - 1) as u32) {
+            // A young item replaces the old one.
+            for (generation, size) in [&*self.old, &self.young].into_iter().zip(&mut sizes) {
+                generation.visit_changes(table, space, hashes.start..end, |item| {
+                    add(size, &mut end, item.key(), Stamp::split(item.key(), item.stored()).1)
+                });
+            }
+            table += 1;
+        }
+        let found = found.into_iter().filter(|(key, value)| u64::from(hash_of(key)) < end && !value.is_empty());
+        let whole = |(key, value): (Bytes, Bytes)| match Head::decode(&key, &value) {
+            Some(_) => (key.clone(), self.get_uncached(&key).into_owned().into()),
+            None => (key, value),
+        };
+        (found.map(whole).collect(), end)
+    }
+}
+
+impl Generation {
+    /// Visits a table's changed items of this space and with these hashes, in the order of their hashes, while `visit` says so.
+    fn visit_changes(&self, table: usize, space: Space, hashes: Hashes, visit: impl FnMut(&Item) -> bool) {
+        let is_wanted = |item: &&Item| item.changed && item.space == space as u8 && hashes.contains(&item.hash.into());
+        let items = &self.tables[table];
+        let Some(index) = self.crowded.get(&table).filter(|_| space == Space::Group) else {
+            count_work(WORK_OF_PASSING_AN_ITEM * items.len());
+            let mut wanted = Vec::from_iter(items.iter().filter(is_wanted));
+            wanted.sort_unstable_by_key(|item| item.hash);
+            wanted.into_iter().all(visit);
+            return;
+        };
+        let within = index.range(hashes.start as u32..).take_while(|&&hash| u64::from(hash) < hashes.end);
+        let passed = within.flat_map(|&hash| items.iter_hash(spread(hash)).filter(move |item| item.hash == hash));
+        passed.inspect(|_| count_work(WORK_OF_PASSING_AN_ITEM)).filter(is_wanted).all(visit);
+    }
+}
