@@ -9,7 +9,8 @@ Sure time can gain 3.5 s for time from before a wait began. The quiet time allow
 ## Fix
 It allows for all 3.5 s.
 
-Those tests share one operator, in `protocols/resolving.rs`, who came back exactly a second after the quiet time. No document promises an end that soon: the manual says to repeat the command until it says so. That operator now comes back after four. No assertion has changed.
+Those tests share one operator, in `protocols/resolving.rs`, who came back exactly a second after the quiet time. No document promises an end that soon: the manual says to repeat the command until it says so. That operator now comes back after four.
+Two more took it that six calls, resolved one after another, were all still in memory. Their operator now halts all six first. No assertion has changed.
 
 ## Test
 `no_wait_ends_early_whatever_one_clock_and_the_network_do`, in `clocks/sure_time/tests.rs`, failed at its first seed.

@@ -2,9 +2,8 @@
 
 use becalm_node::*;
 
-use crate::cluster::{Cluster, FLOWS, GATE};
+use crate::cluster::{Cluster, Data, FLOWS, GATE};
 use crate::early_answers::scripted;
-use crate::reconciling::recover_and_hold;
 use crate::scripts::STOCK;
 
 /// Lets so many seconds pass by every clock but one, which runs at this many tenths of their rate.
@@ -37,7 +36,8 @@ fn a_wait_ends_within_seconds_of_its_deadline_whichever_clock_is_slow() {
 fn the_time_since_a_founding_is_not_overstated_when_the_founders_clock_leaps() {
     let mut cluster = Cluster::new();
     cluster.wait(100 * SECOND);
-    recover_and_hold(&mut cluster, &[FLOWS]);
+    FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    cluster.found(FLOWS[2]);
     let began = cluster.now;
     for node in FLOWS {
         cluster.fast.insert(node, 600 * SECOND);

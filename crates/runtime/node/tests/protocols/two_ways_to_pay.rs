@@ -166,10 +166,14 @@ fn a_decision_that_is_lost_with_its_leader_leaves_the_call_listed() {
     assert_eq!((cluster.ask("buy k 1"), payments(&cluster)), ("Done".into(), ["voucher k".into()].into()));
 }
 
-/// Declines every call that a node which can be reached lists.
+/// Declines every call that a node which can be reached lists. All are halted first, so that their quiet times run side by side.
 fn decline_all(cluster: &mut Cluster, nodes: &[NodeId]) {
     for node in Vec::from_iter(nodes.iter().copied().filter(|node| !cluster.cut_off.contains(node))) {
-        for StuckCall { workflow, idempotency_key, .. } in cluster.status(node).stuck_calls {
+        let calls = cluster.status(node).stuck_calls;
+        for StuckCall { workflow, idempotency_key, .. } in calls.clone() {
+            cluster.input(node, Input::HaltCall { workflow, idempotency_key });
+        }
+        for StuckCall { workflow, idempotency_key, .. } in calls {
             cluster.input(node, Input::Resolve { workflow, idempotency_key, status: 402, body: Vec::new() });
         }
     }
