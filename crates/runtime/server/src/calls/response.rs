@@ -183,7 +183,8 @@ impl Reader {
     }
 
     fn read_head(&mut self, bytes: &[u8]) -> Result<Option<usize>, Failure> {
-        let lines = bytes.iter().filter(|&&byte| byte == b'\n').count();
+        let are_blank = bytes.split(|&byte| byte == b'\n').map(|line| matches!(line, [] | [b'\r']));
+        let lines = are_blank.skip_while(|&is_blank| is_blank).take_while(|is_blank| !is_blank).count();
         let (mut headers, mut head) = (Box::new_uninit_slice(lines.min(MAX_HEADERS)), httparse::Response::new(&mut []));
         let mut config = ParserConfig::default();
         config.allow_obsolete_multiline_headers_in_responses(true).allow_spaces_after_header_name_in_responses(true);

@@ -3,6 +3,8 @@
 //! Each leader goes on from the last value in the log. It leaves out as much as its own count may have from before its term, so
 //! no span is counted twice. What it has not logged is lost, which only makes things younger.
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::clocks::MOST_OVERCOUNTED;
 use crate::env::Env;
 use crate::leader::proposer::Proposer;
@@ -54,7 +56,9 @@ impl Elapsed {
     pub fn save(&mut self, env: &Env, proposer: &mut Proposer) {
         let interval = self.shortest_lifetime.map(|it| (it / SAVES_PER_LIFETIME).clamp(SECOND, 60 * SECOND));
         let interval = if self.logged < self.awaited { Some(SECOND) } else { interval };
-        if interval.is_some_and(|interval| self.now(env) >= self.logged + interval) {
+        // Intervals vary a little, so that these entries keep in step with nothing else, such as a poll for quiescence.
+        let varied = |interval: Micros| interval / 4 * 3 + xxh3_64(&self.logged.to_le_bytes()) % (interval / 2);
+        if interval.is_some_and(|interval| self.now(env) >= self.logged + varied(interval)) {
             self.log(env, proposer);
         }
     }
