@@ -20,6 +20,6 @@
 - The key's shard is down at the deadline: after four looks the wait is left to its ordinary reminder, so it cannot crowd other deadlines.
 - Two sources have one workflow number, or parts of one hold: each change replaces only its own partitions, and the value is sorted, so all replicas have the same bytes.
 
-**A wrong guess.** We first kept half of a small window from calls that had hung. A test of a slow service then showed its backlog draining too slowly.
+**A wrong guess.** We first had calls that had hung queue behind all other retries. A test of a slow service showed the oldest of them starved until they had expired. The kind with the fewest places now goes next.
 
 **What is left.** A recut still reads the whole directory if some workflow is suspended at a fold. Calls that first fail promptly and hang only later cannot be told from good ones until each has hung once.

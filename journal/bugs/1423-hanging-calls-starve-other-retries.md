@@ -7,7 +7,7 @@ By independent testing of the core, in `core/hanging_calls_starve_other_retries`
 Each retry that hangs keeps one of 64 places for 30 s, and a good call had no better chance of the next than any other.
 
 ## Fix
-A call whose last attempt took over a second leaves 32 of the places, and queues last. One of which the node knows nothing, as after an election, leaves 16.
+A call whose last attempt took over a second leaves 32 of the places. One of which the node knows nothing, as after an election, leaves 16.
 The table of last attempts also made way by its lowest id, so that when it was full it forgot nearly every newcomer at once. It now forgets one at random.
 
 ## Test

@@ -344,21 +344,26 @@ impl Window {
     /// window, or a steady flow of first attempts would keep them, and their holds, waiting for as long as it lasted.
     fn pop(&mut self, now: Time, free: usize) -> Option<Ticket> {
         if self.owes_retries(free)
-            && let Some((_, retry)) = self.queue.pop_from(now, Urgency::Awaited as usize)
+            && let Some(retry) = self.pop_from(now, Urgency::Awaited, free)
         {
             return Some(retry);
         }
         if self.congestion.queued() > 0 {
             return self.admits(Urgency::First as usize, free).then(|| self.congestion.pop())?;
         }
-        self.queue.first_class().filter(|&class| self.admits(class, free))?;
-        self.queue.pop(now).map(|(_, ticket)| ticket)
+        self.pop_from(now, Urgency::First, free)
+    }
+
+    /// Of the retries in the background, the kind that has the fewest places goes next, so that none starves another.
+    fn pop_from(&mut self, now: Time, urgency: Urgency, free: usize) -> Option<Ticket> {
+        let ready = (urgency as usize..URGENCIES).filter(|&it| self.queue.len_of(it) > 0 && self.admits(it, free));
+        let class = ready.min_by_key(|&class| (class.min(Urgency::Background as usize), self.taken[class]))?;
+        self.queue.pop_from(now, class).map(|(_, ticket)| ticket)
     }
 
     fn owes_retries(&self, free: usize) -> bool {
-        let next = (Urgency::Awaited as usize..URGENCIES).find(|&class| self.queue.len_of(class) > 0);
         8 * self.taken_from(Urgency::Awaited) < self.eighths_for_retries() * self.size(free)
-            && next.is_some_and(|class| self.admits(class.max(Urgency::Background as usize), free))
+            && self.admits(Urgency::Background as usize, free)
     }
 
     /// The places that are taken at this urgency and at all lesser ones.

@@ -22,7 +22,7 @@ struct Shard {
 impl Shard {
     fn tick(&mut self, advances: [Micros; 3], delay: Micros) {
         self.true_time += TICK;
-        (0..3).for_each(|index| self.clocks[index] = self.clocks[index] + advances[index]);
+        (0..3).for_each(|index| self.clocks[index] += advances[index]);
         for peer in 1..3 {
             if (self.true_time + peer as Micros * 7 * TICK).is_multiple_of(HEARTBEAT) {
                 self.links[peer].push_back((self.true_time + delay, self.clocks[0], self.clocks[peer]));
