@@ -55,10 +55,14 @@ impl Machine {
 
     /// Runs the events and the background until all that is left is waiting.
     pub fn settle(&mut self) {
+        self.settle_only(&Vec::from_iter(0..self.events.len()));
+    }
+
+    pub fn settle_only(&mut self, events: &[usize]) {
         // A round can end with an answer that a repeat is waiting for, so it takes two idle rounds to be sure.
         let mut idle_rounds = 0;
         while idle_rounds < 2 {
-            let moved = (0..self.events.len()).filter(|&event| self.step(event)).count() > 0;
+            let moved = events.iter().filter(|&&event| self.step(event)).count() > 0;
             idle_rounds = if self.world.work_in_background(&mut InOrder) || moved { 0 } else { idle_rounds + 1 };
         }
     }
