@@ -20,8 +20,7 @@ If two programs of a build have one version, the first leaves it to the other un
 ## Cost
 Adding a variant to an enum that no state has now changes the versions of its workflows, so the build must carry the old program until they end.
 
-## Still open
-A workflow that an earlier release admitted has its former version, which another enum can still take in a build that no longer carries its program.
+Chains of edits were left open, and are [bug 1307](1307-edits-forget-old-versions.md).
 
 ## Wrong guesses
 That new numbers were enough. The clauses of the former version then made the third build drop the first program, and its workflow got 504.

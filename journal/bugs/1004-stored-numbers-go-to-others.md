@@ -22,6 +22,4 @@ Both edits are refused, whatever the consent.
 ## Cost
 A counter with several types of identity can gain only one that sorts last, and lose only its last.
 
-## Still open
-These checks compare two texts. A type of identity that one edit removes can lose its number to a later edit.
-Clauses would last, but no version could then ever drop a request that had counted.
+Chains of edits were left open, and are [bug 1307](1307-edits-forget-old-versions.md).

@@ -5,7 +5,6 @@
 use becalm_ir::{Expr, ExprKind, Merge, Op, Program, StepId, TableId, Type};
 use becalm_syntax::Diagnostic;
 
-use crate::Edition;
 use crate::shapes::first_names;
 
 /// The `by` of one merge.
@@ -22,8 +21,12 @@ struct Identity<'a> {
     enums: Vec<Vec<&'a str>>,
 }
 
-pub fn reused(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
-    let (olds, news) = (identities(old.program), identities(new.program));
+/// The identities of `new` that would be stored as one of `old` was. Those that a version `between` the two stored in that
+/// way are left out, since that version was judged.
+pub fn reused(old: &Program, between: &[&Program], new: &Program) -> Vec<Diagnostic> {
+    let (olds, mut news) = (identities(old), identities(new));
+    let judged = Vec::from_iter(between.iter().copied().flat_map(identities));
+    news.retain(|new| !judged.iter().any(|it| it.has_place_of(new)));
     let passes_for = |new: &Identity, old: &Identity| {
         if new.has_type_of(old) {
             return new.kind == old.kind && new.enums.iter().zip(&old.enums).any(|(new, old)| !new.starts_with(old));
@@ -34,8 +37,7 @@ pub fn reused(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
             !news.iter().any(|it| it.has_type_of(old)) && olds.iter().filter(|it| it.has_type_of(old)).all(is_heir);
         let has_moved =
             |(index, name): (usize, &&str)| new.fields.contains(name) && new.fields.get(index) != Some(name);
-        (!is_renamed || old.fields.iter().enumerate().any(has_moved))
-            && new.kind.zip(old.kind).map_or(new.layout == old.layout, |(new, old)| new == old)
+        (!is_renamed || old.fields.iter().enumerate().any(has_moved)) && new.has_place_of(old)
     };
     let reused = news.iter().filter(|new| olds.iter().any(|old| old.table == new.table && passes_for(new, old)));
     let error = |new: &Identity| {
@@ -74,6 +76,10 @@ fn identities(program: &Program) -> Vec<Identity<'_>> {
 }
 
 impl<'a> Identity<'a> {
+    fn has_place_of(&self, other: &Identity) -> bool {
+        self.table == other.table && self.kind.zip(other.kind).map_or(self.layout == other.layout, |it| it.0 == it.1)
+    }
+
     fn has_type_of(&self, other: &Identity) -> bool {
         let [own, others] = [self, other].map(|it| &it.layout[usize::from(it.kind.is_some())..]);
         self.table == other.table && own == others && self.fields == other.fields

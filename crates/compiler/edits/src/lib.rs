@@ -29,6 +29,7 @@ use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 pub use changes::changes;
 pub use clauses::{Bound, Clause};
+pub use identities::reused as reused_identities;
 pub use repeats::hazards as repeats;
 pub use services::lent_answers;
 pub use tokens::opened_routes;
@@ -90,7 +91,7 @@ pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
     if errors.is_empty() {
         errors.extend(refusals::new_roles(old, new));
         errors.extend(mixing::conflicts(old, new, terms.is_at_once));
-        errors.extend(identities::reused(old, new).into_iter().filter(|_| !terms.is_bygone));
+        errors.extend(reused_identities(old.program, &[], new.program).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(onces::displaced(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(repeats::taken_routes(old, new));
         errors.extend(opened_routes(old, new).into_iter().filter(|_| !terms.is_bygone));

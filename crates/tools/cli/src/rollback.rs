@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
 use becalm_cluster::{Cluster, Deployed, SettingValue};
-use becalm_ir::{ExprKind, Program, Request, Setting, SettingId};
 use becalm_operate::admin::{Admin, TIMEOUT};
 
+use crate::load::Loaded;
 pub use crate::rollout::Args;
 use crate::rollout::{Running, check_settings};
 
@@ -15,26 +15,19 @@ pub fn run(rollout: Args) -> Result<()> {
     let cluster = rollout.load_cluster()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let running = Running::ask(&admin, &cluster)?;
-    // An upgrade may have been interrupted. The latest build carries the newest version of every other.
-    let builds = || running.nodes.iter().map(|(_, it)| it);
-    let latest =
-        builds().max_by_key(|build| builds().filter(|other| build.carries.contains(&other.carries[0])).count());
-    let Deployed { carries: latest, consent, .. } = latest.expect("some node has answered");
-    // One that has failed at its first machine has left no trace in any node that answers.
-    let has_failed_early = rollout.way_back()? == Some(latest[0]);
-    let previous =
-        *latest.get(usize::from(!has_failed_early)).context("the nodes' build carries no earlier version")?;
+    let builds = Vec::from_iter(running.nodes.iter().map(|(_, it)| (&it.carries[..], it.serves)));
+    let (index, previous) = way_back(&builds, rollout.way_back()?)?;
+    let Deployed { carries: latest, consent, .. } = &running.nodes[index].1;
     let versions = latest.iter().map(|&it| running.load(it)).collect::<Result<Vec<_>>>()?;
     check_settings(&cluster, &versions, previous)?;
     let earlier = running.load(previous)?;
     let shortfalls = running.shortfalls(&cluster, &earlier, consent.clone());
     let (of_durations, of_tokens): (Vec<_>, Vec<_>) = shortfalls.into_iter().partition(|it| it.term.is_a_duration());
     let mut refusals = Vec::from_iter(of_tokens.into_iter().map(|it| it.difference));
-    let mut notes =
-        Vec::from_iter(of_durations.iter().map(|it| format!("{}. The nodes keep that promise", it.difference)));
+    let notes = Vec::from_iter(of_durations.iter().map(|it| format!("{}. The nodes keep that promise", it.difference)));
     let at_gateways = running.nodes.iter().filter(|(node, _)| node.http.is_some()).map(|(_, it)| it.serves);
     for version in BTreeSet::from_iter(at_gateways) {
-        compare_tokens(&cluster, &running.load(version)?.program, &earlier.program, &mut refusals, &mut notes);
+        refusals.extend(reopened(&cluster, &running.load(version)?, &earlier));
     }
     if let Some(refusal) = refusals.first() {
         bail!(
@@ -49,42 +42,43 @@ pub fn run(rollout: Args) -> Result<()> {
     Ok(())
 }
 
-/// An edit may give a route other keys, another audience or another secret, so no guard has those. But a rollback names no such
-/// change, so it may not take signed tokens that the `present` version refuses, and it says where a secret changes.
-fn compare_tokens(
-    cluster: &Cluster,
-    present: &Program,
-    earlier: &Program,
-    refusals: &mut Vec<String>,
-    notes: &mut Vec<String>,
-) {
-    let setting = |program: &Program, id: SettingId| {
-        let Setting { name, default, .. } = &program.settings[id];
-        cluster.settings.get(name).cloned().or(default.clone().map(SettingValue::Text))
+/// The requests that the `earlier` version would open to clients whom the `present` one refuses.
+fn reopened(cluster: &Cluster, present: &Loaded, earlier: &Loaded) -> Vec<String> {
+    let setting = |name: &str| match cluster.settings.get(name)? {
+        // Only a node can read its own files and environment.
+        SettingValue::File { file } => Some(format!("the file {}", file.display())),
+        SettingValue::Env { env } => Some(format!("the variable {env}")),
+        value => value.read().ok(),
     };
-    let signed = |program: &Program, request: &Request| {
-        let token = &program.tokens[request.token?];
-        let audience = match &token.audience.kind {
-            ExprKind::Text(text) => Some(SettingValue::Text(text.to_string())),
-            ExprKind::Setting(id) => setting(program, *id),
-            _ => unreachable!("an audience is a literal or a setting"),
-        };
-        Some((setting(program, token.keys), audience))
+    let [present, earlier] = [present, earlier].map(|it| becalm_launch::terms::credentials(it.to_emit()));
+    let reopened = present.iter().filter(|now| earlier.iter().any(|before| now.shuts_out(before, &setting)));
+    reopened
+        .map(|it| format!("request `{}` takes a token with another secret, other keys or another audience", it.request))
+        .collect()
+}
+
+/// Gives the index of the latest build, and the version to go back to. Each build comes with the version that its node serves.
+fn way_back(builds: &[(&[u64], u64)], noted: Option<u64>) -> Result<(usize, u64)> {
+    // An upgrade may have been interrupted. The latest build carries the newest version of every other.
+    let lateness = |carries: &[u64]| {
+        (builds.iter().filter(|other| carries.contains(&other.0[0])).count(), carries.get(1) == noted.as_ref())
     };
-    let secret = |program: &Program, request: &Request| request.bearer.map(|id| setting(program, id));
-    for now in &present.requests {
-        let route = becalm_launch::terms::route_of(now);
-        let is_same = |it: &&Request| {
-            becalm_launch::terms::route_of(it) == route
-                || earlier.first_name_of_request(it) == present.first_name_of_request(now)
-        };
-        for before in earlier.requests.iter().filter(is_same) {
-            if now.token.is_some() && signed(present, now) != signed(earlier, before) {
-                refusals
-                    .push(format!("request `{}` takes a signed token with other keys or another audience", now.name));
-            } else if now.bearer.is_some() && secret(present, now) != secret(earlier, before) {
-                notes.push(format!("request `{}` will no longer need the `bearer` token that it needs now", now.name));
-            }
-        }
+    let index = (0..builds.len()).max_by_key(|&index| lateness(builds[index].0)).expect("some node has answered");
+    let latest = builds[index].0;
+    // After a restore, nodes may serve an older version than the one that their build was made to follow.
+    let served = builds[index].1;
+    if builds.iter().all(|it| it.1 == served) && latest.iter().skip(2).any(|&older| older == served) {
+        return Ok((index, served));
     }
+    // An upgrade that has failed at its first machine has left no trace in any node that answers.
+    let has_failed_early = noted == Some(latest[0]);
+    Ok((index, *latest.get(usize::from(!has_failed_early)).context("the nodes' build carries no earlier version")?))
+}
+
+#[test]
+fn a_rollback_goes_to_no_version_that_was_not_served() {
+    let (restored, upgraded): (&[u64], &[u64]) = (&[3, 2, 1], &[3, 1, 2]);
+    assert_eq!(way_back(&[(restored, 3)], Some(2)).unwrap(), (0, 2));
+    assert_eq!(way_back(&[(restored, 1)], None).unwrap(), (0, 1));
+    assert_eq!(way_back(&[(upgraded, 3), (restored, 1)], Some(1)).unwrap(), (0, 1));
 }

@@ -146,11 +146,15 @@ impl Args {
             .with_context(|| format!("cannot change {}", file.display()))
     }
 
-    /// Gives the binaries that carry these versions, the newest first. They are built only once.
-    pub fn build(&self, versions: &[Loaded], consent: Option<String>) -> Result<Build> {
+    pub fn builds(&self) -> Result<PathBuf> {
         let builds = absolute(self.dir.clone().unwrap_or(self.cluster.file()?.with_file_name("builds")))?;
         becalm_cluster::own_folder(&builds)?;
-        let dir = builds.join(format!("{:016x}", version_of(&versions[0])));
+        Ok(builds)
+    }
+
+    /// Gives the binaries that carry these versions, the newest first. They are built only once.
+    pub fn build(&self, versions: &[Loaded], consent: Option<String>) -> Result<Build> {
+        let dir = self.builds()?.join(format!("{:016x}", version_of(&versions[0])));
         let listing: String = versions.iter().map(|it| format!("{:016x}\n", version_of(it))).collect();
         let (listing, record) =
             (format!("{}\n{listing}{consent:?}\n", becalm_operate::Release::this()), dir.join("built"));

@@ -2,7 +2,7 @@
 //! has every node serve it.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, Deployed};
@@ -34,7 +34,7 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
         [old] => Some(old),
         _ => bail!("the nodes serve several other versions: finish that upgrade first, or run `becalm rollback`"),
     };
-    let own = |(_, it): &&(_, Deployed)| it.carries[0] == new;
+    let own = |(_, it): &&(_, Deployed)| is_for_the_upgrade(&it.carries, old, new);
     // After a rollback to this version, the nodes' build has a newer one too.
     let begun = running.nodes.iter().find(own).or(running.nodes.first().filter(|_| old.is_none())).map(|(_, it)| it);
     let terms = consent.terms();
@@ -47,8 +47,13 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
             println!("The nodes serve version {new:016x} already.");
             return Ok(());
         }
-        (Some(deployed), _) => deployed.carries.iter().map(|&it| running.load(it)).collect::<Result<_>>()?,
-        (None, old) => plan(&running, edited, old.expect("another version is served"), terms)?,
+        (Some(deployed), _) => {
+            // Its consents were given when it was built, but a build by hand may only have meant to carry the old version.
+            let given = Terms { accepts_repeats: true, accepts_expiry: true, ..terms };
+            old.iter().try_for_each(|&old| versions::allow_edit(&running.load(old)?, &edited, given))?;
+            deployed.carries.iter().map(|&it| running.load(it)).collect::<Result<_>>()?
+        }
+        (None, old) => plan(&running, &rollout.builds()?, edited, old.expect("another version is served"), terms)?,
     };
     old.iter().chain([&new]).try_for_each(|&served| check_settings(&cluster, &versions, served))?;
     check_new_roles(&cluster, &versions[0])?;
@@ -63,6 +68,11 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
     rollout.pass(&admin, &cluster, &build, new)?;
     println!("Every node serves version {new:016x}.");
     Ok(())
+}
+
+/// Whether a build was judged as the `new` version's way out from the `old` one. After a restore, nodes may serve a much older one.
+fn is_for_the_upgrade(carries: &[u64], old: Option<u64>, new: u64) -> bool {
+    carries[0] == new && old.is_none_or(|old| carries.get(1) == Some(&old))
 }
 
 fn is_served(cluster: &Cluster, version: &Loaded) -> Result<bool> {
@@ -88,10 +98,10 @@ fn choose_consent(
 }
 
 /// Judges the edit, and gives the versions to build: the edited one, the `old` one that is served, and earlier ones.
-fn plan(running: &Running, edited: Loaded, old: u64, terms: Terms) -> Result<Vec<Loaded>> {
+fn plan(running: &Running, builds: &Path, edited: Loaded, old: u64, terms: Terms) -> Result<Vec<Loaded>> {
     let served = running.load(old)?;
     let changes = becalm_edits::changes(&served.to_emit().edition(), &edited.to_emit().edition());
-    let bygone = bygone(running, &served)?;
+    let bygone = versions::with_the_forgotten(builds, &served, bygone(running, &served)?)?;
     let mut versions = versions::choose(&edited, vec![served], bygone, workflows_in_flight(running.admin)?, terms)?;
     versions.insert(0, edited);
     let own = versions::clauses(&versions[0]);
@@ -148,4 +158,10 @@ fn check_new_roles(cluster: &Cluster, edited: &Loaded) -> Result<()> {
         );
     }
     Ok(())
+}
+
+#[test]
+fn a_build_is_kept_only_for_the_edit_that_it_was_judged_for() {
+    assert!(is_for_the_upgrade(&[3, 2, 1], Some(2), 3) && is_for_the_upgrade(&[3, 2, 1], None, 3));
+    assert!(!is_for_the_upgrade(&[3, 2, 1], Some(1), 3) && !is_for_the_upgrade(&[2, 1], Some(2), 3));
 }

@@ -1,5 +1,7 @@
 //! Which edits a program with data may have, and what the author is told to write instead of the others.
 
+#[path = "edits/credentials.rs"]
+mod credentials;
 #[path = "edits/in_flight.rs"]
 mod in_flight;
 #[path = "edits/numbers.rs"]

@@ -49,7 +49,8 @@ pub use usable::{Values, usable};
 /// See [`BuildTerms::consent`].
 pub fn build(source: Source, earlier: &[Source], consent: Option<String>, dir: &Path) -> Result<Vec<PathBuf>> {
     let versions = [&source].into_iter().chain(earlier).map(|&version| terms::terms_of(version)).collect();
-    let terms = serde_json::to_string_pretty(&BuildTerms { versions, consent })?;
+    let credentials = [&source].into_iter().chain(earlier).flat_map(|&version| terms::credentials(version)).collect();
+    let terms = serde_json::to_string_pretty(&BuildTerms { versions, credentials, consent })?;
     let becalm_emit::Package { files, mains, all_roles } = becalm_emit::package(source, earlier, terms);
     let roles = source.program.roles.iter().map(|role| role.name.as_str()).chain([becalm_cluster::GATEWAY]);
     let binaries = roles.map(becalm_cluster::binary_name).zip(mains);

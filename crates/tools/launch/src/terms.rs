@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use becalm_cluster::SettingValue;
-use becalm_cluster::guards::{FOR_EVER, Guards, Memory, Promise, Shortfall, Term, Terms};
+use becalm_cluster::guards::{Credential, CredentialPart, FOR_EVER, Guards, Memory, Promise, Shortfall, Term, Terms};
 use becalm_emit::Source;
 use becalm_ir::{Count, Duration, ExprKind, Op, Program, Request, Segment, SettingId};
 use becalm_node::Expiring;
@@ -88,6 +88,27 @@ fn tokens(program: &Program, request: &Request) -> Vec<Term> {
         })
     });
     terms.collect()
+}
+
+pub fn credentials(source: Source) -> Vec<Credential> {
+    let program = source.program;
+    let setting = |id: SettingId| {
+        let setting = &program.settings[id];
+        CredentialPart { setting: Some(setting.name.clone()), text: setting.default.clone() }
+    };
+    let signed = |token: &becalm_ir::Token| match &token.audience.kind {
+        ExprKind::Text(text) => vec![setting(token.keys), CredentialPart { setting: None, text: Some(text.clone()) }],
+        ExprKind::Setting(id) => vec![setting(token.keys), setting(*id)],
+        _ => unreachable!("an audience is a literal or a setting"),
+    };
+    let credential = |request: &Request| Credential {
+        version: becalm_emit::version(source),
+        request: request.name.clone(),
+        first_name: program.first_name_of_request(request).into(),
+        route: route_of(request),
+        parts: request.token.map_or(Vec::from_iter(request.bearer.map(setting)), |id| signed(&program.tokens[id])),
+    };
+    program.requests.iter().map(credential).collect()
 }
 
 /// A request's method and path, without the names of its parameters.

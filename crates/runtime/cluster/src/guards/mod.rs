@@ -2,6 +2,7 @@
 //! operator has consented to that change. Nodes and commands both judge by this module. See `journal/guards.md`.
 
 mod consents;
+mod credentials;
 mod shortfall;
 mod terms;
 #[cfg(test)]
@@ -13,6 +14,7 @@ use becalm_node::{Expiring, Micros, NodeId, SECOND, Version};
 use serde::{Deserialize, Serialize};
 
 pub use consents::{Consents, ERASE_SECONDS};
+pub use credentials::{Credential, CredentialPart};
 pub use shortfall::Shortfall;
 pub use terms::{BuildTerms, FOR_EVER, Promise, Term, Terms};
 
@@ -107,7 +109,7 @@ impl Guards {
     pub fn durations(&self) -> impl Iterator<Item = (Expiring, Micros)> {
         self.0.values().filter_map(|guard| match guard.promise {
             Promise::Seconds(of, seconds) => Some((of, seconds.saturating_mul(SECOND))),
-            Promise::Nothing | Promise::Issuer(_) | Promise::Claim(_) => None,
+            Promise::Nothing | Promise::Issuer(_) | Promise::Claim(_) | Promise::Credential => None,
         })
     }
 

@@ -11,6 +11,7 @@ pub const FOR_EVER: u64 = u64::MAX;
 pub struct BuildTerms {
     /// Those of each version that it carries, the newest first.
     pub versions: Vec<Terms>,
+    pub credentials: Vec<super::Credential>,
     /// What `--accept-expiry` has given the newest version.
     pub consent: Option<String>,
 }
@@ -43,6 +44,8 @@ pub enum Promise {
     Issuer(String),
     /// A request takes this claim from its token.
     Claim(String),
+    /// A request needs the secret, keys and audience that an edit has given it.
+    Credential,
 }
 
 impl Promise {
@@ -51,7 +54,7 @@ impl Promise {
         match *self {
             Promise::Seconds(Expiring::ErasedBytes(_), seconds) => FOR_EVER - seconds,
             Promise::Seconds(_, seconds) => seconds,
-            Promise::Nothing | Promise::Issuer(_) | Promise::Claim(_) => 0,
+            Promise::Nothing | Promise::Issuer(_) | Promise::Claim(_) | Promise::Credential => 0,
         }
     }
 

@@ -73,6 +73,9 @@ impl Keeper {
     pub fn new(setup: &NodeSetup, disk: Option<(&Disk, &Path)>) -> Result<Keeper> {
         let (served, mut state) = (&setup.terms.versions[setup.served], State::default());
         let mut terms = served.with_settings(|name| setup.served_setting(name));
+        terms
+            .all
+            .extend(setup.terms.of_credentials(setup.served, |name| setup.cluster.settings.get(name)?.read().ok()));
         // A node without a public port checks no token, and so protects no route.
         terms.all.retain(|term| term.is_a_duration() || setup.node().http.is_some());
         if let Some((disk, folder)) = disk {

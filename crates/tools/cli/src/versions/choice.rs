@@ -35,7 +35,7 @@ pub fn choose(
     present: &Loaded,
     mut served: Vec<Loaded>,
     bygone: Vec<Bygone>,
-    mut in_flight: BTreeSet<u64>,
+    in_flight: BTreeSet<u64>,
     terms: Terms,
 ) -> Result<Vec<Loaded>> {
     served.iter().try_for_each(|version| allow_edit(version, present, terms))?;
@@ -43,19 +43,17 @@ pub fn choose(
 
     let mut seen = BTreeSet::from([version_of(present)]);
     served.retain(|version| seen.insert(version_of(version)));
-    let workflows = |it: &Loaded| Vec::from_iter(becalm_emit::workflow_versions(&it.program).iter().map(|it| it.1));
-    served.iter().chain([present]).flat_map(workflows).for_each(|workflow| _ = in_flight.remove(&workflow));
-    let mut is_carried = Vec::new();
+    let (mut carried, mut is_carried) = (Vec::from_iter(served.iter().chain([present])), Vec::new());
     for (index, Bygone { version, is_recent, has_its_settings, .. }) in bygone.iter().enumerate() {
-        let is_wanted = *is_recent || workflows(version).iter().any(|workflow| in_flight.contains(workflow));
+        let is_wanted = *is_recent || is_needed(version, &in_flight, &carried);
         let is_new = seen.insert(version_of(version));
         is_carried
             .push(is_new && is_wanted && *has_its_settings && obstacle(index, &bygone, &served, present).is_none());
-        workflows(version).iter().filter(|_| is_carried[index]).for_each(|workflow| _ = in_flight.remove(workflow));
+        carried.extend(is_carried[index].then_some(version));
     }
     for (index, Bygone { version, .. }) in bygone.iter().enumerate() {
         // If another version has shut it out already, refusing this one would not help its workflows.
-        if workflows(version).iter().any(|workflow| in_flight.contains(workflow))
+        if is_needed(version, &in_flight, &carried)
             && obstacle(index, &bygone, &served, present).is_some_and(|later| std::ptr::eq(later, present))
         {
             let name = version_of(version);
@@ -70,15 +68,36 @@ pub fn choose(
     Ok(served.into_iter().chain(carried.map(|(it, _)| it.version)).collect())
 }
 
+/// Whether some workflow in flight may be of this version, and no `carried` one would read it alike. A workflow that formats 18
+/// to 21 admitted has one number in programs whose enums differ.
+fn is_needed(version: &Loaded, in_flight: &BTreeSet<u64>, carried: &[&Loaded]) -> bool {
+    let workflows = |it: &Loaded| Vec::from_iter(becalm_emit::workflow_versions(&it.program).iter().map(|it| it.1));
+    let runs = |other: &Loaded, workflow| {
+        workflows(other).contains(&workflow)
+            && other.to_emit().edition().has_variants_of(&version.to_emit().edition(), workflow)
+    };
+    workflows(version).into_iter().any(|it| in_flight.contains(&it) && !carried.iter().any(|other| runs(other, it)))
+}
+
 /// A client may repeat a request that no served version has. So each request is judged against every version back to the last
 /// that had it, which was judged against those before it. A version that was rolled back has had no successor.
+/// The same goes for the ways in which counters store identities.
 fn allow_after(served: &[Loaded], bygone: &[Bygone], present: &Loaded, terms: Terms) -> Result<()> {
     fn names(Loaded { program, .. }: &Loaded) -> impl Iterator<Item = &str> {
         program.requests.iter().map(|request| program.first_name_of_request(request))
     }
     let mut unjudged = BTreeSet::from_iter(names(present));
     served.iter().flat_map(names).for_each(|name| _ = unjudged.remove(name));
+    let mut since = Vec::from_iter(served.iter().map(|it| &it.program));
     for Bygone { version, fate, .. } in bygone {
+        if *fate != Fate::Built && !served.is_empty() {
+            reject_edit(
+                version,
+                present,
+                &becalm_edits::reused_identities(&version.program, &since, &present.program),
+            )?;
+            since.push(&version.program);
+        }
         match fate {
             Fate::RolledBack => {
                 allow_edit(version, present, Terms { accepts_repeats: terms.accepts_repeats, ..BYGONE })?

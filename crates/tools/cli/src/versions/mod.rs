@@ -83,6 +83,27 @@ pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path, terms: Terms) ->
     sources.save().map(|()| versions)
 }
 
+/// Adds to the versions that a cluster's nodes carry those that they carried at an earlier upgrade from this folder.
+pub fn with_the_forgotten(dir: &Path, served: &Loaded, mut bygone: Vec<Bygone>) -> Result<Vec<Bygone>> {
+    let (mut sources, stored) = (Sources::read(dir)?, clauses(served));
+    let has_served = bygone.iter().rev().filter(|it| it.fate != Fate::Built).map(|it| &it.version);
+    has_served.chain([served]).for_each(|it| sources.add(&served.source, Some(&it.source)));
+    sources.save()?;
+    sources
+        .served
+        .retain(|source| bygone.iter().map(|it| &it.version).chain([served]).all(|it| it.source.text != source.text));
+    // Other clusters may be upgraded from the same folder.
+    let forgotten =
+        sources.served.into_iter().filter_map(Source::load_quietly).filter(|it| stored.covers(&clauses(it)));
+    bygone.extend(forgotten.map(|version| Bygone {
+        version,
+        fate: Fate::Replaced,
+        is_recent: false,
+        has_its_settings: false,
+    }));
+    Ok(bygone)
+}
+
 pub fn version_of(loaded: &Loaded) -> u64 {
     becalm_emit::version(loaded.to_emit())
 }

@@ -122,3 +122,53 @@ fn no_source_is_written_in_place_and_a_build_that_cannot_write_loses_none() {
     fs::remove_dir(obstacle).unwrap();
     assert_eq!(folder.build(&third, false).unwrap(), [second, first]);
 }
+
+/// A fund that counts by a record with each of these fields.
+fn counting_by(fields: &[&str]) -> String {
+    let request = |field: &&str| {
+        PLEDGE
+            .replace("pledge", field)
+            .replace("/funds", &format!("/{field}"))
+            .replace("by id", &format!("by {{ {field}: id }}"))
+    };
+    FUND.to_owned() + &String::from_iter(fields.iter().map(request))
+}
+
+#[test]
+fn the_number_of_an_identity_that_was_removed_goes_to_no_other_however_long_ago() {
+    let folder = Folder::new();
+    folder.up(&counting_by(&["gift", "order", "refund"]), false).unwrap();
+    (0..6).for_each(|edit| _ = folder.up(&(counting_by(&["gift", "order"]) + &"\n".repeat(edit)), false).unwrap());
+    let refusal = folder.up(&counting_by(&["gift", "order", "tip"]), true).unwrap_err();
+    assert!(refusal.to_string().contains("taken for a stored one"));
+    folder.up(&counting_by(&["gift", "order", "refund"]), false).unwrap();
+}
+
+#[test]
+fn a_workflow_of_format_21_keeps_the_version_that_has_its_enum() {
+    let first = r#"role Desk by id: Text, replicas 3  enum Deed { hold, ship }
+        request act(id: Text, deed: Deed) = POST "/{id}"
+        act |> once id at Desk[id] ordered "the first counts" |> reply deed"#;
+    let (folder, reordered) = (Folder::new(), first.replace("hold, ship", "ship, hold"));
+    folder.up(first, false).unwrap();
+    let former = becalm_emit::workflow_versions(&loaded(first).program)[1].1;
+    fs::write(folder.path("versions/in-flight"), format!("[{former}]")).unwrap();
+    for edit in 0..5 {
+        folder.up(&reordered.replace("reply deed", &format!("reply {{ deed, edit: {edit} }}")), true).unwrap();
+    }
+    assert!(folder.up(&reordered, true).unwrap().contains(&first.into()));
+}
+
+#[test]
+fn an_upgrade_judges_a_request_that_no_node_carries_any_more() {
+    let (folder, first) = (Folder::new(), FUND.to_owned() + PLEDGE);
+    let follows = |served: &str, present: &str| {
+        let bygone = with_the_forgotten(folder.0.path(), &loaded(served), Vec::new()).unwrap();
+        choose(&loaded(present), vec![loaded(served)], bygone, Default::default(), Terms::default())
+            .map(|it| it.len())
+            .ok()
+    };
+    assert_eq!(follows(&first, FUND), Some(1));
+    assert_eq!(follows(FUND, &first.replace("by id", "by id + 1")), None);
+    assert_eq!(follows(FUND, &(first + "\n")), Some(1));
+}

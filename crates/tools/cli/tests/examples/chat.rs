@@ -137,7 +137,8 @@ fn a_token_can_be_rolled_out_but_not_back() {
     let (_, rest) = file.split_once('\n').unwrap();
     let before = rest.lines().next().unwrap().rsplit(' ').next().unwrap();
     std::fs::write(fleet.path("cluster.toml"), format!("serve = \"{before}\"\n{rest}")).unwrap();
-    let bin = fleet.path("builds").read_dir().unwrap().next().unwrap().unwrap().path().join("bin");
+    let mut bins = fleet.path("builds").read_dir().unwrap().map(|it| it.unwrap().path().join("bin"));
+    let bin = bins.find(|bin| bin.exists()).unwrap();
     crate::guards::restart_on(fleet, bin.to_str().unwrap());
     for machine in MACHINES {
         assert_eq!(fleet.client(machine).attempt(r#"POST /diary {"user": "ann", "text": ""}"#).0, 503);

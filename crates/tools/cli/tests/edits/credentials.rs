@@ -1,0 +1,58 @@
+//! Once a gateway has served a route's new secret, keys or audience, one that serves the old version closes that route.
+
+use becalm_cluster::guards::{BuildTerms, Consents, Memory, Terms};
+use becalm_emit::{Passes, Source};
+
+use crate::edited;
+
+const PROGRAM: &str = r#"setting staff: Secret  setting boss: Secret  setting crew: Secret
+setting keys: Secret  setting other_keys: Secret
+token User signed by keys from "them" for "us"
+request open() = GET "/open"
+request shut() = GET "/shut" bearer staff
+request signed() = GET "/signed" bearer User
+open |> reply {}
+shut |> reply {}
+signed |> reply {}
+"#;
+
+/// The requests that a gateway closes if it serves the old version: before any has served the edit, and afterwards.
+fn closed(edit: (&str, &str)) -> [Vec<String>; 2] {
+    let mut build = BuildTerms::default();
+    for text in [&edited(PROGRAM, edit), PROGRAM] {
+        let program = &becalm_resolve::resolve(text).unwrap();
+        let source =
+            Source { name: "p", text, program, checked: &becalm_check::check(program).unwrap(), passes: Passes::ALL };
+        build.versions.push(becalm_launch::terms::under(source, |_| None));
+        build.credentials.extend(becalm_launch::terms::credentials(source));
+    }
+    let [new, old] = [0, 1].map(|served| Terms {
+        version: build.versions[served].version,
+        all: build.of_credentials(served, |name| Some(name.replace("crew", "staff"))),
+    });
+    let (mut memory, consents) = (Memory::default(), Consents::default());
+    [&old, &new].map(|served| {
+        memory.state(served, &consents, Some(0));
+        assert_eq!(memory.guards.shortfalls(&new, &consents), []);
+        memory.guards.shortfalls(&old, &consents).into_iter().map(|it| it.term.subject).collect()
+    })
+}
+
+#[test]
+fn no_gateway_goes_back_to_an_older_secret_key_set_or_audience() {
+    for (old, new, request) in [
+        ("/open\"", "/open\" bearer staff", "open"),
+        ("bearer staff", "bearer boss", "shut"),
+        ("by keys", "by other_keys", "signed"),
+        ("\"us\"", "\"office\"", "signed"),
+    ] {
+        assert_eq!(closed((old, new)), [vec![], vec![request]], "{new}");
+    }
+}
+
+#[test]
+fn an_edit_that_shuts_nobody_out_can_be_undone() {
+    for edit in [("bearer staff", "bearer crew"), ("bearer staff", ""), ("open |> reply {}", "open |> reply true")] {
+        assert!(closed(edit).concat().is_empty(), "{edit:?}");
+    }
+}
