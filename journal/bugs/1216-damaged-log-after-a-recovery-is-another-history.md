@@ -1,6 +1,6 @@
 # 1216: after a forced recovery, a damaged log makes a replica "another history"
 
-**Open.** It was found by independent testing of the core. [Its test](../../verify/bugs/core/damaged_log_after_a_recovery_is_another_history.py) is expected to fail.
+**Fixed.** It was found by independent testing of the core, as `core/damaged_log_after_a_recovery_is_another_history`.
 
 **How bad.** Minor. One replica stays out until an operator wipes it, and `status` says that either history "may be the real one". Nothing is lost unless the operator picks the old one. It takes a finished forced recovery, and then damage to one replica's newest log file before its next checkpoint.
 
@@ -10,4 +10,6 @@
 
 **Cause, by reading.** The founding is only in the log (`Record::Identity`) until the next checkpoint, which a quiet shard may not make for long. A start that drops the damaged log has the checkpoint's earlier founding. `covers` (`crates/runtime/node/src/incarnation/history.rs:68`) then fails, because this replica's place is no longer vacant.
 
-**Direction.** Make a checkpoint when a replica joins a new founding, before it says that it is ready. Or keep the founding in the anchor.
+**Fix.** A replica whose data goes over to another founding makes a checkpoint at once, and again at its next start if a crash came first. Only damage before that checkpoint is written still needs an operator.
+
+**Test.** `a_log_that_is_damaged_after_a_forced_recovery_…` in `protocols/reboots.rs`. Without the fix, the replica was still not ready.

@@ -204,6 +204,10 @@ fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'s
         ("GET", target) if let Some(id) = target.strip_prefix("/findings?of=") => reconcile::findings(node, id),
         ("POST", "/commit-takes") => reconcile::commit_takes(now, node, body),
         ("POST", "/acknowledge-rollback") => acknowledge_rollback(node),
+        ("POST", "/trust-disk") => {
+            node.into_iter().for_each(|node| node.handle(now, Input::TrustDisk));
+            Response::json(200, &b"{}"[..])
+        }
         ("POST", "/roll-call") => {
             node.into_iter().for_each(|node| node.call_the_roll(now));
             Response::json(200, &b"{}"[..])

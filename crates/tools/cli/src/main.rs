@@ -43,6 +43,7 @@ mod start;
 mod status;
 mod stop;
 mod terminal;
+mod trust_disk;
 mod up;
 mod upgrade;
 mod versions;
@@ -119,6 +120,8 @@ enum Command {
     Reconcile(reconcile::Args),
     /// End the hold that follows a forced recovery, once you have reconciled
     Resume(resume::Args),
+    /// Say that replicas' disks did not go back, when they have booted and a peer is away
+    TrustDisk(trust_disk::Args),
     /// End a replica's report that it has served with data that was rolled back
     AcknowledgeRollback(acknowledge_rollback::Args),
     /// Lay programs out in the standard way
@@ -161,6 +164,7 @@ fn main() -> ExitCode {
         Command::ForceRecover(args) => force_recover::run(args),
         Command::Reconcile(args) => reconcile::run(args),
         Command::Resume(args) => resume::run(args),
+        Command::TrustDisk(args) => trust_disk::run(args),
         Command::AcknowledgeRollback(args) => acknowledge_rollback::run(args),
         Command::Fmt(args) => fmt::run(args),
         Command::Lsp => becalm_lsp::serve(),

@@ -3,6 +3,9 @@
 //! The folder has every replica and every anchor, so nothing in it can show that it is an old copy. The witness is outside
 //! it, in this user's cache: both count the cluster's starts and clean stops. A folder whose count is behind is old. A copy
 //! is believed only if its count is that of the last stop. Of any other copy `up` knows nothing, so it asks.
+//!
+//! A crash counts no stop, so a copy from the same run has the right count. If that is written over the folder, the only trace
+//! is the time at which the stamp's file last changed, which no tool can set. So the cache has that too.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -17,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::files;
 
 const STAMP_FILE: &str = "stamp.json";
+const UNSTOPPED: &str = "is a copy of a cluster that had not been stopped";
 
 /// What the user says of a folder.
 #[derive(Clone, Copy, PartialEq)]
@@ -54,8 +58,9 @@ impl Witness {
                 "is old: its cluster has since run from another copy of it"
             }
             None => return Ok(None),
+            Some(stamp) if !stamp.is_stopped && self.is_overwritten(&stamp)? => UNSTOPPED,
             Some(stamp) if stamp.place == here => return Ok(None),
-            Some(stamp) if !stamp.is_stopped => "is a copy of a cluster that had not been stopped",
+            Some(stamp) if !stamp.is_stopped => UNSTOPPED,
             Some(stamp) if Some(stamp.count) == latest => return Ok(Some(Provenance::Moved)),
             Some(_) => "is a copy, and this machine has no record of when its cluster last ran",
         };
@@ -73,7 +78,23 @@ impl Witness {
         let count = self.stamp()?.map(|it| it.count).max(read(&self.path)?).map_or(0, |it| it.saturating_add(1));
         let stamp = Stamp { count, is_stopped, place: self.place()? };
         files::write_durably(&self.dir.join(STAMP_FILE), &serde_json::to_vec(&stamp)?, files::ORDINARY)?;
+        files::write_durably(&self.change_file(), &serde_json::to_vec(&(count, self.changed()?))?, files::ORDINARY)?;
         files::write_durably(&self.path, count.to_string().as_bytes(), files::ORDINARY)
+    }
+
+    fn is_overwritten(&self, stamp: &Stamp) -> Result<bool> {
+        let (noted, now) = (read::<(u64, (i64, i64))>(&self.change_file())?, self.changed()?);
+        Ok(noted.is_some_and(|(count, then)| count == stamp.count && then != now))
+    }
+
+    /// The file that has the latest stamp's count, and when that was [`changed`](Self::changed).
+    fn change_file(&self) -> PathBuf {
+        self.path.with_added_extension("changed")
+    }
+
+    fn changed(&self) -> Result<(i64, i64)> {
+        let stamp = fs::metadata(self.dir.join(STAMP_FILE))?;
+        Ok((stamp.ctime(), stamp.ctime_nsec()))
     }
 
     fn stamp(&self) -> Result<Option<Stamp>> {
@@ -132,6 +153,21 @@ mod tests {
         assert_eq!([&original, &stopped].map(verdict), ["is old", "original"]);
         live.count(false).unwrap();
         assert_eq!([&live, &stopped].map(verdict), ["original", "is old"]);
+    }
+
+    #[test]
+    fn a_copy_that_is_written_over_the_folder_is_believed_only_after_a_stop() {
+        for (is_stopped, expected) in [(false, "not been stopped"), (true, "original")] {
+            let root = tempfile::tempdir().unwrap();
+            let original = folder(root.path(), "original", None);
+            original.count(is_stopped).unwrap();
+            let (copy, written) = (folder(root.path(), "copy", Some(&original)), original.changed().unwrap());
+            // The kernel's clock for files moves only once in some milliseconds.
+            while original.changed().unwrap() == written {
+                fs::copy(copy.dir.join(STAMP_FILE), original.dir.join(STAMP_FILE)).unwrap();
+            }
+            assert_eq!(verdict(&original), expected);
+        }
     }
 
     #[test]

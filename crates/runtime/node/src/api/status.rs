@@ -28,6 +28,9 @@ pub struct Status {
     /// Whether the node's data is blank, old or contradicted by another node. It then writes nothing until its peers
     /// say that they can do without what it had.
     pub data_missing: bool,
+    /// Whether the replica has no proof that its disk did not go back, and waits for its peers or for an operator's word.
+    #[serde(default)]
+    pub disk_unconfirmed: bool,
     /// Whether the node waits with data that cannot be joined to a peer's, because the shard was founded without one of
     /// the two. Only an operator can say which is to go on.
     pub another_history: bool,
@@ -146,6 +149,7 @@ impl Status {
             ("disk_low", self.disk_low.into()),
             ("disk_slow", self.disk_slow.into()),
             ("data_missing", self.data_missing.into()),
+            ("disk_unconfirmed", self.disk_unconfirmed.into()),
             ("another_history", self.another_history.into()),
             ("held", self.held.is_some().into()),
             ("served_after_rollback", self.served_after_rollback.into()),

@@ -187,3 +187,39 @@ impl Replica {
         Pulled { end: first + at as u32, entries, ages, empty, is_complete: lifecycle.is_serving(), stand_ins }
     }
 }
+
+/// The pulls of a replica that is unconfirmed. It has lost no incarnation, so it has nothing to vet or to hand over.
+impl Replica {
+    pub fn pull_to_confirm(&self, env: &mut Env, lifecycle: &mut Lifecycle) {
+        let (incarnation, is_vetted) = (lifecycle.own(), !lifecycle.identity.is_unvetted);
+        let Some(confirmation) = lifecycle.confirmation.as_mut().filter(|_| is_vetted) else { return };
+        for &(peer, to) in &lifecycle.peers {
+            let Some(word) = confirmation.0[peer].as_mut().filter(|word| word.send_at <= env.now) else { continue };
+            word.send_at = env.now + RESEND;
+            let digests = self.digests[word.bucket as usize..].iter().take(WINDOW as usize).copied().collect();
+            let pull = PeerMessage::Pull { incarnation, number: word.number, first: word.bucket, digests };
+            env.outbox.send_durably(to, &Message::from(pull));
+        }
+    }
+
+    pub fn take_confirming(
+        &mut self,
+        env: &mut Env,
+        disk: &mut Disk,
+        lifecycle: &mut Lifecycle,
+        number: u64,
+        pulled: &Pulled,
+    ) {
+        let mut words = lifecycle.confirmation.iter_mut().flat_map(|it| it.0.iter_mut().flatten());
+        let Some(word) = words.find(|word| word.number == number) else { return };
+        self.merge_entries(disk, &pulled.entries, Source::CatchUp);
+        self.adopt_ages(disk, &pulled.entries, &pulled.ages);
+        self.frozen.mute_all();
+        (word.bucket, word.number) = (pulled.end, env.random());
+        word.send_at = match pulled.entries.is_empty() {
+            _ if pulled.end >= disk.keys.buckets() => Time::MAX,
+            true => env.now,
+            false => env.now + BULK_PAUSE,
+        };
+    }
+}

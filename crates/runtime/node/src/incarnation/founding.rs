@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 
 use super::heartbeat::has_logs;
-use super::{GroupProgress, Lifecycle, note_hold};
+use super::{GroupProgress, Lifecycle, checkpoint_if_refounded, note_hold};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::{Disk, Stage};
@@ -125,6 +125,7 @@ impl Lifecycle {
         if self.is_waiting() {
             self.begin(env, disk, founding);
         }
+        checkpoint_if_refounded(disk, &self.identity, &founding);
         self.identity.founding = founding;
         self.identity.delegated = if planted(Bug::FounderDoesNotDelegate) { Default::default() } else { delegated };
         for &(replica_index, _) in &self.peers {

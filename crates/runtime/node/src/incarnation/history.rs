@@ -7,7 +7,7 @@
 
 use super::{GroupProgress, Lifecycle};
 use crate::env::Env;
-use crate::storage::Disk;
+use crate::storage::{Disk, Identity};
 use crate::wire::Founding;
 use crate::{Incarnation, SECOND, Time};
 
@@ -19,6 +19,13 @@ struct Data {
     is_blank: bool,
     founding: Founding,
     digest: Option<u64>,
+}
+
+/// Asks for a checkpoint if data with this identity is going over to another founding. Until there is one, damage to the log
+/// would take the data back into its former history, and only an operator could let it join again.
+pub fn checkpoint_if_refounded(disk: &mut Disk, before: &Identity, founding: &Founding) {
+    let has_a_history = before.incarnations.iter().any(|&it| it != Incarnation::NONE);
+    disk.wants_checkpoint |= has_a_history && !before.founding.is(founding);
 }
 
 impl Lifecycle {

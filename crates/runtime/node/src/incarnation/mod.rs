@@ -1,7 +1,8 @@
 //! Incarnations: how a replica that has lost data is kept from acknowledging what it no longer has.
 //!
 //! A replica keeps its *incarnation* for as long as its data and its anchor agree, and no observer contradicts them. An
-//! incarnation is also a member id in the Raft groups, so none is ever used twice.
+//! incarnation is also a member id in the Raft groups, so none is ever used twice. It counts at once only with proof
+//! that the two did not go back together, and otherwise after a [confirmation].
 //!
 //! Any other replica *waits*, whether it is blank, old, damaged or rolled back. It cannot tell which, and its real data
 //! may only be on a volume that is not mounted, so it writes nothing. It offers its peers a new incarnation, and begins
@@ -11,6 +12,7 @@
 //!
 //! `journal/starting.md` has the rules in full.
 
+mod confirmation;
 mod exposure;
 mod founding;
 mod heartbeat;
@@ -19,8 +21,10 @@ mod hold;
 mod predecessor;
 mod probation;
 
+use confirmation::Confirmation;
 use heartbeat::Heard;
 pub use heartbeat::{GroupProgress, PAUSE_THRESHOLD};
+pub use history::checkpoint_if_refounded;
 pub use hold::note_hold;
 use probation::Witnesses;
 
@@ -41,6 +45,7 @@ pub struct Lifecycle {
     pub identity: Identity,
     pub rollback: Rollback,
     startup_state: StartupState,
+    pub confirmation: Option<Box<Confirmation>>,
     /// Whether this process found an anchor that had ever been written, or has written one since.
     is_anchored: bool,
     /// The position at which this process found the log.
@@ -102,6 +107,7 @@ impl Lifecycle {
             identity,
             rollback: Rollback::NoSign,
             startup_state: StartupState::Probation,
+            confirmation: None,
             is_anchored: anchor.is_some(),
             start: disk.position(),
             boot,
@@ -152,7 +158,7 @@ impl Lifecycle {
     }
 
     pub fn is_serving(&self) -> bool {
-        self.identity.stage == Stage::CaughtUp && self.is_trusted()
+        self.identity.stage == Stage::CaughtUp && self.is_trusted() && self.confirmation.is_none()
     }
 
     /// Whether nothing on this replica's disk shows that it was ever part of a working shard.
@@ -240,6 +246,7 @@ impl Lifecycle {
             offer > self.own() && offer.replica_index() == self.replica_index,
             "a replica's incarnations only rise"
         );
+        checkpoint_if_refounded(disk, &self.identity, &founding);
         (self.identity.incarnations[self.replica_index], self.identity.stage) = (offer, Stage::CatchingUp);
         (self.identity.delegated, self.identity.founding) = (Default::default(), founding);
         env.clocks.begin_incarnation(offer);
@@ -249,6 +256,7 @@ impl Lifecycle {
 
     fn publish(&mut self, env: &mut Env, disk: &mut Disk) {
         env.outbox.clear();
+        self.end_confirmation(env, disk);
         self.become_trusted(env, disk);
         (self.begins_at, self.is_anchored, self.intent) = (disk.position(), true, None);
         self.has_waited_beside_an_intact_peer = false;

@@ -151,6 +151,7 @@ impl Node {
             Input::DiskSpace { low } => node.disk.is_low = low,
             Input::DiskUnreadable(is_unreadable) => node.disk.is_unreadable = is_unreadable,
             Input::Found { after_term, is_new } => node.intend_to_found(env, after_term, is_new),
+            Input::TrustDisk => node.trust_disk(env),
             Input::Resume { founding } => node.resume(env, founding),
             Input::CommitForgottenTake { take } => {
                 node.lead_for(env, caller, take, |leader, parts| leader.commit_forgotten_take(parts, take));

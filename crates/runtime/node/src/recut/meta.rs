@@ -42,8 +42,10 @@ pub fn build(estate: &Estate, replica_index: usize, digests: &[u64], writer: &mu
             }
             Meta::Rollback => {
                 let exposed = estate.all(meta).find(|it: &Rollback| *it == Rollback::Exposed);
-                (vec![meta.entry(&exposed.unwrap_or_default())], Some(Meta::PromotionSweep))
+                (vec![meta.entry(&exposed.unwrap_or_default())], Some(Meta::Unconfirmed))
             }
+            // A retired source cannot wait for its peers, which may be gone. So its heirs wait for theirs.
+            Meta::Unconfirmed => (vec![meta.entry(&estate.all(meta).any(|it: bool| it))], Some(Meta::PromotionSweep)),
             Meta::PromotionSweep => {
                 let sweep = estate.sweep(estate.all(meta));
                 (Vec::from_iter(has_reservations.then(|| meta.entry(&sweep))), Some(Meta::Recut))

@@ -4,6 +4,7 @@
 //! which any replica still has. The founder *delegates* a group to the peer that has that log. Every replica keeps its
 //! former log of a group until it has the new group's snapshot, in case those that were to give it are lost first.
 
+use super::member::Gate;
 use super::{Member, StorageNode};
 use crate::Term;
 use crate::caller::Caller;
@@ -29,6 +30,10 @@ impl StorageNode {
         self.lifecycle.resume(env, &mut self.disk, founding);
     }
 
+    pub fn trust_disk(&mut self, env: &mut Env) {
+        self.lifecycle.trust_disk(env, &mut self.disk);
+    }
+
     pub(super) fn handle_heartbeat(
         &mut self,
         env: &mut Env,
@@ -39,6 +44,10 @@ impl StorageNode {
     ) {
         if !self.lifecycle.handle_heartbeat(env, &mut self.disk, peer, header, *heartbeat) {
             return;
+        }
+        for word in self.lifecycle.words() {
+            let members = self.members.iter_mut().zip(word.terms).filter(|it| it.0.gate != Gate::Stopped);
+            members.for_each(|(member, term)| member.group.forgo_votes_up_to(term));
         }
         self.lifecycle.resume_if_a_peer_has(env, &mut self.disk, heartbeat);
         let progress = self.group_progress();

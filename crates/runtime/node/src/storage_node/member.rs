@@ -35,6 +35,7 @@ impl Member {
     pub fn is_running(&self, lifecycle: &Lifecycle) -> bool {
         self.gate != Gate::Stopped
             && lifecycle.is_trusted()
+            && lifecycle.least_log_end(self.group.id.index).is_some()
             && lifecycle.identity.delegated[usize::from(self.group.id.index)].is_none()
     }
 

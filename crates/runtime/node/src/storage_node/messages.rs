@@ -146,6 +146,7 @@ impl StorageNode {
             }
             // Old facts and new ones together could be more than a key may hold.
             Message::ToReplica(..) if self.lifecycle.identity.is_unvetted => {}
+            Message::ToReplica(..) if self.lifecycle.is_unconfirmed() && self.catch_up.is_none() => {}
             Message::ToReplica(correlation_id, key, request) => {
                 self.replica.follow_incarnations(&self.lifecycle.identity.incarnations);
                 self.replica.reservations.founding = self.lifecycle.identity.founding.nonce;
@@ -250,6 +251,8 @@ impl StorageNode {
             | PeerMessage::Compared { .. }
             | PeerMessage::Group(_, GroupMessage::Fetch { .. })
                 if env.outbox.is_copying_to(from.node) => {}
+            PeerMessage::Pull { .. } if !lifecycle.may_be_pulled_by(their_incarnation) => {}
+            PeerMessage::Group(index, _) if lifecycle.least_log_end(index).is_none() => {}
             // This answers an earlier incarnation, whose facts may not be spread before they are vetted.
             PeerMessage::Compared { .. } if catch_up.is_some() => {}
             PeerMessage::Pull { incarnation, number, first, digests } if incarnation == their_incarnation => {
@@ -262,6 +265,7 @@ impl StorageNode {
                 it.handle_pulled(env, disk, lifecycle, replica, &pulled);
                 self.finish_catching_up(env);
             }
+            PeerMessage::Pulled { number, pulled } => replica.take_confirming(env, disk, lifecycle, number, &pulled),
             PeerMessage::Hand { receiver, number, entries, is_last } if receiver == lifecycle.own() => {
                 replica.take_handed(disk, &entries);
                 if is_last {

@@ -99,6 +99,7 @@ impl StorageNode {
         status.log_ends = groups().map(Group::furthest_log_end).collect();
         status.log_ends.resize(env.groups, Default::default());
         status.data_missing = self.is_waiting();
+        status.disk_unconfirmed = self.lifecycle.is_unconfirmed() && !self.recut.is_retired();
         status.another_history = self.lifecycle.has_another_history(now, &progress);
         status.gauges.push(("founded_at_seconds".into(), self.lifecycle.identity.founding.seconds));
         let founded_for = env.clocks.sure.since_founding(self.lifecycle.identity.founding.nonce);

@@ -45,6 +45,8 @@ pub enum Meta {
     Unmuted,
     /// A [`SavedAudit`](super::record::SavedAudit). Data that lacks this has been audited for nothing.
     Audit,
+    /// See [`Record::Unconfirmed`](super::record::Record::Unconfirmed). Data that lacks this is not.
+    Unconfirmed,
 }
 
 impl Meta {
@@ -66,6 +68,7 @@ impl Meta {
             Meta::Rules => 80,
             Meta::BackupCut => 90,
             Meta::Unmuted => 91,
+            Meta::Unconfirmed => 100,
             Meta::Digests(part) => 128 + part,
         };
         [Space::Meta as u8, tag]

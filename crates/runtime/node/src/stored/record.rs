@@ -54,6 +54,8 @@ pub enum Record<'a> {
     /// The latest cut that this batch may depend on.
     BackupCut(BackupCut),
     Audit(Box<SavedAudit>),
+    /// Whether the replica has started with no proof that its disk did not go back, and nobody has confirmed it since.
+    Unconfirmed(bool),
 }
 
 /// What a replica's lattices have been compared with, of all that their deciding groups remember.

@@ -12,10 +12,14 @@ pub struct Heartbeat {
     pub your_incarnation: Incarnation,
     /// Whether the sender has the shard's lattices, and is a voter with the state of each of its groups.
     pub caught_up: bool,
+    /// The same, but that the sender may be on probation or unconfirmed.
+    pub has_its_data: bool,
     /// Whether the sender has been one of a majority that was caught up, since it last started.
     pub has_been_in_a_majority: bool,
     /// Where each of the sender's logs ends. Term 0 stands for no log, and comes with how much of a snapshot it has.
     pub log_ends: PerGroup<LogEnd>,
+    /// The sender's term in each group.
+    pub terms: PerGroup<Term>,
     /// The groups that the sender, as the shard's founder, asks the receiver to found, each with the least log for that.
     pub delegated: PerGroup<Option<LogEnd>>,
     pub founding: Founding,

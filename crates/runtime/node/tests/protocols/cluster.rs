@@ -1,13 +1,15 @@
 //! Ten nodes on a perfect network, which a test may cut, with disks that it may swap.
 
-use std::cell::RefCell;
+mod data;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::rc::Rc;
 use std::sync::Arc;
 
 use becalm_node::*;
 
 use crate::program::{GATEWAY, ROLES};
+pub use data::Data;
+use data::SharedStore;
 
 pub const SETS: [NodeId; 3] = [0, 1, 2];
 pub const FLOWS: [NodeId; 3] = [3, 4, 5];
@@ -15,49 +17,6 @@ pub const FLOWS: [NodeId; 3] = [3, 4, 5];
 pub const QUIET_TIME: Micros = SECOND;
 pub const UNITS: [NodeId; 3] = [6, 7, 8];
 pub const GATE: NodeId = 9;
-
-#[derive(Clone, Default)]
-pub struct Data {
-    pub store: BTreeMap<Vec<u8>, Vec<u8>>,
-    pub checkpoint: Position,
-    pub log: BTreeMap<Position, Vec<u8>>,
-    /// Whether the store says that a read would wait for the disk.
-    pub slow: bool,
-    /// The memory that the store says its index takes.
-    pub index_bytes: usize,
-}
-
-impl Data {
-    pub fn value_sizes(&self) -> Vec<usize> {
-        self.store.values().map(Vec::len).collect()
-    }
-
-    /// The length of the longest value in the last checkpoint.
-    pub fn longest_value(&self) -> usize {
-        self.store.values().map(Vec::len).max().unwrap_or(0)
-    }
-}
-
-#[derive(Clone, Default)]
-struct SharedStore(Rc<RefCell<Data>>);
-
-impl Store for SharedStore {
-    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.borrow().store.get(key).cloned()
-    }
-
-    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.0.borrow().store.range(from.to_vec()..to.to_vec()).all(|(key, value)| visit(key, value));
-    }
-
-    fn is_slow(&self) -> bool {
-        self.0.borrow().slow
-    }
-
-    fn index_bytes(&self) -> usize {
-        self.0.borrow().index_bytes
-    }
-}
 
 pub type Tamper = Box<dyn FnMut(&mut Vec<u8>)>;
 
@@ -69,6 +28,8 @@ pub struct Cluster {
     nodes: BTreeMap<NodeId, Node>,
     disks: BTreeMap<NodeId, SharedStore>,
     pub anchors: BTreeMap<NodeId, Anchor>,
+    /// What a node's next start knows of its disk, if that is not proven. A test that reverts one reverts its proof too.
+    pub next_starts: BTreeMap<NodeId, Continuity>,
     network: VecDeque<(NodeId, NodeId, Vec<u8>)>,
     replies: BTreeMap<RequestId, Reply>,
     requests: RequestId,
@@ -225,7 +186,8 @@ impl Cluster {
         let disk = self.disks.entry(node).or_default().clone();
         let Data { checkpoint, log, .. } = disk.0.borrow().clone();
         let (store, anchor) = (Box::new(disk), self.anchors.get(&node).copied());
-        let found = Recovered { store, checkpoint, batches: Box::new(log.into_values()), anchor };
+        let continuity = self.next_starts.remove(&node).unwrap_or(Continuity::Proven);
+        let found = Recovered { store, checkpoint, batches: Box::new(log.into_values()), anchor, continuity };
         let started = match node {
             GATE => Node::start(self.clock(node), program, config, None),
             _ => Node::start(Time(self.clock(node).0 - self.start_takes), program, config, Some(found)),

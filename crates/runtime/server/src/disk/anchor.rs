@@ -5,19 +5,21 @@
 //! can carry a copy of the log's last write. Then one sync does for both: if a power cut keeps the anchor and loses
 //! that write, the copy puts it back. An older data folder still falls short of the anchor, as it should.
 //!
-//! After the two copies comes the file's [`Origin`]. A file that has none is believed, and is given one.
+//! After the two copies comes the file's [`Origin`]. `becalm prepare --moved` cuts that off, so a file that has none is
+//! believed on an operator's word, and is given one. Each anchor is also noted in a [`MemoryAnchor`].
 
 use std::fs;
 use std::io;
 use std::path::Path;
 
 use becalm_cluster::ANCHOR_BYTES;
-use becalm_node::{Anchor, Incarnation, Position};
+use becalm_node::{Anchor, Continuity, Incarnation, Position};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::blocks::BlockFile;
 use super::files::{make_private, sync_parents};
 use super::log::Log;
+use super::memory_anchor::{MemoryAnchor, Progress};
 use super::origin::Origin;
 use super::segment::{Patch, Segment};
 
@@ -34,6 +36,9 @@ pub struct AnchorFile {
     unwritten: Option<Origin>,
     /// Up to this many writes, each fills the rest of its copy with zeros.
     clears_until: u64,
+    memory: Option<MemoryAnchor>,
+    /// What was known of the anchor when the file was opened.
+    pub continuity: Continuity,
 }
 
 pub struct Found {
@@ -42,6 +47,8 @@ pub struct Found {
     /// The copy of the log's last write, which must be applied before the log is recovered. Even when it is empty,
     /// it names the segment that holds the anchor's position.
     pub patch: Patch,
+    /// The later anchor that this file has had since the machine booted, if its disk has gone back.
+    pub lost: Option<Anchor>,
 }
 
 impl Found {
@@ -51,6 +58,7 @@ impl Found {
         let position = self.anchor.position;
         let differs = (checkpoint..=log.last()).contains(&position) && log.mark(position).segment != self.patch.segment;
         Anchor { position: if differs { log.last() + 1 } else { position }, ..self.anchor }
+            .max(self.lost.unwrap_or(self.anchor))
     }
 }
 
@@ -68,7 +76,8 @@ impl AnchorFile {
         here: Option<Origin>,
     ) -> io::Result<(AnchorFile, Option<Found>)> {
         let mut bytes = fs::read(path)?;
-        let origin = Origin::decode(&bytes.split_off(bytes.len().min(2 * COPY_BYTES)));
+        let tail = bytes.split_off(bytes.len().min(2 * COPY_BYTES));
+        let origin = Origin::decode(&tail);
         let is_copy = origin.zip(here).is_some_and(|(origin, here)| origin.differs_from(&here));
         let mut found = bytes
             .chunks(COPY_BYTES)
@@ -83,13 +92,42 @@ impl AnchorFile {
         }
         let unwritten = here.filter(|_| origin.is_none() || is_copy);
         let writes = found.as_ref().map_or(0, |found| found.writes);
-        let mut anchors = AnchorFile { file: BlockFile::open(path)?, owner, writes, unwritten, clears_until: 0 };
+        let (file, continuity) = (BlockFile::open(path)?, Continuity::Unknown);
+        let mut anchors = AnchorFile { file, owner, writes, unwritten, clears_until: 0, memory: None, continuity };
+        if let Some(here) = here {
+            let warn = |error: &io::Error| tracing::warn!(%error, "cannot keep an anchor in /dev/shm, so each start will wait for the node's peers");
+            anchors.memory = MemoryAnchor::open(path, former, &here).inspect_err(warn).ok();
+            anchors.compare_with_memory(found.as_mut(), tail.is_empty())?;
+        }
         make_private(path)?;
         if found.is_some() {
             anchors.fill(&bytes)?;
         }
         sync_parents(path)?;
         Ok((anchors, found))
+    }
+
+    fn compare_with_memory(&mut self, found: Option<&mut Found>, is_vouched: bool) -> io::Result<()> {
+        let remembered = self.memory.as_ref().and_then(|memory| memory.progress);
+        match (found, remembered) {
+            (Some(_), _) if is_vouched => {
+                self.continuity = Continuity::Vouched;
+                self.memory.iter_mut().try_for_each(MemoryAnchor::forget)?;
+            }
+            (Some(found), Some(Progress { synced, .. })) if found.anchor < synced => {
+                tracing::warn!(
+                    ?synced,
+                    "the anchor has gone back since the node last ran, as from a snapshot of its disk"
+                );
+                found.lost = Some(synced);
+            }
+            (Some(found), Some(Progress { writing, .. })) if found.anchor <= writing => {
+                self.continuity = Continuity::Proven
+            }
+            // An anchor that is ahead has been used on another machine, where it may have got further still.
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Writes the whole file, which leaves no holes. Filling one would need a sync of this file's own.
@@ -109,9 +147,17 @@ impl AnchorFile {
     /// covers the anchor's file, and the anchor can carry a copy of the log's last write. Otherwise the log is synced
     /// first, and then the anchor. If the disk is full, this may be called again.
     pub fn commit(&mut self, log: &mut Log, anchor: Anchor) -> io::Result<()> {
+        self.memory.iter_mut().try_for_each(|memory| memory.note_writing(anchor))?;
         self.commit_to_one_copy(log, anchor)?;
         // An idle node might not write the other copy for a long time.
-        if self.writes < self.clears_until { self.commit_to_one_copy(log, anchor) } else { Ok(()) }
+        if self.writes < self.clears_until {
+            self.commit_to_one_copy(log, anchor)?;
+        }
+        self.note_synced(anchor)
+    }
+
+    pub(super) fn note_synced(&mut self, anchor: Anchor) -> io::Result<()> {
+        self.memory.iter_mut().try_for_each(|memory| memory.note_synced(anchor))
     }
 
     fn commit_to_one_copy(&mut self, log: &mut Log, anchor: Anchor) -> io::Result<()> {
@@ -171,6 +217,7 @@ fn decode(copy: &[u8], owner: u64) -> Option<Found> {
         writes,
         anchor: Anchor { incarnation: Incarnation(incarnation), position: Position(position) },
         patch,
+        lost: None,
     })
 }
 

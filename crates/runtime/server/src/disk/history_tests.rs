@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use becalm_node::{Anchor, Incarnation, Position};
+use becalm_node::{Anchor, Continuity, Incarnation, Position};
 use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -24,6 +24,7 @@ pub struct Running {
     reports: Receiver<Report>,
     last: Position,
     anchor: Option<Anchor>,
+    continuity: Continuity,
 }
 
 struct Checkpoint(Position);
@@ -46,7 +47,8 @@ impl Machine {
         let (mailbox, reports) = Mailbox::new(poll.registry()).unwrap();
         let (disk, recovered) = Disk::start(&self.1, &mailbox).unwrap();
         let last = recovered.checkpoint + recovered.batches.count() as u64;
-        let outcome = work(&mut Running { disk, reports, last, anchor: recovered.anchor });
+        let outcome =
+            work(&mut Running { disk, reports, last, anchor: recovered.anchor, continuity: recovered.continuity });
         drop(recovered.store);
         // The last of the disk's threads to end gives up the lock.
         let lock = fs::File::open(self.path("data/lock")).unwrap();
@@ -269,6 +271,29 @@ fn a_copied_anchor_counts_as_blank_until_it_is_written_again_or_adopted() {
     replace_anchor_by_a_copy(&machine);
     assert!(!machine.is_trusted(), "adoption serves for one move");
     machine.run(|node| _ = node.commit(1, 10));
+    assert!(machine.is_trusted());
+}
+
+#[test]
+fn a_disk_is_proven_only_as_this_machine_left_it_and_is_not_trusted_once_it_is_reverted_in_place() {
+    let mut machine = Machine::new("a");
+    machine.1.detects_copies = true;
+    machine.run(|node| _ = node.commit(3, 10));
+    assert_eq!(machine.run(|node| node.continuity), Continuity::Proven);
+    let (data, anchor) = (snapshot(&machine.path("data")), fs::read(&machine.1.storage.anchor).unwrap());
+
+    // This leaves the memory anchor as it is, as a run on another machine would.
+    machine.1.detects_copies = false;
+    machine.run(|node| _ = node.commit(1, 10));
+    machine.1.detects_copies = true;
+    assert_eq!(machine.run(|node| node.commit(1, 10).continuity), Continuity::Unknown);
+
+    machine.logs().into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    data.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    fs::write(&machine.1.storage.anchor, anchor).unwrap();
+    assert_eq!([(); 2].map(|()| machine.is_trusted()), [false; 2]);
+    machine.1.storage.adopt_anchor().unwrap();
+    assert_eq!(machine.run(|node| node.continuity), Continuity::Vouched);
     assert!(machine.is_trusted());
 }
 

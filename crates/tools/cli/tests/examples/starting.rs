@@ -160,6 +160,57 @@ fn a_machine_that_is_restored_from_a_backup_with_its_anchor_waits_for_the_peer_t
     assert_nothing_was_lost(&fleet);
 }
 
+/// Does to a stopped machine what a boot does.
+fn lose_memory_anchors(fleet: &Fleet, machine: usize) {
+    let own = format!("{}/m{machine}/anchors/", fleet.dir.file_name().unwrap().display());
+    let paths = fs::read_dir("/dev/shm").unwrap().map(|entry| entry.unwrap().path());
+    let anchors = paths.filter(|path| path.to_string_lossy().starts_with("/dev/shm/becalm-anchor-"));
+    let ours = anchors.filter(|path| fs::read(path).is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains(&own)));
+    assert!(ours.inspect(|path| fs::remove_file(path).unwrap()).count() > 0);
+}
+
+#[test]
+fn a_disk_that_is_reverted_in_place_waits_for_its_silent_peer_whether_or_not_its_machine_has_booted() {
+    for (has_booted, advice) in [(false, "blank, old or damaged"), (true, "becalm trust-disk")] {
+        let fleet = Fleet::running();
+        send(&fleet, r#"PUT /desks/front/tickets {"count": 1}"#);
+        [3, 1].into_iter().for_each(|machine| fleet.stop(machine));
+        copy(&fleet, "m1", "snapshot");
+        fleet.start_prepared(1);
+        note(&fleet, 1);
+        assert!(draw(&fleet, 1));
+        [1, 2].into_iter().for_each(|machine| fleet.stop(machine));
+        fs::remove_dir_all(fleet.path("m1/data")).unwrap();
+        copy(&fleet, "snapshot/.", "m1");
+        if has_booted {
+            lose_memory_anchors(&fleet, 1);
+        }
+        [1, 3].into_iter().for_each(|machine| fleet.start_prepared(machine));
+        wait_for(|| fleet.fails("status .").contains(advice).then_some(()));
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        assert!(matches!(fleet.client(3).attempt(NOTES).0, 503 | 504), "the snapshot was believed");
+        fleet.start_all();
+        assert_nothing_was_lost(&fleet);
+    }
+}
+
+#[test]
+fn machines_that_boot_beside_a_dead_one_go_on_at_an_operators_word() {
+    let fleet = stopped_with_one_behind();
+    for machine in [1, 3] {
+        lose_memory_anchors(&fleet, machine);
+        fleet.start_prepared(machine);
+    }
+    let waits = |name| {
+        let problems = fleet.status()["problems"].as_array().cloned().unwrap_or_default();
+        problems.iter().any(|it| it["name"] == "disk_unconfirmed" && it["nodes"].to_string().contains(name))
+    };
+    wait_for(|| ["desk-1", "desk-3"].into_iter().all(waits).then_some(()));
+    assert!(matches!(fleet.client(3).attempt(NOTES).0, 503 | 504));
+    assert_eq!(fleet.ok("trust-disk . desk-1 desk-3").matches("takes your word").count(), 2);
+    assert_eq!(fleet.client(3).ok(NOTES), json!([1]));
+}
+
 #[test]
 fn a_disk_that_is_reverted_in_place_and_serves_is_reported_when_its_witness_returns() {
     let fleet = Fleet::running();
@@ -176,6 +227,7 @@ fn a_disk_that_is_reverted_in_place_and_serves_is_reported_when_its_witness_retu
     fs::remove_dir_all(fleet.path("m1/data")).unwrap();
     copy(&fleet, "snapshot/data", "m1/data");
     fs::copy(fleet.path("snapshot/anchors/desk-1"), fleet.path("m1/anchors/desk-1")).unwrap();
+    fleet.ok("prepare . --node desk-1 --dir m1 --moved");
     [1, 3].into_iter().for_each(|machine| fleet.start_prepared(machine));
     assert_eq!(fleet.client(3).ok(NOTES), json!([]), "nobody can know better yet");
 

@@ -5,6 +5,7 @@
 
 #[cfg(test)]
 mod tests;
+mod trust;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -34,6 +35,9 @@ impl Stall {
     pub fn of(shard: &[NodeId], answers: &[Answer]) -> Option<Stall> {
         let replicas = shard.iter().map(|&id| Some((id, answers[id as usize].as_ref().ok()?)));
         let replicas: Vec<_> = replicas.collect::<Option<_>>()?;
+        if trust::may_be_enough(&Vec::from_iter(replicas.iter().map(|it| it.1))) {
+            return None;
+        }
         let &(founder, _) = replicas.iter().find(|(_, status)| status.needs_founding)?;
         let is_remembered = answers.iter().flatten().any(|status| shard.iter().any(|id| status.remembers.contains(id)));
         Some(Stall { founder, is_blank: replicas.iter().all(|(_, status)| status.blank), is_remembered })
@@ -151,6 +155,10 @@ impl Recovery {
             return Ok(Step::Done);
         }
         let Some(stall @ Stall { founder, .. }) = Stall::of(shard, &survey.answers) else {
+            ensure!(
+                has_told || !shard.iter().any(|&id| survey.says(id, |it| it.disk_unconfirmed)),
+                "the shard of `{name}` may have lost nothing, and need only `becalm trust-disk`. `becalm status` says more"
+            );
             ensure!(
                 has_told,
                 "`{name}` is not in a shard that has stalled. Every replica of that shard must be running, and no \

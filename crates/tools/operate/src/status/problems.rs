@@ -48,6 +48,11 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "A node waits, because its data or its anchor is blank, old or damaged",
             "If its volume is not mounted, mount it and start the node again. Else it catches up once a majority has the data.",
         ),
+        "disk_unconfirmed" => (
+            "A replica waits for its peers, since it cannot tell after a boot whether its disk went back",
+            "It counts once they all run with their data. If one is gone or blank, and this replica's disk was not reverted or \
+             restored, run `becalm trust-disk CLUSTER NODE`. If it was, stop the node, and run `becalm prepare --restored`.",
+        ),
         "another_history" => (
             "A node waits, because its data and a peer's are from different foundings of the shard",
             "Either may be the real one: `founded_at_seconds` in `--json` tells them apart. For each replica that has the \
@@ -170,6 +175,7 @@ mod tests {
             (Status { disk_slow: true, ..well() }, "what else uses it"),
             (Status { disk_low: true, ..well() }, "Free some space"),
             (Status { data_missing: true, ..well() }, "mount it"),
+            (Status { disk_unconfirmed: true, ..well() }, "`becalm trust-disk CLUSTER NODE`"),
             (Status { another_history: true, ..well() }, "move its data folder away"),
             (Status { held: Some(7), ..well() }, "`becalm resume`"),
             (Status { served_after_rollback: true, ..well() }, "acknowledge-rollback"),

@@ -164,6 +164,12 @@ fn start(now: Time, node: NodeId, layout: Arc<Layout>, emitted: Emitted<'static>
         trace: false,
     };
     let batches = Box::new(std::iter::empty());
-    let disk = Recovered { store: Box::new(EmptyStore), checkpoint: Position::default(), batches, anchor: None };
+    let disk = Recovered {
+        store: Box::new(EmptyStore),
+        checkpoint: Position::default(),
+        batches,
+        anchor: None,
+        continuity: becalm_node::Continuity::Unknown,
+    };
     Node::start(now, program, config, (node != GATE).then_some(disk))
 }

@@ -6,8 +6,8 @@ use std::ops::Bound;
 use std::rc::Rc;
 
 use becalm_node::{
-    Anchor, Bytes, Checkpoint, HeirBuilder, HeirSource, HeirStore, Layout, NodeId, Position, Recovered, Store, Tail,
-    Tuning,
+    Anchor, Bytes, Checkpoint, Continuity, HeirBuilder, HeirSource, HeirStore, Layout, NodeId, Position, Recovered,
+    Store, Tail, Tuning,
 };
 
 use crate::random::Random;
@@ -21,6 +21,8 @@ pub struct Disk {
     /// The synced batches after the checkpoint.
     log: VecDeque<Vec<u8>>,
     pub anchor: Option<Anchor>,
+    /// The last anchor that was synced since the machine booted.
+    pub memory_anchor: Option<Anchor>,
     /// Whether a fault has ever put older data in the place of this disk's.
     pub has_gone_back: bool,
     unsynced: VecDeque<(Anchor, Vec<u8>)>,
@@ -41,7 +43,8 @@ impl Disk {
             store: Box::new(Shared(self.store.clone())),
             checkpoint: self.checkpoint,
             batches: Box::new(self.log.clone().into_iter()),
-            anchor: self.anchor,
+            anchor: self.anchor.and(self.anchor.max(self.memory_anchor)),
+            continuity: if self.anchor == self.memory_anchor { Continuity::Proven } else { Continuity::Unknown },
         }
     }
 
@@ -61,7 +64,7 @@ impl Disk {
     pub fn sync(&mut self, through: Position) {
         for (anchor, batch) in self.unsynced.drain(..(through.0 - self.synced().0) as usize) {
             self.log.push_back(batch);
-            self.anchor = Some(anchor);
+            (self.anchor, self.memory_anchor) = (Some(anchor), Some(anchor));
         }
     }
 
@@ -86,9 +89,9 @@ impl Disk {
     pub fn crash(&mut self, random: &mut Random) -> usize {
         let surviving = Position(random.between(self.synced().0, self.written().0));
         self.sync(Position(random.between(self.synced().0, surviving.0)));
-        let anchor = self.anchor;
+        let anchors = (self.anchor, self.memory_anchor);
         self.sync(surviving);
-        self.anchor = anchor;
+        (self.anchor, self.memory_anchor) = anchors;
         if random.chance(0.5) {
             self.finish_checkpoint();
         }
@@ -150,7 +153,13 @@ impl Disk {
         let sources = Vec::from_iter(sources.iter().map(|(store, tail)| HeirSource { store, tail }));
         let incarnation = builder.finish(layout, &mut store, &sources).expect("its sources have retired");
         let anchor = Anchor { incarnation, position: Position(1) };
-        Disk { store: store.0, checkpoint: anchor.position, anchor: Some(anchor), ..Disk::default() }
+        Disk {
+            store: store.0,
+            checkpoint: anchor.position,
+            anchor: Some(anchor),
+            memory_anchor: Some(anchor),
+            ..Disk::default()
+        }
     }
 
     pub fn truncate(&mut self, batches: usize) {

@@ -206,6 +206,7 @@ impl World<'_> {
             }
             _ => {
                 self.crash_until(random, node, until);
+                self.maybe_reboot(node);
                 "fault: crash"
             }
         }
@@ -224,6 +225,7 @@ impl World<'_> {
                 }
                 for node in everyone {
                     let (process, back) = (self.crash(random, node), random.between(self.now, until));
+                    self.maybe_reboot(node);
                     if !self.isolated.contains(&node) {
                         self.schedule(back, Event::Restart(process));
                     }
@@ -302,8 +304,7 @@ impl World<'_> {
         }
     }
 
-    /// A node cannot tell that its data and its anchor have both gone back, but peers that have watched it can. So
-    /// this is done only when the shard has been quiet for long enough that they know how far it has got.
+    /// Takes a node's data and its anchor back together, once its shard has been quiet for a second.
     pub(super) fn rewind(&mut self, node: NodeId, backup: Backup, anchor: Option<Anchor>) -> Result<(), Violation> {
         if self.machines[node as usize].disk.anchor == anchor {
             return Ok(());
@@ -315,6 +316,7 @@ impl World<'_> {
         let disk = &mut self.machines[node as usize].disk;
         disk.restore(backup);
         (disk.anchor, disk.has_gone_back) = (anchor, true);
+        self.maybe_reboot(node);
         self.start(node);
         Ok(())
     }

@@ -41,6 +41,8 @@ pub struct Machine {
     /// When its latest process began to work, or was last seen on probation.
     pub started_at: Micros,
     pub disk: Disk,
+    /// Whether it, or a source of which it is the heir, has ever lost its memory anchor.
+    pub has_rebooted: bool,
     /// `None` if work takes no time, as it does in all but an overload scenario.
     pub cpu: Option<Cpu>,
     pub clock: Clock,
@@ -102,6 +104,7 @@ impl Machine {
             exists: true,
             ancestor: source.ancestor,
             release: source.release,
+            has_rebooted: heir.has_rebooted || source.has_rebooted,
             takes_requests: heir.takes_requests || source.takes_requests,
             clock_wrong_until: heir.clock_wrong_until.max(source.clock_wrong_until.min(now)),
             clock_jumped: heir.clock_jumped + source.clock_jumped,
@@ -121,6 +124,7 @@ impl Machine {
             process: Process { node, starts: 0 },
             started_at: 0,
             disk: Disk::default(),
+            has_rebooted: false,
             cpu: None,
             clock: Clock::RIGHT,
             wrong_clock: None,

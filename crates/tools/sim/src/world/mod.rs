@@ -23,6 +23,7 @@ mod operator;
 mod orphans;
 mod overload;
 mod phases;
+mod reboots;
 mod recuts;
 mod replacement;
 mod request_ids;

@@ -154,6 +154,7 @@ impl World<'_> {
     /// Lets time pass, and then sees whether shards have recovered.
     fn poll_after(&mut self, after: Micros) -> Result<(), Violation> {
         self.advance(after)?;
+        self.vouch_for_disks();
         self.found_shards();
         self.resume_shards();
         self.replace_old_histories();

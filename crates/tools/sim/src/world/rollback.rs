@@ -36,6 +36,7 @@ pub struct Recording {
     config: Config,
     data: Backup,
     anchor: Option<Anchor>,
+    memory_anchor: Option<Anchor>,
     pub steps: Vec<(Micros, Step)>,
 }
 
@@ -60,6 +61,7 @@ pub enum Step {
     AskForLeaders,
     Layout(Arc<Layout>),
     Checkpoint,
+    TrustDisk,
     Close(u64),
     Reopen(u64),
     InPartition(Partition, Box<Step>),
@@ -166,6 +168,7 @@ impl Step {
             Input::Resume { founding } => Step::Resume(*founding),
             Input::Abandon { workflow, abandonment } => Step::Abandon(*workflow, abandonment.clone()),
             Input::Layout(layout) => Step::Layout(layout.clone()),
+            Input::TrustDisk => Step::TrustDisk,
             Input::Checkpoint => Step::Checkpoint,
             Input::Close { attempt } => Step::Close(*attempt),
             Input::Reopen { attempt } => Step::Reopen(*attempt),
@@ -211,6 +214,7 @@ impl Step {
                 node.handle_in(now, partition, Input::Abandon { workflow, abandonment })
             }
             Step::Layout(layout) => node.handle(now, Input::Layout(layout)),
+            Step::TrustDisk => node.handle(now, Input::TrustDisk),
             Step::Checkpoint => node.handle(now, Input::Checkpoint),
             Step::Close(attempt) => node.handle(now, Input::Close { attempt }),
             Step::Reopen(attempt) => node.handle(now, Input::Reopen { attempt }),
@@ -223,14 +227,22 @@ impl Step {
 
 impl Recording {
     pub fn begin(began: Micros, program: &'static Program, config: Config, disk: &Disk) -> Recording {
-        Recording { began, program, config, data: disk.backup(), anchor: disk.anchor, steps: Vec::new() }
+        Recording {
+            began,
+            program,
+            config,
+            data: disk.backup(),
+            anchor: disk.anchor,
+            memory_anchor: disk.memory_anchor,
+            steps: Vec::new(),
+        }
     }
 
     fn replay(self) -> Revived {
         let mut doing = BTreeSet::new();
         let (mut disk, mut calls, mut checkpointing) = (Disk::default(), BTreeSet::new(), false);
         disk.restore(self.data);
-        disk.anchor = self.anchor;
+        (disk.anchor, disk.memory_anchor) = (self.anchor, self.memory_anchor);
         let mut node = Node::start(Time(self.began), self.program, self.config, Some(disk.recover()));
         for (now, step) in self.steps {
             match step {
@@ -310,6 +322,7 @@ impl World<'_> {
         let Some(memory) = memory else {
             machine.disk.restore(data);
             (machine.disk.anchor, machine.disk.has_gone_back) = (anchor, true);
+            self.maybe_reboot(id);
             return self.start(id);
         };
         let Revived { node, disk, owed, doing } = memory.replay();

@@ -120,7 +120,8 @@ impl Receiver {
         };
         let (mut file, _) = AnchorFile::open(anchor, manifest.label.owner(), Some(Origin::of(anchor)?))?;
         file.write(Anchor { incarnation, position }, &patch)?;
-        sync(anchor)
+        sync(anchor)?;
+        file.note_synced(Anchor { incarnation, position })
     }
 
     /// Deletes all that has been received.

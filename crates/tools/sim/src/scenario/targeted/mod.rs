@@ -206,7 +206,8 @@ impl Builder<'_> {
     }
 
     /// A bare majority takes writes, and then one of it is rolled back. The rest of that majority know better, and are
-    /// in its reach. The gateways can ask only it and the replicas that missed the writes, and do so at once.
+    /// in its reach. The gateways can ask only it and the replicas that missed the writes, and do so at once. If only its
+    /// disk goes back, those witnesses may be cut off from it too, and all other nodes restart.
     fn roll_back(&mut self) {
         self.requests(SECOND, 3 * SECOND, None);
         self.fair_weather();
@@ -224,6 +225,13 @@ impl Builder<'_> {
         }
         witnesses.iter().for_each(|&one| self.isolate(back, self.fault_phase.lasts, one, gateways));
         self.read_again(back, self.fault_phase.profile.start_latency + 500 * MILLISECOND);
+        if !with_memory && age.is_multiple_of(2) {
+            witnesses.iter().for_each(|&one| self.isolate(back, self.fault_phase.lasts, one, &replicas));
+            for other in (0..self.scenario.machines as NodeId).filter(|it| !replicas.contains(it)) {
+                self.add(back, 10 * MILLISECOND, FaultKind::Crash(Victim::Node(other)));
+            }
+            self.read_again(back + SECOND, 500 * MILLISECOND);
+        }
     }
 
     /// A replica is replaced under a steady load. The network is slow, so a snapshot outlasts a small retained log.

@@ -1,0 +1,113 @@
+//! Confirmation: a replica that has no proof that its disk did not go back counts only once it has all that its peers have.
+//!
+//! A disk that is reverted in place has an anchor that agrees with its data, so after a boot it looks just like an intact one.
+//! Nor is it enough that no peer contradicts it, since a peer that has lost power may remember no later position. But each
+//! acknowledged write is also on one of any majority that leaves this replica out. So an *unconfirmed* replica pulls the
+//! lattices from such a majority, and elects no leader whose log ends before any of theirs. It keeps its incarnation, because
+//! after a power cut every replica is unconfirmed, and none could admit another.
+//!
+//! No timeout ends this, but an operator may vouch for the disk. `journal/old-disks.md` has the reasons and the cost.
+
+use super::Lifecycle;
+use crate::env::Env;
+use crate::sim_hooks::covered;
+use crate::storage::{Disk, Record};
+use crate::wire::{Header, Heartbeat, LogEnd, MAX_REPLICAS, PerGroup};
+use crate::{Continuity, Incarnation, Term, Time};
+
+/// What an unconfirmed replica has had from each peer, by replica index.
+#[derive(Default)]
+pub struct Confirmation(pub [Option<PeerWord>; MAX_REPLICAS]);
+
+/// What a peer that has its data has told this process.
+pub struct PeerWord {
+    incarnation: Incarnation,
+    log_ends: PerGroup<LogEnd>,
+    pub terms: PerGroup<Term>,
+    /// The buckets before this one have been pulled from the peer.
+    pub bucket: u32,
+    /// The number of the pull that awaits its answer.
+    pub number: u64,
+    pub send_at: Time,
+}
+
+impl Lifecycle {
+    /// Decides whether a replica that has just started is unconfirmed. That is logged in its first batch, since the host's
+    /// proof at the next start covers only what has happened from that batch on.
+    pub fn judge_continuity(&mut self, disk: &mut Disk, was_unconfirmed: bool, continuity: Continuity) {
+        let is_unconfirmed = match continuity {
+            _ if self.is_waiting() => was_unconfirmed,
+            Continuity::Proven => was_unconfirmed,
+            Continuity::Unknown => true,
+            Continuity::Vouched => false,
+        };
+        self.confirmation = is_unconfirmed.then(Box::default);
+        if is_unconfirmed != was_unconfirmed {
+            covered("started with no proof of its disk");
+            disk.log(&Record::Unconfirmed(is_unconfirmed));
+        }
+    }
+
+    pub fn is_unconfirmed(&self) -> bool {
+        self.confirmation.is_some() && !self.is_waiting()
+    }
+
+    /// Takes a peer's word, if it has its data and has heard from this process. An earlier heartbeat may be older than the
+    /// writes that this replica has lost.
+    pub(super) fn take_word(&mut self, env: &mut Env, peer: usize, header: &Header, heartbeat: &Heartbeat) {
+        let is_usable = !self.is_waiting() && heartbeat.founding.is(&self.identity.founding);
+        let Some(confirmation) = self.confirmation.as_mut().filter(|_| is_usable) else { return };
+        let (word, incarnation) = (&mut confirmation.0[peer], header.incarnations[peer]);
+        let is_new = word.as_ref().is_none_or(|word| word.incarnation != incarnation);
+        if is_new && heartbeat.has_its_data && header.last_seen.boot_id == self.boot.0 {
+            let (log_ends, terms, number) = (heartbeat.log_ends, heartbeat.terms, env.random());
+            *word = Some(PeerWord { incarnation, log_ends, terms, bucket: 0, number, send_at: env.now });
+        }
+    }
+
+    /// The words that still count. A peer that has begun another incarnation may answer a pull with less.
+    pub fn words(&self) -> impl Iterator<Item = &PeerWord> {
+        let all = self.confirmation.iter().flat_map(|it| it.0.iter().flatten());
+        all.filter(|word| self.identity.incarnations[word.incarnation.replica_index()] == word.incarnation)
+    }
+
+    /// Whether a peer may pull from this replica. One that has lost its data must not go on from what may be an old disk.
+    pub fn may_be_pulled_by(&self, peer: Incarnation) -> bool {
+        self.confirmation.is_none() || self.words().any(|word| word.incarnation == peer)
+    }
+
+    /// Where the log of any leader that this replica elects in a group must reach, or `None` while that is not known.
+    pub fn least_log_end(&self, group: u8) -> Option<LogEnd> {
+        let furthest =
+            self.words().filter_map(|word| word.log_ends.get(usize::from(group)).copied()).max().unwrap_or_default();
+        (self.confirmation.is_none() || self.is_majority(self.words().count())).then_some(furthest)
+    }
+
+    /// Ends the confirmation if this replica has pulled from enough peers, and its logs, which end at `log_ends`, reach theirs.
+    pub fn confirm_if_due(&mut self, env: &mut Env, disk: &mut Disk, log_ends: impl Iterator<Item = LogEnd>) {
+        let pulled = self.words().filter(|word| word.bucket >= disk.keys.buckets()).count();
+        let reaches = |(end, group)| self.least_log_end(group).is_some_and(|least| end >= least);
+        if self.is_majority(pulled) && log_ends.zip(0..).all(reaches) {
+            covered("confirmed by its peers");
+            env.notice("has all that its peers have, and counts again");
+            self.end_confirmation(env, disk);
+        }
+    }
+
+    /// Takes an operator's word that this replica's disk did not go back.
+    pub fn trust_disk(&mut self, env: &mut Env, disk: &mut Disk) {
+        if self.is_unconfirmed() {
+            covered("an operator vouched for a disk");
+            env.notice("counts again, since an operator has vouched for its disk");
+            self.end_confirmation(env, disk);
+            self.note_unheard_peers(disk);
+        }
+    }
+
+    pub(super) fn end_confirmation(&mut self, env: &Env, disk: &mut Disk) {
+        if self.confirmation.take().is_some() {
+            disk.log(&Record::Unconfirmed(false));
+            self.heartbeat_at = env.now;
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! A node's data folder, in memory.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use becalm_node::{Position, Store};
+
+#[derive(Clone, Default)]
+pub struct Data {
+    pub store: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub checkpoint: Position,
+    pub log: BTreeMap<Position, Vec<u8>>,
+    /// Whether the store says that a read would wait for the disk.
+    pub slow: bool,
+    /// The memory that the store says its index takes.
+    pub index_bytes: usize,
+}
+
+impl Data {
+    pub fn value_sizes(&self) -> Vec<usize> {
+        self.store.values().map(Vec::len).collect()
+    }
+
+    /// The length of the longest value in the last checkpoint.
+    pub fn longest_value(&self) -> usize {
+        self.store.values().map(Vec::len).max().unwrap_or(0)
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct SharedStore(pub Rc<RefCell<Data>>);
+
+impl Store for SharedStore {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.borrow().store.get(key).cloned()
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.0.borrow().store.range(from.to_vec()..to.to_vec()).all(|(key, value)| visit(key, value));
+    }
+
+    fn is_slow(&self) -> bool {
+        self.0.borrow().slow
+    }
+
+    fn index_bytes(&self) -> usize {
+        self.0.borrow().index_bytes
+    }
+}

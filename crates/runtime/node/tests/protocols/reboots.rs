@@ -1,0 +1,118 @@
+//! After a boot a replica cannot tell an intact disk from a reverted one, and counts only once its peers or an operator have.
+
+use becalm_node::{Continuity, Input, MILLISECOND, NodeId, SECOND};
+
+use crate::cluster::{Cluster, Data, GATE, SETS, UNITS};
+
+fn reboot(cluster: &mut Cluster, nodes: impl IntoIterator<Item = NodeId>) {
+    for node in nodes {
+        cluster.next_starts.insert(node, Continuity::Unknown);
+        cluster.start(node);
+    }
+}
+
+/// The power fails as soon as `bad` and one peer have acknowledged the request, and `bad` is reverted to just before it.
+fn revert_after(cluster: &mut Cluster, request: &str, bad: NodeId, behind: NodeId) {
+    cluster.kill(behind);
+    cluster.wait(3 * SECOND);
+    let (data, anchor) = (cluster.data(bad), cluster.anchors[&bad]);
+    assert_eq!(cluster.ask(request), "Done");
+    cluster.cut_off.extend(0..=GATE);
+    cluster.drain();
+    (0..=GATE).for_each(|node| cluster.kill(node));
+    cluster.cut_off.clear();
+    cluster.anchors.insert(bad, anchor);
+    cluster.put_data(bad, data);
+}
+
+#[test]
+fn a_reverted_replica_waits_for_its_silent_peer_through_any_time_and_any_restarts() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.log_bytes = 200);
+    revert_after(&mut cluster, "add k a", SETS[0], SETS[2]);
+    (0..=GATE).filter(|node| !SETS[..2].contains(node)).for_each(|node| cluster.start(node));
+    reboot(&mut cluster, [SETS[0]]);
+    for _ in 0..8 {
+        cluster.wait(10 * SECOND);
+        assert_eq!(cluster.ask("read k"), "503");
+        assert!(cluster.status(SETS[0]).problems().contains(&("disk_unconfirmed", 1)));
+        cluster.start(SETS[0]);
+    }
+    cluster.start(SETS[1]);
+    cluster.quiesce();
+    assert_eq!(cluster.ask("read k"), "open a");
+}
+
+#[test]
+fn a_reverted_replica_that_no_peer_can_expose_has_the_add_again_before_it_counts() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.log_bytes = 1 << 20);
+    revert_after(&mut cluster, "add k a", SETS[0], SETS[2]);
+    let incarnation = cluster.anchors[&SETS[0]].incarnation;
+    reboot(&mut cluster, 0..=GATE);
+    cluster.run_until(|cluster| cluster.status(SETS[0]).ready && cluster.status(SETS[2]).ready);
+    cluster.kill(SETS[1]);
+    assert_eq!((cluster.ask("read k").as_str(), cluster.anchors[&SETS[0]].incarnation), ("open a", incarnation));
+}
+
+#[test]
+fn a_reverted_member_elects_no_leader_that_lacks_what_it_had_acknowledged() {
+    for (bad, behind) in UNITS.into_iter().flat_map(|bad| UNITS.map(|it| (bad, it))).filter(|it| it.0 != it.1) {
+        let mut cluster = Cluster::tuned(|tuning| tuning.log_bytes = 1 << 20);
+        revert_after(&mut cluster, "increment u 1", bad, behind);
+        reboot(&mut cluster, 0..=GATE);
+        cluster.wait(10 * SECOND);
+        assert_eq!(cluster.ask("count u"), "Units([1])", "{bad} was reverted, and {behind} was behind");
+    }
+}
+
+#[test]
+fn after_a_power_cut_every_replica_counts_again_in_its_incarnation() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask("add k a"), "Done");
+    let before = SETS.map(|node| cluster.anchors[&node].incarnation);
+    reboot(&mut cluster, 0..=GATE);
+    cluster.wait(600 * MILLISECOND);
+    assert_eq!(SETS.map(|node| cluster.status(node).ready), [true; 3]);
+    cluster.quiesce();
+    assert_eq!(SETS.map(|node| cluster.anchors[&node].incarnation), before);
+}
+
+#[test]
+fn a_peer_that_is_dead_or_blank_confirms_nothing_and_an_operator_does() {
+    for is_blank in [false, true] {
+        let mut cluster = Cluster::new();
+        assert_eq!(cluster.ask("add k a"), "Done");
+        cluster.kill(SETS[2]);
+        reboot(&mut cluster, [SETS[0], SETS[1]]);
+        if is_blank {
+            cluster.restart_with(SETS[2], Data::default());
+        }
+        cluster.wait(10 * SECOND);
+        assert_eq!(cluster.ask("read k"), "503");
+        cluster.input(SETS[0], Input::TrustDisk);
+        cluster.wait(SECOND);
+        cluster.next_starts.insert(SETS[1], Continuity::Vouched);
+        SETS[..2].iter().for_each(|&node| cluster.start(node));
+        cluster.wait(2 * SECOND);
+        assert_eq!(cluster.ask("read k"), "open a");
+    }
+}
+
+#[test]
+fn a_log_that_is_damaged_after_a_forced_recovery_does_not_take_its_replica_into_the_former_history() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.log_bytes = 1 << 20);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    let damaged = SETS.map(|node| cluster.anchors[&node].position);
+    for &node in &SETS[1..] {
+        cluster.anchors.remove(&node);
+        cluster.start(node);
+    }
+    cluster.found(SETS[0]);
+    for (node, damaged) in SETS.into_iter().zip(damaged) {
+        cluster.quiesce();
+        let mut data = cluster.data(node);
+        data.log.split_off(&damaged);
+        cluster.restart_with(node, data);
+        cluster.wait(5 * SECOND);
+        assert!(!cluster.status(node).another_history && cluster.status(node).ready);
+    }
+}
