@@ -16,7 +16,9 @@
 //! * The caller collects counts, or whole values, from one replica at a time, with anything happening in between.
 //! * A check changes nothing, and uses only the reads that ended before it began. So each history ends with its one check.
 //!
-//! Not modelled: seals, reservations, forced recovery, and what is done when the estimate leaves no room.
+//! Not modelled: seals, forced recovery, and what is done when the estimate leaves no room. Reservations are in `raised_limit.rs`.
+
+mod raised_limit;
 
 use std::collections::HashSet;
 
@@ -192,7 +194,7 @@ fn main() {
         Mistake::OverlapOfOtherReplicas,
         Mistake::EmptyDiskAnswers,
     ];
-    let mut is_as_expected = true;
+    let mut is_as_expected = raised_limit::is_as_expected();
     for case in safe.into_iter().chain(mistakes.map(|mistake| Case { mistake, ..small })) {
         let states = case.explore();
         let name = if case.mistake == Mistake::None { "safe".to_owned() } else { format!("{:?}", case.mistake) };

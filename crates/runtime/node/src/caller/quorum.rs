@@ -29,7 +29,7 @@ use crate::wire::{
 use crate::{Bytes, Facts, FactsRef, FencingToken, Incarnation, NodeId, Outcome, Shard, TableId, Time};
 
 pub struct Quorum {
-    /// What a merge carries as its limit.
+    /// What a merge or a reservation carries as its limit.
     limit: usize,
     shard: Shard,
     table: TableId,
@@ -324,10 +324,14 @@ impl Quorum {
                 ToReplica::Merge { facts, limit: self.limit, suppliers: Some(self.suppliers()) }
             }
             &Stage::Check { waits_for_thaw } => ToReplica::Check { facts, waits_for_thaw },
-            Stage::Reserve { reserver: Reserver::Replica, forced: false } => ToReplica::HasReserved { facts },
-            &Stage::Reserve { forced, .. } => {
-                ToReplica::Reserve { facts, forced: self.founding.filter(|_| forced).map(|it| (self.suppliers(), it)) }
+            Stage::Reserve { reserver: Reserver::Replica, forced: false } => {
+                ToReplica::HasReserved { facts, limit: self.limit }
             }
+            &Stage::Reserve { forced, .. } => ToReplica::Reserve {
+                facts,
+                limit: self.limit,
+                forced: self.founding.filter(|_| forced).map(|it| (self.suppliers(), it)),
+            },
             Stage::Read if self.reads_past_a_freeze() => ToReplica::Peek,
             Stage::Read => ToReplica::Read,
             &Stage::Fence { token } => {

@@ -34,6 +34,7 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                 | JournalEntry::Halted
                 | JournalEntry::FoundDoubt
                 | JournalEntry::Checked(_)
+                | JournalEntry::Limit(_)
                 | JournalEntry::Reserved { .. }
                 | JournalEntry::Readmitted => {}
             }

@@ -30,8 +30,8 @@ const MOST_FOUND: usize = 256;
 
 pub struct PromotionSweep {
     saved: SavedSweep,
-    /// The keys that the sweep has found, with the reservations that they had then. Later ones have live workflows.
-    found: BTreeMap<Key, Facts>,
+    /// The keys that the sweep has found, each with a limit and the reservations that they had then. Later ones have live workflows.
+    found: BTreeMap<(Key, usize), Facts>,
     step_at: Time,
     examine_at: Time,
 }
@@ -95,12 +95,12 @@ impl Replica {
             self.promotion_sweep.saved.next_hash = Some(end).filter(|end| disk.keys.hashes().contains(end));
             for (stored, value) in entries {
                 budget = budget.saturating_sub(stored.len() + value.len());
-                let Some(key) = self.reservations.key_reserved_at(disk, &stored) else { continue };
-                let reserved = self.reserved(disk, &key);
+                let Some((key, limit)) = self.reservations.key_reserved_at(disk, &stored) else { continue };
+                let reserved = self.reserved(disk, &key, limit);
                 let is_retired = split(Space::Lattice, &key).is_some_and(|(table, _)| env.lacks_table(table));
-                if !is_retired && !self.is_settled(disk, &key, &reserved) {
+                if !is_retired && !self.is_settled(disk, &key, limit, &reserved) {
                     covered("reservation found after a forced recovery");
-                    self.promotion_sweep.found.insert(key, reserved);
+                    self.promotion_sweep.found.insert((key, limit), reserved);
                 }
             }
         }

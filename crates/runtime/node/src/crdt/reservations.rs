@@ -6,6 +6,9 @@
 //!
 //! Only facts make a key *full*. A request that lacks room because of reservations alone waits, and the replica *promotes*
 //! them to facts, so that nobody depends on the workflows' shards. `caller/quorum/reserving.rs` says why it may.
+//!
+//! That rests on a full key staying full, which a raised limit would undo. So each request names the limit by which it is judged,
+//! and a key has separate reservations for each limit. Those under another limit take no place, and are not promoted for it.
 
 use std::collections::VecDeque;
 
@@ -33,8 +36,8 @@ pub struct Reservations {
     pub founding: u64,
     /// If the shard is an heir, the nonce with which it began, and those that its partitions had in its sources.
     inherited: (Option<u64>, Vec<(crate::Partition, u64)>),
-    /// The key at which a request has just been told to wait, after its hash and before its reservations.
-    in_the_way: Option<(u64, Key, Facts)>,
+    /// The key at which a request has just been told to wait, after its hash, and before the limit and its reservations.
+    in_the_way: Option<(u64, Key, usize, Facts)>,
     /// The promotions that are under way, oldest first, each with a hash of its key.
     promotions: VecDeque<(u64, RpcId)>,
 }
@@ -70,8 +73,8 @@ impl Reservations {
     }
 
     /// The stored key of a key's reservations, unless it cannot have any.
-    pub fn key_if_in_use(&self, key: &[u8]) -> Option<Key> {
-        self.are_in_use.then(|| self.key_of(key))
+    pub fn key_if_in_use(&self, key: &[u8], limit: usize) -> Option<Key> {
+        self.are_in_use.then(|| self.key_of(key, limit))
     }
 
     /// The nonce under which a stored key has its reservations. A recut does not change it.
@@ -81,9 +84,10 @@ impl Reservations {
         run.map_or(self.founding, |run| run.1)
     }
 
-    fn key_of(&self, key: &[u8]) -> Key {
+    /// Before format 23 the limit was not mixed in. Those reservations may have been refused under any limit, and so are void.
+    fn key_of(&self, key: &[u8], limit: usize) -> Key {
         let mut stored = under_table(self.table, key);
-        stored.extend(self.founding_at(key).to_be_bytes());
+        stored.extend((self.founding_at(key) ^ limit as u64).to_be_bytes());
         stored
     }
 
@@ -95,23 +99,26 @@ impl Reservations {
         (table_and_name.len() >= size_of::<TableId>()).then(|| Key::from_vec([space_and_hash, table_and_name].concat()))
     }
 
-    /// The key whose reservations are stored under this one, unless it has none or they are void.
-    pub(super) fn key_reserved_at(&self, disk: &Disk, stored: &[u8]) -> Option<Key> {
+    /// The key whose reservations are stored under this one, and their limit, unless it has none or they are void. Nonces are
+    /// random, so another founding's gives no possible limit.
+    pub(super) fn key_reserved_at(&self, disk: &Disk, stored: &[u8]) -> Option<(Key, usize)> {
         let (_, rest) = split(Space::Lattice, stored).filter(|(table, _)| *table == self.table)?;
-        let (table, name) = rest.strip_suffix(&self.founding_at(stored).to_be_bytes())?.split_first_chunk()?;
-        Some(disk.keys.lattice(TableId::from_be_bytes(*table), name))
+        let (table_and_name, mixed) = rest.split_last_chunk()?;
+        let limit = u32::try_from(u64::from_be_bytes(*mixed) ^ self.founding_at(stored)).ok().filter(|&it| it > 0)?;
+        let (table, name) = table_and_name.split_first_chunk()?;
+        Some((disk.keys.lattice(TableId::from_be_bytes(*table), name), limit as usize))
     }
 
     /// Begins to promote the reservations for which a request has just been told to wait.
     pub fn promote(&mut self, env: &mut Env, caller: &mut Caller) {
-        let Some((number, key, reserved)) = self.in_the_way.take().filter(|_| !planted(Bug::NoPromotion)) else {
+        let Some((number, key, limit, reserved)) = self.in_the_way.take().filter(|_| !planted(Bug::NoPromotion)) else {
             return;
         };
         if self.promotions.len() == MAX_PROMOTIONS {
             self.promotions.pop_front().into_iter().for_each(|(_, rpc)| caller.cancel(env, rpc));
         }
         let (table, name) = split(Space::Lattice, &key).expect("only a lattice has reservations");
-        let work = Work::promote(env, table, name.into(), reserved);
+        let work = Work::promote(env, table, name.into(), reserved, limit);
         self.promotions.push_back((number, caller.begin(env, Owner::Promotion(number), work)));
     }
 
@@ -139,7 +146,7 @@ impl Replica {
         if phase == Phase::SEALED {
             return FromReplica::Reserved { phase, is_full: true, has_values: true, founding };
         }
-        let places = self.places(disk, key, facts);
+        let places = self.places(disk, key, facts, limit);
         let (is_full, has_room) = (places.facts >= limit, places.facts + places.new_facts <= limit);
         let stores = match request {
             ToReplica::Reserve { forced: Some(_), .. } => true,
@@ -149,13 +156,13 @@ impl Replica {
         };
         if stores && places.new_facts > 0 {
             let reserved = StoredValue { facts, ..StoredValue::default() };
-            self.merge(disk, &self.reservations.key_of(key), reserved, Source::Repair);
+            self.merge(disk, &self.reservations.key_of(key, limit), reserved, Source::Repair);
         }
         // Others may have brought the paths of facts that were refused, whose values must then not spread on this replica's
         // word. One fact that was refused has a full majority against it, which stops every promotion.
         let is_reserve = matches!(request, ToReplica::Reserve { .. });
         let is_one_fact = is_reserve && facts.iter().nth(1).is_none();
-        let has_values = stores || places.newly_taken == 0 && (is_one_fact || self.holds(disk, key, facts));
+        let has_values = stores || places.newly_taken == 0 && (is_one_fact || self.holds(disk, key, facts, limit));
         if has_values || is_reserve && places.newly_taken == 0 {
             return FromReplica::Reserved { phase, is_full, has_values, founding };
         }
@@ -163,13 +170,13 @@ impl Replica {
             _ if is_full && phase.is_open() => return FromReplica::Full(phase, self.peers_as_full(disk, key)),
             _ if !is_reserve => {}
             _ if !has_room && phase.is_open() => return FromReplica::Full(phase, 0),
-            _ => self.note_in_the_way(disk, key),
+            _ => self.note_in_the_way(disk, key, limit),
         }
         FromReplica::Frozen(phase)
     }
 
     /// What becomes of a merge that is not forced, if reservations make a difference to it. One that `is_claim` is from a
-    /// workflow that has reserved its places.
+    /// workflow that has reserved its places, perhaps under another limit.
     pub(super) fn meet_reservations(
         &mut self,
         disk: &mut Disk,
@@ -178,39 +185,41 @@ impl Replica {
         limit: usize,
         is_claim: bool,
     ) -> Option<MergeResult> {
-        self.reservations.key_if_in_use(key).filter(|it| !disk.cache.get(it).is_empty())?;
-        let places = self.places(disk, key, facts);
+        if !is_claim {
+            self.reservations.key_if_in_use(key, limit).filter(|it| !disk.cache.get(it).is_empty())?;
+        }
+        let places = self.places(disk, key, facts, limit);
         if places.facts + places.new_facts > limit {
-            return (is_claim && places.new_facts > 0 && places.newly_taken == 0).then_some(MergeResult::MustBeForced);
+            return (is_claim && places.new_facts > 0).then_some(MergeResult::MustBeForced);
         }
         if places.fit(limit) || planted(Bug::MergeIgnoresReservations) {
             return None;
         }
-        self.note_in_the_way(disk, key);
+        self.note_in_the_way(disk, key, limit);
         Some(MergeResult::PlacesAreReserved)
     }
 
     /// Has the key's reservations promoted, unless that is under way, or it could take no facts now. That includes those
     /// that are facts here already, since the facts of one merge must reach the other replicas together.
-    fn note_in_the_way(&mut self, disk: &mut Disk, key: &[u8]) {
+    fn note_in_the_way(&mut self, disk: &mut Disk, key: &[u8], limit: usize) {
         if !StoredValue::decode(disk.cache.get(key)).phase.is_open() {
             return;
         }
         covered("waited for a reserved place");
-        let number = disk.keys.digest(key, &[0]);
+        let number = disk.keys.digest(key, &[0]) ^ limit as u64;
         if self.reservations.promotions.iter().all(|it| it.0 != number) {
-            let reserved = self.reserved(disk, key);
-            self.reservations.in_the_way = Some((number, key.into(), reserved));
+            let reserved = self.reserved(disk, key, limit);
+            self.reservations.in_the_way = Some((number, key.into(), limit, reserved));
         }
     }
 
     /// Whether these reservations can no longer change the key: it has them as facts, or is full or sealed. Until a promotion
     /// has ended, its facts may be on too few replicas for every read to see them.
-    pub(super) fn is_settled(&mut self, disk: &mut Disk, key: &[u8], reserved: &Facts) -> bool {
-        let number = disk.keys.digest(key, &[0]);
+    pub(super) fn is_settled(&mut self, disk: &mut Disk, key: &[u8], limit: usize, reserved: &Facts) -> bool {
+        let number = disk.keys.digest(key, &[0]) ^ limit as u64;
         self.large.write_back(&mut disk.cache, key);
         let StoredValue { phase, facts, .. } = StoredValue::decode(disk.cache.get(key));
-        let is_full = self.limit_at(key).is_none_or(|limit| facts.iter().count() >= limit);
+        let is_full = self.limit_at(key).is_none() || facts.iter().count() >= limit;
         (phase == Phase::SEALED || is_full || facts.covers(reserved.view()))
             && self.reservations.promotions.iter().all(|it| it.0 != number)
     }
@@ -221,35 +230,46 @@ impl Replica {
         env: &mut Env,
         disk: &mut Disk,
         caller: &mut Caller,
-        key: &[u8],
+        &(ref key, limit): &(Key, usize),
         reserved: &Facts,
     ) -> bool {
         // This shard's own forced recovery may have voided them since they were found.
-        if self.is_settled(disk, key, reserved) || !self.reserved(disk, key).covers(reserved) {
+        if self.is_settled(disk, key, limit, reserved) || !self.reserved(disk, key, limit).covers(reserved) {
             return false;
         }
         // The other half is for the requests that wait.
         if self.reservations.promotions.len() < MAX_PROMOTIONS / 2 {
-            self.note_in_the_way(disk, key);
+            self.note_in_the_way(disk, key, limit);
             self.reservations.promote(env, caller);
         }
         true
     }
 
     /// Whether the key's facts and reservations have all of these values between them.
-    fn holds(&mut self, disk: &mut Disk, key: &[u8], facts: FactsRef) -> bool {
-        let reserved = self.reserved(disk, key);
+    fn holds(&mut self, disk: &mut Disk, key: &[u8], facts: FactsRef, limit: usize) -> bool {
+        let reserved = self.reserved(disk, key, limit);
         self.large.write_back(&mut disk.cache, key);
         StoredValue::decode(disk.cache.get(key)).facts.union(reserved.view()).view().covers(facts)
     }
 
-    pub(super) fn reserved(&mut self, disk: &mut Disk, key: &[u8]) -> Facts {
-        let key = self.reservations.key_of(key);
+    pub(super) fn reserved(&mut self, disk: &mut Disk, key: &[u8], limit: usize) -> Facts {
+        let key = self.reservations.key_of(key, limit);
         self.large.write_back(&mut disk.cache, &key);
         StoredValue::decode(disk.cache.get(&key)).facts.to_facts()
     }
 
-    fn places(&mut self, disk: &mut Disk, key: &[u8], new: FactsRef) -> Places {
-        Places::of(&mut self.large, &mut disk.cache, [key, &self.reservations.key_of(key)], new, self.large_bytes)
+    /// The stored key of the reservations that a request for this key is likeliest to need.
+    pub fn key_of_reservations(&self, key: &[u8]) -> Option<Key> {
+        self.reservations.key_if_in_use(key, self.limit_at(key)?)
+    }
+
+    fn places(&mut self, disk: &mut Disk, key: &[u8], new: FactsRef, limit: usize) -> Places {
+        Places::of(
+            &mut self.large,
+            &mut disk.cache,
+            [key, &self.reservations.key_of(key, limit)],
+            new,
+            self.large_bytes,
+        )
     }
 }

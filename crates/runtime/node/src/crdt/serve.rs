@@ -84,9 +84,10 @@ impl Replica {
                 full = added > 0 && limit.is_some_and(|limit| stored + added > limit);
                 count = Count { facts: stored as u32, new: added as u32 };
             }
-            ToReplica::Reserve { facts, .. } | ToReplica::HasReserved { facts } if !is_catching_up => {
-                let Some(limit) = limit else { return };
-                let reply = self.reserve(disk, &key, facts, limit, request);
+            ToReplica::Reserve { facts, limit: asked, .. } | ToReplica::HasReserved { facts, limit: asked }
+                if !is_catching_up && limit.is_some() =>
+            {
+                let reply = self.reserve(disk, &key, facts, asked, request);
                 return self.reply(env, &key, (to, correlation_id), reply, disk.is_durable(env.now, &key));
             }
             ToReplica::Read | ToReplica::Peek if !is_catching_up => env.counts.reads += 1,

@@ -89,7 +89,7 @@ impl StorageNode {
                         | ToReplica::Claim { .. }
                         | ToReplica::HasReserved { .. }
                 );
-                let reserved = self.replica.reservations.key_if_in_use(&key).filter(|_| needs_room);
+                let reserved = self.replica.key_of_reservations(&key).filter(|_| needs_room);
                 let tombstone = Some(&key)
                     .filter(|key| !self.disk.cache.has(key))
                     .and_then(|key| self.disk.cache.tombstone_if_any(key));

@@ -39,6 +39,8 @@ pub enum JournalEntry {
     /// The pending merge is into a state whose keys can go. It has found all but its `full_keys` open, and had sent no fact
     /// at these readings. This is in the same Raft entry as its intent.
     Checked(ClockReadings),
+    /// The size limit under which every leader reserves the pending merge's places. This is in the same Raft entry as its intent.
+    Limit(u32),
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.

@@ -98,10 +98,12 @@ pub enum ToReplica<'a> {
     Reserve {
         #[serde(borrow)]
         facts: FactsRef<'a>,
+        /// The limit that the workflow has journalled for this merge.
+        limit: usize,
         /// If it is forced, on whose word, and the nonce of the founding under which they gave it.
         forced: Option<(Suppliers, u64)>,
     },
-    /// A merge of facts whose places have been reserved. Unless it is forced, a replica that has no room for it, but has reserved its places, says `Room`.
+    /// A merge of facts whose places have been reserved. Unless it is forced, a replica that has no room for it says `Room`.
     Claim {
         #[serde(borrow)]
         facts: FactsRef<'a>,
@@ -114,6 +116,7 @@ pub enum ToReplica<'a> {
     HasReserved {
         #[serde(borrow)]
         facts: FactsRef<'a>,
+        limit: usize,
     },
     /// A read that no freeze holds up, for a check that does not wait for a thaw. Its facts are counted, and never shown.
     Peek,

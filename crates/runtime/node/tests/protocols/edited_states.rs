@@ -5,6 +5,7 @@ use becalm_node::{Edition, Program, SECOND, Schema, Table, TableKind};
 use crate::cluster::{Cluster, GATE, SETS};
 use crate::deltas::WATCHED_SETS;
 use crate::program::{GATEWAY, ROLES, SCHEMA};
+use crate::reservations::{with_a_refused_reservation, with_the_last_place_reserved};
 use crate::rule_sweeps::{KEYS, TARGET, always_checkpointed, consequences, derive, two_shards};
 
 static UNWATCHED: Program = Program { part: ROLES[0].part, ..WATCHED_SETS };
@@ -30,8 +31,14 @@ fn a_rule_runs_on_the_keys_that_were_checkpointed_while_it_was_not_served() {
     assert_eq!(consequences(&mut cluster), KEYS);
 }
 
-static ROOMY: Schema =
-    Schema { tables: &[Table { kind: TableKind::Lattice { limit: Some(5) }, ..SCHEMA.tables[0] }], ..SCHEMA };
+static ROOMY: Schema = Schema {
+    tables: &[
+        Table { kind: TableKind::Lattice { limit: Some(5) }, ..SCHEMA.tables[0] },
+        SCHEMA.tables[1],
+        SCHEMA.tables[2],
+    ],
+    ..SCHEMA
+};
 static ROOMY_SETS: Program = Program { schema: &ROOMY, ..ROLES[0] };
 static ROOMY_GATEWAY: Program = Program { schema: &ROOMY, ..GATEWAY };
 
@@ -53,4 +60,31 @@ fn a_late_copy_of_a_merge_that_was_told_full_is_refused_under_a_raised_limit() {
     cluster.edited_gateway = Some(&ROOMY_GATEWAY);
     cluster.start(GATE);
     assert_eq!([cluster.ask("add k d"), cluster.ask("read k")], ["Done", "open abcd"]);
+}
+
+fn raise_the_limit(cluster: &mut Cluster) {
+    (cluster.edited_sets, cluster.edited_gateway) = (Some(&ROOMY_SETS), Some(&ROOMY_GATEWAY));
+    SETS.into_iter().chain([GATE]).for_each(|node| cluster.start(node));
+    cluster.wait(2 * SECOND);
+}
+
+#[test]
+fn a_reservation_that_was_refused_neither_takes_a_place_nor_is_promoted_under_a_raised_limit() {
+    for holder in SETS {
+        let mut cluster = with_a_refused_reservation(holder);
+        cluster.cut_links.clear();
+        raise_the_limit(&mut cluster);
+        assert_eq!(["add k d", "add k e", "read k"].map(|it| cluster.ask(it)), ["Done", "Done", "open abcde"]);
+    }
+}
+
+#[test]
+fn a_reservation_that_was_granted_outlasts_a_raised_limit_although_the_key_fills() {
+    let mut cluster = with_the_last_place_reserved(Cluster::new());
+    raise_the_limit(&mut cluster);
+    assert_eq!(cluster.ask("add k c,d"), "Done");
+    cluster.ask("add k e");
+    cluster.cut_links.clear();
+    assert_eq!(cluster.ask("pay k 1"), "Done");
+    assert!(cluster.ask("read k").ends_with("paid"));
 }

@@ -29,7 +29,7 @@ pub fn check_for_room(cluster: &mut Cluster) -> NodeId {
 }
 
 /// `k` has two facts, and every replica has reserved its last place for a workflow that can no longer reach them.
-fn with_the_last_place_reserved(mut cluster: Cluster) -> Cluster {
+pub fn with_the_last_place_reserved(mut cluster: Cluster) -> Cluster {
     assert_eq!(cluster.ask("add k a,b"), "Done");
     let leader = check_for_room(&mut cluster);
     // The counts leave no room, so the check reads the key.
@@ -52,7 +52,7 @@ fn with_one_grant(holder: NodeId) -> (Cluster, NodeId) {
 }
 
 /// The workflow has been told `full`, and `holder` is cut off with its reservation and no facts.
-fn with_a_refused_reservation(holder: NodeId) -> Cluster {
+pub fn with_a_refused_reservation(holder: NodeId) -> Cluster {
     let (mut cluster, _) = with_one_grant(holder);
     cluster.cut_links.retain(|&(from, to)| from == holder || to == holder);
     assert_eq!(cluster.ask("pay k 1"), "Full");

@@ -5,7 +5,7 @@
 //! on such a majority, and there are two ways to make sure of that.
 //!
 //! One fact is refused if a majority is full and lacks the reservation, whatever a silent replica has granted. The two
-//! majorities would share a replica, and a replica neither loses a reservation nor stops being full.
+//! majorities would share a replica, and a replica neither loses a reservation nor stops being full under the limit that the reservation names.
 //!
 //! Several facts can lack room in a key that is not full. They are refused only when every replica that may have been asked
 //! lacks room, so that none has the reservation. A volume that comes back loses it, to vetting or to a forced recovery.
@@ -30,6 +30,11 @@ impl Quorum {
     pub fn reserve(env: &Env, merger: Merger, table: TableId, key: Bytes, facts: Facts, waits: bool) -> Quorum {
         let stage = Stage::Reserve { reserver: Reserver::Workflow { waits }, forced: false };
         Quorum { merger: (facts.len() > 1).then_some(merger), ..Quorum::new(env, table, key, stage, facts) }
+    }
+
+    /// The same reservation or promotion, judged by this limit and not by the one that is served.
+    pub fn under_limit(self, limit: usize) -> Quorum {
+        Quorum { limit, ..self }
     }
 
     /// The same merge, as one whose places were granted under this founding of the shard.
@@ -137,7 +142,7 @@ impl Quorum {
         let Stage::Reserve { reserver: Reserver::Workflow { .. }, .. } = self.stage else { return None };
         let is_granted = self.votes.count_ones() as usize > env.replicas(self.shard).len() / 2;
         (is_granted && !planted(Bug::NoPromotion)).then(|| {
-            let mut work = Work::promote(env, self.table, self.key.clone(), self.facts.clone());
+            let mut work = Work::promote(env, self.table, self.key.clone(), self.facts.clone(), self.limit);
             work.sub_requests.iter_mut().for_each(|it| it.sending.due = env.now + WAIT_LEASE);
             work
         })

@@ -26,7 +26,7 @@ use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
 use crate::leader::Context;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::{Bytes, Facts, Op, Outcome, Reserved, StepId, TableId, Time};
+use crate::{Bytes, Facts, Op, Outcome, Reserved, StepId, TableId, TableKind, Time};
 
 impl Workflow {
     pub(super) fn must_check_merge(env: &Env, table: TableId) -> bool {
@@ -56,6 +56,10 @@ impl Workflow {
         };
         let intent = Intent::Op { op: Op::clone(merge), number: shared.numbers.next(), full_keys };
         self.intend(cx, shared, step, intent);
+        if let Some(limit) = limit_of(cx.env, table) {
+            self.log(cx, shared, &encode(&JournalEntry::Limit(limit)));
+            self.obligations.limit = Some(limit);
+        }
         if cx.env.lifespans.of(table).is_some() {
             let readings = cx.env.clocks.latest(cx.env.now);
             self.log(cx, shared, &encode(&JournalEntry::Checked(readings)));
@@ -93,11 +97,12 @@ impl Workflow {
         let (has_one_key, full_keys) = (writes.len() == 1, BTreeSet::from_iter(full_keys));
         let (refused, writes): (Vec<_>, Vec<_>) = writes.into_iter().partition(|(key, _)| full_keys.contains(key));
         let skips_reserving = planted(Bug::NoReservation) || is_inherited && planted(Bug::InheritedMergeIsForced);
-        if !env.has_limit(table) || writes.is_empty() || skips_reserving {
+        let Some(served) = limit_of(env, table).filter(|_| !writes.is_empty() && !skips_reserving) else {
             return Work::merge_for(env, merger, table, writes).beside_refused(env, table, refused);
-        }
+        };
+        let limit = self.obligations.limit.unwrap_or(served) as usize;
         let Some(reserved) = &self.obligations.reserved else {
-            return Work::reserve(env, merger, table, writes, has_one_key);
+            return Work::reserve(env, merger, table, writes, limit, has_one_key);
         };
         let knows_whom = !is_inherited && !env.config.layout.has_reordered();
         let asked = |key: &Bytes| self.deferred.get(key).copied().filter(|_| knows_whom).unwrap_or(u8::MAX);
@@ -105,7 +110,7 @@ impl Workflow {
             Some(&founding) => Reserved::Granted { founding },
             None => Reserved::Deferred { asked: asked(key) },
         };
-        Work::claim(env, merger, table, writes.into_iter().map(|(key, facts)| (place(&key), key, facts)))
+        Work::claim(env, merger, table, writes.into_iter().map(|(key, facts)| (place(&key), key, facts)), limit)
             .beside_refused(env, table, refused)
     }
 
@@ -136,4 +141,9 @@ impl Workflow {
         self.obligations.note_reserved(granted, refused).expect("a merge is pending");
         self.act_after_commit(cx, None);
     }
+}
+
+fn limit_of(env: &Env, table: TableId) -> Option<u32> {
+    let TableKind::Lattice { limit } = env.table(table)?.kind else { return None };
+    Some(limit?.try_into().unwrap_or(u32::MAX))
 }
