@@ -162,7 +162,7 @@ fn a_machine_that_is_restored_from_a_backup_with_its_anchor_waits_for_the_peer_t
 
 /// Does to a stopped machine what a boot does.
 fn lose_memory_anchors(fleet: &Fleet, machine: usize) {
-    let own = format!("{}/m{machine}/anchors/", fleet.dir.file_name().unwrap().display());
+    let own = format!("{}/m{machine}/anchors/", fleet.dir.path().file_name().unwrap().display());
     let paths = fs::read_dir("/dev/shm").unwrap().map(|entry| entry.unwrap().path());
     let anchors = paths.filter(|path| path.to_string_lossy().starts_with("/dev/shm/becalm-anchor-"));
     let ours = anchors.filter(|path| fs::read(path).is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains(&own)));
