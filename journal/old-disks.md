@@ -17,7 +17,7 @@ of that many peers that have their data, which may be unconfirmed themselves:
 - Its Raft members start once it knows where their logs end, and their terms. They vote in none of those terms, and elect nobody whose log ends before the furthest.
 - It counts once it has pulled, and its own logs reach those ends. Until then no new incarnation may pull from it.
 
-**An operator's word** is `becalm trust-disk`, for a node that runs, or `prepare --moved`.
+**An operator's word** is `becalm trust-disk`, for a node that runs, or `prepare --moved`. That may have been given for a backup by mistake, so it excuses only peers that are away or lack their data.
 
 | Other option | Why not |
 | --- | --- |

@@ -194,7 +194,7 @@ impl Replica {
         let (incarnation, is_vetted) = (lifecycle.own(), !lifecycle.identity.is_unvetted);
         let Some(confirmation) = lifecycle.confirmation.as_mut().filter(|_| is_vetted) else { return };
         for &(peer, to) in &lifecycle.peers {
-            let Some(word) = confirmation.0[peer].as_mut().filter(|word| word.send_at <= env.now) else { continue };
+            let Some(word) = confirmation.words[peer].as_mut().filter(|word| word.send_at <= env.now) else { continue };
             word.send_at = env.now + RESEND;
             let digests = self.digests[word.bucket as usize..].iter().take(WINDOW as usize).copied().collect();
             let pull = PeerMessage::Pull { incarnation, number: word.number, first: word.bucket, digests };
@@ -210,7 +210,7 @@ impl Replica {
         number: u64,
         pulled: &Pulled,
     ) {
-        let mut words = lifecycle.confirmation.iter_mut().flat_map(|it| it.0.iter_mut().flatten());
+        let mut words = lifecycle.confirmation.iter_mut().flat_map(|it| it.words.iter_mut().flatten());
         let Some(word) = words.find(|word| word.number == number) else { return };
         self.merge_entries(disk, &pulled.entries, Source::CatchUp);
         self.adopt_ages(disk, &pulled.entries, &pulled.ages);

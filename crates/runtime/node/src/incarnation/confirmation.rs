@@ -13,11 +13,17 @@ use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::storage::{Disk, Record};
 use crate::wire::{Header, Heartbeat, LogEnd, MAX_REPLICAS, PerGroup};
-use crate::{Continuity, Incarnation, Term, Time};
+use crate::{Continuity, Incarnation, Micros, SECOND, Term, Time};
 
-/// What an unconfirmed replica has had from each peer, by replica index.
-#[derive(Default)]
-pub struct Confirmation(pub [Option<PeerWord>; MAX_REPLICAS]);
+/// A replica that has an operator's word from before its start gives its peers this long to appear, in case that word is false.
+const WAIT_DESPITE_A_WORD: Micros = SECOND;
+
+pub struct Confirmation {
+    /// What the replica has had from each peer, by replica index.
+    pub words: [Option<PeerWord>; MAX_REPLICAS],
+    /// From when it does without peers that are away or lack their data.
+    vouched_from: Time,
+}
 
 /// What a peer that has its data has told this process.
 pub struct PeerWord {
@@ -34,14 +40,10 @@ pub struct PeerWord {
 impl Lifecycle {
     /// Decides whether a replica that has just started is unconfirmed. That is logged in its first batch, since the host's
     /// proof at the next start covers only what has happened from that batch on.
-    pub fn judge_continuity(&mut self, disk: &mut Disk, was_unconfirmed: bool, continuity: Continuity) {
-        let is_unconfirmed = match continuity {
-            _ if self.is_waiting() => was_unconfirmed,
-            Continuity::Proven => was_unconfirmed,
-            Continuity::Unknown => true,
-            Continuity::Vouched => false,
-        };
-        self.confirmation = is_unconfirmed.then(Box::default);
+    pub fn judge_continuity(&mut self, now: Time, disk: &mut Disk, was_unconfirmed: bool, continuity: Continuity) {
+        let is_unconfirmed = was_unconfirmed || continuity != Continuity::Proven && !self.is_waiting();
+        let vouched_from = if continuity == Continuity::Vouched { now + WAIT_DESPITE_A_WORD } else { Time::MAX };
+        self.confirmation = is_unconfirmed.then(|| Box::new(Confirmation { words: Default::default(), vouched_from }));
         if is_unconfirmed != was_unconfirmed {
             covered("started with no proof of its disk");
             disk.log(&Record::Unconfirmed(is_unconfirmed));
@@ -57,7 +59,7 @@ impl Lifecycle {
     pub(super) fn take_word(&mut self, env: &mut Env, peer: usize, header: &Header, heartbeat: &Heartbeat) {
         let is_usable = !self.is_waiting() && heartbeat.founding.is(&self.identity.founding);
         let Some(confirmation) = self.confirmation.as_mut().filter(|_| is_usable) else { return };
-        let (word, incarnation) = (&mut confirmation.0[peer], header.incarnations[peer]);
+        let (word, incarnation) = (&mut confirmation.words[peer], header.incarnations[peer]);
         let is_new = word.as_ref().is_none_or(|word| word.incarnation != incarnation);
         if is_new && heartbeat.has_its_data && header.last_seen.boot_id == self.boot.0 {
             let (log_ends, terms, number) = (heartbeat.log_ends, heartbeat.terms, env.random());
@@ -67,7 +69,7 @@ impl Lifecycle {
 
     /// The words that still count. A peer that has begun another incarnation may answer a pull with less.
     pub fn words(&self) -> impl Iterator<Item = &PeerWord> {
-        let all = self.confirmation.iter().flat_map(|it| it.0.iter().flatten());
+        let all = self.confirmation.iter().flat_map(|it| it.words.iter().flatten());
         all.filter(|word| self.identity.incarnations[word.incarnation.replica_index()] == word.incarnation)
     }
 
@@ -85,6 +87,11 @@ impl Lifecycle {
 
     /// Ends the confirmation if this replica has pulled from enough peers, and its logs, which end at `log_ends`, reach theirs.
     pub fn confirm_if_due(&mut self, env: &mut Env, disk: &mut Disk, log_ends: impl Iterator<Item = LogEnd>) {
+        let Some(vouched_from) = self.confirmation.as_ref().map(|it| it.vouched_from) else { return };
+        let can_confirm = |peer: usize| !self.is_silent(env.now, peer) && self.heard[peer].heartbeat.has_its_data;
+        if env.now >= vouched_from && !self.is_majority(self.peers.iter().filter(|it| can_confirm(it.0)).count()) {
+            return self.trust_disk(env, disk);
+        }
         let pulled = self.words().filter(|word| word.bucket >= disk.keys.buckets()).count();
         let reaches = |(end, group)| self.least_log_end(group).is_some_and(|least| end >= least);
         if self.is_majority(pulled) && log_ends.zip(0..).all(reaches) {

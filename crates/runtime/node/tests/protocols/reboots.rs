@@ -44,13 +44,17 @@ fn a_reverted_replica_waits_for_its_silent_peer_through_any_time_and_any_restart
 
 #[test]
 fn a_reverted_replica_that_no_peer_can_expose_has_the_add_again_before_it_counts() {
-    let mut cluster = Cluster::tuned(|tuning| tuning.log_bytes = 1 << 20);
-    revert_after(&mut cluster, "add k a", SETS[0], SETS[2]);
-    let incarnation = cluster.anchors[&SETS[0]].incarnation;
-    reboot(&mut cluster, 0..=GATE);
-    cluster.run_until(|cluster| cluster.status(SETS[0]).ready && cluster.status(SETS[2]).ready);
-    cluster.kill(SETS[1]);
-    assert_eq!((cluster.ask("read k").as_str(), cluster.anchors[&SETS[0]].incarnation), ("open a", incarnation));
+    for continuity in [Continuity::Unknown, Continuity::Vouched] {
+        let mut cluster = Cluster::tuned(|tuning| tuning.log_bytes = 1 << 20);
+        revert_after(&mut cluster, "add k a", SETS[0], SETS[2]);
+        let incarnation = cluster.anchors[&SETS[0]].incarnation;
+        cluster.next_starts.insert(SETS[0], continuity);
+        cluster.start(SETS[0]);
+        reboot(&mut cluster, SETS[1]..=GATE);
+        cluster.run_until(|cluster| cluster.status(SETS[0]).ready && cluster.status(SETS[2]).ready);
+        cluster.kill(SETS[1]);
+        assert_eq!((cluster.ask("read k").as_str(), cluster.anchors[&SETS[0]].incarnation), ("open a", incarnation));
+    }
 }
 
 #[test]

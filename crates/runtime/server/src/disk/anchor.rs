@@ -117,7 +117,7 @@ impl AnchorFile {
             (Some(found), Some(Progress { synced, .. })) if found.anchor < synced => {
                 tracing::warn!(
                     ?synced,
-                    "the anchor has gone back since the node last ran, as from a snapshot of its disk"
+                    "the anchor has gone back since the node last ran, as from a snapshot of its disk; only if nothing since then counts, run `becalm prepare --moved`"
                 );
                 found.lost = Some(synced);
             }

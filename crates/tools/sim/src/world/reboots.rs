@@ -22,8 +22,10 @@ impl World<'_> {
             let machine = &self.machines[node as usize];
             let may_be_told = machine.has_rebooted && machine.paused_until <= self.now;
             let Some((shard, _)) = self.layout.shard_and_index(node).filter(|_| may_be_told) else { continue };
-            let is_off = |peer: &NodeId| *peer != node && self.isolated.contains(peer);
-            let lacks_a_peer = self.recovery.contains_key(&shard) || self.layout.replicas(shard).iter().any(is_off);
+            let is_lost = |peer: &NodeId| {
+                *peer != node && (self.isolated.contains(peer) || self.status(*peer).is_some_and(|it| it.data_missing))
+            };
+            let lacks_a_peer = self.recovery.contains_key(&shard) || self.layout.replicas(shard).iter().any(is_lost);
             if lacks_a_peer && self.status(node).is_some_and(|status| status.disk_unconfirmed) {
                 self.remark(format!("the operator vouches for node {node}"));
                 self.counts.add("operator: vouched for a disk", 1);
