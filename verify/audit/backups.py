@@ -1,6 +1,7 @@
 """Old data that comes back unannounced. Each fault is dealt only when named, and shows that it took effect."""
 
 import asyncio
+import contextlib
 import shutil
 import time
 from pathlib import Path
@@ -40,6 +41,8 @@ class Backups(Aftermath):
                     # In place, as a disk is reverted. The node would see for itself that another file is a copy.
                     Path(node.anchor).write_bytes(Path(node.anchor + ".old").read_bytes())
                     Path(node.anchor + ".old").unlink()
+                    # Without this false word the node would not count, whatever the gateway remembered.
+                    node.prepare("--moved")
                 c.unsure.update(bad)
                 c.revive(bad + behind + c.of("checkout"))
             await asyncio.sleep(4)
@@ -72,6 +75,40 @@ class Backups(Aftermath):
             c.revive(self.others(witness))
             c.down.update(bad)  # They must count for nothing, so every rule about a lost majority applies.
         self.expect(not self.raised("becalm_ready", bad), "none counts whose anchor is a copy")
+        c.unsure.update(bad)
+
+    def forget_memory_anchors(self, names: list[str]) -> None:
+        """Does to nodes that have been killed what a boot of their machines does."""
+        anchors = tuple(node.anchor.encode() for node in map(self.cluster.nodes.get, names) if node.anchor)
+        for path in Path("/dev/shm").glob("becalm-anchor-*"):
+            with contextlib.suppress(FileNotFoundError, PermissionError):  # Other clusters' files come and go.
+                if path.read_bytes().endswith(anchors):
+                    path.unlink()
+
+    def reverted_and_booted(self) -> None:
+        """A disk is reverted in place, and its machine boots. Every node has restarted, and the one replica that knows better
+        stays off, so nothing can tell."""
+        c, bad, (behind, witness) = self.cluster, self.bad_disks, self.good_disks()
+        with c.change("a column cut off", 1):
+            c.cut((behind, self.others(behind)))
+        with c.change("a column cut off, and another killed for a snapshot"):
+            c.kill(bad + behind)
+            anchors = {node: Path(node.anchor).read_bytes() for node in map(c.nodes.get, bad)}
+            for node in anchors:
+                shutil.copytree(node.data, node.data + ".old")
+        with c.change("a column killed", 4):
+            c.cut()
+            c.revive(bad)
+        self.blackout()
+        with c.change("a reverted disk and a stale replica, the third dead", 5):
+            for node, anchor in anchors.items():
+                shutil.rmtree(node.data)
+                Path(node.data + ".old").rename(node.data)
+                Path(node.anchor).write_bytes(anchor)
+            self.forget_memory_anchors(bad)
+            c.revive(self.others(witness))
+            c.down.update(bad)  # They must count for nothing, so every rule about a lost majority applies.
+        self.expect(not self.raised("becalm_ready", bad), "none counts that has booted beside a dead peer")
         c.unsure.update(bad)
 
     def copied_backup(self):
@@ -150,5 +187,6 @@ class Backups(Aftermath):
             c.unsure.update(carts)
             c.revive(list(c.nodes))
 
-    ALL = [*Aftermath.ALL, only_a_gateway_remembers, copied_machine, copied_backup, after_checkpoints, init_on_bare_mounts]
+    ALL = [*Aftermath.ALL, only_a_gateway_remembers, copied_machine, reverted_and_booted, copied_backup,
+           after_checkpoints, init_on_bare_mounts]
     NEED_A_SPARE_GATEWAY = {"hang_ups_in_a_throng", "only_a_gateway_remembers"}
