@@ -10,8 +10,8 @@ use raft::StateRole;
 use super::{ELECTION_TICKS, Group, TICK};
 use crate::storage::Disk;
 
-/// The longest timeout, as a multiple of the usual one. It allows for syncs of 3 s, at which no workflow is answered in
-/// time any more, and it bounds how long an outage can outlast its cause.
+/// The longest timeout, as a multiple of the usual one, unless this member's own syncs need more. It bounds how long an
+/// outage can outlast its cause.
 const MAX_STRETCH: u64 = 16;
 /// The candidate's sync and a voter's may each wait for one that has begun.
 const SYNCS_PER_ELECTION: u64 = 4;
@@ -33,6 +33,7 @@ impl Group {
         }
         let is_electing = raft.leader_id == raft::INVALID_ID && raft.state != StateRole::PreCandidate;
         let for_syncs = SYNCS_PER_ELECTION * disk.last_wait() / (ELECTION_TICKS as u64 * TICK);
-        !is_electing || self.ticks.is_multiple_of((backoff.fruitless_terms.max(1) + for_syncs).min(MAX_STRETCH))
+        !is_electing
+            || self.ticks.is_multiple_of((backoff.fruitless_terms.max(1) + for_syncs).min(MAX_STRETCH.max(for_syncs)))
     }
 }
