@@ -12,6 +12,7 @@ Workflows that awaited their folds were suspended, so their leader's watermark a
 Such an outcome stays where it is, and a suspended workflow's fold looks for it there. In one run of the tester's script there was then no election, and the worst replica took 239 MiB, which is still too much.
 
 ## What is left
+[Bug 1428](1428-outcomes-of-folds-stay-for-ever.md) has since freed the disk.
 The outcomes that are kept are never removed, since a watermark says only that some folds are awaited, and not which. A fold that a suspended workflow sends also stores its outcome twice, and since this fix both copies may stay.
 A tester of the fix repeated the first case once: the worst replica took 267 MiB, which is still more than is promised, with no election, and its store had 856 MiB. That was before the fix of 285.
 No fix has been tried for these. The memory of the workflows' own replicas is [bug 285](285-folds-grow-past-the-budget.md).

@@ -106,9 +106,7 @@ fn a_watermark_that_passes_suspended_folds_does_not_copy_their_large_outcomes() 
     }
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the outcomes are still stored")]
 fn nor_are_those_outcomes_kept_once_their_workflows_have_ended() {
     let mut cluster = with_suspended_folds();
     cluster.cut_links.clear();
@@ -117,4 +115,20 @@ fn nor_are_those_outcomes_kept_once_their_workflows_have_ended() {
     (0..500).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
     let stored: usize = cluster.data(UNITS[0]).value_sizes().iter().sum();
     assert!(stored < 20 * VALUE, "the outcomes are still stored: {stored} bytes");
+}
+
+#[test]
+fn a_new_leader_finds_the_outcomes_that_nobody_needs_and_no_late_copy_folds_again() {
+    let mut cluster = with_a_watermark_after(30 * SECOND);
+    cluster.wait(10 * SECOND);
+    let late_copies = cluster.lost.clone();
+    UNITS.into_iter().for_each(|node| cluster.start(node));
+    cluster.cut_links.clear();
+    cluster.wait(3600 * SECOND);
+    cluster.deliver_again(late_copies);
+    (0..500).for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"));
+    let stored: usize = cluster.data(UNITS[0]).value_sizes().iter().sum();
+    assert!(stored < 20 * VALUE, "the outcomes are still stored: {stored} bytes");
+    let last = Bytes::from(&vec![b'a' + 40; VALUE][..]);
+    assert!(cluster.ask("hear k") == format!("{:?}", Outcome::Values(vec![Some(last)])), "each fold happens once");
 }

@@ -1,18 +1,25 @@
 //! Finds the group's answers and ordered values that are due or erased, and puts a marker in the place of each.
 
-use crate::bytes::{decode, try_decode};
+use crate::bytes::{decode, encode, try_decode};
 use crate::clocks::Ageing;
 use crate::consensus::Group;
 use crate::env::Env;
 use crate::leader::Context;
-use crate::leader::counters::Counters;
+use crate::leader::counters::{Counters, DROPPED_OUTCOME, is_key_of_outcome_gone};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::Sweep;
 use crate::storage::key::{Key, Space, hashes, split};
 use crate::stored::{Answer, Marker, Name, OrderedValue, Stamp};
 use crate::{Expiring, Micros, Status, StepId, TableKind, Time};
 
-pub struct GroupSweep(Option<Sweep>);
+/// A group with no lifetime makes one round when its leader has lasted this long, for the outcomes that earlier ones stored.
+const OUTCOMES_SWEPT_AFTER: Micros = 600 * crate::SECOND;
+
+pub struct GroupSweep {
+    sweep: Option<Sweep>,
+    /// When a round is due for the outcomes of folds, unless one is under way.
+    outcomes_at: Time,
+}
 
 /// How soon the answers that are erased in this shard must have left its files, if any can be.
 fn erased_within(env: &Env) -> Option<Micros> {
@@ -24,31 +31,45 @@ impl GroupSweep {
     /// A group that has lost its last lifetime may still have the answers of a retired request.
     pub fn new(cx: &mut Context, group: &Group) -> GroupSweep {
         let hashes = hashes(&group.partitions);
-        GroupSweep(match cx.elapsed.shortest_lifetime {
+        let sweep = match cx.elapsed.shortest_lifetime {
             Some(lifetime) if let Some(within) = erased_within(cx.env) => {
                 Some(Sweep::new(cx.env, Space::Group, hashes, lifetime).with_deadline(within / 4))
             }
             Some(lifetime) => Some(Sweep::new(cx.env, Space::Group, hashes, lifetime)),
             None => cx.elapsed.has_begun().then(|| Sweep::one_round(cx.env, Space::Group, hashes)),
-        })
+        };
+        let has_folds = cx
+            .env
+            .tables
+            .iter()
+            .any(|it| it.kind == TableKind::Ordered && cx.env.config.layout.hosts(group.id.shard, it.role));
+        GroupSweep { sweep, outcomes_at: if has_folds { cx.env.now + OUTCOMES_SWEPT_AFTER } else { Time::MAX } }
     }
 
     /// Reports a sweep that is so far behind that a purge may not follow it in time.
     pub fn describe(&self, now: Time, env: &Env, status: &mut Status) {
         let copy = String::from("stored answers, whose sweep is behind");
         let is_behind = |(sweep, within): (&Sweep, Micros)| now.since(sweep.complete_since()) > within / 2;
-        if self.0.as_ref().zip(erased_within(env)).is_some_and(is_behind) && !status.overdue_copies.contains(&copy) {
+        if self.sweep.as_ref().zip(erased_within(env)).is_some_and(is_behind) && !status.overdue_copies.contains(&copy)
+        {
             status.overdue_copies.push(copy);
         }
     }
 
     pub fn next_timer(&self) -> Time {
-        self.0.as_ref().map_or(Time::MAX, |sweep| sweep.step_at)
+        self.sweep.as_ref().map_or(Time::MAX, |sweep| sweep.step_at)
     }
 
     /// Takes the next step, if that is due. An answer stays while it `is_untold` by its workflow.
     pub fn fire_timers(&mut self, cx: &mut Context, counters: &mut Counters, is_untold: impl Fn(&Key) -> bool) {
-        let Some(sweep) = self.0.as_mut().filter(|sweep| cx.env.now >= sweep.step_at) else { return };
+        if counters.take_overflow() {
+            self.outcomes_at = self.outcomes_at.min(cx.env.now + OUTCOMES_SWEPT_AFTER);
+        }
+        if cx.env.now >= self.outcomes_at && self.next_timer() == Time::MAX {
+            self.sweep = Some(Sweep::one_round(cx.env, Space::Group, hashes(&counters.partitions)));
+            self.outcomes_at = Time::MAX;
+        }
+        let Some(sweep) = self.sweep.as_mut().filter(|sweep| cx.env.now >= sweep.step_at) else { return };
         if cx.env.held.is_some() || !cx.proposer.has_room() {
             return sweep.put_off(cx.env.now);
         }
@@ -105,8 +126,7 @@ fn ageing_of(cx: &Context, now: Micros, key: &[u8], value: &[u8]) -> Ageing {
             Name::ANSWER if is_erased(cx, key) => return Answer::stamp_if_given(value).map(|_| Ageing::Due),
             Name::BARRED => return is_erased(cx, try_decode(&name[1..])?).then_some(Ageing::Due),
             Name::FOLDED | Name::LARGE_OUTCOME => {
-                let value = Name::Value(&Name::of_fold_outcome(key)?.1).key(cx.disk, table);
-                return cx.marker(&value).map(|_| Ageing::Due);
+                return (value != encode(&DROPPED_OUTCOME) || is_key_of_outcome_gone(cx, key)).then_some(Ageing::Due);
             }
             Name::ANSWER => {
                 let (step, _) = postcard::take_from_bytes::<StepId>(&name[1..]).ok()?;
