@@ -53,11 +53,20 @@ impl Cache {
             hash < end
         });
         for table in self.young.table_of(hashes.start as u32)..=self.young.table_of((end - 1) as u32) {
-            let items = self.old.tables[table].iter().chain(&self.young.tables[table]);
-            let items =
-                items.filter(|item| (hashes.start..end).contains(&item.hash.into()) && item.data[0] == space as u8);
-            let wanted = items.filter(|item| is_wanted(item.key(), item.stamp(), item.value()));
-            found.extend(wanted.map(|item| Key::from_slice(item.key())));
+            for generation in [&*self.old, &self.young] {
+                // A crowded table can have most of the cache, so it has a budget like the store's.
+                let (mut size, is_crowded) = (0, space == Space::Group && generation.crowded.contains_key(&table));
+                generation.visit_items(table, space, hashes.start..end, |item| {
+                    if u64::from(item.hash) < end {
+                        found.extend(
+                            is_wanted(item.key(), item.stamp(), item.value()).then(|| Key::from_slice(item.key())),
+                        );
+                        size += item.data.len();
+                        end = if is_crowded && size > budget { u64::from(item.hash) + 1 } else { end };
+                    }
+                    u64::from(item.hash) < end
+                });
+            }
         }
         found.sort_unstable();
         found.dedup();
@@ -92,8 +101,8 @@ impl Cache {
         while hashes.start < end && table <= self.young.table_of((end - 1) as u32) {
             // A young item replaces the old one.
             for (generation, size) in [&*self.old, &self.young].into_iter().zip(&mut sizes) {
-                generation.visit_changes(table, space, hashes.start..end, |item| {
-                    add(size, &mut end, item.key(), Stamp::split(item.key(), item.stored()).1)
+                generation.visit_items(table, space, hashes.start..end, |item| {
+                    !item.changed || add(size, &mut end, item.key(), Stamp::split(item.key(), item.stored()).1)
                 });
             }
             table += 1;
@@ -108,9 +117,9 @@ impl Cache {
 }
 
 impl Generation {
-    /// Visits a table's changed items of this space and with these hashes, in the order of their hashes, while `visit` says so.
-    fn visit_changes(&self, table: usize, space: Space, hashes: Hashes, visit: impl FnMut(&Item) -> bool) {
-        let is_wanted = |item: &&Item| item.changed && item.space == space as u8 && hashes.contains(&item.hash.into());
+    /// Visits a table's items of this space and with these hashes, in the order of their hashes, while `visit` says so.
+    fn visit_items(&self, table: usize, space: Space, hashes: Hashes, visit: impl FnMut(&Item) -> bool) {
+        let is_wanted = |item: &&Item| item.space == space as u8 && hashes.contains(&item.hash.into());
         let items = &self.tables[table];
         let Some(index) = self.crowded.get(&table).filter(|_| space == Space::Group) else {
             count_work(WORK_OF_PASSING_AN_ITEM * items.len());
