@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_ir::{Expr, FunctionId, Lattice, ServiceId, Setting, SettingId, StateId, StateKind, Type};
+use becalm_ir::{Expr, FunctionId, Lattice, Op, Past, ServiceId, Setting, SettingId, StateId, StateKind, Type};
 use proc_macro2::TokenStream;
 use quote::quote;
 
@@ -117,11 +117,22 @@ impl<'a> Emitter<'a> {
         let settings =
             Vec::from_iter(service.settings_of_address(program).iter().map(|&id| self.constants.setting(id)));
         let address = self.function_scope(Some(quote!(_settings)), |this| this.owned(&service.sample_address()));
+        let mut onces = BTreeSet::new();
+        for request in &program.requests {
+            request.flow.visit_with_past(Past::default(), &mut |step, past| {
+                onces.extend(
+                    past.once_if_holding().filter(|_| matches!(step.op, Op::Call { service, .. } if service == id)),
+                );
+            });
+        }
+        let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
+        let onces = Vec::from_iter(steps.filter(|step| onces.remove(&step.id)).map(|step| self.constants.step(step)));
         quote!(becalm_node::ExternalService {
             name: #name,
             secret: #secret,
             settings: &[#(#settings),*],
             address: |_settings| flow::sample_address(|| Ok(#address)),
+            called_with_holds: &[#(#onces),*],
         })
     }
 

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Flow, Op, Program, Span, Step, VarId};
+use crate::{Flow, Op, Program, Span, Step, StepId, VarId};
 
 /// What decides, at one point of one path, whether the event can be ended there as by a runtime error.
 #[derive(Clone, Default)]
 pub struct Past {
+    once: Option<StepId>,
     call: Option<Span>,
     early_answer: Option<Span>,
     /// The first step since the `once` that may have changed some state.
@@ -44,9 +45,14 @@ impl Past {
         })
     }
 
+    /// The event's `once`, if it has holds and has not answered.
+    pub fn once_if_holding(&self) -> Option<StepId> {
+        self.once.filter(|_| !self.holds.is_empty() && self.early_answer.is_none())
+    }
+
     fn go_on_from(&mut self, step: &Step) {
         match &step.op {
-            Op::Once { .. } => self.change = None,
+            Op::Once { .. } => (self.once, self.change) = (Some(step.id), None),
             Op::Early(_) => self.early_answer = Some(step.span),
             Op::Merge(_) | Op::Fold { .. } | Op::Erase { .. } => _ = self.change.get_or_insert(step.span),
             Op::Seal { name, .. } | Op::Take { name, .. } => _ = self.holds.insert(*name),

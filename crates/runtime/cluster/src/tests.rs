@@ -164,6 +164,7 @@ fn a_carried_service_has_its_address_if_its_namesake_has_no_secret() {
         secret: Some(1),
         settings: &[0],
         address: |settings| Some(format!("https://pay.example/v{}", settings[0].parse::<u8>().unwrap())),
+        called_with_holds: &[],
     };
     const CARRIED: Schema = Schema { services: &[KEYED], ..OLD };
     const NEW: Schema =

@@ -77,6 +77,8 @@ pub struct ExternalService {
     pub settings: &'static [usize],
     /// Gives the address with `x` for each parameter, none of which is in the host; or `None` for a runtime error.
     pub address: fn(&Settings) -> Option<String>,
+    /// The step of each `once` whose workflow may call it while it has holds, and a client that waits.
+    pub called_with_holds: &'static [StepId],
 }
 
 /// The value of each of [`Schema::settings`], already checked.

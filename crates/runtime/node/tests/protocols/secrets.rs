@@ -17,19 +17,23 @@ static SCHEMA: Schema = Schema {
         secret: Some(SECRET),
         settings: &[ADDRESS],
         address: |settings| Some(settings[ADDRESS].clone()),
+        called_with_holds: &[],
     }],
     ..*ROLES[1].schema
 };
 static GATEWAY: Program = Program { schema: &SCHEMA, part: Part::Gateway { route }, earlier: &[] };
 static PAYING: Program = Program { schema: &SCHEMA, ..role(1, &[(0, 1, charge)]) };
 
-static HOLDING: Program = Program { schema: &SCHEMA, ..role(1, &[(0, 1, take_and_charge)]) };
+static HOLDS: Schema =
+    Schema { services: &[ExternalService { name: "bank", called_with_holds: &[0], ..OTHER }], ..SCHEMA };
+static HOLDING: Program = Program { schema: &HOLDS, ..role(1, &[(0, 1, take_and_charge)]) };
 
 const OTHER: ExternalService = ExternalService {
     name: "other",
     secret: Some(SECRET),
     settings: &[ADDRESS],
     address: |settings| Some(settings[ADDRESS].clone()),
+    called_with_holds: &[],
 };
 static RENAMED: Schema = Schema { services: &[OTHER], ..SCHEMA };
 static RENAMED_GATEWAY: Program = Program { schema: &RENAMED, ..GATEWAY };
@@ -269,8 +273,7 @@ fn a_leader_that_has_seen_a_call_withheld_admits_no_more_that_would_be_and_goes_
         restart(&mut cluster, changed, "old", "second");
         assert_eq!(["one", "two", "three", "before"].map(|it| cluster.ask(it)), ["504", "504", "504", "paid"]);
         let leader = cluster.leader(FLOWS);
-        // A new leader learns from the first workflow that this step leads to a call.
-        assert_eq!(cluster.workflows(leader).len(), usize::from(changed != [GATE]));
+        assert_eq!(cluster.workflows(leader).len(), 0);
         assert!(cluster.status(leader).lacks_key);
 
         restart(&mut cluster, &ALL, "old", "account=shop address=old key=second replaces=first");
@@ -363,9 +366,7 @@ fn a_group_that_has_known_no_pair_sends_no_bare_key_to_the_address_of_another() 
     assert!(!cluster.keys_sent.contains(&"old second".into()), "another provider has got the key");
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "a workflow whose call is withheld has taken its holds")]
 fn a_new_leader_that_lacks_a_calls_key_lets_no_workflow_take_its_holds() {
     let mut cluster = crate::stocked(9);
     (cluster.edited, cluster.edited_gateway) = (Some(&HOLDING), Some(&GATEWAY));
