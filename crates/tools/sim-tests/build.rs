@@ -8,7 +8,7 @@ use std::{env, fs};
 use becalm_emit::{Passes, Source};
 use becalm_ir::{Op, Program, Step};
 
-const PROGRAMS: [(&str, &str); 21] = [
+const PROGRAMS: [(&str, &str); 22] = [
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),
     ("poll", "../../../examples/poll/poll.calm"),
     ("seats", "../../../examples/seats/seats.calm"),
@@ -16,6 +16,7 @@ const PROGRAMS: [(&str, &str); 21] = [
     ("reach", "../../../examples/reach/reach.calm"),
     ("auction", "../../../examples/auction/auction.calm"),
     ("ledger", "../../../examples/ledger/ledger.calm"),
+    ("lingering", "lingering.calm"),
     ("oddments", "oddments.calm"),
     ("corners", "corners.calm"),
     ("closes", "closes.calm"),

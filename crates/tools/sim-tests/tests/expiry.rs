@@ -49,8 +49,11 @@ fn a_key_that_expiry_has_fenced_since_is_not_blamed_on_the_workflow_that_reopene
     for seed in [9177, 12978] {
         let summary = survey(&programs::pinned_expiring_quillmart(), seed..seed + 1, &unoptimised, 1);
         assert_eq!(summary.failures, []);
-        assert!(summary.counts.keys().any(|it| it.ends_with("frozen by expiry as their workflow ended")), "{seed}");
     }
+    // Any change of timing moves those two seeds off that path. This program takes it often.
+    let summary = survey(&programs::lingering(), 0..300, &Options::default(), programs::cores());
+    assert_eq!(summary.failures, []);
+    assert!(summary.counts.keys().any(|it| it.ends_with("frozen by expiry as their workflow ended")), "{summary}");
 }
 
 /// The runtime's own tests plant the other two, which too few seeds show.
