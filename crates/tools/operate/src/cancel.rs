@@ -234,7 +234,10 @@ fn may_have_paid_for_a_key(summary: &WorkflowSummary) -> bool {
 }
 
 fn must_go_on(number: u64) -> String {
-    format!("workflow {number} has made an external call and may yet finish, or is not waiting")
+    format!(
+        "workflow {number} has made an external call and may yet finish, or is not waiting. If it is at a call and its \
+ version is missing, halt that call with `becalm resolve --halt`, and wait for its quiet time"
+    )
 }
 
 /// Lists the effects and holds of a workflow that may be abandoned, and says how to do that.

@@ -73,3 +73,8 @@ pub struct Origin {
     /// Whether the workflow has been suspended at this effect, so that a watermark may have passed `id` too soon.
     pub was_suspended: bool,
 }
+
+impl Origin {
+    /// The version of a fold that must never happen, unless it has already.
+    pub const VOID: Version = 0;
+}

@@ -2,7 +2,7 @@
 
 mod missing_states;
 
-use becalm_node::{Program, SECOND, WaitsFor};
+use becalm_node::{Input, Program, SECOND, StuckCall, WaitsFor};
 
 use crate::cluster::{Cluster, FLOWS, GATE, UNITS};
 use crate::program::{GREEDY, GREEDY_GATEWAY, GREEDY_WITH_EARLIER, HASTY, LOUD_WITH_EARLIER};
@@ -75,7 +75,6 @@ fn a_fold_is_not_applied_by_another_version() {
 }
 
 #[test]
-#[should_panic(expected = "the workflow is not cancelled")]
 fn a_workflow_can_be_cancelled_while_its_fold_awaits_a_missing_version() {
     let mut cluster = stocked(0);
     run(&mut cluster, Some(&GREEDY));
@@ -88,6 +87,40 @@ fn a_workflow_can_be_cancelled_while_its_fold_awaits_a_missing_version() {
     cluster.end(leader, workflow);
     cluster.wait(30 * SECOND);
     assert!(cluster.workflows(leader).is_empty(), "the workflow is not cancelled");
+}
+
+#[test]
+fn a_fold_either_counts_as_an_effect_or_never_happens_once_its_workflow_is_ended() {
+    for (was_applied, wait) in [(false, 0), (false, 60 * SECOND), (true, 0), (true, 60 * SECOND)] {
+        let mut cluster = stocked(0);
+        let run_units = |cluster: &mut Cluster, program| {
+            cluster.edited_units = program;
+            UNITS.into_iter().for_each(|node| cluster.start(node));
+            cluster.wait(3 * SECOND);
+        };
+        run(&mut cluster, Some(&GREEDY));
+        edit_the_gateway(&mut cluster);
+        run_units(&mut cluster, was_applied.then_some(&LOUD_WITH_EARLIER));
+        cluster.ask("buy j 1");
+        cluster.disconnect(&UNITS, &FLOWS);
+        assert_eq!(cluster.ask("say k 1"), "504");
+        run_units(&mut cluster, None);
+        cluster.cut_links.clear();
+        run(&mut cluster, None);
+        cluster.wait(wait);
+        let (leader, copies) = (cluster.leader(FLOWS), cluster.history.clone());
+        let workflow = cluster.workflows(leader)[0].workflow;
+        // A cancellation is refused once the fold has turned out to be an effect. The second command names that.
+        for left in [usize::from(was_applied), 0] {
+            cluster.end(leader, workflow);
+            cluster.wait(10 * SECOND);
+            assert_eq!(cluster.workflows(leader).len(), left);
+        }
+        run_units(&mut cluster, Some(&LOUD_WITH_EARLIER));
+        cluster.deliver_again(copies.into_iter().filter(|it| FLOWS.contains(&it.0) && UNITS.contains(&it.1)).collect());
+        let expected = if was_applied { ["500", r#"Values([Some("K")])"#] } else { ["409", "Values([None])"] };
+        assert_eq!(["say k 1", "hear k"].map(|it| cluster.ask(it)), expected);
+    }
 }
 
 #[test]
@@ -179,15 +212,36 @@ fn an_operator_cancels_a_workflow_awaiting_its_version_unless_it_has_called() {
     }
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the workflow keeps its holds")]
 fn a_workflow_that_has_called_can_be_abandoned_while_its_version_is_missing() {
-    let mut cluster = at_its_call();
+    for wait in [0, 60 * SECOND] {
+        let mut cluster = at_its_call();
+        run(&mut cluster, Some(&GREEDY));
+        cluster.wait(wait);
+        let leader = cluster.leader(FLOWS);
+        let StuckCall { workflow, idempotency_key, .. } = cluster.workflows(leader).remove(0).stuck_call.unwrap();
+        cluster.input(leader, Input::HaltCall { workflow, idempotency_key });
+        cluster.end(leader, workflow);
+        cluster.wait(10 * SECOND + wait);
+        assert_eq!(cluster.ask("count u"), "Units([4])", "it was ended within its call's quiet time");
+        // A new leader finishes the release.
+        cluster.cut_off.extend(UNITS);
+        cluster.end(leader, workflow);
+        cluster.wait(SECOND / 2);
+        run(&mut cluster, None);
+        cluster.cut_off.clear();
+        cluster.wait(30 * SECOND);
+        assert_eq!(["buy k 1", "count u"].map(|it| cluster.ask(it)), ["500", "Units([5])"]);
+    }
+}
+
+#[test]
+fn a_workflow_whose_call_is_over_can_be_abandoned_at_once_while_its_version_is_missing() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask("order k 1"), "504");
     run(&mut cluster, Some(&GREEDY));
     let leader = cluster.leader(FLOWS);
     let workflow = cluster.workflows(leader)[0].workflow;
     cluster.end(leader, workflow);
-    cluster.wait(30 * SECOND);
-    assert_eq!(cluster.ask("count u"), "Units([5])", "the workflow keeps its holds");
+    assert_eq!(cluster.ask("order k 1"), "500");
 }

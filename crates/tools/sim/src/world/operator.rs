@@ -123,7 +123,11 @@ impl World<'_> {
 
     pub(super) fn cancel_some(&mut self, random: &mut Random, node: NodeId) {
         for listed in self.list(node).into_iter().filter(|_| random.chance(0.5)) {
-            self.end_workflow(node, listed);
+            // The reference cannot tell that a version is missing, so these are left until theirs is back.
+            let is_stranded = !listed.calls.is_empty() || matches!(listed.effects.last(), Some(LastingEffect::Fold(_)));
+            if listed.waits_for != becalm_node::WaitsFor::Program || !is_stranded {
+                self.end_workflow(node, listed);
+            }
         }
     }
 

@@ -24,6 +24,8 @@ pub struct Decisions {
     waiting: BTreeMap<WorkflowId, (Option<Decision>, usize)>,
     /// The halts that are committed, oldest first, each with the index of the log that every replica must reach.
     halts: VecDeque<(u64, WorkflowId)>,
+    /// The decisions whose halts every replica has, and whose workflows have yet to learn whether their folds happened.
+    awaiting_folds: BTreeMap<WorkflowId, Decision>,
     /// The replicas that the oldest is waiting for.
     awaited: Vec<NodeId>,
     /// The workflows whose decisions are carried out but not yet committed. They are listed as they were before, since a
@@ -103,6 +105,7 @@ impl Scheduler {
             // The operator no longer stands by an earlier decision.
             self.decisions.waiting.entry(id).and_modify(|earlier| earlier.0 = None);
         } else if is_halted {
+            self.decisions.awaiting_folds.remove(&id);
             let halts = self.decisions.waiting.get(&id).map_or(0, |earlier| earlier.1);
             self.decisions.waiting.insert(id, (Some(decision), halts + 1));
             cx.proposer.then(Then::Halted(id));
@@ -116,6 +119,11 @@ impl Scheduler {
     }
 
     pub fn carry_out_decisions(&mut self, cx: &mut Context, group: &Group) {
+        let has_learnt =
+            |id: &WorkflowId, _: &mut _| self.running.get(id).is_some_and(|it| !it.is_stranded_at_a_fold(cx.env));
+        for (id, decision) in Vec::from_iter(self.decisions.awaiting_folds.extract_if(.., has_learnt)) {
+            self.carry_out(cx, id, decision);
+        }
         while let Some(&(index, id)) = self.decisions.halts.front() {
             self.decisions.awaited = group.replicas_without(cx.env, index);
             if !self.decisions.awaited.is_empty() || self.may_have_an_unread_response(cx.env, id) {
@@ -131,6 +139,12 @@ impl Scheduler {
     }
 
     fn carry_out(&mut self, cx: &mut Context, id: WorkflowId, decision: Decision) {
+        let mut awaits_a_fold = false;
+        self.with_any(cx, id, |workflow, cx, _| awaits_a_fold = workflow.is_stranded_at_a_fold(cx.env));
+        if awaits_a_fold {
+            self.decisions.awaiting_folds.insert(id, decision);
+            return;
+        }
         covered("operator's decision carried out");
         let (digest, mut before, mut has_counted) = (digest(id.number, &decision), None, false);
         self.with_any(cx, id, |workflow, cx, shared| {

@@ -36,7 +36,8 @@ impl Scheduler {
         status.lacks_version = status.lacks_version.or(lacked);
         status.unpaired_secrets.extend(env.credentials.disputed(&self.shared.pairings).map(String::from));
         status.lacks_key |= self.lacked_key_at.is_some_and(|at| now < at + LACK_SHOWN_FOR);
-        let stuck_calls = troubled.into_values().filter_map(|it| it.stuck_call);
+        let stuck_calls =
+            troubled.into_values().filter(|it| it.waits_for == WaitsFor::Call).filter_map(|it| it.stuck_call);
         status.stuck_calls.extend(stuck_calls.map(|call| StuckCall { body: None, ..call }));
         status.full |= self.is_full(env);
         status.awaiting_version.truncate(MAX_REPORTED);

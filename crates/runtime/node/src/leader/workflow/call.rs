@@ -319,6 +319,11 @@ impl Workflow {
 
     /// Halts the workflow if it is at the call with this key. An attempt that is in flight may still resolve the call.
     pub fn halt_call(&mut self, cx: &mut Context, shared: &mut SchedulerState, key: &str) {
+        if matches!(self.state, State::Blocked)
+            && self.stranded_call(cx.env, shared).is_some_and(|it| it.idempotency_key == key)
+        {
+            return self.log_halt(cx, shared);
+        }
         let State::Calling(_, calling) = &mut self.state else { return };
         if calling.key == key {
             (calling.is_halted, calling.is_left_to_operator) = (true, true);

@@ -10,6 +10,7 @@
 use super::{Body, SchedulerState, State, Workflow};
 use crate::bytes::encode;
 use crate::consensus::journal::JournalEntry;
+use crate::env::Env;
 use crate::leader::Context;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{Decision, Next, Op, OtherCalls, Outcome, ResolveRefusal, StepId};
@@ -17,7 +18,7 @@ use crate::{Decision, Next, Op, OtherCalls, Outcome, ResolveRefusal, StepId};
 impl Workflow {
     /// Halts the workflow, and returns true, if this decision is one that it allows.
     pub fn halt_for(&mut self, cx: &mut Context, shared: &mut SchedulerState, decision: &Decision) -> bool {
-        if !self.allows(shared, decision) {
+        if !self.allows(cx.env, shared, decision) {
             return false;
         }
         if let Decision::Resolve { key, .. } = decision {
@@ -26,7 +27,11 @@ impl Workflow {
             self.stop_waiting(cx, shared);
             self.log_halt(cx, shared);
             (self.body, self.state) = (Body::Errored, State::Running);
-            self.perform(cx, shared, None);
+            match self.is_stranded_at_a_fold(cx.env) {
+                // A successor that lacked the halt would take the void fold for a runtime error.
+                true => self.act_after_commit(cx, None),
+                false => self.perform(cx, shared, None),
+            }
         }
         true
     }
@@ -34,8 +39,10 @@ impl Workflow {
     /// Why this decision must not be carried out, if it is a response to the pending call. An operator who asked the
     /// service while an attempt was open knows nothing of that attempt, so it would not do to wait for its end.
     pub fn refusal_of(&self, cx: &Context, decision: &Decision) -> Option<ResolveRefusal> {
-        let (Decision::Resolve { key, status, body }, State::Calling(_, calling)) = (decision, &self.state) else {
-            return None;
+        let Decision::Resolve { key, status, body } = decision else { return None };
+        let State::Calling(_, calling) = &self.state else {
+            return (self.is_at_a_call() && matches!(self.state, State::Blocked))
+                .then_some(ResolveRefusal::FitsNoAnswer);
         };
         if calling.key != *key {
             None
@@ -54,7 +61,7 @@ impl Workflow {
 
     /// Carries out a decision, unless the service's own response or an earlier decision has come first. Returns whether it did.
     pub fn carry_out(&mut self, cx: &mut Context, shared: &mut SchedulerState, decision: Decision) -> bool {
-        match (self.allows(shared, &decision), decision, &self.state) {
+        match (self.allows(cx.env, shared, &decision), decision, &self.state) {
             (true, Decision::Resolve { status, body, .. }, &State::Calling(step, _)) => {
                 let body = self.as_logged(status, &body).expect("the decision is allowed");
                 // This bypasses the run queue, so that the response is in the entry whose commit the command waits for.
@@ -74,17 +81,19 @@ impl Workflow {
     }
 
     /// This is asked before the halt, which cannot be undone, and again when the decision is carried out.
-    fn allows(&self, shared: &SchedulerState, decision: &Decision) -> bool {
+    fn allows(&self, env: &Env, shared: &SchedulerState, decision: &Decision) -> bool {
         match (decision, &self.state) {
             (Decision::Resolve { key, status, body }, State::Calling(_, calling)) => {
                 calling.key == *key && self.as_logged(*status, body).is_some()
             }
             (Decision::Resolve { .. }, _) => false,
             (Decision::Cancel, _) if planted(Bug::CancelIgnoresChanges) && self.obligations.calls.is_empty() => {
-                self.may_be_ended() && !self.may_have_forgotten_effects(shared)
+                self.may_be_ended(env, shared) && !self.may_have_forgotten_effects(shared)
             }
-            (Decision::Cancel, _) => self.may_be_ended() && !self.has_effects(shared),
-            (Decision::Abandon(abandonment), _) => self.may_be_ended() && self.is_named_by(shared, abandonment),
+            (Decision::Cancel, _) => self.may_be_ended(env, shared) && !self.has_effects(shared),
+            (Decision::Abandon(abandonment), _) => {
+                self.may_be_ended(env, shared) && self.is_named_by(shared, abandonment)
+            }
         }
     }
 
@@ -92,7 +101,7 @@ impl Workflow {
     fn end(&mut self, cx: &mut Context, shared: &mut SchedulerState, entry: JournalEntry, commits: &[bool]) {
         covered(if matches!(entry, JournalEntry::Cancelled) { "workflow cancelled" } else { "workflow abandoned" });
         self.log(cx, shared, &encode(&entry));
-        self.obligations.is_cancelled = true;
+        self.obligations.cancel();
         (self.body, self.state) = (Body::cancelled(&self.obligations, &entry), State::Running);
         (self.has_forced_intent, self.has_lost_a_hold) = (false, false);
         // An answer may have been stored with a decision that has been withdrawn.

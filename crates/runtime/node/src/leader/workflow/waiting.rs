@@ -231,7 +231,7 @@ impl Workflow {
     /// Whether an operator may cancel or abandon the workflow now. Nothing can undo an external call, so a workflow that has made
     /// one is left to finish unless it never can. Any other effect that has begun is finished first, which takes no
     /// operator.
-    pub(super) fn may_be_ended(&self) -> bool {
+    pub(super) fn may_be_ended(&self, env: &Env, shared: &SchedulerState) -> bool {
         let is_waiting = matches!(
             self.state,
             State::Working { .. }
@@ -243,11 +243,7 @@ impl Workflow {
                 | State::Blocked
         );
         let is_held = matches!(self.state, State::Held { .. }) && self.obligations.unsent.is_empty();
-        (is_waiting || is_held) && self.has_nothing_to_finish()
-    }
-
-    fn has_nothing_to_finish(&self) -> bool {
-        (self.obligations.calls.is_empty() || matches!(self.body, Body::Errored)) && self.obligations.pending.is_none()
+        (is_waiting || is_held) && self.has_nothing_to_finish(env, shared)
     }
 
     /// Whether an operator should hear of this workflow.
@@ -266,11 +262,12 @@ impl Workflow {
             State::Logging(Some((_, Op::Call { .. }))) => (WaitsFor::Call, None),
             _ if matches!(self.body, Body::Errored) => (WaitsFor::Operator, None),
             State::Blocked => (WaitsFor::Program, None),
+            State::Working { .. } if self.is_stranded_at_a_fold(env) => (WaitsFor::Program, None),
             State::Watching { .. } | State::Checking { .. } => (WaitsFor::Data, None),
             State::Working { .. } if self.obligations.pending.is_none() => (WaitsFor::Data, None),
             _ => (WaitsFor::Shard, None),
         };
-        self.summary_of(env, shared, waits_for, stuck_call, self.may_be_ended())
+        self.summary_of(env, shared, waits_for, stuck_call, self.may_be_ended(env, shared))
     }
 
     fn summary_of(
@@ -311,7 +308,7 @@ impl Workflow {
             effects_digest: self.effects_digest(shared),
             may_be_cancelled: may_be_ended && !self.has_effects(shared),
             may_be_abandoned: may_be_ended && self.has_effects(shared),
-            stuck_call,
+            stuck_call: stuck_call.or_else(|| self.stranded_call(env, shared).filter(|_| waits_for != WaitsFor::Shard)),
             decision_waits_for: None,
         }
     }
@@ -340,6 +337,6 @@ impl ReplayedWorkflow {
             None if matches!(workflow.body, Body::Errored) => (WaitsFor::Operator, None),
             None => (WaitsFor::Program, None),
         };
-        workflow.summary_of(env, shared, waits_for, stuck_call, workflow.has_nothing_to_finish())
+        workflow.summary_of(env, shared, waits_for, stuck_call, workflow.has_nothing_to_finish(env, shared))
     }
 }
