@@ -1,5 +1,7 @@
 //! Ten nodes on a perfect network, which a test may cut, with disks that it may swap.
 
+// The fuzz target includes this file by its path, and would look for the module beside it.
+#[path = "cluster/data.rs"]
 mod data;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
