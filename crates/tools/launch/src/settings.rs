@@ -115,9 +115,15 @@ impl Settings {
                     && earlier
                         .and_then(key_and_base)
                         .is_some_and(|(key, base)| (key == self.seen[name]) != (base == endpoint.base()));
-            // An address that is written out comes from the program, as a default does.
+            // A new host is the operator's choice if a changed setting has it whole, or if with the earlier settings this
+            // program would have the old one. Any other comes from the program, as a default does.
+            let names_host = |&(other, value): &(&str, &str)| {
+                used.get(other).is_none_or(|it| it != value) && value.contains(host_of(endpoint.base()))
+            };
+            let is_moved_by_settings = endpoint.settings.iter().any(names_host)
+                || earlier.is_some_and(|earlier| !was_only_elsewhere(&self.seen[name], earlier, used));
             ensure!(
-                !has_moved || !endpoint.settings.is_empty() || self.origin(name) == Origin::Offered,
+                !has_moved || is_moved_by_settings || self.origin(name) == Origin::Offered,
                 "`{name}` has been for another address than the one that `{}` has now, which could be another \
                  provider's: give that one's key, or write the secret as `account=NAME address=URL key=KEY`",
                 endpoint.service
@@ -200,6 +206,12 @@ fn was_only_elsewhere(key: &str, endpoint: &Endpoint, used: &Values) -> bool {
     !accounts.is_empty() && Secret { accounts }.account_for(url, endpoint.base()).is_none()
 }
 
+/// The host of a checked address, without its port.
+fn host_of(address: &str) -> &str {
+    let authority = address.split('/').nth(2).unwrap_or(address);
+    authority.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok()).map_or(authority, |it| it.0)
+}
+
 /// The key and the address of a service's new calls.
 fn key_and_base<'a>(endpoint: &'a Endpoint) -> Option<(String, &'a str)> {
     let secret = Secret::parse(endpoint.secret?.1).ok()?;
@@ -244,6 +256,30 @@ mod tests {
         settings.seen = usable(&program, &settings.values).unwrap();
         let used = Values::from([("key".into(), "address=http://a key=first".into())]);
         settings.bind_secrets(&program, &used, &BTreeSet::new()).is_ok()
+    }
+
+    #[test]
+    fn a_given_setting_moves_a_known_key_only_if_the_new_host_is_its_doing() {
+        let accepts = |address: &str, before: Option<&str>, now: &str| {
+            let text = format!(
+                r#"setting key: Secret setting part: Text
+                service send() = POST "{address}/mails" {{ bearer key retry for 1 day answer 200 sent: {{}} }}"#
+            );
+            let (program, mut settings) = (becalm_resolve::resolve(&text).unwrap(), Settings::default());
+            settings.add("key", "first".into(), Origin::Given);
+            settings.add("part", now.into(), Origin::Given);
+            settings.seen = usable(&program, &settings.values).unwrap();
+            let mut used = Values::from([("key".into(), "address=http://eu.a key=first".into())]);
+            used.extend(before.map(|value| ("part".into(), value.into())));
+            settings.bind_secrets(&program, &used, &BTreeSet::new()).is_ok()
+        };
+        for before in [Some("eu"), Some("us"), None] {
+            assert!(!accepts("http://b/{part}", before, "eu") && !accepts("http://{part}.b", before, "eu"));
+            assert!(accepts("http://eu.a/{part}", before, "eu"));
+        }
+        assert!(!accepts("{part}", Some("http://b"), "http://b"));
+        assert!(accepts("http://{part}.a", Some("eu"), "us"));
+        assert!(accepts("{part}", Some("http://eu.a"), "http://b") && accepts("{part}", None, "http://b"));
     }
 
     #[test]
