@@ -4,6 +4,8 @@
 //! that was rotated. Hence a bare key is taken to be for the address that it first came with, unless that address
 //! already had another key. Changing only one of the two takes a bound secret, which says what is meant. So does
 //! giving a known key to a new service at another address. Services that come with one key at the same start may share it.
+//!
+//! A leader sends a bare key only once its group has recorded the pair. This file can keep it from recording one, and no more.
 
 mod format_18;
 
@@ -37,14 +39,13 @@ struct Entry {
     checksum: Option<u64>,
 }
 
-/// Adds what the checked endpoints that are `served` show to what the data `folder` remembers. Returns, for each of those
-/// services that has a bare secret, the addresses that it is for. Likewise for the `coming` services, which only a newer
-/// version has, and which some gateway may serve already.
+/// Adds what the checked endpoints show to what the data `folder` remembers: those that are `served`, and the `others`, which
+/// only an older or a newer version has. Returns, for each service that has a bare secret, the addresses that it is for.
 pub fn bare_addresses(
     folder: &Path,
     seed: u64,
     served: &[Endpoint],
-    coming: &[Endpoint],
+    others: &[Endpoint],
 ) -> BTreeMap<String, Vec<String>> {
     let path = folder.join(FILE);
     let stored: io::Result<Vec<Entry>> = read(&path);
@@ -53,7 +54,7 @@ pub fn bare_addresses(
         BTreeSet::new()
     });
     let (mut known, mut bare) = (before.clone(), BTreeMap::new());
-    for (endpoint, is_served) in served.iter().map(|it| (it, true)).chain(coming.iter().map(|it| (it, false))) {
+    for (endpoint, is_served) in served.iter().map(|it| (it, true)).chain(others.iter().map(|it| (it, false))) {
         let Some((setting, text)) = endpoint.secret else { continue };
         let secret = Secret::parse(text).expect("settings are checked at start-up");
         let account = secret.account_for(endpoint.address.as_deref().unwrap_or_default(), endpoint.base());
@@ -69,12 +70,13 @@ pub fn bare_addresses(
             let addresses = BTreeSet::from_iter(own.map(|it| it.address.clone()));
             bare.entry(present.service.clone()).or_insert(Vec::from_iter(addresses));
         }
-        if is_served && is_sound {
+        if is_sound {
             known.insert(present);
         } else if is_served {
             tracing::error!(
                 "`{setting}` or its service's address has changed without the other, so the two may be of different \
-                 providers, and new calls are withheld. Undo that, or write it as `account=NAME address=URL key=KEY`"
+                 providers, and new calls are withheld unless this node's shard has had the two together. Undo that, \
+                 or write it as `account=NAME address=URL key=KEY`"
             );
         }
     }
@@ -181,7 +183,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         start(folder.path(), "http://a", "first");
         let (path, whole) = (folder.path().join(FILE), fs::read(folder.path().join(FILE)).unwrap());
-        for at in (0..whole.len()).step_by(9) {
+        for at in 0..whole.len() {
             let mut damaged = whole.clone();
             damaged[at] ^= 1;
             assert_eq!(union([&damaged[..], &whole].into_iter()).unwrap().unwrap(), whole);

@@ -217,9 +217,9 @@ impl NodeSetup {
             return BTreeMap::new();
         }
         let endpoints = Endpoint::all_of(served.schema, &self.settings[self.served]);
-        let newer = self.program.versions().zip(&self.settings).take(self.served);
-        let coming = newer.flat_map(|(it, values)| Endpoint::unknown_to(served.schema, it.schema, values));
-        pairings::bare_addresses(data, self.secrets.hash_seed, &endpoints, &Vec::from_iter(coming))
+        let versions = self.program.versions().zip(&self.settings);
+        let others = versions.flat_map(|(it, values)| Endpoint::unknown_to(served.schema, it.schema, values));
+        pairings::bare_addresses(data, self.secrets.hash_seed, &endpoints, &Vec::from_iter(others))
     }
 
     /// This comes before the `data` folder is upgraded.

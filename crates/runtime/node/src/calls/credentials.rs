@@ -5,8 +5,8 @@
 //! and name, and of its address's [base](base_of). They are journalled with the admission, so every leader reads the same ones. A leader sends the key that
 //! its own [`Secret`] has for that account, if that is for the call's address. Otherwise the call is *withheld*.
 //!
-//! A bare key names no address. Its host says which it has seen it with, but a new disk has seen none. So each group also
-//! remembers its leaders' [`Pairing`]s, and a bare key is withheld from an address if those *dispute* the two.
+//! A bare key names no address, so it is sent only if its group has recorded that [`Pairing`]. Each new leader records
+//! those of every version's services that its host vouches for, unless the group's own *dispute* them.
 
 use std::rc::Rc;
 
@@ -25,8 +25,6 @@ pub struct Credentials {
     /// What a gateway sends with every event for a workflow: the digest of its key for each of those services, then that
     /// of each account's name, and then that of each address's base. Journals of format 18 have only the keys.
     pub digests: Vec<SecretDigest>,
-    /// The bare secrets that are not known to be for their services' present addresses.
-    pub unpaired: Vec<String>,
 }
 
 struct Keyring {
@@ -37,7 +35,7 @@ struct Keyring {
     /// That key, with the service's present address.
     pairing: Pairing,
     is_bare: bool,
-    /// Whether the served version has the service. Otherwise its pairing may be one that no gateway ever has.
+    /// Whether the served version has the service. Otherwise its pairing may be one that no call needs, and is not reported.
     is_served: bool,
     /// The seed of its digests.
     seed: u64,
@@ -48,8 +46,8 @@ struct Key {
     text: String,
     /// The digests that stand for its account.
     pins: Vec<SecretDigest>,
-    /// Where it may be sent. `None` leaves that to the gateway that had the same key.
-    addresses: Option<Vec<Address>>,
+    /// Where it may be sent; or, if it is bare, the addresses that this node's host vouches for.
+    addresses: Vec<Address>,
 }
 
 struct Address {
@@ -87,12 +85,10 @@ impl Credentials {
                 bases.push(address);
             }
 
-            let (is_bare, paired) = (secret.is_bare(), config.bare_addresses.get(service.name));
-            if is_served && is_bare && paired.is_some_and(|addresses| !addresses.iter().any(|it| it == base)) {
-                credentials.unpaired.push(setting.into());
-            }
+            let paired = config.bare_addresses.get(service.name).cloned().unwrap_or_else(|| vec![base.into()]);
+            let is_bare = secret.is_bare();
             let pairing = Pairing { service: service.name.into(), key, address };
-            let (present, keys) = (present.key.clone(), Key::all_of(&secret, text, paired, digest));
+            let (present, keys) = (present.key.clone(), Key::all_of(&secret, text, &paired, digest));
             let (service, seed) = (service.name, config.layout.seed);
             credentials.keyrings.push(Keyring { service, setting, present, pairing, is_bare, is_served, seed, keys });
         }
@@ -124,23 +120,28 @@ impl Credentials {
         self.keyrings.iter().filter(|it| it.is_bare).map(|it| it.pairing.clone()).collect()
     }
 
-    /// The settings whose present pairings are disputed by those that a group has `known`.
-    pub fn disputed<'a>(&'a self, known: &'a [Pairing]) -> impl Iterator<Item = &'static str> {
-        self.keyrings
-            .iter()
-            .filter(|it| it.is_served && it.is_disputed(&it.pairing.address, known))
-            .map(|it| it.setting)
+    /// The bare secrets whose new calls are withheld by a leader whose group has `known` these pairings.
+    pub fn unpaired<'a>(&'a self, known: &'a [Pairing]) -> impl Iterator<Item = &'static str> {
+        self.served_bare().filter(|it| !known.contains(&it.pairing)).map(|it| it.setting)
     }
 
-    /// The present pairings that a group has not `known`, and that neither it nor this node's host disputes.
+    /// The bare secrets whose present pairings this node's host does not vouch for, with those pairings.
+    pub fn unvouched(&self) -> impl Iterator<Item = (&'static str, &Pairing)> {
+        let unvouched = self.served_bare().filter(|it| !it.vouched().any(|(_, pairing)| pairing == it.pairing));
+        unvouched.map(|it| (it.setting, &it.pairing))
+    }
+
+    fn served_bare(&self) -> impl Iterator<Item = &Keyring> {
+        self.keyrings.iter().filter(|it| it.is_served && it.is_bare)
+    }
+
+    /// What a new leader adds to the pairings that its group has `known`.
     pub fn news_for(&self, known: &[Pairing]) -> Vec<Pairing> {
-        let is_sound = |it: &&Keyring| {
-            it.keys[0].addresses.is_some()
-                && (it.is_served || !it.is_bare)
-                && !self.unpaired.iter().any(|setting| setting == it.setting)
-                && !it.is_disputed(&it.pairing.address, known)
-        };
-        self.keyrings.iter().filter(is_sound).map(|it| it.pairing.clone()).filter(|it| !known.contains(it)).collect()
+        let bound = self.keyrings.iter().filter(|it| !it.is_bare).map(|it| it.pairing.clone());
+        let bare = self.keyrings.iter().filter(|it| it.is_bare).flat_map(|it| {
+            it.vouched().filter(|(base, pairing)| !it.is_disputed(base, pairing, known)).map(|(_, pairing)| pairing)
+        });
+        bound.chain(bare).filter(|it| !known.contains(it)).collect()
     }
 
     /// Gives a call the key of the account that its workflow's gateway `pinned`. If this node has none, it says what it
@@ -152,10 +153,11 @@ impl Credentials {
         let is_paired_by_gateway = by_name.is_none() && keyring.is_bare;
         let names_base =
             |it: &Address| is_under(&call.url, &it.text) && base.is_none_or(|base| it.bases.contains(base));
-        let is_for = |addresses: &Vec<Address>| {
-            addresses.iter().any(names_base) && !base.is_some_and(|base| keyring.is_disputed(base, known))
+        let is_for_address = |key: &&Key| match keyring.is_bare {
+            true => base.is_some_and(|base| keyring.is_recorded_with(base, known)),
+            false => key.addresses.iter().any(names_base),
         };
-        if let Some(key) = key.filter(|key| is_paired_by_gateway || key.addresses.as_ref().is_none_or(is_for)) {
+        if let Some(key) = key.filter(|key| is_paired_by_gateway || is_for_address(key)) {
             call.bearer.get_or_insert_default().clone_from(&key.text);
             return Ok(());
         }
@@ -171,9 +173,10 @@ impl Credentials {
     /// Whether every call to `service` would be withheld from a new workflow whose gateway `pinned` these.
     pub fn is_sure_to_withhold(&self, service: &str, pinned: &[SecretDigest], known: &[Pairing]) -> bool {
         let Some((keyring, [by_key, by_name, Some(base)])) = self.pins_of(service, pinned) else { return false };
-        let is_for_base = |addresses: &Vec<Address>| addresses.iter().any(|it| it.bases.contains(base));
-        keyring.is_disputed(base, known)
-            || !keyring.key_of(by_key, by_name).is_some_and(|key| key.addresses.as_ref().is_none_or(is_for_base))
+        keyring.key_of(by_key, by_name).is_none_or(|key| match keyring.is_bare {
+            true => !keyring.is_recorded_with(base, known),
+            false => !key.addresses.iter().any(|it| it.bases.contains(base)),
+        })
     }
 
     /// The keyring of a service that has a secret, with those of the `pinned` digests that are for it: the key's, the
@@ -204,27 +207,27 @@ impl Credentials {
 }
 
 impl Keyring {
-    /// Whether the key is bare, and a group has `known` either it or this address with another, but never the two together.
-    fn is_disputed(&self, address: &SecretDigest, known: &[Pairing]) -> bool {
-        if !self.is_bare || self.keys[0].addresses.is_none() {
-            return false;
-        }
-        let pairing = Pairing { address: *address, ..self.pairing.clone() };
-        !known.contains(&pairing)
-            && (known.iter().any(|it| it.is_half_of(&pairing)) || self.is_known_only_elsewhere(address, known))
+    fn is_recorded_with(&self, base: &SecretDigest, known: &[Pairing]) -> bool {
+        known.iter().any(|it| it.key == self.pairing.key && it.address == *base)
     }
 
-    /// Whether a group has `known` the key under any service's name, but never with this address.
-    fn is_known_only_elsewhere(&self, address: &SecretDigest, known: &[Pairing]) -> bool {
-        let digest = |service: &str, text: &str| secret_digest(self.seed, service, &text.to_ascii_lowercase());
-        let text = self.addresses().map(|it| &it.text).find(|it| digest(self.service, it) == *address);
-        let has_key = |it: &&Pairing| it.key == secret_digest(self.seed, &it.service, &self.present);
-        let has_address = |it: &Pairing| text.is_some_and(|text| it.address == digest(&it.service, text));
-        known.iter().any(|it| has_key(&it)) && !known.iter().filter(has_key).any(has_address)
+    /// Each address that the host has for a bare key, and the pairing of the two.
+    fn vouched(&self) -> impl Iterator<Item = (&str, Pairing)> {
+        let pairing = |it: &Address| Pairing { address: it.bases[it.bases.len() - 1], ..self.pairing.clone() };
+        self.addresses().map(move |it| (it.text.as_str(), pairing(it)))
+    }
+
+    /// Whether a group has `known` one half of a new `pairing`, whose address is `base`. So it is too if the group has known
+    /// the key under any service's name, but never with this address.
+    fn is_disputed(&self, base: &str, pairing: &Pairing, known: &[Pairing]) -> bool {
+        let digest = |it: &Pairing, text: &str| secret_digest(self.seed, &it.service, text);
+        let with_key = || known.iter().filter(|it| it.key == digest(it, &self.present));
+        let is_elsewhere = |it: &Pairing| it.address != digest(it, &base.to_ascii_lowercase());
+        known.iter().any(|it| it.is_half_of(pairing)) || with_key().next().is_some() && with_key().all(is_elsewhere)
     }
 
     fn addresses(&self) -> impl Iterator<Item = &Address> {
-        self.keys.iter().flat_map(|key| key.addresses.iter().flatten())
+        self.keys.iter().flat_map(|key| &key.addresses)
     }
 
     fn knows_base(&self, base: &SecretDigest) -> bool {
@@ -239,25 +242,20 @@ impl Keyring {
 
 impl Key {
     /// The keys of a secret that was parsed from `text`. If it is bare, it is for the `paired` addresses.
-    fn all_of(
-        secret: &Secret,
-        text: &str,
-        paired: Option<&Vec<String>>,
-        digest: impl Fn(&str) -> SecretDigest,
-    ) -> Vec<Key> {
+    fn all_of(secret: &Secret, text: &str, paired: &[String], digest: impl Fn(&str) -> SecretDigest) -> Vec<Key> {
         let address = |text: &String| {
             let ends = (origin_of(text).len()..=text.len())
                 .filter(|&end| matches!(text.as_bytes().get(end), None | Some(b'/' | b'?')));
             Address { text: text.clone(), bases: ends.map(|end| digest(&text[..end].to_ascii_lowercase())).collect() }
         };
         let key = |account: &Account| {
-            let addresses = if secret.is_bare() { paired } else { Some(&account.addresses) };
+            let addresses = if secret.is_bare() { paired } else { &account.addresses };
             // Format 18 has the digest of a bare secret with any blanks around it.
             let digests = account.aliases().chain(secret.is_bare().then_some(text)).map(&digest);
             Key {
                 text: account.key.clone(),
                 pins: digests.chain(account.replaces.iter().filter_map(|word| parse_pin(word))).collect(),
-                addresses: addresses.map(|addresses| addresses.iter().map(address).collect()),
+                addresses: addresses.iter().map(address).collect(),
             }
         };
         secret.accounts.iter().map(key).collect()
@@ -277,7 +275,7 @@ mod tests {
     /// The node has the secret `text`, and knows only the address `http://new` for a bare one.
     fn key_sent(admitted: &str, text: &str) -> Option<String> {
         let (secret, digest) = (Secret::parse(text).unwrap(), |word: &str| secret_digest(7, "bank", word));
-        let (keys, is_bare) = (Key::all_of(&secret, text, Some(&vec!["http://new".into()]), digest), secret.is_bare());
+        let (keys, is_bare) = (Key::all_of(&secret, text, &["http://new".into()], digest), secret.is_bare());
         let pairing = Pairing { service: "bank".into(), key: digest(text), address: digest("http://new") };
         let keyring = Keyring {
             service: "bank",

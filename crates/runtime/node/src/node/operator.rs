@@ -1,7 +1,10 @@
 //! What a node tells operators: its status, its workflows, and what became of their decisions.
 
 use super::Node;
+use crate::bytes::decode_if_any;
 use crate::flow_control::Holder;
+use crate::storage_node::StorageNode;
+use crate::stored::{Name, Pairing};
 use crate::{Decision, Input, Partition, ResolveRefusal, Shard, Status, Time, WorkflowPage};
 
 impl Node {
@@ -53,6 +56,15 @@ impl Node {
         self.env.timings.named(program)
     }
 
+    /// Whether each of this node's groups has recorded the pairing, which overrules what its host remembers.
+    fn has_recorded(&self, pairing: &Pairing) -> bool {
+        let Some(StorageNode { disk, members, .. }) = self.storage_node.as_deref() else { return false };
+        members.iter().all(|member| {
+            let stored = disk.cache.get_uncached(&Name::Pairings(member.group.partitions.start).key(disk, 0));
+            decode_if_any::<Vec<Pairing>>(&stored).is_some_and(|known| known.contains(pairing))
+        })
+    }
+
     /// Describes the node for operators and metrics. This takes some hundred microseconds.
     pub fn status(&self, now: Time) -> Status {
         let mut status =
@@ -75,7 +87,8 @@ impl Node {
             status.unusable_key_sets = gateway.unusable_key_sets;
             status.quiescent &= gateway.requests() == 0;
         }
-        status.unpaired_secrets.extend_from_slice(&self.env.credentials.unpaired);
+        let unpaired = self.env.credentials.unvouched().filter(|(_, pairing)| !self.has_recorded(pairing));
+        status.unpaired_secrets.extend(unpaired.map(|(setting, _)| setting.into()));
         status.unpaired_secrets.sort();
         status.unpaired_secrets.dedup();
         status.bare_secrets = self.env.credentials.bare_pairings();

@@ -328,6 +328,45 @@ fn a_group_keeps_a_bare_key_from_another_address_under_a_new_services_name() {
     }
 }
 
+/// A newer version, which has no service, and carries the one that calls `bank`.
+static NO_SERVICE: Schema = Schema { version: SCHEMA.version + 1, services: &[], ..SCHEMA };
+static CARRYING: Program = Program { schema: &NO_SERVICE, earlier: &[&PAYING], ..role(1, &[]) };
+
+#[test]
+fn a_withheld_call_stays_so_when_its_service_is_only_carried() {
+    let mut cluster = paired_under("first");
+    restart(&mut cluster, &[GATE], "new", "first");
+    withheld(&mut cluster, "one");
+    cluster.edited = Some(&CARRYING);
+    cluster.bare_addresses.clear();
+    restart(&mut cluster, &ALL, "old", "first");
+    assert_eq!(withheld(&mut cluster, "one").origin, "new");
+    assert_eq!(pay(&mut cluster, "two"), ["old first"]);
+}
+
+#[test]
+fn a_group_records_the_pair_of_a_service_that_only_its_gateways_serve() {
+    let mut cluster = Cluster::new();
+    (cluster.edited, cluster.edited_gateway) = (Some(&CARRYING), Some(&GATEWAY));
+    restart_unaware(&mut cluster, "old", "first");
+    assert_eq!(pay(&mut cluster, "one"), ["old first"]);
+    cluster.edited = Some(&PAYING);
+    restart_unaware(&mut cluster, "new", "first");
+    assert_eq!(withheld(&mut cluster, "two").origin, "new");
+}
+
+#[test]
+fn a_pair_that_the_group_has_recorded_overrules_a_host_that_began_with_a_wrong_one() {
+    let mut cluster = paired_under("first");
+    restart_unaware(&mut cluster, "new", "first");
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).unpaired_secrets, ["key"]);
+    restart(&mut cluster, &ALL, "old", "first");
+    assert_eq!(pay(&mut cluster, "one"), ["old first"]);
+    assert!(FLOWS.iter().all(|&node| cluster.status(node).unpaired_secrets.is_empty()));
+    restart(&mut cluster, &[GATE], "new", "first");
+    withheld(&mut cluster, "two");
+}
+
 #[test]
 fn the_pin_of_one_service_does_not_withhold_the_call_of_another_that_shares_its_secret() {
     let mut cluster = Cluster::new();

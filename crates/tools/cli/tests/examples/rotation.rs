@@ -39,14 +39,32 @@ fn a_rolling_restart_with_an_overwritten_bare_key_is_stopped_at_once_in_its_firs
 
 #[test]
 fn a_replica_with_a_new_disk_sends_no_bare_key_to_the_address_of_another() {
+    sends_no_overwritten_key_after(|fleet| {
+        fs::remove_dir_all(fleet.path("m1")).unwrap();
+        fleet.start_prepared(1);
+    });
+}
+
+#[test]
+fn a_replica_whose_pairings_are_damaged_sends_no_bare_key_to_the_address_of_another() {
+    sends_no_overwritten_key_after(|fleet| {
+        let path = fleet.path("m1/data/desk-1/pairings");
+        let text = fs::read_to_string(&path).unwrap();
+        assert!(text.contains("http://"));
+        fs::write(path, text.replace("http://", "ittp://")).unwrap();
+        assert!(fleet.start(1).status.success());
+    });
+}
+
+/// `restart` starts machine 1, which has been stopped, so that it has forgotten its pairings.
+fn sends_no_overwritten_key_after(restart: impl FnOnce(&Fleet)) {
     let (fleet, provider) = (Fleet::plan_with("--groups 3"), TcpListener::bind("127.0.0.1:0").unwrap());
     let (file, address) = (fs::read_to_string(fleet.path("cluster.toml")).unwrap(), provider.local_addr().unwrap());
     fs::write(fleet.path("cluster.toml"), file.replace("http://127.0.0.1:1", &format!("http://{address}"))).unwrap();
     fleet.launch();
     overwrite(&fleet, "of-another-provider");
     fleet.stop(1);
-    fs::remove_dir_all(fleet.path("m1")).unwrap();
-    fleet.start_prepared(1);
+    restart(&fleet);
     // Each replica comes to lead one of the groups.
     crate::operations::wait_for(|| {
         fleet.status()["shards"][0]["leaders"].as_array()?.contains(&"desk-1".into()).then_some(())

@@ -10,16 +10,16 @@ impl Scheduler {
     pub(super) fn learn_pairings(&mut self, cx: &mut Context, first_partition: Partition) {
         let key = Name::Pairings(first_partition).key(cx.disk, 0);
         let mut known: Vec<Pairing> = cx.proposer.read_once(cx.disk, &key).unwrap_or_default();
-        for setting in cx.env.credentials.disputed(&known) {
-            cx.env.effects.push_back(Effect::Notice(format!(
-                "`{setting}` or its service's address differs from an earlier leader's, but not both, so new calls are \
-                 withheld. Write it as `account=NAME address=URL key=KEY`"
-            )));
-        }
         let news = cx.env.credentials.news_for(&known);
         if !news.is_empty() {
             known.extend(news);
             cx.proposer.put(key, &known);
+        }
+        for setting in cx.env.credentials.unpaired(&known) {
+            cx.env.effects.push_back(Effect::Notice(format!(
+                "`{setting}` or its service's address has changed without the other, so new calls are \
+                 withheld. Write it as `account=NAME address=URL key=KEY`"
+            )));
         }
         self.shared.pairings = known;
     }
