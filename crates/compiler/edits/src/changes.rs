@@ -20,7 +20,7 @@ pub fn changes(old: &Edition, new: &Edition) -> Vec<String> {
     all.extend(gone.map(|request| format!("request `{}` is gone", request.name)));
     for service in &new.program.services {
         match old.program.services.iter().find(|it| it.name == service.name) {
-            Some(before) => all.extend(crate::services::changes((old.program, before), (new.program, service))),
+            Some(before) => all.extend(crate::services::changes((old, before), (new, service))),
             None => all.push(format!("service `{}` is new", service.name)),
         }
     }

@@ -11,6 +11,7 @@ mod derived;
 mod expiry;
 mod identities;
 mod knowledge;
+mod lending;
 mod meaning;
 mod mixing;
 mod onces;
@@ -30,8 +31,8 @@ use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 pub use changes::changes;
 pub use clauses::{Bound, Clause};
 pub use identities::reused as reused_identities;
+pub use lending::{WayDigester, lent_answers};
 pub use repeats::hazards as repeats;
-pub use services::lent_answers;
 pub use tokens::opened_routes;
 
 /// One version of a program.
@@ -41,12 +42,18 @@ pub struct Edition<'a> {
     pub clauses: Vec<Clause>,
     /// The version of each workflow, by its `once`.
     workflows: BTreeMap<StepId, u64>,
+    digest_ways: WayDigester,
 }
 
 impl<'a> Edition<'a> {
     /// Clauses name each workflow by its `former` version, which formats 18 to 21 gave it.
-    pub fn new(plan: &Plan<'a>, workflows: BTreeMap<StepId, u64>, former: &BTreeMap<StepId, u64>) -> Edition<'a> {
-        Edition { program: plan.program, clauses: clauses::of(plan, former), workflows }
+    pub fn new(
+        plan: &Plan<'a>,
+        workflows: BTreeMap<StepId, u64>,
+        former: &BTreeMap<StepId, u64>,
+        digest_ways: WayDigester,
+    ) -> Edition<'a> {
+        Edition { program: plan.program, clauses: clauses::of(plan, former), workflows, digest_ways }
     }
 
     /// Differs between versions whose rules differ. It is 0 for a program with none.
@@ -95,7 +102,7 @@ pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
         errors.extend(onces::displaced(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(repeats::taken_routes(old, new));
         errors.extend(opened_routes(old, new).into_iter().filter(|_| !terms.is_bygone));
-        errors.extend(services::unwary_answers(old.program, new.program).into_iter().filter(|_| !terms.is_bygone));
+        errors.extend(services::unsafe_answers(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(repeats::hazards(old, new, |_| true).into_iter().filter(|_| !terms.accepts_repeats));
         errors.extend(expiry::retired(old, new));
         errors.extend(expiry::shortened(old, new).into_iter().filter(|_| !terms.accepts_expiry));

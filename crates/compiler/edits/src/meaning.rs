@@ -114,10 +114,6 @@ impl<'a> Meanings<'a> {
         request.flow.all_steps().into_iter().for_each(|step| self.step(step));
     }
 
-    pub fn variable(&self, id: VarId) -> u64 {
-        self.variables[id]
-    }
-
     pub fn rule(&mut self, rule: &Rule) -> u64 {
         self.variables[rule.key] = text("key");
         self.variables[rule.name] = text("watched");

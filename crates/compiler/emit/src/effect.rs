@@ -192,12 +192,13 @@ impl Emitter<'_> {
 
     /// The gateway's expression for the answer of a role's workflow.
     pub fn once(&mut self, role: RoleId, workflow: usize, key: &Key, identity: &[Expr]) -> TokenStream {
-        let Workflow { once, event, .. } = &self.plan.roles[role].workflows[workflow];
+        let Workflow { request, once, event, .. } = &self.plan.roles[role].workflows[workflow];
+        let later = crate::fingerprint::of_later_answers(self.program, request);
         let identity: Vec<_> = identity.iter().map(|part| self.sent(part)).collect();
         let (key, event) = (self.sent(&key.value), self.event(event));
         let (step, role, version) =
             (self.constants.step(once), self.constants.role(role), self.constants.version(once));
-        quote!(flow::once(&cx, #step, #role, #version, #key, Encoder::of_identity()#(.put(#identity))*, || Ok(#event)).await)
+        quote!(flow::once(&cx, #step, #role, #version, #key, Encoder::of_identity()#(.put(#identity))*, || Ok(#event), &[#(#later),*]).await)
     }
 
     pub fn fold(

@@ -62,7 +62,8 @@ impl<'a> Source<'a> {
 }
 
 fn edition<'a>(plan: &Plan<'a>) -> becalm_edits::Edition<'a> {
-    becalm_edits::Edition::new(plan, fingerprint::versions(plan.program), &fingerprint::former_versions(plan.program))
+    let (present, former) = (fingerprint::versions(plan.program), fingerprint::former_versions(plan.program));
+    becalm_edits::Edition::new(plan, present, &former, fingerprint::of_ways)
 }
 
 /// The sources of a cargo package, which needs `becalm-data`, `becalm-node` and `becalm-server`.
@@ -90,7 +91,7 @@ pub fn package(source: Source, earlier: &[Source], terms: String) -> Package {
         vec![("src/lib.rs".to_owned(), emitter.printer.file(quote!(#shared pub mod gateway; #(pub mod #names;)*)))];
     for (index, (name, &source)) in names.iter().zip(earlier).enumerate() {
         let yielded = yielded_versions(source, &earlier[index + 1..]);
-        let newer_services = emitter.answers_lent_to(source.program);
+        let newer_services = emitter.answers_lent_to(source);
         files.push((
             format!("src/{name}.rs"),
             Emitter { newer_services, yielded, ..Emitter::new(source, &source.plan()) }.library(),

@@ -188,10 +188,16 @@ impl Emitter<'_> {
         let name = format!("{} once", request.name);
         let (function, item) = self.function_scope(None, |this| this.flow_function(&name, once.span, event, body));
         let (step, versions) = (self.constants.step(once), self.constants.stored_versions(once, &self.yielded));
-        let args = event.iter().map(|_| quote!(event.given(&cx)));
+        let args = Vec::from_iter(event.iter().map(|input| match *input {
+            Input::Variable(_) => quote!(event.given(&cx)),
+            Input::Setting(setting) => self.given_setting(setting),
+        }));
+        let later = crate::fingerprint::of_later_answers(self.program, request);
+        let later = (!later.is_empty()).then(|| quote!(cx.began_with_later_answers(event.ends_with(&[#(#later),*]));));
         let event = if event.is_empty() { quote!(_) } else { quote!(event) };
         let budget = self.budget();
-        let start = quote!(|cx, event| { flow::resume(#budget, event, |#event| #function(cx.clone(), #(#args),*)) });
+        let start =
+            quote!(|cx, event| { #later flow::resume(#budget, event, |#event| #function(cx.clone(), #(#args),*)) });
         (quote!(#((#step, #versions, #start)),*), item)
     }
 

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use becalm_edits::lent_answers;
-use becalm_ir::{Answer, BodyTest, Encoding, Evidence, Program, Service, ServiceId, Type, VarId};
+use becalm_ir::{Answer, BodyTest, Encoding, Evidence, Service, ServiceId, SettingId, Type, VarId};
 use proc_macro2::{Ident, Literal, TokenStream};
 use quote::quote;
 
-use crate::Emitter;
 use crate::names::{Case, Namespace};
 use crate::print::option;
 use crate::scope::{Input, Kind};
+use crate::{Emitter, Source};
 
 /// A service of the newest version, the enum of its answers, and the names of those that hold for an earlier version's calls.
 pub type Lent<'a> = (&'a Service, Ident, BTreeSet<&'a str>);
@@ -26,7 +26,7 @@ impl<'a> Emitter<'a> {
             let (url, headers, fields) = (this.sent_owned(&service.url), this.headers(id), this.owned(&service.body));
             let (step, target, body) = (this.temporary("step"), this.temporary("service"), this.temporary("body"));
             let (method, retry) = (service.method.name(), Literal::u64_unsuffixed(service.retry_seconds));
-            let (declared, has_moved) = (&service.name, this.has_moved(id));
+            let (declared, sample) = (&service.name, this.owned(&service.sample_address()));
             let bearer =
                 option(service.bearer.map(|id| this.constants.setting(id)).map(|index| quote!(&cx.settings()[#index])));
             let send = match service.encoding {
@@ -40,34 +40,24 @@ impl<'a> Emitter<'a> {
             quote! {
                 #heading
                 pub async fn #name(cx: &Cx, #step: StepId, #(#params),*) -> Result<#answers, Fault> {
-                    let #target = Service { name: #declared, method: #method, url: #url, headers: #headers, bearer: #bearer, retry_seconds: #retry, has_moved: #has_moved };
+                    let #target = Service { name: #declared, method: #method, url: #url, headers: #headers, bearer: #bearer, retry_seconds: #retry };
                     let #body = #fields;
                     sent(&#body)?;
-                    Ok(#target.checked(cx)?.#send.await)
+                    Ok(#target.checked(cx, || Ok(#sample))?.#send.await)
                 }
             }
         })
     }
 
-    /// Whether a setting of the address or the headers has changed since the event began. Only newer answers depend on that.
-    /// The node's value is empty if it no longer fits this version.
-    fn has_moved(&mut self, id: ServiceId) -> TokenStream {
-        let settings = self.settings_of(&self.program.services[id].target());
-        if settings.is_empty() || self.newer_answers(id).is_none() {
-            return quote!(false);
-        }
-        let tests = settings.into_iter().map(|input| {
-            let Input::Setting(setting) = input else { unreachable!("these are settings") };
-            let (value, index) = (self.input(input).tokens, self.constants.setting(setting));
-            match &self.program.settings[setting].ty {
-                ty @ (Type::Int(_) | Type::Bool) => {
-                    let rust = self.types.rust(ty);
-                    quote!(Some(#value) != cx.settings()[#index].parse::<#rust>().ok())
-                }
-                _ => quote!(#value.as_bytes() != cx.settings()[#index].as_bytes()),
-            }
-        });
-        quote!(#(#tests)||*)
+    /// Takes a setting from a workflow's `event`, and compares it with the node's value, which is empty if it no longer fits this version.
+    pub fn given_setting(&mut self, setting: SettingId) -> TokenStream {
+        let (index, ty) = (self.constants.setting(setting), &self.program.settings[setting].ty);
+        let rust = self.types.rust(ty);
+        let is_same = match ty {
+            Type::Int(_) | Type::Bool => quote!(now.parse().ok() == Some(*it)),
+            _ => quote!(now.as_bytes() == it.as_bytes()),
+        };
+        quote!(event.given_setting(&cx, #index, |it: &#rust, now| #is_same))
     }
 
     fn headers(&mut self, id: ServiceId) -> TokenStream {
@@ -161,10 +151,10 @@ impl<'a> Emitter<'a> {
         }
     }
 
-    pub fn answers_lent_to(&self, earlier: &Program) -> Vec<Lent<'a>> {
-        let lend = |(new, answers): (&'a Service, Ident)| {
-            let old = earlier.services.iter().find(|old| old.name == new.name)?;
-            Some((new, answers, lent_answers((earlier, old), (self.program, new)))).filter(|it| !it.2.is_empty())
+    pub fn answers_lent_to(&self, earlier: Source) -> Vec<Lent<'a>> {
+        let (old, new) = (earlier.edition(), crate::edition(self.plan));
+        let lend = |(service, answers): (&'a Service, Ident)| {
+            Some((service, answers, lent_answers(&old, &new, &service.name))).filter(|it| !it.2.is_empty())
         };
         self.program.services.iter().zip(self.globals.answers.clone()).filter_map(lend).collect()
     }

@@ -50,7 +50,9 @@ impl ExternalCall {
         let fields = scope.send(&service.body)?;
         let is_printable = headers.iter().all(|(_, value)| value.chars().all(|it| it == ' ' || it.is_ascii_graphic()));
         let length: usize = headers.iter().map(|(name, value)| format!("{name}: {value}\r\n").len()).sum();
-        if url.len() > 8000 || has_dot_segment(&url) || length > 8000 || !is_printable {
+        let written = Scope::new(context).eval(&service.sample_address());
+        let has_new_gaps = gaps(&url) > written.map_or(0, |address| gaps(address.text()));
+        if url.len() > 8000 || has_dot_segment(&url) || has_new_gaps || length > 8000 || !is_printable {
             return Err(Fault::BadAddress);
         }
         let (content_type, body) = match service.encoding {
@@ -112,6 +114,13 @@ fn has_dot_segment(url: &str) -> bool {
     let escapes = [("%2E", "."), ("%2F", "/"), ("%5C", "\\"), ("%3B", ";"), ("%3F", "?"), ("%23", "#")];
     let path = escapes.iter().fold(path, |path, (escape, plain)| path.replace(escape, plain));
     path.split(['/', '\\']).any(|segment| matches!(segment.split([';', '?', '#']).next(), Some("." | "..")))
+}
+
+/// How many empty segments a server could find beside the escaped slashes of the path.
+fn gaps(url: &str) -> usize {
+    let path = url.split(['?', '#']).next().unwrap_or_default().to_ascii_uppercase().replace("%5C", "%2F");
+    let parts = path.split(['/', '\\']).filter(|it| it.contains("%2F")).flat_map(|segment| segment.split("%2F"));
+    parts.filter(|part| part.is_empty() || [";", "%3B", "%3F", "%23"].iter().any(|end| part.starts_with(end))).count()
 }
 
 fn form(record: &Value, ty: &Type) -> String {

@@ -145,6 +145,15 @@ impl<'a> Decoder<'a> {
         value
     }
 
+    /// Like [`Decoder::given`], for the value that a workflow's gateway had for the setting at `index`.
+    pub fn given_setting<T: Value>(&mut self, cx: &Cx, index: usize, is_same: fn(&T, &str) -> bool) -> T {
+        let value = self.given(cx);
+        if !is_same(&value, &cx.settings()[index]) {
+            cx.began_with_other_settings();
+        }
+        value
+    }
+
     #[inline]
     pub(crate) fn bytes(&mut self, count: usize) -> Option<&'a [u8]> {
         self.rest.split_off(..count)

@@ -50,8 +50,72 @@ fn answers_for_another_method_address_or_header_end_no_call_in_flight() {
     for edit in [("/v1/", "/v2/"), ("http://a", "http://b"), ("POST", "PUT"), (r#""1""#, r#""2""#)] {
         assert!(!carried(edit).contains("NewerAnswers"), "{edit:?}");
     }
-    let code = carried(("{ cents }", "{ cents, tip: 0 }"));
-    assert!(code.contains("NewerAnswers") && code.contains("has_moved:url.as_bytes()!="), "{code}");
+    let code = carried(("paid: {}", "paid: {} answer 201 paid: {}"));
+    assert!(code.contains("NewerAnswers") && code.contains("event.given_setting(&cx,"), "{code}");
+}
+
+const TWO_CALLS: &str = r#"
+setting key: Secret
+setting api: Text = "v1"
+setting is_strict: Bool = false
+role Till by id: Text, replicas 3
+service charge(path: Text) = POST "http://a/api/{path}" {
+  header "Key" key
+  json { action: "sale" }
+  retry for 23 hours
+  answer 200 paid: { cents: Int } if it.cents > 0
+}
+service receipt() = POST "http://a/receipts" { retry for 1 hours answer 200 made: { is_paid: Bool } }
+request pay(id: Text) = PUT "/payments/{id}"
+pay |> once id at Till[id] |> call charge(api) as payment |> call receipt() as slip |> reply is_strict
+"#;
+const ANSWER: &str = "it.cents > 0";
+const ADDED: &str = "answer 201 paid: { cents: Int }";
+
+/// Whether an answer that is added to `old` together with this edit ends its calls, as the code and `changes` both say.
+fn is_lent(old: &str, (from, to): (&str, &str)) -> bool {
+    assert!(old.contains(from));
+    let new = old.replace(ANSWER, &format!("{ANSWER} {ADDED}")).replacen(from, to, 1);
+    with_texts([old.into(), new], |old, new| {
+        let is_lent = carried_code(old, new).contains(r#"(&["paid"],"#);
+        assert_eq!(becalm_edits::changes(&old.edition(), &new.edition()).concat().contains("also ends"), is_lent);
+        is_lent
+    })
+}
+
+#[test]
+fn an_answer_is_lent_only_if_nothing_on_the_way_through_it_has_changed() {
+    assert!(is_lent(TWO_CALLS, ("role", "request ping() = GET \"/ping\" ping |> reply {}\nrole")));
+    let lent = [
+        ("charge(api)", r#"charge("v2")"#),
+        (r#""v1""#, r#""v2""#),
+        (r#""Key""#, r#""Key-2""#),
+        ("sale", "authorize"),
+        ("is_paid: Bool }", "is_paid: Bool } if it.is_paid"),
+        ("/receipts", "/captures"),
+        ("as payment", "as payment |> let share = 1 / payment.cents"),
+        ("false", "true"),
+    ];
+    assert_eq!(Vec::from_iter(lent.into_iter().filter(|&edit| is_lent(TWO_CALLS, edit))), []);
+}
+
+#[test]
+fn nothing_is_lent_to_a_call_whose_address_has_a_setting_that_its_event_lacks() {
+    let hidden = TWO_CALLS.replace("pay |>", "pay |> let path = api |>").replace("charge(api)", "charge(path)");
+    assert!(!is_lent(&hidden, ("", "")));
+    assert!(is_lent(&hidden.replace("path = api", r#"path = "v1""#), ("", "")));
+}
+
+#[test]
+fn a_later_answer_is_refused_if_it_would_end_calls_that_it_is_not_lent_to() {
+    let later = TWO_CALLS.replace(ANSWER, &format!("{ANSWER} later {ADDED}"));
+    let is_refused = |from: &str, to: &str| {
+        with_texts([TWO_CALLS.into(), later.replacen(from, to, 1)], |old, new| {
+            !becalm_edits::refusals(&old.edition(), &new.edition(), Terms::default()).is_empty()
+        })
+    };
+    assert!(is_refused("v1", "v2") && is_refused("false", "true"));
+    assert!(!is_refused("", "") && !is_refused("/api/", "/api2/"));
 }
 
 #[test]

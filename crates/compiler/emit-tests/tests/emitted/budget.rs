@@ -124,11 +124,23 @@ fn dots_that_a_parameter_makes_with_what_is_beside_it_are_a_fault_in_both_forms(
     }
 }
 
+#[test]
+fn a_parameters_slash_that_leaves_an_empty_segment_is_a_fault_in_both_forms() {
+    // The address is `/queues/%2F/{name}?also={name}`.
+    let status = |name: &str| twins!(costs).post("/queues", json!({ "name": name })).status;
+    for name in ["/", "\\", "//", "/a", "a/", "a//b", "a/\\b", "a/;b", "?/?", "a/#"] {
+        assert_eq!(status(name), 422, "{name}");
+    }
+    assert_eq!(["a", "a/b", "a/b/c", "%2F", "#a"].map(status), [200; 5]);
+    let status = twins!(costs).post("/erases", json!({"a": "a/", "b": "b", "c": "0", "d": "d"})).status;
+    assert_eq!(status, 200, "`a/.b` has no empty segment");
+}
+
 /// Releases before 0.5.0 logged such calls, and their journals must still be replayed.
 #[test]
 fn a_logged_call_with_dots_is_left_to_an_operator_and_a_harmless_one_is_sent_as_before() {
     let (Part::Gateway { route }, Part::Role { workflows, .. }) = (GATEWAY.part, ROLES[0].part) else { panic!() };
-    for (d, sent, is_left) in [("../x", "/..%2Fx;", true), ("a/b", "/a%2Fb;", false)] {
+    for (d, sent, is_left) in [("../x", "/..%2Fx;", true), ("/", "/%2F;", true), ("a/b", "/a%2Fb;", false)] {
         let (cx, body) = (Cx::new(Rc::from(["hello".to_owned()])), json!({"a": "a", "b": "b", "c": "0", "d": d}));
         let body = body.to_string();
         let request = Request { method: "POST", target: "/erases", authorization: None, body: Some(body.as_bytes()) };

@@ -1,7 +1,9 @@
 //! A response whose body has been lost or abridged must mean what the whole one would have.
 
+use becalm_data::{Encoder, Text};
+use becalm_emit_tests::answers::{GATEWAY, ROLES};
 use becalm_interpret::{Objection, Response};
-use becalm_node::{Op, UNKNOWN_BODY};
+use becalm_node::{Coroutine, Cx, Next, Op, Part, Request, UNKNOWN_BODY};
 use serde_json::json;
 
 use crate::twins;
@@ -41,6 +43,25 @@ fn a_response_that_fits_only_the_wider_range_of_a_later_answer_can_be_read_from_
     let logged = |length| abridge(402, json!({"error": "x".repeat(length)}).to_string().as_bytes());
     assert!(resolves(402, &logged(64).unwrap()));
     assert_eq!(logged(65), None);
+}
+
+#[test]
+fn a_later_answer_ends_a_call_at_an_old_address_only_if_its_workflow_began_with_that_answer() {
+    let (Part::Gateway { route }, Part::Role { workflows, .. }) = (GATEWAY.part, ROLES[0].part) else { panic!() };
+    let at = |url: &str| Cx::new([url.to_owned()].into());
+    let request = Request { method: "POST", target: "/pay/a", authorization: None, body: Some(b"{}") };
+    let gateway = at("http://old");
+    let flow = route(gateway.clone(), &request).unwrap().flow;
+    let Next::Perform(_, Op::Once { event: with, .. }) = Coroutine::new(gateway, flow).resume(None) else { panic!() };
+    let without = Encoder::default().put(&Text::from("http://old")).put(&true).finish();
+    let ends = |event: &[u8], url| {
+        let leader = at(url);
+        let mut workflow = Coroutine::new(leader.clone(), workflows[0].2(leader, event));
+        workflow.resume(None);
+        workflow.abridger().unwrap()(402, br#"{"error":"no"}"#).is_some()
+    };
+    assert!(ends(&with, "http://old") && ends(&with, "http://new") && ends(&without, "http://old"));
+    assert!(!ends(&without, "http://new"));
 }
 
 #[test]

@@ -20,6 +20,7 @@
 
 mod expr;
 mod flow;
+mod ways;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,6 +30,7 @@ use becalm_ir::{
     Service, Setting, SettingId, State, StateId, StateKind, StepId, TextRule, Token, Type, VarId, Variable,
 };
 use becalm_plan::Uses;
+pub use ways::{of_later_answers, of_ways};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Each declaration that may not be edited, as a message names it, with its digest. Their order is covered too,
@@ -128,11 +130,7 @@ impl<'a> Digester<'a> {
             variables: _,
             history: _,
         } = program;
-        for function in functions {
-            let digest = self.function(function);
-            self.functions.push(digest);
-        }
-        self.services = services.iter().map(|service| self.service(service)).collect();
+        self.callees(functions, services);
 
         let named = |kind: &str, name: &str, digest: u64| (format!("{kind} `{name}`"), digest);
         let mut all = Fingerprint::new();
@@ -148,6 +146,14 @@ impl<'a> Digester<'a> {
         let of_rules: BTreeMap<_, _> = of_rules.map(|it| named("setting", &it.name, self.setting(it))).collect();
         all.extend(of_rules);
         all
+    }
+
+    fn callees(&mut self, functions: &[Function], services: &[Service]) {
+        for function in functions {
+            let digest = self.function(function);
+            self.functions.push(digest);
+        }
+        self.services = services.iter().map(|service| self.service(service)).collect();
     }
 
     /// The digest of a part that may be edited, which therefore counts only for a version.

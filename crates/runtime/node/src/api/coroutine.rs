@@ -56,6 +56,8 @@ struct Mailbox {
     /// How many of the calls that the flow has yet to make are in the journal that it replays.
     logged_calls: Cell<usize>,
     leaves_call_to_operator: Cell<bool>,
+    has_other_settings: Cell<bool>,
+    has_own_later_answers: Cell<bool>,
     /// The parts of the flow's memory estimate: the size of its inputs, and the most that it has built or read in one
     /// go.
     given: Cell<usize>,
@@ -82,6 +84,8 @@ impl Cx {
             provisos,
             logged_calls: Cell::new(0),
             leaves_call_to_operator: Cell::new(false),
+            has_other_settings: Cell::new(false),
+            has_own_later_answers: Cell::new(false),
             given,
             gained,
         }))
@@ -142,6 +146,25 @@ impl Cx {
     /// Says that no attempt may be made at the next operation, which is a call.
     pub fn leave_call_to_operator(&self) {
         self.0.leaves_call_to_operator.set(true);
+    }
+
+    /// Says that a setting in the workflow's event differs from this node's.
+    pub fn began_with_other_settings(&self) {
+        self.0.has_other_settings.set(true);
+    }
+
+    /// Says whether the workflow's gateway had the `later` answers that this code has.
+    pub fn began_with_later_answers(&self, are_the_same: bool) {
+        self.0.has_own_later_answers.set(are_the_same);
+    }
+
+    /// Whether answers that the workflow did not begin with may end its calls. They are written for the present settings.
+    pub fn takes_newer_answers(&self) -> bool {
+        !self.0.has_other_settings.get()
+    }
+
+    pub fn takes_later_answers(&self) -> bool {
+        self.takes_newer_answers() || self.0.has_own_later_answers.get()
     }
 
     pub fn perform(&self, step: StepId, op: Op) -> impl Future<Output = Outcome> {
