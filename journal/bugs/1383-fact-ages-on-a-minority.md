@@ -10,6 +10,7 @@ A replica stamps a key when it stores a fact, even if it alone has that. Its wor
 
 ## Fix
 A nomination goes to the replica's peers first. Each that has held the same facts for a lifetime supports it, and only a majority sends it to the leader. A fact can be acknowledged or read as soon as a majority has it, so that is when its lifetime begins.
+A new disk takes its ages from one peer, which may be the early one. So a nomination that has such an age needs every replica.
 
 Restamping at a release would have mended the first case alone, and let rejected checkouts keep a cart for ever. Asking every replica would let one slow clock delay every expiry.
 
@@ -17,7 +18,7 @@ Restamping at a release would have mended the first case alone, and let rejected
 `a_fact_that_raced_with_a_seal_renews_…`, in `protocols/expiry.rs`.
 
 ## Cost
-A message to each peer for each batch of nominations, and a read there. An open key goes when a majority finds it due, and not the first replica.
+A message to each peer for each batch of nominations, and a read there. An open key goes when a majority finds it due, and not the first replica. After a disk is replaced, its older keys wait while another replica is down.
 
 ## Still open
-A new disk takes its ages from the first peer that it pulls from. If that is the replica which stored the fact early, the two are a majority, and the key is early by as much as before.
+If every other disk of the shard is replaced within that lifetime, and each takes the early age, the key is early by as much as before.

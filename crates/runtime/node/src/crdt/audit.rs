@@ -258,9 +258,12 @@ impl Replica {
             return run.sweep.put_off(env.now);
         }
         let is_owed = |key: &[u8]| split(Space::Lattice, key).is_some_and(|it| run.tables.contains(&it.0));
-        let found = run.sweep.step(env.now, disk, |key, _, value| !value.is_empty() && is_owed(key));
+        let is_wanted = |key: &[u8]| is_owed(key) || self.reservations.are_stored_at(key);
+        let found = run.sweep.step(env.now, disk, |key, _, value| !value.is_empty() && is_wanted(key));
         let is_over = run.sweep.step_at == Time::MAX;
-        found.iter().for_each(|key| self.obey_verdicts(disk, key));
+        for key in found {
+            self.obey_verdicts(disk, &self.reservations.owner_of(&key).unwrap_or(key));
+        }
         if is_over {
             self.audit.finish(disk);
         }

@@ -14,7 +14,7 @@ use crate::storage::key::{Key, Space, split};
 use crate::storage::{Disk, Record, Slot, Sweep};
 use crate::stored::parts::Head;
 use crate::stored::{GONE, Stamp};
-use crate::wire::{Entries, Message, Nomination, PeerMessage, Phase};
+use crate::wire::{Entries, Message, Nomination, PeerMessage, Phase, Supporters};
 use crate::{Expiring, GroupId, Micros, SECOND, TableId, TableKind, Time};
 
 pub struct Expiry {
@@ -103,31 +103,34 @@ impl Replica {
                 (Ageing::Due, StoredValue { facts, .. }) => {
                     let (table, key) = split(Space::Lattice, key).expect("it is a lattice's key");
                     let digest = Nomination::digest(env.config.layout.seed, facts);
-                    nominations.push(Nomination { table, key: key.into(), digest });
+                    nominations.push((Nomination { table, key: key.into(), digest }, is_adopted(stamp)));
                 }
             }
         }
         if !gone.is_empty() {
             tell_peers(env, gone);
         }
-        support(env, 0, nominations);
+        support(env, Supporters::default(), nominations);
     }
 
     /// Supports those of its peers' nominations whose facts this replica has held for a lifetime too.
-    pub fn second(&mut self, env: &mut Env, disk: &mut Disk, supporters: u8, mut keys: Vec<Nomination>) {
-        keys.retain(|Nomination { table, key, digest }| {
+    pub fn second(&mut self, env: &mut Env, disk: &mut Disk, supporters: Supporters, keys: Vec<Nomination>) {
+        let keys = keys.into_iter().filter_map(|nomination| {
+            let Nomination { table, key, digest } = &nomination;
             let (key, now) = (disk.keys.lattice(*table, key), disk.sure_time);
             if env.held.is_some() || !disk.keys.owns(&key) || disk.lacks_room_for(&key, true) {
-                return false;
+                return None;
             }
             self.large.write_back(&mut disk.cache, &key);
             let slot = &mut Slot::of(&key);
             let (stamp, value) = (disk.cache.stamp_at(slot), disk.cache.get_at(slot));
             let StoredValue { phase, facts, .. } = StoredValue::decode(value);
-            phase.is_open()
+            let is_idle = phase.is_open()
                 && ageing_of(&self.expiry.tables, now, &key, stamp, value) == Ageing::Due
-                && Nomination::digest(env.config.layout.seed, facts) == *digest
+                && Nomination::digest(env.config.layout.seed, facts) == *digest;
+            is_idle.then(|| (nomination, is_adopted(stamp)))
         });
+        let keys = keys.collect();
         support(env, supporters, keys);
     }
 
@@ -172,17 +175,32 @@ fn tell_peers(env: &mut Env, gone: Entries) {
     peers.for_each(|&node| env.outbox.send_durably(node, &message));
 }
 
-/// Adds this replica to the supporters of these nominations. They go to their groups if that makes a majority, and otherwise
-/// to the other replicas. Nothing is sent again, since the next round nominates the keys too.
-fn support(env: &mut Env, supporters: u8, keys: Vec<Nomination>) {
+/// Whether a stamp is from before this data began to count its time.
+fn is_adopted(stamp: Option<Stamp>) -> bool {
+    stamp < Some(Stamp(0))
+}
+
+/// Adds this replica to the supporters of these nominations. Each comes with whether its age here is adopted.
+fn support(env: &mut Env, supporters: Supporters, keys: Vec<(Nomination, bool)>) {
+    let (adopted, own): (Vec<_>, Vec<_>) = keys.into_iter().partition(|it| it.1 || supporters.has_adopted_age);
+    for (keys, has_adopted_age) in [(adopted, true), (own, false)] {
+        pass_on(env, Supporters { has_adopted_age, ..supporters }, keys.into_iter().map(|it| it.0).collect());
+    }
+}
+
+/// Sends nominations to their groups if this replica and the supporters suffice, and otherwise to the other replicas.
+/// Nothing is sent again, since the next round nominates the keys too.
+fn pass_on(env: &mut Env, mut supporters: Supporters, keys: Vec<Nomination>) {
     let layout = env.config.layout.clone();
     let (shard, index) = env.shard_and_index(env.config.node).expect("a replica is in a shard");
-    let (supporters, replicas) = (supporters | 1 << index, layout.replicas(shard));
+    supporters.mask |= 1 << index;
+    let replicas = layout.replicas(shard);
+    let needed = if supporters.has_adopted_age { replicas.len() } else { replicas.len() / 2 + 1 };
     if keys.is_empty() {
         return;
-    } else if supporters.count_ones() as usize <= replicas.len() / 2 {
+    } else if (supporters.mask.count_ones() as usize) < needed {
         let message = Message::from(PeerMessage::Second { supporters, keys });
-        let others = replicas.iter().enumerate().filter(|(index, _)| supporters & 1 << index == 0);
+        let others = replicas.iter().enumerate().filter(|(index, _)| supporters.mask & 1 << index == 0);
         return others.for_each(|(_, &node)| env.outbox.send(node, &message));
     }
     let mut by_group = BTreeMap::<GroupId, Vec<Nomination>>::new();

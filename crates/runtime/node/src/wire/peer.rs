@@ -60,11 +60,20 @@ pub enum PeerMessage<'a> {
     },
     /// A message for the Raft group with this index.
     Group(u8, #[serde(borrow)] GroupMessage<'a>),
-    /// The replicas in this mask of replica indexes nominate these keys. The receiver adds its own word where it can.
+    /// Some replicas nominate these keys. The receiver adds its own word where it can.
     Second {
-        supporters: u8,
+        supporters: Supporters,
         keys: Vec<super::Nomination>,
     },
+}
+
+/// The replicas that find some keys idle.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Supporters {
+    /// One bit for each replica index.
+    pub mask: u8,
+    /// Whether one of them has its age from a peer, which may be another of them. Then only all replicas together suffice.
+    pub has_adopted_age: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -272,6 +272,15 @@ fn the_answers_of_a_retired_request_go_only_if_they_had_a_lifetime() {
 
 #[test]
 fn a_fact_that_raced_with_a_seal_renews_its_key_when_a_majority_gets_it() {
+    assert_a_fact_that_raced_renews_its_key(|_| {});
+}
+
+#[test]
+fn a_new_disk_that_adopts_the_one_early_age_makes_no_majority() {
+    assert_a_fact_that_raced_renews_its_key(|cluster| cluster.restart_with(SETS[2], Data::default()));
+}
+
+fn assert_a_fact_that_raced_renews_its_key(afterwards: fn(&mut Cluster)) {
     let cluster = &mut cluster_of(&EXPIRING);
     assert_eq!(cluster.ask("add k a"), "Done");
     // The check passes, and then only one replica gets the fact, and only the others the fence.
@@ -289,6 +298,7 @@ fn a_fact_that_raced_with_a_seal_renews_its_key_when_a_majority_gets_it() {
     while cluster.ask("run k 1 scR") == "504" {}
     assert!(cluster.ask("run k 1 scR").starts_with(":sealed a:"));
     assert_eq!(cluster.ask("add k b"), "Done");
+    afterwards(cluster);
     cluster.wait(LIFETIME - 2 * SECOND);
     assert_eq!(cluster.ask("read k"), "open ab");
     cluster.wait(LATEST);

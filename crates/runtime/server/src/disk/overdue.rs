@@ -76,6 +76,9 @@ impl DiskState {
             path.is_dir() && ["staged-", "kept-"].iter().any(|it| ending.starts_with(it))
         };
         let beside = data.parent().into_iter().flat_map(paths_in).flatten().filter(is_of_the_agent);
+        // Such an anchor stays for as long as the data of a replica that has retired or left.
+        let anchors = self.options.storage.anchor.parent().into_iter().flat_map(paths_in).flatten();
+        let beside = beside.chain(anchors.filter(|path| path.extension().is_some_and(|it| it == "withdrawn")));
         let leftovers = paths_in(&Leftovers::of(data).folder()).into_iter().flatten();
         let all = self.folder.aside.with_data().into_iter().flatten().chain(leftovers).chain(beside);
         let others = all.filter_map(|path| age_of_file(&path).map(|age| (path, Age::of(age)))).collect();
