@@ -14,7 +14,7 @@ The copy goes after an hour, or the state's shortest lifetime. If its key is era
 Digests of the facts would not have done: for a `Max` they cannot tell a greater value from a lesser. Nor would the replicas' refusals, which a new leader has not heard.
 
 ## Test
-`a_gift_that_a_seal_left_out_…` and `a_gift_whose_key_was_sealed_with_it_…`, in `protocols/overtaken_merges.rs`.
+`a_gift_that_a_seal_left_out_…` and `a_gift_whose_key_was_sealed_with_it_…`, in `protocols/overtaken_merges.rs`. With the fix taken out, both got 504.
 
 ## Cost
 A seal in an erasable state writes its value once more. A merge that is in flight for longer than the copy lasts still waits for an operator.

@@ -16,7 +16,7 @@ An erasure sent its tombstones once, to the states of its workflow's version. It
 The leader chooses an erasure's states, and logs them. A replica [audits its keys](../audit-of-keys.md) against the markers after a recovery, and when a state becomes erasable. A group tests the marker whenever an erasable ordered value is used or swept.
 
 ## Test
-`protocols/audits_of_keys.rs`.
+`protocols/audits_of_keys.rs`. With the fix taken out, its reads of erased keys gave `open a`.
 
 ## Cost
 See the design. A read or a fold of an erasable ordered value takes one more lookup.

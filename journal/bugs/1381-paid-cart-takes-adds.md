@@ -10,7 +10,10 @@ The fix of [105](105-forced-recovery-forgets-a-seal.md) made the deciding group 
 The [audit of keys](../audit-of-keys.md) gives such a key a seal with no note, which keeps its facts and takes no more. So does a commit whose fence has been forgotten.
 
 ## Test
-`protocols/audits_of_keys.rs`.
+`protocols/audits_of_keys.rs`. With the fix taken out, its adds to sealed keys gave `Done`.
+
+## Still open
+A state that is sealed by a `once` with a constant key is not audited, since its replicas cannot tell where its markers are. Such a key is sealed again only by its next `seal`.
 
 ## Cost
 A read of such a key gets 500 `lost`, where it got a wrong `open`. The order is still in the checkout's stored answer.

@@ -15,7 +15,7 @@ A new disk takes its ages from one peer, which may be the early one. So a nomina
 Restamping at a release would have mended the first case alone, and let rejected checkouts keep a cart for ever. Asking every replica would let one slow clock delay every expiry.
 
 ## Test
-`a_fact_that_raced_with_a_seal_renews_…`, in `protocols/expiry.rs`.
+`a_fact_that_raced_with_a_seal_renews_…` and `a_new_disk_that_adopts_…`, in `protocols/expiry.rs`. With its part of the fix taken out, each found the key expired.
 
 ## Cost
 A message to each peer for each batch of nominations, and a read there. An open key goes when a majority finds it due, and not the first replica. After a disk is replaced, its older keys wait while another replica is down.

@@ -183,3 +183,36 @@ fn a_sweep_that_is_behind_is_reported_until_it_has_made_a_round() {
     cluster.leaves_held = false;
     assert_eq!(overdue_after(cluster, 4 * SECOND), 0);
 }
+
+#[test]
+fn an_ordered_state_that_becomes_erasable_loses_the_keys_that_were_erased_before() {
+    const TABLES: &[Table] = scripts::GATEWAY.schema.tables;
+    static KEEPING: Schema = Schema { tables: &[TABLES[0], TABLES[1], Table { role: 1, ..TABLES[2] }], ..BEFORE };
+    static TAKING: Schema =
+        Schema { lifetimes: &[lifetime(Expiring::ErasedBytes(1)), lifetime(Expiring::IdleKeys(2))], ..KEEPING };
+    fn fold_and_erase(cx: Cx, event: &[u8]) -> Flow {
+        let erasure = erase(cx.clone(), event);
+        Box::pin(async move {
+            for key in ["erased", "other"] {
+                cx.perform(2, Op::Fold { table: 2, key: key.as_bytes().into(), event: b"word"[..].into() }).await;
+            }
+            erasure.await
+        })
+    }
+    let deploy = |cluster: &mut Cluster, schema| {
+        let Part::Role { route, folds, .. } = scripts::ROLES[1].part else { unreachable!() };
+        let program = |role| {
+            let part = Part::Role { role, route, workflows: &[(0, 1, fold_and_erase)], folds, rules: &[] };
+            Some(&*Box::leak(Box::new(Program { schema, part, earlier: &[] })))
+        };
+        [cluster.edited_sets, cluster.edited, cluster.edited_units] = [0, 1, 2].map(program);
+        cluster.edited_gateway = Some(Box::leak(Box::new(Program { schema, ..scripts::GATEWAY })));
+        (0..=GATE).for_each(|node| cluster.start(node));
+        cluster.quiesce();
+    };
+    let cluster = &mut Cluster::new();
+    deploy(cluster, &KEEPING);
+    assert_eq!(["run erased 1 !", "hear erased"].map(|it| cluster.ask(it)), ["Done", "word"]);
+    deploy(cluster, &TAKING);
+    assert_eq!(["hear erased", "hear other"].map(|it| cluster.ask(it)), ["Expired", "word"]);
+}
