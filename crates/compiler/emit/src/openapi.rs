@@ -94,6 +94,10 @@ fn responses(program: &Program, request: &Request) -> Value {
     if has(|op| matches!(op, Op::Merge(_) | Op::Fold { .. } | Op::Commit { .. } | Op::Erase { .. })) {
         codes.entry(500).or_default().push("partly_done");
     }
+    let reads_a_note = |step: &&Step| matches!(step.op, Op::Read { .. }) && step.arm(&Outcome::Sealed).is_some();
+    if request.flow.all_steps().iter().any(reads_a_note) {
+        codes.entry(500).or_default().push("lost");
+    }
     let may_meet_what_is_gone = |step: &&Step| {
         program.may_lose_its_answer(&step.op)
             || program.expiring_state(&step.op).is_some() && step.arm(&Outcome::Expired).is_none()
