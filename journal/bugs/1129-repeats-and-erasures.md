@@ -22,4 +22,9 @@ A repeat that joins a workflow looks up one more key, in a group that has lifeti
 ## A bug in the fix
 A new leader cannot tell a late repeat from the attempt that began the workflow. Independent testing paused a leader, and a purchase's only attempt was charged and told 410, which says that it stored nothing.
 A caller that joins such a workflow before its answer now gets 504, and its next repeat 410. The test is `the_attempt_that_made_a_call_is_not_told_that_it_stored_nothing_by_a_new_leader`.
-An attempt that reaches the new leader only after the answer still gets 410, as in 0.4.0.
+
+An attempt that reached the new leader only after the answer still got 410. Now its gateway says 504 if a leader had acknowledged the request, or the term has changed since it was sent. The test is `an_attempt_that_reaches_a_new_leader_…`, which got 410 without that.
+Doubting every request that was sent twice would have given 504 for ever on a disk that is slower than the resends.
+
+## Still open
+An attempt can still get 410 if the leader stays, and all of its replies are lost until the workflow has ended and its answer is erased.

@@ -6,7 +6,7 @@ use crate::bytes::encode;
 use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::wire::{CorrelationId, Forwarded, LeaderRequest, Message, ToLeader};
-use crate::{GroupId, NodeId, Op, Term};
+use crate::{GroupId, NodeId, Op, Outcome, Reply, Term};
 
 pub struct LeaderExchange {
     group: GroupId,
@@ -22,6 +22,8 @@ pub struct LeaderExchange {
     is_new_read: bool,
     /// The follower through which the last send went, if it did.
     follower: Option<NodeId>,
+    /// Whether a leader has acknowledged the request, or may have had it before the term changed.
+    may_have_begun: bool,
 }
 
 impl LeaderExchange {
@@ -35,6 +37,7 @@ impl LeaderExchange {
             unanswered_attempts: 0,
             is_new_read: may_forward && matches!(request, LeaderRequest::Perform { op: Op::LeaderRead { .. }, .. }),
             follower: None,
+            may_have_begun: false,
         }
     }
 
@@ -61,6 +64,7 @@ impl LeaderExchange {
         let (known, live) = (peers.leader(self.group), peers.live_leader(env, self.group));
         let is_news = self.unanswered_attempts == 0 || self.term != peers.term(self.group);
         self.unanswered_attempts = if is_news || live.is_some() { 1 } else { self.unanswered_attempts + 1 };
+        self.may_have_begun |= ![Term::default(), peers.term(self.group)].contains(&self.term);
         self.term = peers.term(self.group);
         if let Some(follower) = self.follower.take().filter(|_| !is_news) {
             peers.lagged(env, follower);
@@ -99,8 +103,16 @@ impl LeaderExchange {
     }
 
     pub fn handle_waiting(&mut self, from: NodeId) -> SubRequestStatus {
-        (self.asked, self.unanswered_attempts) = (Some(from), 0);
+        (self.asked, self.unanswered_attempts, self.may_have_begun) = (Some(from), 0, true);
         SubRequestStatus::Parked
+    }
+
+    /// A 410 says that this attempt stored nothing. But it may have begun the very workflow whose answer has been erased.
+    pub fn handle_outcome(&self, env: &Env, outcome: Outcome) -> SubRequestStatus {
+        let is_doubtful = self.may_have_begun
+            && matches!(&outcome, Outcome::Answer(reply @ Reply { status: 410, .. }) if *reply == Reply::gone())
+            && env.lifetimes.erasures().next().is_some();
+        SubRequestStatus::Done(if is_doubtful { Outcome::MaybeMerged } else { outcome })
     }
 
     /// Handles a replica's reply that it does not lead. If its header names a new leader, the request has gone there

@@ -2,7 +2,7 @@
 
 use becalm_node::*;
 
-use crate::cluster::{Cluster, FLOWS};
+use crate::cluster::{Cluster, FLOWS, GATE};
 use crate::expiry::cluster_of;
 use crate::program::role;
 use crate::scripts;
@@ -47,7 +47,11 @@ fn run(cx: Cx, event: &[u8]) -> Flow {
 }
 
 fn with_a_call_in_flight(request: &str) -> (Cluster, RequestId) {
+    static GATEWAY: Program = Program { schema: &SCHEMA, ..scripts::GATEWAY };
     let mut cluster = cluster_of(&ERASING);
+    cluster.edited_gateway = Some(&GATEWAY);
+    cluster.start(GATE);
+    cluster.quiesce();
     (cluster.stuck, cluster.hangs) = (Some(""), true);
     let first = cluster.send(request);
     cluster.run_until(|it| !it.hanging.is_empty());
@@ -75,6 +79,19 @@ fn the_attempt_that_made_a_call_is_not_told_that_it_stored_nothing_by_a_new_lead
     cluster.hanging.clear();
     cluster.wait(4 * SECOND);
     cluster.answer_calls();
+    assert_eq!([cluster.answer(first), cluster.ask("run k 1 ?")], ["504", "410"]);
+}
+
+#[test]
+fn an_attempt_that_reaches_a_new_leader_after_its_answer_is_erased_is_not_told_that_it_stored_nothing() {
+    let (mut cluster, first) = with_a_call_in_flight("run k 1 ?");
+    assert_eq!(cluster.ask("run k 2 !"), "secret");
+    cluster.disconnect(&[GATE], &FLOWS);
+    cluster.kill(cluster.leader(FLOWS));
+    (cluster.stuck, cluster.hangs) = (None, false);
+    cluster.hanging.clear();
+    cluster.wait(4 * SECOND);
+    cluster.cut_links.clear();
     assert_eq!([cluster.answer(first), cluster.ask("run k 1 ?")], ["504", "410"]);
 }
 
