@@ -67,7 +67,7 @@ pub const GONE: &[u8] = &[0, 0];
 /// What a group stores under [`Name::Marker`](super::Name::Marker), in place of a key that names the program's data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Marker {
-    /// The answer or the ordered value has expired.
+    /// The answer or the ordered value has expired; or only the name of a bar has gone, and the bar stands.
     Gone,
     /// This says what [`Name::Sealed`](super::Name::Sealed) does, of a key whose name must not outlive it.
     Sealed,

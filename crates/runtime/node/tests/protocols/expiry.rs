@@ -304,3 +304,16 @@ fn assert_a_fact_that_raced_renews_its_key(afterwards: fn(&mut Cluster)) {
     cluster.wait(LATEST);
     assert_eq!(cluster.ask("read k"), "Expired");
 }
+
+#[test]
+fn a_bar_stands_although_its_name_leaves_the_store() {
+    let cluster = &mut cluster_of(&EXPIRING);
+    FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    cluster.found(FLOWS[2]);
+    cluster.wait(5 * SECOND);
+    assert_eq!(crate::reconciling::bar(cluster, 0, "secret", "1"), Finding::Done);
+    cluster.wait(LATEST);
+    checkpoint(cluster);
+    assert!(!FLOWS.iter().any(|&node| stores_a_secret(cluster, node)));
+    assert_eq!(crate::reconciling::bar(cluster, 0, "secret", "1"), Finding::AlreadyDone);
+}

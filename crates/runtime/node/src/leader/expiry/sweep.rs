@@ -80,7 +80,7 @@ impl GroupSweep {
             match ageing_of(cx, now, &key, &value) {
                 Ageing::Young => {}
                 Ageing::Due if let Some((fold, _)) = Name::of_fold_outcome(&key) => counters.offer_outcome(fold, key),
-                Ageing::Due if leaves_no_marker(cx, &key) => cx.proposer.remove(key),
+                Ageing::Due if is_copy_of_a_sealed_value(cx, &key) => cx.proposer.remove(key),
                 Ageing::Due => expire(cx, key),
                 Ageing::Unknown => {
                     let value = value.into_owned();
@@ -96,12 +96,9 @@ fn stamp_of_value(stored: &[u8]) -> Option<Stamp> {
     try_decode(postcard::take_from_bytes::<&[u8]>(stored).ok()?.1)
 }
 
-/// Whether nothing need take the place of this key: it is a bar, or the copy of a sealed value.
-fn leaves_no_marker(cx: &Context, key: &[u8]) -> bool {
-    match split(Space::Group, key) {
-        Some((table, [Name::VALUE, ..])) => cx.env.known_table(table).kind != TableKind::Ordered,
-        _ => kind_of(key) == Some(Name::BARRED),
-    }
+fn is_copy_of_a_sealed_value(cx: &Context, key: &[u8]) -> bool {
+    let Some((table, [Name::VALUE, ..])) = split(Space::Group, key) else { return false };
+    cx.env.table(table).is_some_and(|it| matches!(it.kind, TableKind::Lattice { .. }))
 }
 
 fn kind_of(key: &[u8]) -> Option<u8> {
@@ -124,7 +121,12 @@ fn ageing_of(cx: &Context, now: Micros, key: &[u8], value: &[u8]) -> Ageing {
         let (table, name) = split(Space::Group, key).filter(|_| !value.is_empty())?;
         let (lifetime, stamp) = match *name.first()? {
             Name::ANSWER if is_erased(cx, key) => return Answer::stamp_if_given(value).map(|_| Ageing::Due),
-            Name::BARRED => return is_erased(cx, try_decode(&name[1..])?).then_some(Ageing::Due),
+            // This would keep the name of a request whose answer goes, and its marker says as much.
+            Name::BARRED => {
+                let answer = Key::from_slice(try_decode(&name[1..])?);
+                let has_lifetime = lifetimes.of(Expiring::Answers(Name::request_of(&answer).once)).is_some();
+                return (has_lifetime || is_erased(cx, &answer)).then_some(Ageing::Due);
+            }
             Name::FOLDED | Name::LARGE_OUTCOME => {
                 return (value != encode(&DROPPED_OUTCOME) || is_key_of_outcome_gone(cx, key)).then_some(Ageing::Due);
             }
@@ -137,7 +139,7 @@ fn ageing_of(cx: &Context, now: Micros, key: &[u8], value: &[u8]) -> Ageing {
                 };
                 (lifetime, Answer::stamp_if_given(value)?)
             }
-            Name::VALUE if cx.env.table(table).is_some_and(|it| matches!(it.kind, TableKind::Lattice { .. })) => {
+            Name::VALUE if is_copy_of_a_sealed_value(cx, key) => {
                 let lifetime = cx.lifetime_of_sealed_value(table, &Name::of_value(key, table)?);
                 return stamp_of_value(value).is_none_or(|it| it.age(now) >= lifetime).then_some(Ageing::Due);
             }
@@ -162,6 +164,7 @@ fn ageing_of(cx: &Context, now: Micros, key: &[u8], value: &[u8]) -> Ageing {
 fn expire(cx: &mut Context, key: Key) {
     let marker = match kind_of(&key) {
         Some(Name::SEALED) => Marker::Sealed,
+        Some(Name::BARRED) => Marker::Gone,
         Some(Name::ANSWER) => {
             covered("answer expired");
             cx.env.counts.expired_answers += 1;

@@ -30,7 +30,8 @@ use crate::{Fence, FencingToken, Next, Op, OpenTake, Partition, Reply, StepId, V
 
 /// Whether an operator has barred the request whose answer would be stored under this name.
 pub fn is_barred(cx: &Context, shared: &SchedulerState, name: &Key) -> bool {
-    shared.was_ever_recovered() && cx.proposer.read_once(cx.disk, &bar_of(cx, name)).unwrap_or(false)
+    let is_stored = |bar: Key| cx.proposer.read_once(cx.disk, &bar).unwrap_or_else(|| cx.marker(&bar).is_some());
+    shared.was_ever_recovered() && is_stored(bar_of(cx, name))
 }
 
 pub fn bar_of(cx: &Context, name: &Key) -> Key {
