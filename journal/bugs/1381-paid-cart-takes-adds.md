@@ -13,6 +13,7 @@ The [audit of keys](../audit-of-keys.md) gives such a key a seal with no note, w
 `protocols/audits_of_keys.rs`. With the fix taken out, its adds to sealed keys gave `Done`.
 
 ## Still open
+The repeat of an add that was bought is told `sealed` if the survivor lacks it. The lost disks had the only copy of the sealed value.
 A state that is sealed by a `once` with a constant key is not audited, since its replicas cannot tell where its markers are. Such a key is sealed again only by its next `seal`.
 
 ## Cost

@@ -20,9 +20,17 @@ pub fn shortened(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
         };
         let label =
             before.map_or("they are kept for ever now".into(), |it| format!("this was {}", spell(old.program, it)));
+        let mut erasable = new.program.erasures().flat_map(|(role, _)| new.program.erased_states(role));
+        let is_this = |state: becalm_ir::StateId| id == (0, new.program.states[state].table.into());
+        let erased = match before.is_none() && old.program.erasures().next().is_some() && erasable.any(is_this) {
+            true => " Each key that has ever been erased goes from this state at once.",
+            false => "",
+        };
         (!before.is_some_and(is_no_shorter)).then(|| {
             Diagnostic::new(format!("this will delete {what} {spelt}"), after.span, label)
-                .explain("That includes those which are stored already, and no rollback brings them back.")
+                .explain(format!(
+                    "That includes those which are stored already, and no rollback brings them back.{erased}"
+                ))
                 .hint("if that is what you want, give `--accept-expiry`")
         })
     });
