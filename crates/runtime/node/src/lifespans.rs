@@ -2,7 +2,6 @@
 //!
 //! Every version that the node carries counts, since other nodes may be serving any of them.
 
-use crate::env::Env;
 use crate::{Expiring, Micros, Program, RoleId, SECOND, TableId};
 
 #[derive(Default)]
@@ -41,13 +40,5 @@ impl Lifespans {
 
     pub fn is_erasable(&self, table: TableId) -> bool {
         self.of(table).is_some_and(|it| it.erased_at.is_some())
-    }
-}
-
-impl Env {
-    /// The role whose erasures take this state's keys. That holds from when any node serves a version which says so, since
-    /// no edit or rollback takes it back.
-    pub fn eraser_of(&self, table: TableId) -> Option<RoleId> {
-        self.lifespans.of(table)?.erased_at.filter(|_| self.lifetimes.has_been_served(table))
     }
 }

@@ -158,6 +158,14 @@ impl Audit {
     }
 }
 
+impl Env {
+    /// The role whose erasures take this state's keys. That holds from when any node serves a version which says so, since
+    /// no edit or rollback takes it back.
+    pub fn eraser_of(&self, table: TableId) -> Option<RoleId> {
+        self.lifespans.of(table)?.erased_at.filter(|_| self.lifetimes.has_been_served(table))
+    }
+}
+
 fn states_of(env: &Env) -> Vec<State> {
     let (shard, _) = env.shard_and_index(env.config.node).expect("a replica is in a shard");
     let lattices = env.tables.iter().filter(|it| matches!(it.kind, TableKind::Lattice { .. }));
