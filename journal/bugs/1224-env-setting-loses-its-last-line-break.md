@@ -1,13 +1,19 @@
-# 1224: `up` cuts the last line break from a setting that `--set-env` gives
+# 1224. `up` cut the last line break from a setting that `--set-env` gave
 
-**Open.** It was found by independent testing of the fixes of erasure and restores. [Its test](../../verify/bugs/merges/env_setting_loses_its_last_line_break.py) is expected to fail.
+## Who found it
+Independent testing of the fixes of erasure and restores: `merges/env_setting_loses_its_last_line_break`.
 
-**How bad.** Small, and new with the fix of 1171. The same command line gives the program another value than at 901701b5, and than `becalm run` does, without a word. It matters if the value goes into a key or an identity.
+## How it showed
+One command line gave the program another value under `up` than under `run`, or than in 0.4.0.
 
-**Promise.** P69.
+## Cause
+Since the fix of 1171, `up` keeps such a value in a file, and the end of a file is trimmed.
 
-**Seen.** In 2 of 2 runs. The control and 901701b5 pass.
+## Fix
+A value that would lose a line break or a byte order mark is kept in a file named `*.verbatim`, which is read as it is.
 
-**Cause.** `crates/tools/launch/src/settings.rs:158` now stores the value in a file, and `crates/runtime/cluster/src/setting.rs:136` trims the end of a file.
+## Test
+`a_drill_keeps_offered_settings_asks_for_private_ones_and_never_calls_a_service` gives a value that ends in a line break.
 
-**Direction.** Store it so that it is read back exactly, or refuse such a value.
+## Cost
+None.

@@ -15,7 +15,7 @@ pub enum SettingValue {
     Text(String),
     Int(i64),
     Bool(bool),
-    /// The file's text, less any byte order mark and final line break.
+    /// The file's text, less any byte order mark and final line break, unless its name has the extension [`SettingValue::VERBATIM`].
     File {
         file: PathBuf,
     },
@@ -122,6 +122,8 @@ impl<'a> Endpoint<'a> {
 }
 
 impl SettingValue {
+    pub const VERBATIM: &str = "verbatim";
+
     /// An error ends a sentence about the setting.
     pub fn read(&self) -> Result<String, String> {
         match self {
@@ -131,12 +133,16 @@ impl SettingValue {
             SettingValue::File { file } => {
                 let path = file.display();
                 // Line breaks within a value stay as they are.
-                let text = std::fs::read(file).and_then(|bytes| crate::text_file::decode(&bytes));
+                let is_verbatim = file.extension().is_some_and(|it| it == SettingValue::VERBATIM);
+                let text = match is_verbatim {
+                    true => std::fs::read_to_string(file),
+                    false => std::fs::read(file).and_then(|bytes| crate::text_file::decode(&bytes)),
+                };
                 let text = text.map_err(|error| format!("is in {path}, which cannot be read: {error}"))?;
                 if text.contains('\0') {
                     return Err(format!("is in {path}, which has a zero byte: save it as UTF-8"));
                 }
-                Ok(text.trim_end_matches(['\r', '\n']).into())
+                Ok(if is_verbatim { text } else { text.trim_end_matches(['\r', '\n']).into() })
             }
             SettingValue::Env { env } => std::env::var(env).map_err(|error| match error {
                 VarError::NotPresent => format!("is in the environment variable {env}, which is not set"),

@@ -164,11 +164,19 @@ impl Settings {
             if !is_secret && !self.private.contains(name) {
                 return Ok((name.clone(), SettingValue::Text(value.clone())));
             }
-            let file = secret_file(name);
+            let file = file_for(name, value, is_secret);
             files::write_durably(&dir.join(&file), value.as_bytes(), files::PRIVATE)?;
             Ok((name.clone(), SettingValue::File { file }))
         };
         self.values.iter().map(store).collect()
+    }
+}
+
+/// The file that keeps a private value. One of the usual name would lose the ends of some values.
+fn file_for(name: &str, value: &str, is_secret: bool) -> PathBuf {
+    match !is_secret && (value.starts_with('\u{feff}') || value.ends_with(['\r', '\n'])) {
+        true => secret_file(name).with_extension(SettingValue::VERBATIM),
+        false => secret_file(name),
     }
 }
 
@@ -185,7 +193,8 @@ pub fn of_carried(program: &Program, earlier: &[becalm_emit::Source], past: &Pas
     let needed = earlier.iter().flat_map(|it| needed_when_carried(it.program));
     let lost = needed.filter(|setting| program.settings.iter().all(|it| it.name != setting.name));
     let with_value = |setting: &becalm_ir::Setting| {
-        let (text, file) = (past.used.get(&setting.name)?.clone(), secret_file(&setting.name));
+        let text = past.used.get(&setting.name)?.clone();
+        let file = file_for(&setting.name, &text, setting.ty == Type::Secret);
         Some((
             setting.name.clone(),
             if setting.ty == Type::Secret || past.private.contains(&setting.name) {

@@ -32,15 +32,15 @@ show |> read notes[page] as all |> reply so far { all, region, password }
 print |> once page at Page[page] |> call press(page) as receipt |> reply {}
 "#;
 
-struct Desk(TempDir);
+pub struct Desk(pub TempDir);
 
 impl Desk {
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }
 
     #[track_caller]
-    fn ok(&self, words: &str) -> String {
+    pub fn ok(&self, words: &str) -> String {
         let output =
             Command::new(env!("CARGO_BIN_EXE_becalm")).args(words.split(' ')).current_dir(&self.0).output().unwrap();
         assert!(output.status.success(), "becalm {words}: {}", printed(&output));
@@ -52,7 +52,7 @@ impl Desk {
 fn a_drill_keeps_offered_settings_asks_for_private_ones_and_never_calls_a_service() {
     let press = TcpListener::bind("127.0.0.1:0").unwrap();
     let settings = format!("settings = {{ region = 'north', press_url = 'http://{}' }}", press.local_addr().unwrap());
-    let (desk, password) = (Desk(tempfile::tempdir().unwrap()), ["password=hunter2".to_owned()]);
+    let (desk, password) = (Desk(tempfile::tempdir().unwrap()), ["password=hunter2\n".to_owned()]);
     fs::create_dir(desk.path("own")).unwrap();
     fs::write(desk.path("own/notes.calm"), NOTES).unwrap();
     fs::write(desk.path("own/becalm.toml"), settings).unwrap();
@@ -71,7 +71,7 @@ fn a_drill_keeps_offered_settings_asks_for_private_ones_and_never_calls_a_servic
     assert!(drill.announcement.contains("This copy is a drill"));
     assert_eq!(
         Client(drill.address).ok("GET /pages/a"),
-        json!({ "all": [], "region": "north", "password": "hunter2" })
+        json!({ "all": [], "region": "north", "password": "hunter2\n" })
     );
 
     // It is resumed with nothing reconciled, so it must stay a drill, even if it is started from the program's own folder.
