@@ -1,6 +1,6 @@
 //! `becalm build`: compiles a program to one binary for each role, one for the gateway, and one for all roles.
 
-use crate::load::{Loaded, load_sparing};
+use crate::load::{Loaded, load_leniently, load_sparing};
 use crate::{optimise, versions};
 use becalm_cluster::guards::Guards;
 use std::path::PathBuf;
@@ -16,6 +16,9 @@ pub struct Args {
     /// An earlier version to carry, such as the one that is running. The last three built in DIR are kept anyway
     #[arg(long, value_name = "PATH")]
     keep: Vec<PathBuf>,
+    /// An earlier version that the cluster has carried beside this one before, so that no rollout from it is judged
+    #[arg(long, value_name = "PATH")]
+    carry: Vec<PathBuf>,
     #[command(flatten)]
     pub consent: versions::Consent,
     #[command(flatten)]
@@ -28,12 +31,20 @@ impl Args {
     }
 
     pub fn earlier(&self, loaded: &Loaded, is_at_once: bool) -> anyhow::Result<Vec<Loaded>> {
-        versions::earlier(
+        let mut all = versions::earlier(
             loaded,
             &self.keep,
             &self.dir(loaded),
             becalm_edits::Terms { is_at_once, ..self.consent.terms() },
-        )
+        )?;
+        for path in &self.carry {
+            let version = load_leniently(path)?;
+            versions::allow_edit(&version, loaded, versions::BYGONE)?;
+            if all.iter().chain([loaded]).all(|it| versions::version_of(it) != versions::version_of(&version)) {
+                all.push(version);
+            }
+        }
+        Ok(all)
     }
 }
 
@@ -51,4 +62,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     earlier.iter().for_each(|version| eprintln!("It also carries {}", versions::describe(version)));
     binaries.iter().for_each(|binary| println!("{}", binary.display()));
     Ok(())
+}
+
+#[test]
+fn a_version_from_before_a_change_in_two_edits_can_be_carried_and_not_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let [first, third] = [("first", ""), ("third", ", lost")].map(|(name, variant)| {
+        let path = folder.path().join(format!("{name}.calm"));
+        let text = format!("enum Stage {{ placed{variant} }}\nrole Order by order: Text, replicas 3\n");
+        std::fs::write(&path, text + "state stage at Order: Ordered<Stage> = placed\n").unwrap();
+        path.display().to_string()
+    });
+    let carried = |option| {
+        let command = <Args as clap::Args>::augment_args(clap::Command::new("build"));
+        let args: Args =
+            clap::FromArgMatches::from_arg_matches(&command.get_matches_from(["build", &third, option, &first]))
+                .unwrap();
+        args.earlier(&load_leniently(&args.path).unwrap(), false).map(|all| all.len()).ok()
+    };
+    assert_eq!(["--keep", "--carry"].map(carried), [None, Some(1)]);
 }

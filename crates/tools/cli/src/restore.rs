@@ -249,7 +249,7 @@ fn write_program(Backup { program, .. }: &Backup, folder: &Path) -> Result<Strin
         fs::create_dir_all(path.with_file_name(""))?;
         becalm_cluster::write_durably(&path, text.as_bytes(), 0o666)?;
         if *version != main {
-            arguments += &format!(" --keep {}", path.display());
+            arguments += &format!(" --carry {}", path.display());
         }
     }
     [&folder.join("carried"), folder].into_iter().try_for_each(becalm_cluster::sync_name)?;
