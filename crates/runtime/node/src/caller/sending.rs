@@ -164,6 +164,11 @@ impl Caller {
         }
     }
 
+    /// Whether some part of the RPC waits for word from its receiver, as a read does at a frozen key.
+    pub fn is_parked(&mut self, rpc: super::RpcId) -> bool {
+        self.rpcs.get(rpc).is_some_and(|rpc| rpc.work.sub_requests.iter().any(|it| it.sending.vain_tries == PARKED))
+    }
+
     /// Resends at once what has been sent and is `affected` by some news.
     pub(super) fn resend(&mut self, env: &mut Env, affected: impl Fn(&SubRequest) -> bool) {
         for id in self.rpcs.select(|it| it.sending.sent_at.is_some() && affected(it) && !it.sending.is_queued) {

@@ -3,6 +3,7 @@
 //! Each key is given as an ordinary read would give it at some moment of the export. A group's leader lists its counters
 //! and ordered values after a ReadIndex round. A lattice is listed by a majority of its shard, which between them have every
 //! key that was acknowledged. Where their bytes are the same, those are what a read would find. Any other key is read.
+//! One whose read waits for a seal to end is given as `Busy`, so that it does not keep the keys after it from being exported.
 //!
 //! An export yields to requests: it takes one short step at a time, and rests before each while a node cannot keep up.
 
@@ -98,6 +99,7 @@ impl Node {
             Stage::Resting(until) if now >= *until => export.begin_step(env, caller),
             Stage::Listing(votes) if env.config.layout.is_retired(votes.shard) => export.begin_step(env, caller),
             Stage::Listing(votes) if now >= votes.asked_at + ASK_AGAIN => votes.ask(env, table, export.page.end),
+            Stage::Reading(..) if now >= export.began_at + PAGE_TIME => export.pass_frozen_keys(env, caller),
             _ => {}
         }
         Ok(if let Stage::Done(page) = &export.stage { Some(page) } else { None })
@@ -205,6 +207,15 @@ impl Export {
             }
         }
         (self.page.end, self.stage) = (end, Stage::Reading(unread, BTreeMap::new()));
+        self.read_on(env, caller);
+    }
+
+    fn pass_frozen_keys(&mut self, env: &mut Env, caller: &mut Caller) {
+        let Stage::Reading(_, reads) = &mut self.stage else { unreachable!("it has keys to read") };
+        for (rpc, key) in Vec::from_iter(reads.extract_if(.., |&rpc, _| caller.is_parked(rpc))) {
+            caller.cancel(env, rpc);
+            self.add(key, Outcome::Busy);
+        }
         self.read_on(env, caller);
     }
 

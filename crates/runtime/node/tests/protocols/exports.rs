@@ -207,14 +207,14 @@ fn a_key_that_is_frozen_is_exported_as_open_and_units_that_are_held_are_not_coun
 
 /// A replica that restarts with a key frozen cannot tell whether the seal will have all of its facts.
 #[test]
-fn an_export_waits_at_a_frozen_key_for_as_long_as_a_read_does() {
+fn an_export_passes_a_frozen_key_for_as_long_as_a_read_waits_there() {
     let mut cluster = stocked(1);
     cluster.ask("add k a");
     cluster.stuck = Some("k");
     assert_eq!(cluster.ask("buy k 1"), "504");
     SETS.into_iter().for_each(|node| cluster.start(node));
     cluster.wait(2 * SECOND);
-    assert_eq!((export(&mut cluster, FLOWS[0], 0), cluster.ask("read k")), (None, "503".into()));
+    assert_eq!((export(&mut cluster, FLOWS[0], 0), cluster.ask("read k")), (rows([("k", "Busy")]), "503".into()));
     cluster.stuck = None;
     cluster.quiesce();
     assert_eq!(export(&mut cluster, FLOWS[0], 0), rows([("k", "sealed a")]));

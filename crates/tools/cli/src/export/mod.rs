@@ -4,13 +4,14 @@ mod output;
 
 use crate::cluster::Existing;
 use crate::terminal::printable;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_operate::export::{END_OF_EXPORT, Export, line};
+use becalm_operate::export::{END_OF_EXPORT, Export, Outcome, line};
+use becalm_operate::key;
 use output::{Output, Progress};
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[derive(clap::Args)]
 #[command(
@@ -64,17 +65,30 @@ pub fn run(args: Args) -> Result<()> {
         Some(_) => "the cluster has a value that this version cannot read whole: leave out `--program`",
         None => "the cluster has a value that is not of the state's type",
     };
+    let (patience, mut moved_at, mut frozen) = (Duration::from_secs(args.wait.into()), Instant::now(), Vec::new());
     while progress.hash < END_OF_EXPORT {
         let cluster = args.cluster.load()?;
         let admin = Admin::new(&cluster, TIMEOUT)?;
         let mut export = Export::of(&admin, state.table);
         while progress.hash < END_OF_EXPORT {
-            let page = export.page(progress.hash, Duration::from_secs(args.wait.into()), || args.cluster.load());
+            let page = export.page(progress.hash, patience, || args.cluster.load());
             if let (Err(_), Some(output)) = (&page, &mut output) {
                 output.save(progress)?;
             }
             let advice = if output.is_some() { "; run it again to go on" } else { "" };
-            let Some(page) = page.with_context(|| format!("the export is unfinished{advice}"))? else { break };
+            let Some(mut page) = page.with_context(|| format!("the export is unfinished{advice}"))? else { break };
+            let passed = Vec::from_iter(page.keys.extract_if(.., |(_, outcome)| *outcome == Outcome::Busy));
+            if !passed.is_empty() && frozen.is_empty() {
+                if moved_at.elapsed() < patience {
+                    break;
+                }
+                output.iter_mut().try_for_each(|output| output.save_for_good(progress))?;
+            }
+            moved_at = Instant::now();
+            let hex = |key: &[u8]| String::from_iter(key.iter().map(|byte| format!("{byte:02x}")));
+            frozen.extend(
+                passed.iter().map(|it| key::show(Some(program), key::Of::State(&state.name), &hex(&it.0)).to_string()),
+            );
             let mut lines = String::new();
             for (key, outcome) in &page.keys {
                 lines += &printable(&line(program, state, key, outcome).context(unreadable)?);
@@ -94,6 +108,12 @@ pub fn run(args: Args) -> Result<()> {
             }
         }
     }
+    ensure!(
+        frozen.is_empty(),
+        "the export is unfinished. It has every key but these, which are frozen: {}. End the workflows that hold them, as \
+         `becalm status` says, and run it again",
+        printable(&frozen.join(", "))
+    );
     output.map_or(Ok(()), Output::finish)?;
     eprintln!("Keys of `{}` that were exported: {}.", state.name, progress.keys);
     Ok(())

@@ -26,6 +26,8 @@ pub struct Output {
     subject: String,
     partial: File,
     saved_at: Instant,
+    /// Whether the lines since the last save lack a key, so that the next attempt must write them again.
+    has_a_gap: bool,
 }
 
 impl Output {
@@ -58,8 +60,10 @@ impl Output {
         ensure!(theirs == subject, "{partial_name} is an export of {theirs}. {advice}");
         ensure!(partial.metadata()?.len() >= bytes, "{partial_name} has lost some of its lines. {advice}");
         partial.set_len(bytes)?;
-        let (mut output, progress) =
-            (Output { path: path.into(), subject, partial, saved_at: Instant::now() }, Progress { hash, keys, bytes });
+        let (mut output, progress) = (
+            Output { path: path.into(), subject, partial, saved_at: Instant::now(), has_a_gap: false },
+            Progress { hash, keys, bytes },
+        );
         output.save(progress)?;
         Ok((output, progress))
     }
@@ -70,7 +74,15 @@ impl Output {
         if self.saved_at.elapsed() >= SAVE_EVERY { self.save(progress) } else { Ok(()) }
     }
 
+    /// Has the next attempt go on from here, whatever is appended now.
+    pub fn save_for_good(&mut self, progress: Progress) -> Result<()> {
+        self.save(progress).inspect(|()| self.has_a_gap = true)
+    }
+
     pub fn save(&mut self, Progress { hash, keys, bytes }: Progress) -> Result<()> {
+        if self.has_a_gap {
+            return Ok(());
+        }
         let draft = beside(&self.path, "progress.new");
         let save = || {
             self.partial.sync_data()?;
@@ -140,6 +152,19 @@ mod tests {
             ("1\n2\n".into(), 1)
         );
         assert!(refusal(&path, "a").contains("overwrites nothing"));
+    }
+
+    #[test]
+    fn an_export_that_has_passed_a_key_goes_on_from_before_that() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, first) = (folder.path().join("a.jsonl"), Progress { hash: 7, keys: 1, bytes: 2 });
+        let (mut output, last) =
+            (Output::resume(&path, "a".into()).unwrap().0, Progress { hash: 9, keys: 2, bytes: 4 });
+        output.append("1\n", first).and_then(|()| output.save_for_good(first)).unwrap();
+        output.append("3\n", last).and_then(|()| output.save(last)).unwrap();
+        drop(output);
+        assert_eq!(fs::read_to_string(beside(&path, "partial")).unwrap(), "1\n3\n");
+        assert_eq!(Output::resume(&path, "a".into()).unwrap().1, first);
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use becalm_cluster::{Cluster, Node};
+pub use becalm_node::Outcome;
 use becalm_node::TableId;
 pub use becalm_node::{END_OF_EXPORT, ExportPage};
 pub use line::line;
