@@ -13,7 +13,7 @@ The hold stopped only what cannot be undone, and took a read for harmless. An er
 Gateways refuse reads of a held shard's erasable states, and merges into them. Its leaders give no answer at a role that has an `erase`. `reconcile erase` commits each key's marker, and then sends its tombstones. `resume` needs [its receipt](../receipts.md).
 
 ## Test
-`a_held_shard_serves_nothing_erasable_and_takes_an_operators_erasures_in_each_hold`, on real processes.
+`a_held_shard_serves_nothing_erasable_and_takes_an_operators_erasures_in_each_hold`, on real processes. Before the fix, its first `resume` succeeded.
 
 ## Cost
 Erasable data is unavailable during every hold. The list of keys must come from the operator, since no surviving disk has it. A drill that is resumed, and an export, still show what the backup has.

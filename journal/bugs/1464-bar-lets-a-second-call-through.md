@@ -4,7 +4,7 @@
 A reading of the journal, in which [901](901-early-answer-cannot-be-barred.md) admits it.
 
 ## How it showed
-In a scripted test. A workflow remembered its first call across a forced recovery. It was barred, and after `resume` it made its second call, which it may have made before.
+By reading. A workflow that remembered its first call across a forced recovery could be given to `bar`, and after `resume` it still made its second call, which it may have made before.
 
 ## Cause
 `bar` reported such a workflow, and stored nothing.

@@ -30,7 +30,6 @@ from scaler import Scaler
 
 SKUS = [f"{APART}-item{number}" for number in range(4)]
 RESTOCK = 10  # Units, for every 20 buyers of one each. So the last units are always being competed for.
-SIGNS_OF_AN_ELECTION = "does not lead that Raft group", "every group must have a leader", "has just lost the lead"
 Request = tuple[str, str, Json]
 
 
@@ -66,14 +65,10 @@ class Restores(Cells):
     def new_cart(self) -> str:
         return f"{APART}-cart{next(self.numbers)}"
 
-    def operate(self, *words: object, tries: int = 5) -> str:
-        """A step of reconciling is run again if it says that it has met an election."""
+    def operate(self, *words: object) -> str:
         done = subprocess.run([self.cluster.becalm, *map(str, words)], capture_output=True, text=True)
         with open(self.path("operator.log"), "a") as log:
             print(f"{time.monotonic():.2f} becalm", *words, f"\n{done.stdout[-2000:]}{done.stderr}", file=log)
-        if words[0] == "reconcile" and tries > 1 and any(sign in done.stderr for sign in SIGNS_OF_AN_ELECTION):
-            time.sleep(1)
-            return self.operate(*words, tries=tries - 1)
         self.expect(not done.returncode, f"`becalm {words[0]} {words[1]}` succeeds: {done.stderr[-300:]}")
         return done.stdout
 

@@ -133,7 +133,7 @@ pub struct Cluster {
     /// Whether the restore is only a drill. Its nodes call no service, so it may be resumed with nothing reconciled.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drill: bool,
-    /// The admin port of each replica of the cluster that was backed up, as `HOST:PORT`. A restore is not resumed while one answers.
+    /// The admin port of each node of the cluster that was backed up, as `HOST:PORT`. A restore is not resumed while one answers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub old_nodes: Vec<String>,
     /// The version of the layout. Nodes that differ in it do not talk to each other.

@@ -78,6 +78,9 @@ struct Cancel {
     partition: Option<Partition>,
     /// Needed for a workflow that has lasting effects.
     abandonment: Option<Abandonment>,
+    /// Needed for a forgotten take, whose units go back on sale.
+    #[serde(default)]
+    unsold: bool,
 }
 
 /// The body of `POST /found`.
@@ -232,10 +235,19 @@ fn workflows(now: Time, node: Option<&mut Node>, from: &str) -> Response<'static
 }
 
 fn cancel(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
-    let Ok(Cancel { workflow, group, partition, abandonment }) = serde_json::from_slice(body) else {
+    let Ok(Cancel { workflow, group, partition, abandonment, unsold }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with workflow as a number.");
     };
     let Some(node) = leader_of(now, node, group) else { return not_the_leader() };
+    let listed = node.workflows(now, workflow, 1).into_iter().flat_map(|page| page.workflows);
+    let mut meant = listed.filter(|it| it.workflow == workflow && partition.is_none_or(|named| named == it.partition));
+    if !unsold && meant.any(|it| !it.units.is_empty()) {
+        return Response::problem(
+            409,
+            "conflict",
+            "This take's units may have been sold. Send unsold if they were not.",
+        );
+    }
     tracing::warn!(workflow, ?abandonment, "an operator asked to cancel a workflow");
     let abandon = |abandonment| Input::Abandon { workflow, abandonment };
     node.handle_in(now, partition, abandonment.map_or(Input::Cancel { workflow }, abandon));

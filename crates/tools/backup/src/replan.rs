@@ -105,8 +105,9 @@ fn with_map(backup: &Backup, restore: &str, mut file: Cluster, is_on_one_host: b
     file.serve = Some(format!("{:016x}", program.serves));
     (file.restore, file.secrets) = (Some(restore.into()), None);
     let machine = |node: &Node| map.members.iter().map(|it| &it.machine).find(|it| it.name == node.machine);
-    let replicas = map.placed().into_iter().filter(|node| node.keeps_data());
-    file.old_nodes = replicas.filter_map(|node| Some(machine(&node)?.endpoint(node.admin_port))).collect();
+    // Gateways count too, since a split or a merge may have replaced every replica by now.
+    let living = map.placed().into_iter().filter(|node| !node.is_retired);
+    file.old_nodes = living.filter_map(|node| Some(machine(&node)?.endpoint(node.admin_port))).collect();
     let (version, recuts, replace_after) = (map.version + 1, map.recuts.clone(), map.replace_after);
     let map = Map { version, recuts, replace_after, is_on_one_host, ..Map::of_the_file(&file, map.first.clone()) };
     Ok(file.following(map.into())?)

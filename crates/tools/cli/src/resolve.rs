@@ -38,6 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn describe(call: &StuckCall) {
     println!("The call to `{}` began {} s ago, and is halted.", call.service, call.seconds);
+    println!("It was sent as: {}", printable(call.head.as_deref().unwrap_or_default()));
     println!("Its body: {}", printable(call.body.as_deref().unwrap_or_default()));
     call.last_attempt.iter().for_each(|failure| println!("Its last attempt got {failure}."));
     match (call.quiet_seconds_left, call.may_be_in_flight) {

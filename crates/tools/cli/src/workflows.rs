@@ -64,6 +64,8 @@ pub fn run(args: Args) -> Result<()> {
         if !summary.units.is_empty() {
             let shown = |(state, hex, units): &(String, String, u64)| json!({ "state": state, "key": key::show(program.as_ref(), key::Of::State(state), hex), "units": units });
             row["key"] = summary.units.iter().map(shown).collect();
+            // Its units may have been sold.
+            row["may_be_cancelled"] = json!(false);
         }
         writeln!(out, "{}", printable(&if args.json { row.to_string() } else { line(&row) }))?;
     }

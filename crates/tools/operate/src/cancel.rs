@@ -1,17 +1,16 @@
 //! Ending workflows: cancelling those that have done nothing lasting, and abandoning one whose effects an operator names.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
 use becalm_ir::Program;
-use becalm_node::{Abandonment, MAX_GROUPS, Partition, REMEMBERED_DECISIONS, WaitsFor, WorkflowSummary};
-use serde_json::json;
+use becalm_node::{Abandonment, MAX_GROUPS, Partition, WaitsFor, WorkflowSummary};
 
 use crate::admin::Admin;
+use crate::decisions::Fate;
 use crate::effects::describe;
-use crate::workflows::{BETWEEN_LOOKS, ENDING_LIMIT, IF_INTERRUPTED, Listing, look_twice, look_until};
+use crate::workflows::{ENDING_LIMIT, Listing, look_until};
 
 const ADD_THE_PARTITION: &str = "nothing was cancelled. `becalm workflows --json` gives each one's `partition`: add \
                                  `--partition` with that of the one that you mean";
@@ -43,8 +42,15 @@ impl<'a> Admin<'a> {
         listed.values().try_for_each(|(_, summary)| check_cancellable(summary, are_unsold, program))?;
         if scope.partition.is_none() {
             self.check_unique(&listed)?;
+            // The one that was meant may have ended since it was listed, and have left its namesake unique.
+            let has_merged = self
+                .layout(listed.values().next().map_or(scope.replica, |it| it.0))?
+                .recuts
+                .iter()
+                .any(|it| it.sources.len() > 1);
+            ensure!(!has_merged, "since a merge, one shard can have a number twice, so {ADD_THE_PARTITION}");
         }
-        self.end(scope, &listed, None, program)
+        self.end(listed, None, program)
     }
 
     /// Abandons this workflow if its effects are the ones named, and waits for it to end.
@@ -69,66 +75,33 @@ impl<'a> Admin<'a> {
         let commits = takes.map(|take| verdicts.commit.contains(&take)).collect();
         let marks_sealed = marks_sealed(summary, verdicts.marks_sealed, program)?;
         let abandonment = Abandonment { effects_digest: verdicts.effects_digest.to_owned(), commits, marks_sealed };
-        self.end(scope, &listed, Some(&abandonment), program)
+        self.end(listed, Some(&abandonment), program)
     }
 
-    fn end(
-        &self,
-        scope: Scope,
-        listed: &Listed,
-        abandonment: Option<&Abandonment>,
-        program: Option<&Program>,
-    ) -> Result<()> {
-        let command = |number: u64| {
-            let WorkflowSummary { group, partition, .. } = listed[&number].1;
-            json!({ "workflow": number, "group": group, "partition": partition, "abandonment": abandonment })
-                .to_string()
-        };
-        let mut unconfirmed = Vec::new();
-        for some in Vec::from_iter(listed.keys().copied()).chunks(REMEMBERED_DECISIONS) {
-            for &number in some {
-                self.tell(listed[&number].0, "/cancel", &command(number)).context(IF_INTERRUPTED)?;
-            }
-            let groups = BTreeSet::from_iter(some.iter().map(|number| listed[number].1.group));
-            self.wait_for_end(scope, some, &groups, abandonment.map(|it| &it.effects_digest), program)?;
-            for &number in some.iter().filter(|it| is_a_workflow(&listed[it].1)) {
-                if !self.confirms(listed[&number].0, &command(number)).context(IF_INTERRUPTED)? {
-                    unconfirmed.push(number);
-                }
+    fn end(&self, listed: Listed, abandonment: Option<&Abandonment>, program: Option<&Program>) -> Result<()> {
+        let decisions = listed.into_values().map(|(leader, it)| self.ending(leader, it, abandonment));
+        let decisions = decisions.collect::<Result<Vec<_>>>()?;
+        let (mut unconfirmed, mut failures) = (Vec::new(), Vec::new());
+        for (fate, decision) in self.decide(&decisions, ENDING_LIMIT)?.into_iter().zip(&decisions) {
+            match fate {
+                Fate::Counted => {}
+                Fate::Unconfirmed | Fate::Refused(_) => unconfirmed.push(decision.subject.workflow),
+                Fate::Waiting(now) => failures.push(self.why_it_has_not_ended(&now)),
+                Fate::Overtaken(now) => failures.push(format!(
+                    "workflow {} went on just before your command, and has not been ended.{}",
+                    now.workflow,
+                    advice(&now, program)
+                )),
             }
         }
-        ensure!(
-            unconfirmed.is_empty(),
-            "all have ended, but no leader confirms that these were cancelled: {unconfirmed:?}. Each may have gone on by \
-             itself just before, and have made its calls"
-        );
+        if !unconfirmed.is_empty() {
+            failures.push(format!(
+                "these have ended, but no leader confirms that they were cancelled: {unconfirmed:?}. Each may have gone on \
+                 by itself just before, and have made its calls"
+            ));
+        }
+        ensure!(failures.is_empty(), "{}", failures.join("\n"));
         Ok(())
-    }
-
-    /// `named` is the digest of the effects that the operator has acted on, if there were any.
-    fn wait_for_end(
-        &self,
-        scope: Scope,
-        numbers: &[u64],
-        groups: &BTreeSet<u8>,
-        named: Option<&String>,
-        program: Option<&Program>,
-    ) -> Result<()> {
-        let deadline = Instant::now() + ENDING_LIMIT;
-        loop {
-            let first = || Ok(self.workflows_among(scope, numbers, groups.clone())?.into_values().next());
-            let Some((_, listed)) = look_until(|| look_twice(first), Result::is_ok).context(IF_INTERRUPTED)? else {
-                return Ok(());
-            };
-            ensure!(
-                !listed.may_be_abandoned || listed.effects_digest.as_ref() == named,
-                "workflow {} went on just before your command, and has not been ended.{}",
-                listed.workflow,
-                advice(&listed, program)
-            );
-            ensure!(Instant::now() < deadline, "{}", self.why_it_has_not_ended(&listed));
-            std::thread::sleep(BETWEEN_LOOKS);
-        }
     }
 
     /// Each shard numbers its own workflows, so with a node of the wrong shard, a number could name another.
@@ -151,8 +124,10 @@ impl<'a> Admin<'a> {
     }
 
     fn find_all(&self, scope: Scope, numbers: &[u64]) -> Result<Listed<'a>> {
+        let look = || (self.are_all_examined(), self.workflows_among(scope, numbers));
+        let has_all = |found: &Listed| numbers.iter().all(|number| found.contains_key(number));
         let listed =
-            look_until(|| self.workflows_among(scope, numbers, (0..MAX_GROUPS as u8).collect()), Result::is_ok)?;
+            look_until(look, |(are_examined, it)| it.as_ref().is_ok_and(|it| *are_examined || has_all(it))).1?;
         match numbers.iter().find(|number| !listed.contains_key(number)) {
             Some(number) => bail!("the shard of `{}` has no workflow {number}", scope.replica.name),
             None => Ok(listed),
@@ -160,10 +135,10 @@ impl<'a> Admin<'a> {
     }
 
     /// Those of these workflows that are in flight in the `scope`, each with its group's leader.
-    /// Unless all are found, the leader of each group that they may be in must answer. Those groups are `unseen` at first.
-    fn workflows_among(&self, scope: Scope, numbers: &[u64], mut unseen: BTreeSet<u8>) -> Result<Listed<'a>> {
+    /// Unless all are found, the leader of each group must answer.
+    fn workflows_among(&self, scope: Scope, numbers: &[u64]) -> Result<Listed<'a>> {
         let id = self.cluster.node_id(&scope.replica.name)?;
-        let mut found = BTreeMap::new();
+        let (mut found, mut unseen) = (BTreeMap::new(), BTreeSet::from_iter(0..MAX_GROUPS as u8));
         for (node, answer) in self.cluster.nodes.iter().zip(self.ask_all()) {
             let Some(status) = answer.ok().filter(|it| it.leader && it.shard.contains(&id)) else { continue };
             let listed = self.workflows(node, &status.leads)?.into_values();
@@ -269,13 +244,10 @@ fn advice(summary: &WorkflowSummary, program: Option<&Program>) -> String {
     )
 }
 
-/// The list also has keys in doubt and forgotten takes, which make no calls and have no answers.
-fn is_a_workflow(listed: &WorkflowSummary) -> bool {
-    listed.waits_for != WaitsFor::Operator || !listed.identity.is_empty()
-}
-
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
     #[test]

@@ -6,6 +6,7 @@
 pub mod admin;
 mod admin_ports;
 pub mod cancel;
+mod decisions;
 pub mod deploy;
 pub mod effects;
 pub mod export;

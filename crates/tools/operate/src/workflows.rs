@@ -6,18 +6,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
 use becalm_node::{Partition, ResolveRefusal, Status, WorkflowPage, WorkflowSummary};
-use serde_json::json;
 
 use crate::admin::{Admin, Answer};
+use crate::decisions::Fate;
 
 /// How long to wait for a decision to reach every replica, and for a cancelled workflow to release its holds.
 pub(crate) const ENDING_LIMIT: Duration = Duration::from_secs(10);
 /// How long to wait for a group whose lead is moving. A sync that takes half a second is enough to move it.
 const ELECTION_LIMIT: Duration = Duration::from_secs(5);
 pub(crate) const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
-pub(crate) const IF_INTERRUPTED: &str = "your decision may not have taken effect. When `becalm status --ready` passes, repeat it for \
-                              whatever `becalm workflows` still lists, but ask the service again before a `resolve`. \
-                              This command was interrupted";
 
 pub struct Leaders<'a> {
     /// Each leader, with the indexes of the groups that it leads.
@@ -57,8 +54,11 @@ impl<'a> Admin<'a> {
     }
 
     pub fn leaders(&self) -> Leaders<'a> {
-        let (answers, mut leaders) =
-            (self.ask_after_elections(), Leaders { nodes: Vec::new(), leaderless: Vec::new() });
+        self.leaders_in(&self.ask_after_elections())
+    }
+
+    pub(crate) fn leaders_in(&self, answers: &[Answer]) -> Leaders<'a> {
+        let mut leaders = Leaders { nodes: Vec::new(), leaderless: Vec::new() };
         let statuses = || answers.iter().flatten();
         for (node, id) in self.cluster.nodes.iter().zip(0..).filter(|(node, _)| node.keeps_data()) {
             if let Ok(Status { leader: true, leads, .. }) = &answers[id as usize] {
@@ -95,39 +95,50 @@ impl<'a> Admin<'a> {
         Ok(workflows)
     }
 
+    /// One list misses a workflow that is suspended between two of its pages.
+    pub(crate) fn workflows_twice(
+        &self,
+        leader: &Node,
+        groups: &[u8],
+    ) -> Result<BTreeMap<(u64, Partition), WorkflowSummary>> {
+        let mut listed = self.workflows(leader, groups)?;
+        listed.append(&mut self.workflows(leader, groups)?);
+        Ok(listed)
+    }
+
+    /// Whether every leader has replayed its workflows, and found its forgotten takes.
+    pub(crate) fn are_all_examined(&self) -> bool {
+        !self.ask_after_elections().iter().flatten().any(|it| it.workflows_unexamined)
+    }
+
     /// The workflow of the stuck call that has this idempotency key, after its leader.
     pub(crate) fn find_call(&self, key: &str) -> Result<(&'a Node, WorkflowSummary)> {
         // A status names only so many stuck calls, so it is the lists that are searched.
-        self.listing()?.workflows.into_iter().find(|(_, it)| is_stuck_at(it, key)).with_context(|| {
+        let find = || self.listing().map(|all| all.workflows.into_iter().find(|(_, it)| is_stuck_at(it, key)));
+        let (_, found) = look_until(|| (self.are_all_examined(), find()), |it| !matches!(it, (false, Ok(None))));
+        found?.with_context(|| {
             format!("no node that answers has a stuck call with the key {key}. It may have ended, or not be stuck yet")
         })
     }
 
     /// Gives the stuck call that has this idempotency key the response that its service would have given.
     pub fn resolve(&self, key: &str, status: u16, body: &str) -> Result<&'a Node> {
-        let (leader, WorkflowSummary { workflow, group, partition, .. }) = self.find_call(key)?;
-        let find = || Ok(self.workflows(leader, &[group])?.into_values().find(|it| is_stuck_at(it, key)));
-        let command = json!({ "workflow": workflow, "group": group, "partition": partition,
-                "idempotency_key": key, "status": status, "body": body });
-        if let Some(refusal) = self.propose(leader, &command.to_string()).context(IF_INTERRUPTED)? {
-            bail!("{}. If an earlier `resolve` of it was still waiting, that is withdrawn", explain(refusal));
-        }
-        let deadline = Instant::now() + ENDING_LIMIT;
-        while let Some(listed) = look_twice(find).context(IF_INTERRUPTED)? {
-            ensure!(
-                listed.decision_waits_for.is_some(),
-                "the call is still stuck, and your answer is not waiting. Another command may have withdrawn it"
-            );
-            ensure!(Instant::now() < deadline, "{}", self.why_it_has_not_ended(&listed));
-            std::thread::sleep(BETWEEN_LOOKS);
-        }
-        ensure!(
-            self.confirms(leader, &command.to_string()).context(IF_INTERRUPTED)?,
-            "the call has ended, but `{}` does not confirm that it was by your answer. The service's own, or another \
+        let (leader, listed) = self.find_call(key)?;
+        match self.decide(&[self.answering(leader, listed, (status, body))?], ENDING_LIMIT)?.remove(0) {
+            Fate::Counted => Ok(leader),
+            Fate::Refused(refusal) => {
+                bail!("{}. If an earlier `resolve` of it was still waiting, that is withdrawn", explain(refusal))
+            }
+            Fate::Overtaken(_) => {
+                bail!("the call is still stuck, and your answer is not waiting. Another command may have withdrawn it")
+            }
+            Fate::Waiting(listed) => bail!("{}", self.why_it_has_not_ended(&listed)),
+            Fate::Unconfirmed => bail!(
+                "the call has ended, but `{}` does not confirm that it was by your answer. The service's own, or another \
                  command's, may have come first. Ask the service what became of {key} before you act on your answer",
-            leader.name
-        );
-        Ok(leader)
+                leader.name
+            ),
+        }
     }
 
     pub(crate) fn why_it_has_not_ended(
@@ -170,13 +181,8 @@ fn explain(refusal: ResolveRefusal) -> &'static str {
         ResolveRefusal::MayBeInFlight => {
             "your answer was not taken, because an attempt at this call may still be open at its service. The call is \
              halted, and its quiet time must pass: five minutes, or the cluster file's `quiet_seconds`, from when every \
-             replica has logged the halt, and again after a change of leader. `becalm resolve --halt` says what is left. \
+             replica has logged the halt. `becalm resolve --halt` says what is left. \
              Ask the service only after that, and then repeat this command"
         }
     }
-}
-
-/// A list misses a workflow that is suspended between two of its pages, so one look cannot show that it has gone.
-pub(crate) fn look_twice<T>(look: impl Fn() -> Result<Option<T>>) -> Result<Option<T>> {
-    look()?.map_or_else(look, |found| Ok(Some(found)))
 }

@@ -198,8 +198,10 @@ pub struct StuckCall {
     /// What is left of the quiet time. It has not begun until every replica has logged that the call is halted.
     pub quiet_seconds_left: Option<u64>,
     pub service: String,
-    /// What is sent, by which a payment can be found once its key is forgotten. After 2,000 bytes it ends in `...`. A
-    /// [`Status`] has too many calls to give it.
+    /// The method, the address and the program's headers, but for its secret. A [`Status`] has too many calls to give these.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub head: Option<String>,
+    /// The body, by which a payment can be found once its key is forgotten. A [`Status`] lacks this too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub body: Option<String>,
     /// What became of this leader's last attempt, if it remembers one.
@@ -253,9 +255,6 @@ pub enum ResolveRefusal {
     /// The call's quiet time is not over, so an attempt may yet take effect. The call is now halted, so no other follows.
     MayBeInFlight,
 }
-
-/// How many of its latest decisions a group's leader can [confirm](crate::Node::confirms).
-pub const REMEMBERED_DECISIONS: usize = 4096;
 
 /// What an operator has told a leader to do with a workflow.
 #[derive(Hash)]

@@ -2,12 +2,13 @@
 //!
 //! No response and no lack of one shows that an attempt is over: a proxy may fail a request that its service goes on with.
 //! So the one rule is to stop all attempts, and wait. The wait begins when every replica has logged the call's halt, since
-//! until then an earlier leader may be sending attempts. It is timed by two clocks, and is not logged, so each new leader
-//! begins it again.
+//! until then an earlier leader may be sending attempts. It is timed by two clocks. The group stores how much of it has passed
+//! for its latest halt, and a new leader goes on from there for all of them.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::clocks::{SureDeadline, SureTime};
+use crate::storage::key::Key;
 use crate::{Micros, WorkflowId};
 
 /// The quiet times of one group's calls, in one term.
@@ -22,6 +23,11 @@ pub struct QuietTimes {
     committed: VecDeque<(u64, WorkflowId)>,
     /// The halts that every replica has logged, oldest first.
     logged: VecDeque<(SureDeadline, WorkflowId)>,
+    /// How many halts some replica may lack.
+    unlogged: usize,
+    /// The key under which the group stores what has passed, and what that says, if a call was ever halted.
+    pub name: Key,
+    pub stored: Option<Micros>,
 }
 
 /// A workflow may be halted at its next call while the quiet time of the last still runs.
@@ -34,12 +40,28 @@ struct Halts {
 
 impl QuietTimes {
     pub fn new(elected_at: u64) -> QuietTimes {
-        let (halts, committed, logged) = Default::default();
-        QuietTimes { elected_at, inherited_end: None, halts, committed, logged }
+        let (halts, committed, logged, name) = Default::default();
+        QuietTimes { elected_at, inherited_end: None, halts, committed, logged, unlogged: 0, name, stored: None }
+    }
+
+    /// Goes on from what an earlier leader has stored. If any time had passed, every replica had every halt.
+    pub fn inherit(&mut self, time: &SureTime, quiet_time: Micros) {
+        self.inherited_end =
+            self.stored.filter(|&passed| passed > 0).map(|passed| match quiet_time.saturating_sub(passed) {
+                0 => SureDeadline::default(),
+                left => time.after(left),
+            });
+    }
+
+    /// The most that is left of any call's quiet time, or `None` if one has not begun.
+    pub fn most_left(&self, time: &SureTime) -> Option<Micros> {
+        let inherited = time.until(self.inherited_end.filter(|_| self.unlogged == 0)?);
+        Some(self.logged.back().map_or(0, |&(end, _)| time.until(end)).max(inherited))
     }
 
     pub fn note_halt(&mut self, workflow: WorkflowId) {
         self.halts.entry(workflow).or_default().unlogged += 1;
+        self.unlogged += 1;
     }
 
     /// Notes that a workflow's halt is among the entries up to this index.
@@ -56,6 +78,7 @@ impl QuietTimes {
         while let Some((_, workflow)) = self.committed.pop_front_if(|(index, _)| is_on_every_replica(*index)) {
             let halts = self.halts.get_mut(&workflow).expect("a halt is noted before it is committed");
             (halts.unlogged, halts.end) = (halts.unlogged - 1, end);
+            self.unlogged -= 1;
             self.logged.push_back((end, workflow));
         }
         while let Some((_, workflow)) = self.logged.pop_front_if(|(end, _)| time.has_reached(*end)) {

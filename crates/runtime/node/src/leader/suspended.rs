@@ -238,7 +238,7 @@ impl SuspendedSet {
         if self.troubled.len() < MAX_REPORTED
             && (summary.stuck_call.is_some() || matches!(summary.waits_for, WaitsFor::Program | WaitsFor::Operator))
         {
-            self.troubled.insert(id, summary);
+            self.troubled.insert(id, summary.without_what_is_sent());
         }
     }
 

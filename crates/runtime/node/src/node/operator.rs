@@ -23,7 +23,7 @@ impl Node {
         self.env.meant_partition = None;
     }
 
-    /// Whether this node has carried out this very decision and committed it, in a term in which it still leads.
+    /// Whether a group that this node leads has carried out this very decision, and committed that.
     pub fn confirms(&self, workflow: u64, partition: Option<Partition>, decision: &Decision) -> bool {
         self.storage_node.as_ref().is_some_and(|node| node.confirms(workflow, partition, decision))
     }

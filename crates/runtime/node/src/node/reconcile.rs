@@ -26,23 +26,25 @@ impl Batches {
         let Some(batch) = self.0.iter_mut().find(|it| it.rpcs.contains(&rpc)) else { return };
         batch.rpcs.retain(|&it| it != rpc);
         let Outcome::Values(values) = outcome else { return };
-        batch.findings = values.into_iter().map(|value| postcard::from_bytes(&value?).ok()).collect();
-        for (correction, finding) in batch.items.drain(..).zip(batch.findings.iter().flatten()) {
-            batch
-                .rpcs
-                .extend(at_replicas(env, correction, finding).map(|work| caller.begin(env, Owner::Operator, work)));
+        let found: Option<Vec<(Finding, bool)>> =
+            values.into_iter().map(|it| postcard::from_bytes(&it?).ok()).collect();
+        for (correction, (finding, is_locked)) in batch.items.drain(..).zip(found.iter().flatten()) {
+            if matches!(finding, Finding::Done | Finding::AlreadyDone) && !is_locked {
+                batch.rpcs.extend(at_replicas(env, correction).map(|work| caller.begin(env, Owner::Operator, work)));
+            }
         }
+        batch.findings = found.map(|all| all.into_iter().map(|(finding, _)| finding).collect());
     }
 }
 
-/// What the replicas of a correction's key must be told, now that its leader has found this.
-fn at_replicas(env: &Env, correction: Correction, finding: &Finding) -> Option<Work> {
-    match (correction, finding) {
-        (Correction::Erase { role, key }, Finding::Done | Finding::AlreadyDone) => {
-            let is_erased = |&table: &_| env.lifespans.of(table).is_some_and(|it| it.erased_at == Some(role));
-            let tables = env.tables.iter().map(|it| it.id).filter(is_erased).collect();
+/// What the replicas of a correction's key must be told, now that its leader has committed it.
+fn at_replicas(env: &Env, correction: Correction) -> Option<Work> {
+    match correction {
+        Correction::Erase { role, key } => {
+            let tables = env.tables.iter().map(|it| it.id).filter(|&it| env.eraser_of(it) == Some(role)).collect();
             Some(Work::of(env, 0, Op::Erase { role, key, tables }, None))
         }
+        Correction::MarkSealed { table, key, .. } => Some(Work::seal_without_note(env, table, key)),
         _ => None,
     }
 }

@@ -69,6 +69,9 @@ fates! {
     // These count only while their shard is held, and a shard that is held does not vote.
     RefusedLines REFUSED_LINES => Dropped,
     Checklist CHECKLIST => Dropped,
+    // Without these, a decision is not confirmed, and a quiet time begins again.
+    Decided DECIDED => Dropped,
+    QuietTime QUIET_TIME => Dropped,
     Suspended SUSPENDED => Directory,
     SuspendedFolds SUSPENDED_FOLDS => FoldCounts,
     StoredHold STORED_HOLD => StoredHold,

@@ -39,7 +39,7 @@ impl StorageNode {
         self.members
             .iter()
             .flat_map(|member| &member.leader)
-            .any(|leader| leader.confirms(workflow, partition, decision))
+            .any(|leader| leader.confirms(&self.disk, workflow, partition, decision))
     }
 
     /// A page of the workflows of the groups that this node leads, one group after another. The position `from` has its

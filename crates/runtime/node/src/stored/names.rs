@@ -81,6 +81,10 @@ pub enum Name<'a> {
     Recounted(&'a Bytes),
     /// The [`Checklist`] of the hold of the founding with this nonce. It is in its shard's first partition.
     Checklist(#[serde(skip)] Partition, u64),
+    /// The partition of the workflow whose wait an operator's decision with this digest has ended. It is in the group's first.
+    Decided(#[serde(skip)] Partition, u64),
+    /// How much of the quiet time has passed for every halted call, since the forced recovery of this term. It is in the first too.
+    QuietTime(#[serde(skip)] Partition, crate::Term),
 }
 
 /// How far an operator has got with a held shard.
@@ -155,6 +159,8 @@ impl Name<'_> {
     pub const ERASED: u8 = 22;
     pub const RECOUNTED: u8 = 23;
     pub const CHECKLIST: u8 = 24;
+    pub const DECIDED: u8 = 25;
+    pub const QUIET_TIME: u8 = 26;
 
     pub fn key(&self, keys: &impl AsRef<Keys>, table: TableId) -> Key {
         let keys = keys.as_ref();
@@ -179,6 +185,8 @@ impl Name<'_> {
             | Name::Pairings(partition)
             | Name::RefusedLines(partition, _)
             | Name::Checklist(partition, _)
+            | Name::Decided(partition, _)
+            | Name::QuietTime(partition, _)
             | Name::Suspended(partition, _)
             | Name::Due(partition, ..)
             | Name::DueCount(partition, _)

@@ -72,6 +72,8 @@ pub struct Origin {
     pub version: Version,
     /// Whether the workflow has been suspended at this effect, so that a watermark may have passed `id` too soon.
     pub was_suspended: bool,
+    /// Whether this is the fold of a barred request, which even a held shard gives, since nothing will follow from it.
+    pub is_barred: bool,
 }
 
 impl Origin {

@@ -71,3 +71,17 @@ fn a_cancellation_is_confirmed_only_once_it_is_committed() {
     cluster.wait(5 * SECOND);
     assert_eq!(cluster.ask("ship k 1"), "409");
 }
+
+#[test]
+fn a_decision_that_has_counted_is_confirmed_by_a_later_leader() {
+    let mut cluster = stocked(1);
+    cluster.send("ship k 1");
+    cluster.wait(SECOND);
+    let leader = cluster.leader(FLOWS);
+    let workflow = cluster.workflows(leader)[0].workflow;
+    cluster.input(leader, Input::Cancel { workflow });
+    cluster.quiesce();
+    cluster.start(leader);
+    cluster.wait(5 * SECOND);
+    assert!(cluster.confirms(cluster.leader(FLOWS), workflow, &Decision::Cancel));
+}

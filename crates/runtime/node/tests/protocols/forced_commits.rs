@@ -4,7 +4,7 @@ use becalm_node::*;
 
 use crate::cluster::{Cluster, FLOWS, SETS, UNITS};
 use crate::program::{role, show};
-use crate::reconciling::{bar, mark_sealed, recover_and_hold, resume};
+use crate::reconciling::{bar, mark_sealed, recover_and_hold, resume, seen};
 use crate::steps_after_a_call::running;
 use crate::uncommitted_intents::{
     DEPOSED, cut_off_from_its_peers, recover_from_the_deposed_leader, with_an_uncommitted_decision,
@@ -12,9 +12,9 @@ use crate::uncommitted_intents::{
 
 static TICKETS: Program = role(1, &[(0, 1, take_and_commit)]);
 
-/// Takes both units. The key `transfer` increments another counter before its commit.
+/// Takes both units. The key `transfer` increments another counter before its commit, and `prompt` stores its answer with that.
 fn take_and_commit(cx: Cx, event: &[u8]) -> Flow {
-    let transfers = event == b"transfer";
+    let (transfers, answer_with_decision) = (event == b"transfer", event == b"prompt");
     Box::pin(async move {
         let taken = cx.perform(1, Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 2)] }).await;
         if taken == Outcome::Done {
@@ -22,6 +22,7 @@ fn take_and_commit(cx: Cx, event: &[u8]) -> Flow {
                 let credit = Increment { key: b"v"[..].into(), identity: Bytes::default(), amount: 2 };
                 cx.perform(2, Op::Increment { table: 1, increments: vec![credit] }).await;
             }
+            cx.schedule(Schedule { answer_with_decision, ..Schedule::default() });
             cx.perform(3, Op::Settle { holds: vec![(1, Verdict::Commit { payload: Bytes::default() })] }).await;
         }
         show(taken)
@@ -118,4 +119,18 @@ fn a_seal_is_not_committed_on_the_word_of_replicas_that_have_forgotten_the_seal_
     resume(&mut cluster);
     assert_eq!(cluster.ask("buy k 1"), "504");
     assert!(is_left_to_an_operator(&mut cluster));
+}
+
+#[test]
+fn a_bar_stops_a_commit_whose_answer_was_stored_with_it() {
+    let mut cluster = with_an_uncommitted_sale("prompt");
+    recover_from_the_deposed_leader(&mut cluster);
+    assert_eq!(bar(&mut cluster, 0, "prompt", "1"), Finding::Done);
+    resume(&mut cluster);
+    for _ in 0..2 {
+        assert!(is_left_to_an_operator(&mut cluster));
+        assert_eq!((bar(&mut cluster, 0, "prompt", "1"), seen(&mut cluster)), (Finding::AlreadyDone, 2));
+        FLOWS.into_iter().for_each(|node| cluster.start(node));
+        cluster.wait(10 * SECOND);
+    }
 }

@@ -111,11 +111,37 @@ fn the_quiet_time_begins_only_when_every_replica_has_logged_the_halt() {
 fn a_new_leader_begins_the_quiet_time_again_once_its_predecessor_has_heard_of_it() {
     let (mut cluster, earlier, call) = with_a_stuck_call(false);
     resolve(&mut cluster, &call, 200);
-    cluster.wait(2 * QUIET_TIME);
     cluster.kill(earlier);
     cluster.wait(2 * QUIET_TIME);
     assert_eq!(resolve(&mut cluster, &call, 200), REFUSED);
     cluster.start(earlier);
+    assert_quiet_time_runs(&mut cluster, &call, 0);
+}
+
+#[test]
+fn a_quiet_time_ends_although_no_leader_lasts_that_long_and_then_stays_over() {
+    let (mut cluster, _, call) = with_a_stuck_call(false);
+    resolve(&mut cluster, &call, 200);
+    let halted_at = cluster.now - SECOND;
+    for _ in 0..8 {
+        cluster.wait(QUIET_TIME / 6);
+        cluster.start(cluster.leader(FLOWS));
+        cluster.wait(5 * SECOND);
+        assert!(listed_call(&mut cluster).may_be_in_flight || cluster.now >= halted_at + QUIET_TIME);
+    }
+    assert_eq!(resolve(&mut cluster, &call, 200), None);
+}
+
+#[test]
+fn a_quiet_time_that_is_over_does_not_count_for_a_later_halt_under_a_new_leader() {
+    let (mut cluster, leader, call) = with_a_stuck_call(false);
+    resolve(&mut cluster, &call, 200);
+    assert_quiet_time_runs(&mut cluster, &call, SECOND);
+    cluster.send("order k 2");
+    cluster.wait(70 * SECOND);
+    let call = listed_call(&mut cluster);
+    resolve(&mut cluster, &call, 200);
+    cluster.start(leader);
     assert_quiet_time_runs(&mut cluster, &call, 0);
 }
 
@@ -225,4 +251,14 @@ fn an_answer_is_not_taken_for_a_call_that_has_expired_without_being_halted() {
     assert!(listed.expired && listed.may_be_in_flight);
     assert_eq!(resolve(&mut cluster, &call, 200), REFUSED);
     assert_quiet_time_runs(&mut cluster, &call, SECOND);
+}
+
+#[test]
+fn a_call_is_listed_with_its_whole_body_which_a_status_leaves_out() {
+    let (mut cluster, key) = (stocked(1), "k".repeat(3000));
+    cluster.stuck = Some("k");
+    cluster.send(&format!("buy {key} 1"));
+    cluster.wait(70 * SECOND);
+    assert!(listed_call(&mut cluster).body.unwrap().contains(&key));
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).stuck_calls[0].body, None);
 }

@@ -439,3 +439,23 @@ fn a_checklist_outlasts_restarts_and_counts_only_for_its_own_founding() {
     }
     assert_eq!(done(&mut cluster, Some(ChecklistChange::Begin(Reconciliation::Counts(1)))), Some(0));
 }
+
+#[test]
+fn a_marked_key_takes_no_new_fact_whether_it_was_open_or_held_by_a_workflow() {
+    for is_held in [false, true] {
+        let mut cluster = crate::early_answers::scripted(|_| {});
+        assert_eq!(cluster.ask("add k a"), "Done");
+        is_held.then(|| cluster.ask("run k 0 swcC"));
+        recover_and_hold(&mut cluster, &[FLOWS]);
+        assert_eq!(mark_sealed(&mut cluster, "k"), Finding::Done);
+        if is_held {
+            let WorkflowSummary { workflow, effects_digest, .. } = the_workflow(&mut cluster);
+            let abandonment =
+                Abandonment { effects_digest: effects_digest.unwrap(), commits: vec![], marks_sealed: false };
+            cluster.input(cluster.leader(FLOWS), Input::Abandon { workflow, abandonment });
+        }
+        resume(&mut cluster);
+        assert_eq!(cluster.ask("add k b"), "Sealed");
+        assert!(cluster.workflows(cluster.leader(FLOWS)).is_empty());
+    }
+}

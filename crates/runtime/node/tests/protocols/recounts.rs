@@ -3,7 +3,7 @@
 
 use becalm_node::*;
 
-use crate::cluster::{Cluster, FLOWS, UNITS};
+use crate::cluster::{Cluster, FLOWS, SETS, UNITS};
 use crate::program::{role, ship, show};
 use crate::reconciling::{bar, lower, recover_and_hold, resume, seen};
 use crate::steps_after_a_call::running;
@@ -195,5 +195,66 @@ fn a_workflow_releases_no_take_until_it_could_have_been_barred() {
         assert_eq!(["buy twr 1", "count u"].map(|it| cluster.ask(it)), expected);
         let waiting = Vec::from_iter(listed(&mut cluster).iter().map(|it| (it.waits_for, it.takes.len())));
         assert_eq!(waiting, Vec::from_iter(is_barred.then_some((WaitsFor::Operator, 1))));
+    }
+}
+
+static FROM_TWO_SHARDS: Program = role(1, &[(0, 1, take_from_each)]);
+
+/// Takes a unit from each counter whose name is a letter of the event, and commits.
+fn take_from_each(cx: Cx, event: &[u8]) -> Flow {
+    let amounts = Vec::from_iter(event.chunks(1).map(|name| (name.into(), 1)));
+    Box::pin(async move {
+        let taken = cx.perform(1, Op::Take { table: 1, amounts }).await;
+        if taken == Outcome::Done {
+            cx.perform(2, Op::Settle { holds: vec![(1, Verdict::Commit { payload: Bytes::default() })] }).await;
+        }
+        show(taken)
+    })
+}
+
+#[test]
+fn a_pending_take_does_not_count_on_a_part_that_its_counter_has_forgotten() {
+    const MORE_UNITS: [NodeId; 3] = [10, 11, 12];
+    let shards = |all: &[[NodeId; 3]]| Vec::from_iter(all.iter().map(Vec::from));
+    let mut cluster = Cluster::with_shards(1, vec![shards(&[SETS]), shards(&[FLOWS]), shards(&[UNITS, MORE_UNITS])]);
+    cluster.edited = Some(&FROM_TWO_SHARDS);
+    FLOWS.into_iter().for_each(|node| cluster.start(node));
+    cluster.quiesce();
+    let is_in = |index, name: char| cluster.layout().shard_of(2, &[name as u8]).index == index;
+    let [forgetful, held] = [0, 1].map(|index| ('a'..='z').find(|&name| is_in(index, name)).unwrap());
+    assert_eq!([forgetful, held].map(|name| cluster.ask(&format!("increment {name} 1"))), ["Done"; 2]);
+
+    // The take is from before a recovery of its own shard, so it waits at a held counter, and does not give up.
+    cluster.kill(UNITS[2]);
+    cluster.cut_off.extend(MORE_UNITS);
+    cluster.wait(5 * SECOND);
+    let request = format!("buy {forgetful}{held} 1");
+    cluster.send(&request);
+    cluster.wait(SECOND);
+    recover_and_hold(&mut cluster, &[MORE_UNITS, FLOWS]);
+    UNITS[..2].iter().for_each(|&node| cluster.kill(node));
+    cluster.start(UNITS[2]);
+    recover_and_hold(&mut cluster, &[UNITS]);
+    cluster.input(MORE_UNITS[0], Input::Resume { founding: cluster.status(MORE_UNITS[0]).held.unwrap() });
+    resume(&mut cluster);
+    assert_eq!([request, format!("count {forgetful}")].map(|it| cluster.ask(&it)), ["Done", "Units([0])"]);
+}
+
+#[test]
+fn a_barred_workflow_finishes_its_fold_while_held_so_that_its_take_can_be_ended_before_the_count() {
+    for wait in [0, 100 * SECOND] {
+        let mut cluster = crate::early_answers::scripted(|_| {});
+        cluster.send("run k 0 twfC");
+        cluster.wait(SECOND);
+        cluster.cut_off.extend(UNITS);
+        cluster.ask("add gok yes");
+        cluster.wait(2 * SECOND);
+        recover_and_hold(&mut cluster, &[UNITS, FLOWS]);
+        cluster.wait(wait);
+        assert!(!listed(&mut cluster)[0].may_be_abandoned);
+        assert_eq!(bar(&mut cluster, 0, "k", "0"), Finding::Done);
+        cluster.wait(SECOND);
+        let listed = listed(&mut cluster);
+        assert!(listed[0].may_be_abandoned && listed[0].takes.len() == 1, "{listed:?}");
     }
 }

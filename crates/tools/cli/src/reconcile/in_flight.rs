@@ -26,10 +26,11 @@ pub fn calls(existing: &Existing, patience: Duration, awaits_old_cluster: bool) 
     }
     let calls = admin.restored_calls(patience, report)?;
     let mut out = csv::Writer::from_writer(std::io::stdout().lock());
-    out.write_record([KEY, "service", "sent", "other_calls", "status", "body"])?;
+    out.write_record([KEY, "service", "sent", "other_calls", "sent_to", "status", "body"])?;
     for call in &calls {
         let (sent, others) = (printable(call.body.as_deref().unwrap_or_default()), call.forgotten_calls.join(" "));
-        out.write_record([&call.idempotency_key, &call.service, &sent, &others, "", ""])?;
+        let head = printable(call.head.as_deref().unwrap_or_default());
+        out.write_record([&call.idempotency_key, &call.service, &sent, &others, &head, "", ""])?;
     }
     eprintln!("Calls that wait for your answer: {}.", calls.len());
     Ok(out.flush()?)

@@ -254,7 +254,7 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
             ("not_held", "its shard is not held, so erase it by the program's own request".into())
         }
         (Finding::Checklist(_), _) => unreachable!("no line asks for a checklist"),
-        (Finding::Done, _) => ("marked", "it will not be sealed again".into()),
+        (Finding::Done, _) => ("marked", "it takes nothing more, and will not be sealed again".into()),
         (Finding::AlreadyDone, _) => ("known", "it had been sealed or marked before".into()),
         (Finding::NothingForgotten | Finding::Forgotten | Finding::Remembered, _) => {
             ("unchanged", "the shard that decides this was never recovered, so it has forgotten nothing".into())

@@ -77,17 +77,21 @@ pub fn adding_to<'p>(program: &'p Program, name: &str) -> Vec<&'p str> {
     all.map(|request| &*request.name).collect()
 }
 
-#[test]
-fn each_call_take_seal_and_erasure_needs_its_reconciliation_at_the_role_that_could_forget_it() {
-    let needed = |text| {
-        let all = by_program(&becalm_resolve::resolve(text).unwrap());
-        Vec::from_iter(BTreeSet::from_iter(all.iter().map(|it| format!("{} at {}", it.name, it.role)))).join(", ")
-    };
-    assert_eq!(
-        needed(include_str!("../../../../../examples/quillmart/quillmart.calm")),
-        "bar:checkout at Checkout, lower:units at Stock, sealed:contents at Checkout"
-    );
-    let till = r#"
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_call_take_seal_and_erasure_needs_its_reconciliation_at_the_role_that_could_forget_it() {
+        let needed = |text| {
+            let all = by_program(&becalm_resolve::resolve(text).unwrap());
+            Vec::from_iter(BTreeSet::from_iter(all.iter().map(|it| format!("{} at {}", it.name, it.role)))).join(", ")
+        };
+        assert_eq!(
+            needed(include_str!("../../../../../examples/quillmart/quillmart.calm")),
+            "bar:checkout at Checkout, lower:units at Stock, sealed:contents at Checkout"
+        );
+        let till = r#"
 role Till by order: Text, replicas 3
 service pay(order: Text) = POST "https://bank.example/" { json { order } retry for 1 day answer 200 made: {} }
 request settle(order: Text, id: Text, is_void: Bool) = POST "/orders/{order}"
@@ -95,5 +99,6 @@ settle
   |> if is_void => once id at Till[order] |> erase Till[order] within 1 day |> reply "void"
   |> once id at Till[order] |> call pay(order) as paid |> reply "paid"
 "#;
-    assert_eq!(needed(till), "bar:settle:2 at Till, erase:Till at Till");
+        assert_eq!(needed(till), "bar:settle:2 at Till, erase:Till at Till");
+    }
 }

@@ -6,7 +6,7 @@ use crate::client::Client;
 use crate::cluster::{Cluster, up_command};
 use crate::service::example;
 
-const SECRET: &str = "abcabcabcabcabcabcabcabcabcabcabc";
+pub const SECRET: &str = "abcabcabcabcabcabcabcabcabcabcabc";
 
 /// The set of keys has several lines, as one from a provider does.
 pub fn settings() -> [String; 1] {
@@ -15,9 +15,13 @@ pub fn settings() -> [String; 1] {
 
 /// The header that a request of this user begins with.
 pub fn signed(secret: &str, user: Value, expires: u64) -> String {
+    signed_for("chat", secret, user, expires)
+}
+
+pub fn signed_for(audience: &str, secret: &str, user: Value, expires: u64) -> String {
     use base64::Engine;
     let encode = |bytes: &[u8]| base64::engine::general_purpose::URL_SAFE_NO_PAD.encode(bytes);
-    let claims = json!({ "iss": "https://id.example", "aud": "chat", "sub": user, "exp": expires });
+    let claims = json!({ "iss": "https://id.example", "aud": audience, "sub": user, "exp": expires });
     let message = [json!({ "alg": "HS256" }), claims].map(|part| encode(part.to_string().as_bytes())).join(".");
     let signature =
         ring::hmac::sign(&ring::hmac::Key::new(ring::hmac::HMAC_SHA256, secret.as_bytes()), message.as_bytes());

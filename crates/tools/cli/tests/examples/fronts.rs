@@ -23,28 +23,6 @@ fn await_one_group_each(fleet: &Fleet) {
     wait_for(|| (fleet.status()["shards"][0]["leaders"] == json!(["desk-1", "desk-2", "desk-3"])).then_some(()));
 }
 
-/// The term of the last entry in each group's log, at the replica where that is highest.
-fn terms(fleet: &Fleet) -> [Option<u64>; 3] {
-    let status = |machine| serde_json::from_str(fleet.signed_status(machine).split_once("\r\n\r\n").unwrap().1);
-    let statuses: [Value; 3] = MACHINES.map(|machine| status(machine).unwrap());
-    [0, 1, 2].map(|group| statuses.iter().map(|it| it["log_ends"][group][0].as_u64().unwrap()).max())
-}
-
-/// Runs an operator's decision until it succeeds, or none is left to make. But for a call's quiet time, it may fail only if a
-/// lead has moved since that attempt began.
-#[track_caller]
-fn decide(fleet: &Fleet, command: impl Fn() -> Option<String>) {
-    wait_for(|| {
-        let before = terms(fleet);
-        let Some(output) = command().map(|words| fleet.becalm(&words)) else { return Some(()) };
-        if !output.status.success() && !printed(&output).contains("may still be open") {
-            println!("{}", printed(&output));
-            wait_for(|| (terms(fleet) != before).then_some(()));
-        }
-        output.status.success().then_some(())
-    });
-}
-
 #[test]
 fn each_front_leads_a_group_and_takes_any_request() {
     let fleet = running();
@@ -92,18 +70,12 @@ fn the_workflows_of_every_group_are_listed_cancelled_and_resolved() {
         (BTreeSet::from_iter(waiting.iter().map(|it| it["node"].as_str())).len() == MACHINES.len()).then_some(calling)
     });
 
-    decide(&fleet, || {
-        let waiting = settled().into_iter().filter(|it| calling.iter().all(|call| call["key"] != it["key"]));
-        let numbers = Vec::from_iter(waiting.map(|it| it["workflow"].to_string()));
-        (!numbers.is_empty()).then(|| format!("cancel . desk-1 {}", numbers.join(" ")))
-    });
+    let waiting = settled().into_iter().filter(|it| calling.iter().all(|call| call["key"] != it["key"]));
+    fleet.ok(&format!("cancel . desk-1 {}", Vec::from_iter(waiting.map(|it| it["workflow"].to_string())).join(" ")));
     (0..DESKS).for_each(|desk| assert_eq!(fleet.client(2).send(&queue(desk)).1["code"], "cancelled"));
     for call in &calling {
         let key = call["stuck_call"]["idempotency_key"].as_str().unwrap();
-        decide(&fleet, || {
-            let is_listed = settled().iter().any(|it| it["key"] == call["key"]);
-            is_listed.then(|| format!(r#"resolve . {key} --status 200 --body {{"id":"by-hand"}}"#))
-        });
+        fleet.resolves(&format!(r#"resolve . {key} --status 200 --body {{"id":"by-hand"}}"#));
     }
     (0..DESKS / 4).for_each(|guest| assert_eq!(send(&fleet, &invite(guest)), json!({"id": "by-hand"})));
 }

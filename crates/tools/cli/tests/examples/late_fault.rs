@@ -57,15 +57,11 @@ fn a_cluster_leaves_it_unanswered_with_its_holds_until_an_operator_ends_it() {
     assert_eq!(wait_for(errored)["calls"], json!([key]));
     assert_eq!(send(&fleet, "GET /desks/front/tickets"), 0);
 
-    // A cancellation needs every replica. It is repeated if the lead moves back to this one meanwhile.
+    // A cancellation needs every replica.
     assert!(fleet.start(leader).status.success());
-    wait_for(|| {
-        let has_ended = |listing: std::process::Output| listing.status.success() && listing.stdout.is_empty();
-        let digest = listed["effects_digest"].as_str().unwrap();
-        let command = format!("cancel . desk-1 {} --abandon {digest} --release 1", listed["workflow"]);
-        let is_cancelled = fleet.becalm(&command).status.success();
-        (is_cancelled || has_ended(fleet.becalm("workflows . --json"))).then_some(())
-    });
+    fleet.ok("status . --ready --wait 60");
+    let digest = listed["effects_digest"].as_str().unwrap();
+    fleet.ok(&format!("cancel . desk-1 {} --abandon {digest} --release 1", listed["workflow"]));
     let (status, body) = fleet.client(leader % 3 + 1).send(RAFFLE);
     assert_eq!((status, &body["code"]), (500, &json!("abandoned")));
     assert_eq!(send(&fleet, "GET /desks/front/tickets"), 1);

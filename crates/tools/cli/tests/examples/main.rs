@@ -45,6 +45,7 @@ mod operations;
 mod poll;
 mod reach;
 mod real_services;
+mod restored_counts;
 mod restored_folders;
 #[cfg(target_os = "linux")]
 mod restoring;

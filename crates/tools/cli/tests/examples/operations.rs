@@ -278,6 +278,43 @@ fn a_cancellation_names_the_replica_that_it_waits_for() {
     assert_eq!(fleet.client(1).send(queue).1["code"], "cancelled");
 }
 
+/// Each decision waits for a replica that is away, while its leader is killed.
+#[test]
+fn a_cancel_and_a_resolve_outlast_their_leader() {
+    let fleet = &Fleet::running();
+    send(fleet, r#"PUT /desks/front/tickets {"count": 1}"#);
+    let [queue, invitation] = [r#"POST /desks/front/queue {"id": 0}"#, "PUT /invitations/ann {}"];
+    [queue, invitation].into_iter().for_each(|request| fleet.client(1).assert_waits(request));
+    let key = wait_for(|| Some(fleet.status()["stuck_calls"][0]["idempotency_key"].as_str()?.to_owned()));
+    wait_for(|| fleet.ok(&format!("resolve . {key} --halt")).contains("quiet time is over").then_some(()));
+    for is_a_call in [false, true] {
+        let listed = || {
+            let listing = String::from_utf8(fleet.becalm("workflows . --json").stdout).unwrap();
+            listing.lines().flat_map(serde_json::from_str::<Value>).find(|it| (it["waits_for"] == "call") == is_a_call)
+        };
+        let leader_of = |row: Value| MACHINES.into_iter().find(|it| row["node"] == format!("desk-{it}")).unwrap();
+        fleet.ok("status . --ready --wait 60");
+        let command = match is_a_call {
+            true => format!(r#"resolve . {key} --status 200 --body {{"id":"by-hand"}}"#),
+            false => format!("cancel . desk-1 {}", wait_for(listed)["workflow"]),
+        };
+        let away = leader_of(wait_for(listed)) % 3 + 1;
+        fleet.stop(away);
+        let mut becalm = std::process::Command::new(env!("CARGO_BIN_EXE_becalm"));
+        let mut deciding = becalm.args(command.split(' ')).current_dir(fleet.path("")).spawn().unwrap();
+        let leader = leader_of(wait_for(|| listed().filter(|it| it["decision_waits_for"].is_array())));
+        // The command is paused meanwhile, so that it has its next look however slowly the nodes start.
+        crate::cluster::signal("STOP", deciding.id());
+        fleet.stop(leader);
+        let are_started = [leader, away].map(|machine| fleet.start(machine).status.success());
+        let is_ready = fleet.becalm("status . --ready --wait 60").status.success();
+        crate::cluster::signal("CONT", deciding.id());
+        assert!(deciding.wait().unwrap().success() && is_ready && are_started == [true; 2], "{command}");
+    }
+    assert_eq!(fleet.client(1).send(queue).1["code"], "cancelled");
+    assert_eq!(send(fleet, invitation)["id"], "by-hand");
+}
+
 /// Both commands wait for a replica that is away, and only one answer can count.
 #[test]
 fn a_resolve_succeeds_only_if_its_own_answer_counted() {

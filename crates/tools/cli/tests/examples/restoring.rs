@@ -23,7 +23,6 @@ const UNITS: usize = 100_000;
 const SHOPPERS: usize = 24;
 /// The provider decides this cart's payment and never says how, so its call is in flight at any cut.
 const UNANSWERED: &str = "99-0";
-const LEAD_MOVED: [&str; 3] = ["has just lost the lead", "does not lead that", "\ttoo_early\t"];
 const PAID: (u16, &str) = (200, r#"{"id": "pi_1", "status": "succeeded"}"#);
 const DECLINED: (u16, &str) = (402, r#"{"error": {"type": "card_error"}}"#);
 
@@ -293,27 +292,19 @@ fn follow_the_manual(options: &str, down: Option<usize>, machines: usize) {
     terminal.run(list_calls);
     let (paid, listed) = (payments(&ledger), fs::read_to_string(terminal.dir.join("calls.csv")).unwrap());
     assert!(listed.contains(&format!("description={UNANSWERED}")), "a call that was in flight is not in {listed}");
+    assert!(listed.contains(",POST http://127.0.0.1:"), "{listed}");
     let fill_in = |line: &str| {
         let is_paid = paid.iter().any(|it| line.contains(&format!("description={}&", it.replace(',', "%2F"))));
         let (status, body) = if is_paid { PAID } else { DECLINED };
         line.strip_suffix(',').map_or(line.into(), |line| format!("{line}{status},\"{}\"", body.replace('"', "\"\"")))
             + "\r\n"
     };
-    // A lead can move at any moment, as when a blank replica has caught up. The command then asks to be repeated.
     let answer_calls = || {
-        wait_for(|| {
-            terminal.run(list_calls);
-            let listed = fs::read_to_string(terminal.dir.join("calls.csv")).unwrap();
-            write("calls.csv", listed.lines().map(fill_in).collect());
-            let output = terminal.command(answer).output().unwrap();
-            let said = printed(&output);
-            if output.status.success() {
-                assert_eq!(said.matches("\tresolved\t").count(), listed.lines().count() - 1, "{said}");
-            } else {
-                assert!(LEAD_MOVED.iter().any(|words| said.contains(words)), "{said}");
-            }
-            output.status.success().then_some(())
-        })
+        terminal.run(list_calls);
+        let listed = fs::read_to_string(terminal.dir.join("calls.csv")).unwrap();
+        write("calls.csv", listed.lines().map(fill_in).collect());
+        let said = terminal.run(answer);
+        assert_eq!(said.matches("\tresolved\t").count(), listed.lines().count() - 1, "{said}");
     };
     answer_calls();
     assert!(!terminal.run(answer).contains("\tresolved\t"));

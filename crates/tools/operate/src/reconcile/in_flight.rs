@@ -1,19 +1,15 @@
 //! Ends, in bulk, the workflows that were in flight when a backup was taken. A busy cluster has thousands.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
-use becalm_node::{
-    Abandonment, LastingEffect, REMEMBERED_DECISIONS, ResolveRefusal, SECOND, StuckCall, Tuning, WaitsFor,
-    WorkflowSummary,
-};
-use serde_json::json;
+use becalm_node::{Abandonment, LastingEffect, ResolveRefusal, SECOND, StuckCall, Tuning, WaitsFor, WorkflowSummary};
 
 use super::TIME_LIMIT;
-use crate::admin::Admin;
+use crate::admin::{Admin, at_once};
+use crate::decisions::Fate;
 use crate::workflows::look_until;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
@@ -34,9 +30,10 @@ impl Admin<'_> {
     pub fn restored_calls(&self, patience: Duration, mut report: impl FnMut(u64)) -> Result<Vec<StuckCall>> {
         let deadline = Instant::now() + patience;
         loop {
-            let listed = self.at_each_leader(|leader, groups| {
-                let calls = self.list_twice(leader, groups)?.filter_map(|it| it.stuck_call);
-                Ok(calls.filter(|call| call.may_have_been_decided).collect())
+            let listed = self.examined_workflows().map(|all| {
+                Vec::from_iter(
+                    all.into_iter().filter_map(|it| it.1.stuck_call).filter(|call| call.may_have_been_decided),
+                )
             });
             let of_calls = listed.iter().flatten().filter_map(|call| call.quiet_seconds_left);
             let left = of_calls.fold(self.quiet_seconds_left(), u64::max);
@@ -69,37 +66,26 @@ impl Admin<'_> {
 
     /// Gives stuck calls these statuses and bodies, by their idempotency keys. The result lacks each that is not stuck.
     pub fn answer_calls(&self, answers: &BTreeMap<&str, (u16, &str)>) -> Result<BTreeMap<String, Answered>> {
-        let answered = self.at_each_leader(|leader, groups| {
-            let command = |it: WorkflowSummary| {
-                let key = it.stuck_call?.idempotency_key;
-                let (status, body) = answers.get(&*key)?;
-                let command = json!({ "workflow": it.workflow, "group": it.group, "partition": it.partition,
-                    "idempotency_key": key, "status": status, "body": body });
-                Some((key, command.to_string()))
-            };
-            let mut answered = Vec::new();
-            for some in
-                Vec::from_iter(self.list_twice(leader, groups)?.filter_map(command)).chunks(REMEMBERED_DECISIONS)
+        let (mut keys, mut decisions) = (Vec::new(), Vec::new());
+        for (leader, listed) in self.examined_workflows()? {
+            if let Some((key, &answer)) =
+                listed.stuck_call.as_ref().and_then(|it| answers.get_key_value(&*it.idempotency_key))
             {
-                let refusals =
-                    some.iter().map(|(_, command)| self.propose(leader, command)).collect::<Result<Vec<_>>>()?;
-                self.repeat_while_listed(leader, groups, |it| Ok(it.decision_waits_for.is_some()))?;
-                for ((key, command), refusal) in some.iter().zip(refusals) {
-                    answered.push((
-                        key.clone(),
-                        match refusal {
-                            Some(refusal) => Answered::Refused(refusal),
-                            None if self.confirms(leader, command)? => Answered::Logged,
-                            None => Answered::Unconfirmed,
-                        },
-                    ));
-                }
+                keys.push(key.to_string());
+                decisions.push(self.answering(leader, listed, answer)?);
             }
-            Ok(answered)
-        });
-        Ok(answered
-            .context("some answers may not have been given. It is safe to run this again")?
+        }
+        let answered = |fate| match fate {
+            Fate::Counted => Ok(Answered::Logged),
+            Fate::Refused(refusal) => Ok(Answered::Refused(refusal)),
+            Fate::Unconfirmed => Ok(Answered::Unconfirmed),
+            Fate::Overtaken(now) | Fate::Waiting(now) => bail!("{}", self.why_it_has_not_ended(&now)),
+        };
+        let all =
+            self.decide(&decisions, TIME_LIMIT).and_then(|it| it.into_iter().map(answered).collect::<Result<Vec<_>>>());
+        Ok(keys
             .into_iter()
+            .zip(all.context("some answers may not have been given. It is safe to run this again")?)
             .collect())
     }
 
@@ -114,85 +100,55 @@ impl Admin<'_> {
                 && (replicas().all(|it| it.held.is_some()) || replicas().all(|it| it.held.is_none())),
             "nothing was abandoned, since this is only for a cluster that has just been restored. Use `becalm cancel`"
         );
-        let mut ended = self.abandon_those_listed()?;
+        let (mut ended, mut moved_at) = (BTreeMap::new(), Instant::now());
+        let id = |leader: &Node, it: &WorkflowSummary| (leader.role.clone(), it.workflow, it.partition);
+        let mut was_over = false;
+        // A workflow that is abandoned stays until its key is reopened, and only then is that key listed.
         loop {
-            std::thread::sleep(TIME_TO_FIND_A_KEY);
-            match self.abandon_those_listed()? {
-                more if more.is_empty() => return Ok(ended),
-                more => ended.extend(more),
-            }
-        }
-    }
-
-    /// Begins again if a lead moves meanwhile, which is harmless since each command names the effects that it is about.
-    fn abandon_those_listed(&self) -> Result<Vec<WorkflowSummary>> {
-        let all = Mutex::new(BTreeMap::new());
-        let abandon = |leader: &Node, groups: &[u8]| {
-            let mut ended = BTreeMap::new();
-            let outcome =
-            self.repeat_while_listed(leader, groups, |it| {
-                let is_a_key = it.identity.is_empty() && it.units.is_empty() && it.waits_for == WaitsFor::Operator;
-                let is_untouched = it.effects == [LastingEffect::Forgotten] && it.waits_for != WaitsFor::Data;
+            let listed = self.examined_workflows()?;
+            let (count, mut decisions) = (ended.len(), Vec::new());
+            for (leader, it) in listed.iter().filter(|it| is_untouched(&it.1)) {
                 let abandonment = it.effects_digest.clone().map(|effects_digest| Abandonment {
                     effects_digest,
                     commits: vec![false; it.takes.len()],
                     marks_sealed: false,
                 });
-                let is_to_end = is_a_key && it.may_be_cancelled || is_untouched && it.may_be_abandoned;
-                if is_to_end && it.waits_for != WaitsFor::Program && ended.insert((it.workflow, it.partition), it.clone()).is_none() {
-                    let command = json!({ "workflow": it.workflow, "group": it.group, "partition": it.partition, "abandonment": abandonment });
-                    self.tell(leader, "/cancel", &command.to_string())?;
-                }
-                Ok(ended.contains_key(&(it.workflow, it.partition)))
-            });
-            all.lock()
-                .expect("no thread panics")
-                .extend(ended.into_iter().map(|(id, it)| ((leader.role.clone(), id), it)));
-            outcome.map(|()| Vec::<()>::new())
-        };
-        look_until(|| self.at_each_leader(abandon), Result::is_ok)?;
-        Ok(all.into_inner().expect("no thread panics").into_values().collect())
-    }
-
-    /// Does the work at every leader at once. It fails unless every group has one, which has looked at all of its workflows.
-    fn at_each_leader<T: Send>(&self, work: impl Fn(&Node, &[u8]) -> Result<Vec<T>> + Sync) -> Result<Vec<T>> {
-        let are_examined = || !self.ask_all().iter().flatten().any(|it| it.workflows_unexamined);
-        let leaders = look_until(
-            || Some(self.leaders()).filter(|it| it.leaderless.is_empty() && are_examined()),
-            Option::is_some,
-        )
-        .context("every group must have a leader that has examined its workflows: see `becalm status`")?;
-        let groups = BTreeMap::from_iter(leaders.nodes.iter().map(|(leader, groups)| (&leader.name, groups)));
-        let done = self.with_each(|node| groups.get(&node.name).map_or(Ok(Vec::new()), |groups| work(node, groups)));
-        Ok(done.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
-    }
-
-    /// One list misses a workflow that is suspended between two of its pages.
-    fn list_twice(&self, leader: &Node, groups: &[u8]) -> Result<impl Iterator<Item = WorkflowSummary> + use<>> {
-        let mut listed = self.workflows(leader, groups)?;
-        listed.append(&mut self.workflows(leader, groups)?);
-        Ok(listed.into_values())
-    }
-
-    /// Shows `is_awaited` all of a leader's workflows over and over, until it awaits none, or their number stops changing.
-    fn repeat_while_listed(
-        &self,
-        leader: &Node,
-        groups: &[u8],
-        mut is_awaited: impl FnMut(&WorkflowSummary) -> Result<bool>,
-    ) -> Result<()> {
-        let (mut before, mut changed_at) = (0, Instant::now());
-        loop {
-            let mut awaited = Vec::new();
-            for summary in self.list_twice(leader, groups)? {
-                awaited.extend(is_awaited(&summary)?.then_some(summary));
+                decisions.push(self.ending(leader, it.clone(), abandonment.as_ref())?);
+                ended.insert(id(leader, it), it.clone());
             }
-            let Some(first) = awaited.first() else { return Ok(()) };
-            if std::mem::replace(&mut before, awaited.len()) != awaited.len() {
-                changed_at = Instant::now();
+            let left = listed.iter().find(|(leader, it)| ended.contains_key(&id(leader, it)));
+            if std::mem::replace(&mut was_over, left.is_none()) && was_over {
+                return Ok(ended.into_values().collect());
             }
-            ensure!(changed_at.elapsed() < TIME_LIMIT, "{}", self.why_it_has_not_ended(first));
-            std::thread::sleep(BETWEEN_LOOKS);
+            let outcome = self.decide(&decisions, Duration::ZERO);
+            if ended.len() > count || outcome.iter().flatten().any(|it| matches!(it, Fate::Counted)) {
+                moved_at = Instant::now();
+            } else if let Some((_, it)) = left.filter(|_| moved_at.elapsed() >= TIME_LIMIT) {
+                outcome?;
+                bail!("{}", self.why_it_has_not_ended(it));
+            }
+            std::thread::sleep(if was_over { TIME_TO_FIND_A_KEY } else { BETWEEN_LOOKS });
         }
     }
+
+    /// Every workflow, after its leader. It fails unless every group has one, which has looked at all of its workflows.
+    fn examined_workflows(&self) -> Result<Vec<(&Node, WorkflowSummary)>> {
+        let look = || {
+            let leaders = Some(self.leaders()).filter(|it| it.leaderless.is_empty() && self.are_all_examined());
+            let leaders = leaders
+                .context("every group must have a leader that has examined its workflows: see `becalm status`")?;
+            let lists = at_once(&leaders.nodes, |(leader, groups)| {
+                Ok(Vec::from_iter(self.workflows_twice(leader, groups)?.into_values().map(|it| (*leader, it))))
+            });
+            Ok(lists.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+        };
+        look_until(look, Result::is_ok)
+    }
+}
+
+/// Whether this is a key in doubt, or a workflow that has no known effect and is between two steps.
+fn is_untouched(it: &WorkflowSummary) -> bool {
+    let is_a_key = it.identity.is_empty() && it.units.is_empty() && it.waits_for == WaitsFor::Operator;
+    let is_between_steps = it.may_be_abandoned && ![WaitsFor::Data, WaitsFor::Program].contains(&it.waits_for);
+    is_a_key && it.may_be_cancelled || is_between_steps && it.effects == [LastingEffect::Forgotten]
 }

@@ -108,13 +108,15 @@ impl Admin<'_> {
     pub fn commit_forgotten_takes(&self, mut report: impl FnMut(u64, &[(String, String, u64)])) -> Result<usize> {
         let (mut told, mut deadline) = (BTreeSet::new(), Instant::now() + TIME_LIMIT);
         loop {
-            let (answers, mut is_over) = (self.ask_all(), self.leaders().leaderless.is_empty());
+            let answers = self.ask_all();
+            let mut is_over = self.leaders_in(&answers).leaderless.is_empty();
             for (leader, status) in self.cluster.nodes.iter().zip(answers).filter_map(|it| Some((it.0, it.1.ok()?))) {
                 is_over &= status.forgotten_takes.is_empty() && !status.workflows_unexamined;
                 if status.forgotten_takes.is_empty() {
                     continue;
                 }
-                let mut listed = self.workflows(leader, &status.leads)?;
+                // If its lead has just moved, the next look finds the takes at the new leader.
+                let Ok(mut listed) = self.workflows(leader, &status.leads) else { continue };
                 listed.retain(|(number, _), it| status.forgotten_takes.contains(number) && !it.units.is_empty());
                 self.tell(leader, "/commit-takes", &serde_json::to_string(&Vec::from_iter(listed.keys()))?)?;
                 for take in listed.values() {

@@ -183,7 +183,10 @@ impl Admin<'_> {
             "unpromoted_reservations" => Some(Obstacle::UnpromotedReservations(it.title)),
             _ => None,
         });
-        (!is_ready).then_some(Obstacle::NotReady).into_iter().chain(passing).collect()
+        let is_auditing = answers.iter().flatten().any(|it| it.held.is_some() && it.audit_unfinished);
+        let audit =
+            is_auditing.then_some(Obstacle::Passing("Some replica has yet to learn which keys are sealed or erased"));
+        (!is_ready).then_some(Obstacle::NotReady).into_iter().chain(passing).chain(audit).collect()
     }
 
     /// A held shard gives no new take, so these only grow fewer.

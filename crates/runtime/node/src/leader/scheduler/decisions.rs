@@ -1,21 +1,24 @@
 //! Operators' decisions, each of which waits until every replica has logged that its workflow is halted.
 //!
-//! They are lost with their leader. Their workflows stay halted and are listed, so the operator decides again.
+//! They are lost with their leader. Their workflows stay halted and are listed, so the command tells the next leader.
 //!
 //! A workflow may leave the list although the decision did not count, as when its service has answered first. So a command
-//! reports success only if the leader confirms that very decision.
+//! reports success only if a leader confirms that very decision, of which the group stores a digest.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use super::Scheduler;
-use crate::consensus::Group;
+use crate::bytes::decode_if_any;
+use crate::consensus::{Group, Name};
 use crate::leader::Context;
 use crate::leader::proposer::Then;
 use crate::sim_hooks::covered;
+use crate::storage::Disk;
+use crate::storage::key::Key;
 use crate::{
-    Decision, FencingToken, NodeId, OperationNumber, Partition, REMEMBERED_DECISIONS, ResolveRefusal, WorkflowId,
-    WorkflowNumber, WorkflowSummary,
+    Decision, FencingToken, NodeId, OperationNumber, Partition, ResolveRefusal, WorkflowId, WorkflowNumber,
+    WorkflowSummary,
 };
 
 #[derive(Default)]
@@ -31,8 +34,6 @@ pub struct Decisions {
     /// The workflows whose decisions are carried out but not yet committed. They are listed as they were before, since a
     /// command waits until they are not.
     pub uncommitted: BTreeMap<WorkflowId, WorkflowSummary>,
-    /// The digests of the latest decisions that were carried out, oldest first.
-    carried_out: VecDeque<(u64, Partition)>,
 }
 
 impl Decisions {
@@ -146,15 +147,13 @@ impl Scheduler {
             return;
         }
         covered("operator's decision carried out");
-        let (digest, mut before, mut has_counted) = (digest(id.number, &decision), None, false);
+        let (receipt, mut before) = (self.receipt_of(cx.disk, id.number, &decision), None);
         self.with_any(cx, id, |workflow, cx, shared| {
             before = Some((id, workflow.summary(cx.env, shared, cx.env.now)));
-            has_counted = workflow.carry_out(cx, shared, decision);
+            if workflow.carry_out(cx, shared, decision) {
+                cx.proposer.put(receipt, &id.partition);
+            }
         });
-        self.decisions.carried_out.extend(has_counted.then_some((digest, id.partition)));
-        if self.decisions.carried_out.len() > REMEMBERED_DECISIONS {
-            self.decisions.carried_out.pop_front();
-        }
         self.decisions.uncommitted.extend(before);
         cx.proposer.then(Then::Decided(id));
     }
@@ -163,15 +162,15 @@ impl Scheduler {
         self.decisions.uncommitted.remove(&id);
     }
 
-    pub fn confirms(&self, number: WorkflowNumber, partition: Option<Partition>, decision: &Decision) -> bool {
-        let digest = digest(number, decision);
-        self.decisions.uncommitted.range(WorkflowId::all_with(number)).next().is_none()
-            && self.decisions.carried_out.iter().any(|it| it.0 == digest && partition.is_none_or(|meant| meant == it.1))
+    pub fn confirms(&self, disk: &Disk, number: WorkflowNumber, meant: Option<Partition>, decision: &Decision) -> bool {
+        let committed = decode_if_any(&disk.cache.get_uncached(&self.receipt_of(disk, number, decision)));
+        committed.is_some_and(|partition: Partition| meant.is_none_or(|meant| meant == partition))
     }
-}
 
-fn digest(number: WorkflowNumber, decision: &Decision) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    (number, decision).hash(&mut hasher);
-    hasher.finish()
+    /// Another compiler may give another digest, which only leaves an old decision unconfirmed.
+    fn receipt_of(&self, disk: &Disk, number: WorkflowNumber, decision: &Decision) -> Key {
+        let mut hasher = DefaultHasher::new();
+        (number, decision).hash(&mut hasher);
+        Name::Decided(self.shared.partitions.start, hasher.finish()).key(disk, 0)
+    }
 }

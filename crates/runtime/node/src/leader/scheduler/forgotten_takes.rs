@@ -14,7 +14,7 @@ use crate::caller::{Owner, Work};
 use crate::consensus::journal::JournalEntry;
 use crate::env::Env;
 use crate::leader::suspended::MAX_REPORTED;
-use crate::leader::workflow::{SchedulerState, abridged};
+use crate::leader::workflow::{SchedulerState, Workflow, abridged};
 use crate::leader::{Context, has_counters};
 use crate::sim_hooks::covered;
 use crate::wire::{OperationId, Sender};
@@ -39,6 +39,8 @@ pub struct ForgottenTakes {
     audits: BTreeMap<OperationNumber, Audit>,
     /// The last forced recovery of each group that has told this leader of one.
     recoveries: BTreeMap<GroupId, Term>,
+    /// Whether such a group may have forgotten its part of a take that is still under way.
+    must_take_again: bool,
 }
 
 struct Audit {
@@ -153,6 +155,7 @@ impl Scheduler {
     pub fn handle_recovered(&mut self, group: GroupId, term: Term) {
         if self.forgotten_takes.recoveries.insert(group, term) != Some(term) {
             self.audit(group);
+            self.forgotten_takes.must_take_again = true;
         }
     }
 
@@ -175,6 +178,10 @@ impl Scheduler {
 
     /// This needs no timer, since Raft's ticks are frequent enough.
     pub(super) fn begin_due_rounds(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.forgotten_takes.must_take_again) {
+            let taking = self.running.values().filter(|it| it.is_taking()).map(|it| it.id);
+            BTreeSet::from_iter(taking).into_iter().for_each(|id| self.with(cx, id, Workflow::ask_again));
+        }
         let (now, layout) = (cx.env.now, &cx.env.config.layout);
         let of_retired = self.forgotten_takes.audits.extract_if(.., |_, audit| layout.is_retired(audit.group.shard));
         for retired in Vec::from_iter(of_retired.map(|(_, audit)| audit.group)) {

@@ -9,8 +9,8 @@ use crate::leader::Context;
 use crate::leader::numbers::NUMBER_STEP;
 use crate::leader::suspended::MAX_REPORTED;
 use crate::{
-    FencingToken, LastingEffect, Micros, SECOND, Status, StuckCall, Time, WaitsFor, WorkflowId, WorkflowNumber,
-    WorkflowPage, WorkflowSummary, metered,
+    FencingToken, LastingEffect, Micros, SECOND, Status, Time, WaitsFor, WorkflowId, WorkflowNumber, WorkflowPage,
+    WorkflowSummary, metered,
 };
 
 /// How long the status shows a missing version. A caller that needs the version asks again far more often than this.
@@ -24,7 +24,9 @@ impl Scheduler {
     pub fn describe(&self, env: &Env, now: Time, status: &mut Status) {
         let in_memory = self.running.values().filter(|workflow| workflow.is_in_trouble(env, now)).take(MAX_REPORTED);
         let mut troubled: BTreeMap<_, _> = self.shared.suspended.troubled.clone();
-        troubled.extend(in_memory.map(|workflow| (workflow.id, workflow.summary(env, &self.shared, now))));
+        troubled.extend(
+            in_memory.map(|workflow| (workflow.id, workflow.summary(env, &self.shared, now).without_what_is_sent())),
+        );
         let waiting_for = |what| troubled.values().filter(move |it| it.waits_for == what).map(|it| it.workflow);
         let unreadable = self.unreadable.iter().map(|id| id.number.0);
         status.awaiting_version.extend(waiting_for(WaitsFor::Program).chain(unreadable));
@@ -38,7 +40,7 @@ impl Scheduler {
         status.lacks_key |= self.lacked_key_at.is_some_and(|at| now < at + LACK_SHOWN_FOR);
         let stuck_calls =
             troubled.into_values().filter(|it| it.waits_for == WaitsFor::Call).filter_map(|it| it.stuck_call);
-        status.stuck_calls.extend(stuck_calls.map(|call| StuckCall { body: None, ..call }));
+        status.stuck_calls.extend(stuck_calls);
         status.full |= self.is_full(env);
         status.awaiting_version.truncate(MAX_REPORTED);
         status.errored.truncate(MAX_REPORTED);
@@ -110,13 +112,19 @@ impl Scheduler {
 }
 
 impl WorkflowSummary {
+    pub(crate) fn without_what_is_sent(mut self) -> WorkflowSummary {
+        self.stuck_call.iter_mut().for_each(|call| (call.head, call.body) = (None, None));
+        self
+    }
+
     pub(crate) fn id(&self) -> WorkflowId {
         WorkflowId { number: WorkflowNumber(self.workflow), partition: self.partition }
     }
 }
 
-/// About how long a workflow's effects and holds are as JSON.
+/// About how long a workflow's effects, holds and call are as JSON.
 fn effect_bytes(summary: &WorkflowSummary) -> usize {
     let steps = summary.effects.iter().filter_map(LastingEffect::keys).chain(&summary.takes).chain(&summary.seals);
-    steps.flat_map(|step| &step.keys).map(|(key, _)| 100 + key.len()).sum()
+    let sent = summary.stuck_call.iter().flat_map(|call| call.head.iter().chain(&call.body)).map(String::len);
+    steps.flat_map(|step| &step.keys).map(|(key, _)| 100 + key.len()).chain(sent).sum()
 }

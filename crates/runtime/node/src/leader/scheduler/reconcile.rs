@@ -7,7 +7,7 @@ use crate::leader::workflow::{Workflow, bar_of, is_barred, was_sealed};
 use crate::sim_hooks::covered;
 use crate::storage::key::{Key, partition_of};
 use crate::wire::{CorrelationId, FromReplica, Message};
-use crate::{Bytes, Finding, NodeId, Outcome, Reply, RoleId, TableId, WorkflowId};
+use crate::{Bytes, Correction, Finding, NodeId, Outcome, Reply, RoleId, TableId, WorkflowId};
 
 /// An operator is shown this much of an answer.
 const MOST_BYTES_SHOWN: usize = 200;
@@ -32,21 +32,7 @@ impl Context<'_> {
         }
         covered("key erased by an operator");
         self.erase_answers(role, key, &marker, true);
-        for table in self
-            .env
-            .tables
-            .iter()
-            .filter(|it| {
-                it.kind == crate::TableKind::Ordered
-                    && self.env.lifespans.of(it.id).is_some_and(|it| it.erased_at == Some(role))
-            })
-            .map(|it| it.id)
-            .collect::<Vec<_>>()
-        {
-            let value = Name::Value(key).key(self.disk, table);
-            self.put_marker(&value, crate::stored::Marker::Gone);
-            self.proposer.remove(value);
-        }
+        self.erase_values(key, &Vec::from_iter(self.states_erased_at(role)));
         Finding::Done
     }
 }
@@ -62,6 +48,12 @@ impl Scheduler {
     /// Like [`Scheduler::admit`], but gives `Unavailable` where that would start a workflow.
     pub fn inquire(&mut self, cx: &mut Context, from: NodeId, id: CorrelationId, name: Key) -> Option<Outcome> {
         self.join(cx, from, id, &name).unwrap_or(Some(Outcome::Unavailable))
+    }
+
+    /// Whether this marks a key that a workflow has locked. That may yet commit its own seal, and closes the key if it releases it.
+    pub fn is_locked(&self, cx: &Context, correction: &Correction) -> bool {
+        let Correction::MarkSealed { home, table, key, .. } = correction else { return false };
+        self.shared.lock(cx, cx.disk.keys.partition(home), &(*table, key.clone())).is_some()
     }
 
     pub fn mark_sealed(&mut self, cx: &mut Context, home: &Bytes, table: TableId, key: &Bytes) -> Finding {
@@ -80,7 +72,10 @@ impl Scheduler {
     /// Bars a request. If it has a workflow that has made no call, that goes no further than its present step. One that has
     /// made a call makes no other, if it may have forgotten one.
     pub fn bar(&mut self, cx: &mut Context, name: Key) -> Finding {
-        let suspended = match cx.stored_answer(&name) {
+        // An answer that was stored with a forced commit has been told to nobody since, and goes if that commit is stopped.
+        let running = self.by_name.get(&name).and_then(|id| self.running.get(id));
+        let is_withdrawable = running.is_some_and(|it| it.may_withdraw_its_answer(&self.shared));
+        let suspended = match cx.stored_answer(&name).filter(|_| !is_withdrawable) {
             Some(Answer::Given(reply, _) | Answer::Withheld(_, reply) | Answer::Stamped(_, reply, _)) => {
                 return answered(&reply);
             }
@@ -105,7 +100,7 @@ impl Scheduler {
             _ => {
                 covered("request barred");
                 cx.proposer.put(bar_of(cx, &name), &true);
-                id.into_iter().for_each(|id| self.with_any(cx, id, Workflow::give_up_take_in_doubt));
+                id.into_iter().for_each(|id| self.with_any(cx, id, Workflow::handle_bar));
                 Finding::Done
             }
         }

@@ -94,11 +94,11 @@ impl Scheduler {
             self.shared.doubted_below(cx.disk.keys.partition(&fence.key))
         };
         let probe = Probe { purpose, token: fence.token, doubted_below };
-        cx.caller.begin(
-            cx.env,
-            Owner::Thaw(self.shared.partitions.start, fence.token),
-            Work::probe(cx.env, [(fence.table, fence.key.clone(), probe)]),
-        );
+        let work = match probe.purpose {
+            Purpose::EndDoubt if is_sealed => Work::seal_without_note(cx.env, fence.table, fence.key.clone()),
+            _ => Work::probe(cx.env, [(fence.table, fence.key.clone(), probe)]),
+        };
+        cx.caller.begin(cx.env, Owner::Thaw(self.shared.partitions.start, fence.token), work);
         self.thaws.by_token.insert(fence.token, fence);
     }
 

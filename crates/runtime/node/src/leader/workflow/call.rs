@@ -35,7 +35,6 @@ const BACKOFF_AFTER_ONE_LOSS: Micros = 5 * MILLISECOND;
 /// After this long, what the clocks said in a ReadIndex round is out of date.
 const ROUND_LIMIT: Micros = SECOND;
 const STUCK_AFTER: Micros = 60 * SECOND;
-const MOST_BODY_LISTED: usize = 2000;
 
 pub struct Calling {
     pub call: Call,
@@ -413,11 +412,6 @@ impl Calling {
         env.services.is_in_flight(self.id) || self.quiet_time_left(env, workflow) != Some(0)
     }
 
-    fn listed_body(&self) -> String {
-        let (listed, rest) = self.call.body.split_at(self.call.body.len().min(MOST_BODY_LISTED));
-        String::from_utf8_lossy(listed).into_owned() + if rest.is_empty() { "" } else { "..." }
-    }
-
     pub fn stuck(&self, env: &Env, now: Time, workflow: WorkflowId) -> Option<StuckCall> {
         if self.attempt == (Attempt::First { timer_restarted: false }) {
             return None;
@@ -438,7 +432,12 @@ impl Calling {
             may_be_in_flight: self.may_be_in_flight(env, workflow),
             quiet_seconds_left: self.quiet_time_left(env, workflow).map(|left| left.div_ceil(SECOND)),
             service: self.call.service.to_owned(),
-            body: Some(self.listed_body()),
+            head: Some(
+                format!("{} {}\r\n{}", self.call.method, self.call.url, self.call.headers.lines)
+                    .trim_end()
+                    .replace("\r\n", "; "),
+            ),
+            body: Some(String::from_utf8_lossy(&self.call.body).into()),
             last_attempt: env.services.failures.last(self.id),
         };
         (age > STUCK_AFTER || expired || withheld).then(stuck)

@@ -12,11 +12,11 @@
 
 use std::collections::BTreeMap;
 
-use super::obligations::NamedTake;
+use super::obligations::{NamedTake, PendingSettlement};
 use super::steps::GIVE_UP;
 use super::{SchedulerState, State, Workflow, was_sealed};
 use crate::bytes::encode;
-use crate::caller::{WAIT_LEASE, WhenHeld};
+use crate::caller::{WAIT_LEASE, WhenHeld, Work};
 use crate::consensus::Name;
 use crate::consensus::journal::JournalEntry;
 use crate::env::Env;
@@ -36,6 +36,16 @@ pub fn is_barred(cx: &Context, shared: &SchedulerState, name: &Key) -> bool {
 
 pub fn bar_of(cx: &Context, name: &Key) -> Key {
     Name::Barred(partition_of(name), &name[..].into()).key(cx.disk, 0)
+}
+
+/// What is sent in place of this settlement, if that would reopen a key which has been paid for.
+pub(super) fn close_if_marked(cx: &Context, partition: Partition, settlement: &PendingSettlement) -> Option<Work> {
+    let (PendingSettlement::SealDecision { fence, payload: None, .. } | PendingSettlement::Reopen(fence)) = settlement
+    else {
+        return None;
+    };
+    let is_marked = !cx.env.lacks_table(fence.table) && was_sealed(cx, partition, fence.table, &fence.key);
+    is_marked.then(|| Work::seal_without_note(cx.env, fence.table, fence.key.clone()))
 }
 
 impl SchedulerState {
@@ -72,6 +82,11 @@ impl Workflow {
 
     pub fn has_called(&self) -> bool {
         !self.obligations.calls.is_empty()
+    }
+
+    /// Whether any stored answer goes with a commit that a bar can stop, or that has been left to an operator.
+    pub fn may_withdraw_its_answer(&self, shared: &SchedulerState) -> bool {
+        self.has_forced_commit(shared) || self.has_lost_a_hold
     }
 
     /// A workflow that remembers one call may have forgotten the next, whose key its service may have dropped by now.

@@ -9,11 +9,12 @@
 //!   at held counters. At any other it becomes a forgotten take.
 
 use super::effects::Keys;
-use super::{SchedulerState, State, Workflow};
+use super::{SchedulerState, State, Workflow, is_barred};
 use crate::caller::{Due, Owner, Work};
 use crate::consensus::journal::Intent;
 use crate::leader::Context;
 use crate::sim_hooks::covered;
+use crate::wire::OperationId;
 use crate::{Op, Outcome, StepId};
 
 impl Workflow {
@@ -54,10 +55,30 @@ impl Workflow {
         cx.env.held.is_some() && self.is_taking_in_doubt(shared)
     }
 
+    pub fn is_taking(&self) -> bool {
+        matches!(self.state, State::Working { .. }) && self.obligations.pending_take().is_some()
+    }
+
+    /// Sends all of the pending take or fold again, even the parts that have been answered.
+    pub fn ask_again(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+        self.stop_waiting(cx, shared);
+        self.act(cx, shared, None, true);
+    }
+
+    /// The pending fold, if the request is barred. It is finished in spite of a hold, so that an operator can end the takes before it.
+    pub(super) fn barred_fold(&self, cx: &Context, shared: &SchedulerState) -> Option<(StepId, &Op, OperationId)> {
+        let Some((step, Intent::Named { op: fold @ Op::Fold { .. }, id })) = &self.obligations.pending else {
+            return None;
+        };
+        is_barred(cx, shared, &self.name).then_some((*step, fold, *id))
+    }
+
     /// Handles a bar. Its held counters must have their units back before they are recounted, which may be at once.
-    pub fn give_up_take_in_doubt(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+    pub fn handle_bar(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
         if matches!(self.state, State::Working { .. }) && self.is_taking_in_doubt(shared) {
             self.give_up(cx, shared);
+        } else if matches!(self.state, State::Working { .. }) && self.barred_fold(cx, shared).is_some() {
+            self.ask_again(cx, shared);
         }
     }
 
