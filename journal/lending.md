@@ -7,6 +7,7 @@ A digest that listed what mattered missed something four times: bugs 1123 (twice
 ## The rule
 An answer that a workflow did not begin with ends its call only if:
 1. The fingerprint of each *way* through that answer is the same in both versions. A way is a request with the branches cut off that an event has passed by. Only the service's own answers and its `retry for` are left out, and the defaults of its settings are added.
+   A parameter or a `?` field counts only where it is used. The first form counted them everywhere, which would have kept an answer from a stuck checkout because lines had gained a note.
 2. Every setting in the workflow's event has the leader's value.
 
 A setting that a `let` reads before the `once` is not in the event. If it reaches the address or a header, nothing is lent.

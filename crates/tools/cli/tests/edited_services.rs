@@ -100,6 +100,19 @@ fn an_answer_is_lent_only_if_nothing_on_the_way_through_it_has_changed() {
 }
 
 #[test]
+fn a_new_parameter_or_optional_field_that_the_way_does_not_use_keeps_no_answer_from_being_lent() {
+    let old = include_str!("../../../../examples/quillmart/quillmart.calm");
+    let edits = [
+        ("qty: Int(1..999) }", "qty: Int(1..999), note?: Text(1..200) }"),
+        ("merge { id, sku, qty }", "merge { id, sku, qty, note: none }"),
+        ("checkout(cart: Id,", "checkout(cart: Id, customer: Option<Id>,"),
+    ];
+    let new = edits.iter().fold(old.to_owned(), |text, (from, to)| text.replacen(from, to, 1));
+    assert!(edits.iter().all(|(_, to)| new.contains(to)));
+    assert!(with_texts([old.into(), new], carried_code).contains(r#"["declined","paid","unfinished"]"#));
+}
+
+#[test]
 fn nothing_is_lent_to_a_call_whose_address_has_a_setting_that_its_event_lacks() {
     let hidden = TWO_CALLS.replace("pay |>", "pay |> let path = api |>").replace("charge(api)", "charge(path)");
     assert!(!is_lent(&hidden, ("", "")));

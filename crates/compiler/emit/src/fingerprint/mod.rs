@@ -92,6 +92,8 @@ struct Digester<'a> {
     cover: Cover,
     /// The enums whose variants are covered wherever their names are.
     whole_enums: BTreeSet<EnumId>,
+    /// Whether a `?` field counts only where it is read or written, and not as part of its record's type.
+    skips_optional_fields: bool,
     /// What stands for each variable: the digest of its value if a `let` binds it, and otherwise of where it is bound.
     /// A `VarId` would not do, because an edit of any expression may move all later ones.
     variables: Vec<u64>,
@@ -111,7 +113,19 @@ impl<'a> Digester<'a> {
     fn new(program: &'a Program, cover: Cover) -> Digester<'a> {
         let (whole_enums, bound_at, functions, services, workflows, steps, binding) = Default::default();
         let variables = vec![0; program.variables.len()];
-        Digester { program, cover, whole_enums, variables, bound_at, functions, services, workflows, steps, binding }
+        Digester {
+            program,
+            cover,
+            whole_enums,
+            skips_optional_fields: false,
+            variables,
+            bound_at,
+            functions,
+            services,
+            workflows,
+            steps,
+            binding,
+        }
     }
 
     fn declarations(&mut self) -> Fingerprint {
@@ -288,6 +302,11 @@ impl<'a> Digester<'a> {
 
     /// A `?` changes how an event is encoded, and a variant's `was` or `later` how a service's response is read.
     fn ty(&self, ty: &Type) -> u64 {
+        if let Type::Record(fields) = ty
+            && self.skips_optional_fields
+        {
+            return self.unmarked_type(&Type::Record(fields[..fields.len() - self.program.marked_members(ty)].into()));
+        }
         let (digest, marked) = (self.unmarked_type(ty), self.program.marked_members(ty) as u64);
         match ty {
             Type::Enum(id)

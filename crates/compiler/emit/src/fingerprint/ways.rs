@@ -2,14 +2,14 @@
 
 use becalm_ir::{Answer, Op, Program, Request, Service, ServiceId};
 
-use super::{Cover, Digester, list};
+use super::{Cover, Digester, list, text};
 
 /// A digest for each request of all that has a say in what it does, but for this service's answers and `retry for`.
 pub fn of_ways(program: &Program, service: ServiceId, requests: &[Request]) -> Vec<u64> {
     let mut digester = Digester::of_everything(program);
     let sent = Service { answers: Vec::new(), retry_seconds: 0, ..program.services[service].clone() };
     digester.services[service] = digester.service(&sent);
-    requests.iter().map(|request| digester.request(request)).collect()
+    requests.iter().map(|request| digester.way(request)).collect()
 }
 
 /// What the request's events end with, to say which `later` answers they began with. It is empty if there are none.
@@ -31,10 +31,20 @@ pub fn of_later_answers(program: &Program, request: &Request) -> Vec<u8> {
 }
 
 impl<'a> Digester<'a> {
+    /// A parameter counts where it is used, and the route not at all.
+    fn way(&mut self, request: &Request) -> u64 {
+        self.steps = 1;
+        for &param in request.params.iter().chain(request.claims.iter().map(|(param, _)| param)) {
+            self.define(param, text("parameter"));
+        }
+        self.flow(&request.flow, false)
+    }
+
     /// One that covers every enum whole, and has the digests of the program's functions and services.
     fn of_everything(program: &'a Program) -> Digester<'a> {
         let whole_enums = (0..program.enums.len()).collect();
-        let mut digester = Digester { whole_enums, ..Digester::new(program, Cover::Everything) };
+        let mut digester =
+            Digester { whole_enums, skips_optional_fields: true, ..Digester::new(program, Cover::Everything) };
         digester.callees(&program.functions, &program.services);
         digester
     }
