@@ -270,5 +270,6 @@ fn decided_by(changeable: Changeable, setting: Span, title: &str, operand: Span)
     if setting == operand {
         return Diagnostic::new(title, operand, changeable.label());
     }
-    Diagnostic::new(title, operand, "this depends on a setting").also(setting, changeable.label())
+    Diagnostic::new(title, operand, format!("this depends on a {}", changeable.noun()))
+        .also(setting, changeable.label())
 }

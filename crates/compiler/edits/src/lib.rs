@@ -32,7 +32,7 @@ pub use changes::changes;
 pub use clauses::{Bound, Clause};
 pub use identities::reused as reused_identities;
 pub use lending::{WayDigester, lent_answers};
-pub use repeats::hazards as repeats;
+pub use repeats::hazards_since as repeats;
 pub use tokens::opened_routes;
 
 /// One version of a program.
@@ -103,7 +103,9 @@ pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
         errors.extend(repeats::taken_routes(old, new));
         errors.extend(opened_routes(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(services::unsafe_answers(old, new).into_iter().filter(|_| !terms.is_bygone));
-        errors.extend(repeats::hazards(old, new, |_| true).into_iter().filter(|_| !terms.accepts_repeats));
+        errors.extend(
+            repeats::hazards(old.program, new.program, |_| true).into_iter().filter(|_| !terms.accepts_repeats),
+        );
         errors.extend(expiry::retired(old, new));
         errors.extend(expiry::shortened(old, new).into_iter().filter(|_| !terms.accepts_expiry));
     }

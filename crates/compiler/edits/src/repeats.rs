@@ -83,26 +83,36 @@ fn is_effect(op: &Op) -> bool {
     matches!(op, Op::Once { .. } | Op::Merge(_))
 }
 
-/// How a repeat that comes to a new request which passes `only` could take effect twice, or be refused after it has taken effect.
+/// How a repeat of an old request which passes `only` could take effect twice, or be refused after it has taken effect.
 ///
 /// Only the bytes that the old version understands are considered. A gateway that serves it gives 503 to the others.
-pub fn hazards(old: &Edition, new: &Edition, only: impl Fn(&Request) -> bool) -> Vec<Diagnostic> {
+pub fn hazards(old: &Program, new: &Program, only: impl Fn(&Request) -> bool) -> Vec<Diagnostic> {
     let mut errors = Vec::new();
-    let mut rules = Meanings::simplifying(new.program, old.program);
-    for (pair, mut before, mut after) in compared(old.program, new.program, effects).filter(|it| only(it.0.new.request))
-    {
+    let mut rules = Meanings::simplifying(new, old);
+    for (pair, mut before, mut after) in compared(old, new, effects).filter(|it| only(it.0.old.request)) {
         if let Some(error) = usurped(pair).or_else(|| refused_repeat(pair)) {
             errors.push(error);
             continue;
         }
         // A new rule also runs on what the old version has stored.
-        before.follow_rules(old.program, new.program, &mut rules);
-        after.follow_rules(new.program, new.program, &mut rules);
+        before.follow_rules(old, new, &mut rules);
+        after.follow_rules(new, new, &mut rules);
         let changed = Vec::from_iter(changed_once(&before, &after).into_iter().chain(changed_merges(&before, &after)));
         errors.extend(changed_ways(&before, &after).filter(|_| changed.is_empty()));
         errors.extend(changed.into_iter().chain(renumbered_calls(&before, &after)));
     }
     errors
+}
+
+/// The hazards for the requests of a version that others have followed. A request is left out if one of those `between` had
+/// any for it, since its operator has said that no client will repeat it.
+pub fn hazards_since(old: &Program, between: &[&Program], new: &Program) -> Vec<Diagnostic> {
+    if hazards(old, new, |_| true).is_empty() {
+        return Vec::new();
+    }
+    let of = |request: &Request, later: &Program| hazards(old, later, |it| it.name == request.name);
+    let at_risk = old.requests.iter().map(|request| (request, of(request, new))).filter(|it| !it.1.is_empty());
+    at_risk.filter(|it| between.iter().all(|later| of(it.0, later).is_empty())).flat_map(|it| it.1).collect()
 }
 
 fn refused_repeat(pair: Pair) -> Option<Diagnostic> {

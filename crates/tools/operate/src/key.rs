@@ -92,7 +92,7 @@ fn decode(program: &Program, of: Of, hex: &str) -> Option<Value> {
 }
 
 /// The value that all of these bytes encode.
-pub(crate) fn whole(program: &Program, ty: &Type, mut bytes: &[u8]) -> Option<Typed> {
+pub fn whole(program: &Program, ty: &Type, mut bytes: &[u8]) -> Option<Typed> {
     value(program, ty, &mut bytes).filter(|_| bytes.is_empty())
 }
 

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use becalm_edits::Terms;
-use becalm_ir::Request;
 
 use super::{BYGONE, allow_edit, clauses, refusals, reject_edit, version_of};
 use crate::load::Loaded;
@@ -79,37 +78,19 @@ fn is_needed(version: &Loaded, in_flight: &BTreeSet<u64>, carried: &[&Loaded]) -
     workflows(version).into_iter().any(|it| in_flight.contains(&it) && !carried.iter().any(|other| runs(other, it)))
 }
 
-/// A client may repeat a request that no served version has. So each request is judged against every version back to the last
-/// that had it, which was judged against those before it. A version that was rolled back has had no successor.
-/// The same goes for the ways in which counters store identities.
+/// A client may repeat a request across several edits, and a counter keeps its identities for ever. So the edit is judged against
+/// every version that has served, in whatever no version since has been. One that was rolled back has had no successor.
 fn allow_after(served: &[Loaded], bygone: &[Bygone], present: &Loaded, terms: Terms) -> Result<()> {
-    fn names(Loaded { program, .. }: &Loaded) -> impl Iterator<Item = &str> {
-        program.requests.iter().map(|request| program.first_name_of_request(request))
-    }
-    let mut unjudged = BTreeSet::from_iter(names(present));
-    served.iter().flat_map(names).for_each(|name| _ = unjudged.remove(name));
     let mut since = Vec::from_iter(served.iter().map(|it| &it.program));
-    for Bygone { version, fate, .. } in bygone {
-        if *fate != Fate::Built && !served.is_empty() {
-            reject_edit(
-                version,
-                present,
-                &becalm_edits::reused_identities(&version.program, &since, &present.program),
-            )?;
-            since.push(&version.program);
+    for Bygone { version, fate, .. } in bygone.iter().filter(|it| it.fate != Fate::Built && !served.is_empty()) {
+        let (old, new) = (&version.program, &present.program);
+        reject_edit(version, present, &becalm_edits::reused_identities(old, &since, new))?;
+        if *fate == Fate::RolledBack {
+            allow_edit(version, present, Terms { accepts_repeats: terms.accepts_repeats, ..BYGONE })?;
+        } else if !terms.accepts_repeats {
+            reject_edit(version, present, &becalm_edits::repeats(old, &since, new))?;
         }
-        match fate {
-            Fate::RolledBack => {
-                allow_edit(version, present, Terms { accepts_repeats: terms.accepts_repeats, ..BYGONE })?
-            }
-            Fate::Replaced if !terms.accepts_repeats && !unjudged.is_empty() => {
-                let (old, new) = (version.to_emit().edition(), present.to_emit().edition());
-                let is_unjudged = |request: &Request| unjudged.contains(present.program.first_name_of_request(request));
-                reject_edit(version, present, &becalm_edits::repeats(&old, &new, is_unjudged))?;
-                names(version).for_each(|name| _ = unjudged.remove(name));
-            }
-            Fate::Replaced | Fate::Built => {}
-        }
+        since.push(old);
     }
     Ok(())
 }

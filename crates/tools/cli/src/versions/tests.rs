@@ -172,3 +172,16 @@ fn an_upgrade_judges_a_request_that_no_node_carries_any_more() {
     assert_eq!(follows(FUND, &first.replace("by id", "by id + 1")), None);
     assert_eq!(follows(FUND, &(first + "\n")), Some(1));
 }
+
+#[test]
+fn a_merge_or_a_path_that_is_put_back_changed_needs_consent() {
+    let (without_merge, elsewhere) =
+        (PLEDGE.replace("merge 1 into total[fund] by id |> ", ""), PLEDGE.replace("/funds", "/pots"));
+    for (between, last) in
+        [(without_merge, PLEDGE.replace("by id", "by id + 1")), (elsewhere, PLEDGE.replace("Int", "Int(0..9)"))]
+    {
+        let folder = Folder::new();
+        [PLEDGE, &between].into_iter().for_each(|it| _ = folder.up(&(FUND.to_owned() + it), false).unwrap());
+        assert!(folder.up(&(FUND.to_owned() + &last), false).unwrap_err().to_string().contains("a repeat"));
+    }
+}

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use becalm_edits::Terms;
 use becalm_interpret::{Action, Context, Event, HttpRequest, Leaf, Next, Outcome, Value};
-use becalm_ir::{Op, Program, Segment, Type};
+use becalm_ir::{Lattice, Op, Program, Segment, StateKind, Type};
 use fastrand::Rng;
 
 use crate::refusals;
@@ -54,6 +54,11 @@ const PARTS: &[&[&str]] = &[
         "",
         "  |> if cents > 6 => error 402 \"no\" \"No.\"\n",
         "  |> if cents > 2 => error 402 \"no\" \"No.\"\n",
+        "  |> let part = 9 / cents\n",
+        "  |> let part = 9 / (cents + 1) + 9 / (extra ?? 1)\n",
+        "  |> if (extra ?? 0) > 3 or cents > 5 => error 402 \"no\" \"No.\"\n",
+        "  |> if match kind { cash(n) => n > 3, _ => false } => error 402 \"no\" \"No.\"\n",
+        "  |> if match kind { cash(n) => n > 3, gift => true, _ => false } => error 402 \"no\" \"No.\"\n",
         "  |> if extra == some(0) => error 402 \"no\" \"No.\"\n",
     ],
     &[
@@ -90,23 +95,112 @@ fn after_an_edit_that_needs_no_consent_the_same_bytes_store_the_same() {
             parts[index] = rng.choice(PARTS[index]).unwrap();
         }
         let after = parts.concat();
-        let compiled = |text: &str| becalm_resolve::resolve(text).ok().filter(|it| becalm_check::check(it).is_ok());
         let Some((old, new)) = compiled(&before).zip(compiled(&after)) else { continue };
         if !refusals(&before, &after, Terms::default()).is_empty() {
             continue;
         }
-        let shares_once = before.contains("once") && after.contains("once");
-        for _ in 0..20 {
-            let (target, body) = request(&old, rng);
-            let http = HttpRequest { method: "PUT", target: &target, authorization: None, body: body.as_bytes() };
-            let [first, repeat] = [&old, &new].map(|program| run(program, http, shares_once));
-            if repeat.0 != 404 {
-                assert_eq!(first, repeat, "seed {seed}: {target} {body}\n{before}\n{after}");
-                compared += 1;
-            }
-        }
+        compared += compare(seed, rng, (&before, &old), (&after, &new));
     }
     assert!(compared > seeds / 2, "only {compared} requests came to an edit that needed no consent");
+}
+
+/// What the versions of a chain may have before their reply.
+const ENDINGS: &[&str] = &[
+    "\n  |> reply {}\n",
+    "\n  |> merge cents into tips[fund] by cents |> reply {}\n",
+    "\n  |> merge cents into tips[fund] by cents + 1 |> reply {}\n",
+];
+const LIFETIMES: [(i64, &str); 3] = [(1, "for 1 days"), (30, "for 30 days"), (i64::MAX, "")];
+
+struct Version {
+    parts: Vec<&'static str>,
+    days: i64,
+    text: String,
+    program: Program,
+}
+
+#[test]
+fn through_a_chain_of_edits_and_rollbacks_the_same_bytes_store_the_same_and_old_values_read_back() {
+    let seeds = std::env::var("SAME_BYTES_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
+    let mut edits = 0;
+    for seed in 0..seeds {
+        let rng = &mut Rng::with_seed(seed);
+        let ways = Vec::from_iter(PARTS[..PARTS.len() - 1].iter().chain([&ENDINGS]));
+        let (mut chain, mut served) = (Vec::<Version>::new(), 0);
+        for _ in 0..40 {
+            let mut parts = Vec::from_iter(ways.iter().map(|ways| *rng.choice(**ways).unwrap()));
+            let (days, lifetime) = LIFETIMES[rng.usize(..8).min(2)];
+            let kept = chain.get(served).into_iter().flat_map(|it| it.parts.iter().enumerate());
+            kept.filter(|_| rng.usize(..6) > 0).for_each(|(index, part)| parts[index] = part);
+            let text = parts.concat()
+                + "state tips at Fund: Counter state slips at Fund: Set<Slip> sealed with Kind "
+                + lifetime;
+            let Some(new) = compiled(&text) else { continue };
+            let programs = Vec::from_iter(chain.iter().map(|it| &it.program));
+            // Data folders keep what any version has declared.
+            let bygone = Terms { is_at_once: true, is_bygone: true, accepts_repeats: true, accepts_expiry: true };
+            if chain.get(served).is_some_and(|it| !refusals(&it.text, &text, Terms::default()).is_empty())
+                || chain.iter().any(|it| !refusals(&it.text, &text, bygone).is_empty())
+                || (1..=chain.len())
+                    .any(|next| !becalm_edits::repeats(programs[next - 1], &programs[next..], &new).is_empty())
+            {
+                continue;
+            }
+            assert!(chain.get(served).is_none_or(|it| days >= it.days), "seed {seed} shortens a lifetime");
+            for Version { text: before, program: old, .. } in &chain {
+                compare(seed, rng, (before, old), (&text, &new));
+                read_back(seed, rng, old, &new);
+            }
+            edits += u64::from(chain.len() > 1);
+            let is_rolled_back = !chain.is_empty() && rng.usize(..4) == 0;
+            served = if is_rolled_back { served } else { chain.len() };
+            chain.push(Version { parts, days, text, program: new });
+        }
+    }
+    assert!(edits > seeds, "only {edits} edits followed another");
+}
+
+fn compiled(text: &str) -> Option<Program> {
+    becalm_resolve::resolve(text).ok().filter(|it| becalm_check::check(it).is_ok())
+}
+
+/// Sends some requests to both versions, and gives the number that came to both.
+fn compare(seed: u64, rng: &mut Rng, (before, old): (&str, &Program), (after, new): (&str, &Program)) -> u64 {
+    let both_have = |words: &str| before.contains(words) && after.contains(words);
+    let mut compared = 0;
+    for _ in 0..20 {
+        let (target, body) = request(old, rng);
+        let http = HttpRequest { method: "PUT", target: &target, authorization: None, body: body.as_bytes() };
+        let [first, repeat] = [old, new].map(|program| {
+            let (status, mut stored) = run(program, http, both_have("once"));
+            // An edit may add or remove a merge.
+            stored.retain(|bytes| both_have("into tips") || !bytes.starts_with(b"tips"));
+            (status, stored)
+        });
+        if repeat.0 != 404 {
+            assert_eq!(first, repeat, "seed {seed}: {target} {body}\n{before}\n{after}");
+            compared += 1;
+        }
+    }
+    compared
+}
+
+/// What the old version has stored must read as the same JSON, but for the names that an edit may change.
+fn read_back(seed: u64, rng: &mut Rng, old: &Program, new: &Program) {
+    let types = |program: &Program| match &program.states.last().unwrap().kind {
+        StateKind::Lattice { lattice: Lattice::Set(slip), seal_note: Some(kind), .. } => [slip.clone(), kind.clone()],
+        _ => panic!("the last state has the slips"),
+    };
+    let spelt = |value: &Value, ty: &Type, program: &Program| {
+        let json = value.to_json(ty, program).to_string().replace("chip", "card").replace("desk", "till");
+        serde_json::from_str::<serde_json::Value>(&json).unwrap()
+    };
+    for (before, after) in types(old).into_iter().zip(types(new)) {
+        let (value, mut bytes) = (random(old, &before, rng), Vec::new());
+        becalm_operate::key::encode(old, &before, &value, &mut bytes);
+        let read = becalm_operate::key::whole(new, &after, &bytes).map(|it| spelt(&it, &after, new));
+        assert_eq!(read, Some(spelt(&value, &before, old)), "seed {seed}");
+    }
 }
 
 /// The path and the body of a request that this version understands.
@@ -157,7 +251,7 @@ fn run(program: &Program, http: HttpRequest, shares_once: bool) -> (u16, BTreeSe
                 for (key, fact) in facts.iter().flat_map(|(key, facts)| facts.iter().map(move |it| (key, it))) {
                     let (Leaf::Element(value) | Leaf::Increment { identity: value, .. }) = &fact.leaf else { panic!() };
                     let ty = &merge.identity.as_ref().unwrap_or(&merge.value).ty;
-                    stored.insert(bytes(format!("{state} {key:?}"), vec![(ty, value)]));
+                    stored.insert(bytes(format!("{} {key:?}", program.states[*state].name), vec![(ty, value)]));
                 }
             }
             (
