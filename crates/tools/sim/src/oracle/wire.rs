@@ -150,9 +150,11 @@ impl<'p> Wire<'p> {
 
     /// `None` unless the bytes are exactly the encoding of one value.
     pub fn decode(self, bytes: &[u8], ty: &Type) -> Option<Value> {
-        let is_whole =
-            |value: &Value| [Tags::Plain, Tags::OfMax].into_iter().any(|it| self.write(value, ty, it) == bytes);
-        self.take(&mut &*bytes, ty).filter(is_whole)
+        self.decode_with(bytes, ty, &[Tags::Plain])
+    }
+
+    fn decode_with(self, bytes: &[u8], ty: &Type, tags: &[Tags]) -> Option<Value> {
+        self.take(&mut &*bytes, ty).filter(|value| tags.iter().any(|&it| self.write(value, ty, it) == bytes))
     }
 
     fn take(self, input: &mut &[u8], ty: &Type) -> Option<Value> {
@@ -193,7 +195,7 @@ impl<'p> Wire<'p> {
                     let is_present =
                         tags.iter().find_map(|tag| input.strip_prefix(&tag[..])).map(|rest| *input = rest).is_some();
                     values.push(Value::option(if is_present {
-                        Some(self.decode(&unescape(input)?, field)?)
+                        Some(self.decode_with(&unescape(input)?, field, &[Tags::Plain, Tags::OfMax])?)
                     } else {
                         None
                     }));
@@ -260,7 +262,7 @@ impl<'p> Wire<'p> {
                     lattice = inner;
                 }
                 Lattice::Set(ty) => break Leaf::Element(self.decode(bytes, ty)?),
-                Lattice::Max(ty) => break Leaf::AtLeast(self.decode(value, ty)?),
+                Lattice::Max(ty) => break Leaf::AtLeast(self.decode_with(value, ty, &[Tags::OfMax])?),
                 Lattice::Min(ty) => break Leaf::AtMost(self.decode(&flipped(value), ty)?),
                 Lattice::Flag => break Leaf::Raised,
                 Lattice::Counter => {
