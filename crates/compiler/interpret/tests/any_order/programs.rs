@@ -189,8 +189,10 @@ impl Writer<'_> {
                 self.number(scope, 0)
             ),
             7 => format!("share({}, {})", self.number(scope, inner), self.number(scope, inner)),
+            // The sign of a parameter is what guards tell the checker.
+            8..11 => format!("({} * {})", self.pick(&scope.numbers), scope.numbers[0]),
             _ => {
-                let op = self.pick(&["+", "+", "-", "*", "*", "*", "/", "%"]);
+                let op = self.pick(&["+", "+", "-", "*", "/", "%"]);
                 format!("({} {op} {})", self.number(scope, inner), self.number(scope, inner))
             }
         }
