@@ -45,11 +45,15 @@ impl Rounds<'_> {
         budget::renew(left);
     }
 
-    /// A number that is out of range drops only what this turn was deriving. Going over the budget is reported.
+    /// A number that is out of range drops only what this turn was deriving.
     #[inline]
     fn turn(&mut self, left: usize, steps: impl FnOnce(&mut Self) -> Result<(), Fault>) {
         budget::renew(left);
-        self.progress.is_over_budget |= steps(self) == Err(Fault::OverBudget);
+        match steps(self) {
+            Ok(()) => {}
+            Err(Fault::OverBudget) => self.progress.is_over_budget = true,
+            Err(_) => self.progress.errors += 1,
+        }
         self.progress.cost += left - budget::left().unwrap_or(0);
     }
 }

@@ -265,6 +265,8 @@ pub struct RuleProgress {
     pub rest: Option<Vec<usize>>,
     /// Whether a round was skipped because it went over the budget.
     pub is_over_budget: bool,
+    /// How many rounds any other runtime error has ended.
+    pub errors: u64,
     /// What the slice cost in all, in the units of the language's budget.
     pub cost: usize,
 }

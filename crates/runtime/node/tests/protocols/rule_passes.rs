@@ -35,21 +35,23 @@ static PAIRED_SETS: Program = Program {
 };
 
 /// For each two elements that begin with `a`, puts `x` and the second under the first. The one round that pairs
-/// `acostly` with itself needs more than the least budget.
+/// `acostly` with itself needs more than the least budget, and that of `azero` is a runtime error.
 fn pair(_: &Settings, _: &[u8], facts: &Facts, slice: RuleSlice) -> (Vec<Derived>, RuleProgress) {
     let all = Vec::from_iter(facts.iter().map(|fact| fact.0).filter(|path| path[0] == b'a'));
     let (first, total) = (slice.from.first().map_or(0, |first| *first), all.len() * all.len());
     let end = total.min(first + slice.work / 1024);
     ROUNDS.set(ROUNDS.get() + end - first);
     let pairs = (first..end).map(|round| [all[round / all.len()], all[round % all.len()]]);
-    let (skipped, run): (Vec<_>, Vec<_>) =
+    let (skipped, mut run): (Vec<_>, Vec<_>) =
         pairs.partition(|pair| *pair == [b"acostly"; 2] && slice.budget <= RULE_BUDGET);
     let write = |pairs: &[[&[u8]; 2]]| {
         let marked = Vec::from_iter(pairs.iter().map(|pair| [b"x", pair[1]].concat()));
         Derived { table: 0, key: pairs[0][0].into(), facts: Facts::of(marked.iter().map(|path| (&path[..], &b""[..]))) }
     };
+    let errors = run.extract_if(.., |pair| *pair == [b"azero"; 2]).count() as u64;
     let cost = run.len() * 1024 + skipped.len() * slice.budget;
-    let progress = RuleProgress { rest: (end < total).then(|| vec![end]), is_over_budget: !skipped.is_empty(), cost };
+    let progress =
+        RuleProgress { rest: (end < total).then(|| vec![end]), is_over_budget: !skipped.is_empty(), errors, cost };
     (run.chunk_by(|a, b| a[0] == b[0]).map(write).collect(), progress)
 }
 
@@ -174,4 +176,15 @@ fn a_job_rests_after_a_costly_round() {
     assert_eq!(ROUNDS.get(), SLICE * SETS.len());
     cluster.wait(SECOND);
     assert_eq!(ROUNDS.get(), 21 * 21 * SETS.len());
+}
+
+#[test]
+fn a_runtime_error_is_counted_and_stalls_nothing() {
+    let mut cluster = paired(small);
+    for (element, is_counted) in [("afine", false), ("azero", true)] {
+        assert_eq!(cluster.ask(&format!("add k {element}")), "Done");
+        cluster.quiesce();
+        assert_eq!(SETS.into_iter().any(|node| cluster.figure(node, "rule_errors") > 0), is_counted);
+    }
+    assert_eq!(SETS.map(|node| cluster.status(node).rules_stopped), [false; 3]);
 }

@@ -87,6 +87,9 @@ impl Display for Report {
         )?;
         let kept = self.kept_promises.iter().map(|(words, nodes)| format!("{}: {words}.", nodes.join(", ")));
         list(out, "Promises that nodes keep in spite of their program or settings", kept)?;
+        let erring = self.nodes.iter().filter(|node| get(&node.counters, "rule_errors") > 0.0);
+        let erring = erring.map(|node| format!("{}, whose log names the state", node.name));
+        list(out, "Runtime errors in rules have dropped derived facts", erring)?;
         list(out, "Lagging", shards().flat_map(|shard| shard.lagging.clone()))?;
         if shards().count() <= LINES_SHOWN {
             list(out, "Leaders", shards().filter_map(describe_leaders))?;

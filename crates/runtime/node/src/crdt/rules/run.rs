@@ -45,6 +45,8 @@ struct Evaluation {
     /// The position in the rule's loops of the next slice, or `None` after the last.
     next: Option<Vec<usize>>,
     is_over_budget: bool,
+    /// The runtime errors that have yet to be reported.
+    errors: u64,
 }
 
 impl Run {
@@ -81,15 +83,16 @@ impl Run {
 
     fn new(facts: Facts, before: Facts, is_whole: bool) -> Run {
         let [now, before] =
-            [facts, before].map(|facts| Evaluation { facts, next: Some(Vec::new()), is_over_budget: false });
+            [facts, before].map(|facts| Evaluation { facts, next: Some(Vec::new()), is_over_budget: false, errors: 0 });
         Run { now, before, is_whole, has_saved_its_facts: false }
     }
 
     /// Runs the next slice, and returns what is new in it.
-    pub fn advance(&mut self, env: &Env, rule: &Rule, key: &[u8], effort: &mut Effort) -> Vec<Derived> {
+    pub fn advance(&mut self, env: &mut Env, rule: &Rule, key: &[u8], effort: &mut Effort) -> Vec<Derived> {
         let known = self.before.advance(env, rule, key, effort).into_iter().map(|derived| (derived.key, derived.facts));
         let known = BTreeMap::from_iter(known);
         let mut consequences = self.now.advance(env, rule, key, effort);
+        report_errors(env, rule, std::mem::take(&mut self.now.errors));
         consequences.retain_mut(|derived| {
             if let Some(known) = known.get(&derived.key) {
                 derived.facts = derived.facts.view().minus(known.view());
@@ -135,8 +138,21 @@ impl Evaluation {
         }
         effort.rest += (progress.cost.saturating_sub(2 * slice.work) / COST_FOR_A_MICROSECOND) as Micros;
         self.next = progress.rest;
+        self.errors += progress.errors;
         self.is_over_budget |= progress.is_over_budget;
         derived
+    }
+}
+
+/// Any client may be able to cause these, so they are logged only as their number doubles.
+fn report_errors(env: &mut Env, rule: &Rule, errors: u64) {
+    let before = env.counts.rule_errors;
+    env.counts.rule_errors += errors;
+    if env.counts.rule_errors.checked_ilog2() > before.checked_ilog2() {
+        let state = env.known_table(rule.table).name;
+        env.notice(format!(
+            "a rule has met a runtime error on a key of `{state}`, and has dropped what it was deriving"
+        ));
     }
 }
 
