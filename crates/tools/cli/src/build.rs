@@ -66,11 +66,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 #[test]
 fn a_version_from_before_a_change_in_two_edits_can_be_carried_and_not_kept() {
+    const REST: &str = r#"
+state stage at Order: Ordered<Stage> = placed
+request show(order: Text) = GET "/orders/{order}"
+show |> read stage[order] as now ordered "it may change" |> reply now
+"#;
+    const LOSE: &str = r#"
+request lose(order: Text) = POST "/orders/{order}/loss"
+lose |> once order at Order[order] |> fold stage[order] from old to new = lost ordered "the last wins" |> reply {}
+"#;
     let folder = tempfile::tempdir().unwrap();
-    let [first, third] = [("first", ""), ("third", ", lost")].map(|(name, variant)| {
+    let [first, third] = [("first", "", ""), ("third", ", lost", LOSE)].map(|(name, variant, more)| {
         let path = folder.path().join(format!("{name}.calm"));
         let text = format!("enum Stage {{ placed{variant} }}\nrole Order by order: Text, replicas 3\n");
-        std::fs::write(&path, text + "state stage at Order: Ordered<Stage> = placed\n").unwrap();
+        std::fs::write(&path, text + REST + more).unwrap();
         path.display().to_string()
     });
     let carried = |option| {

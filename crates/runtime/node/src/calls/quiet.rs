@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::clocks::{SureDeadline, SureTime};
-use crate::storage::key::Key;
+use crate::stored::key::Key;
 use crate::{Micros, WorkflowId};
 
 /// The quiet times of one group's calls, in one term.

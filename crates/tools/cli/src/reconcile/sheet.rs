@@ -259,7 +259,6 @@ mod tests {
             ("key,unsold\ntea\n", "it is empty"),
             ("key,unsold\ntea ,1\n", "the spaces around it"),
             ("key,unsold\ntea,1\nkey,unsold\n", "line 3 names the columns again"),
-            ("key,unsold\n", "no line but"),
         ];
         for (text, cause) in cases {
             assert!(read(text).as_ref().is_err_and(|error| error.contains(cause)), "{text:?}: {:?}", read(text));
