@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use super::congestion::BRISK;
 use super::services::{Ticket, Urgency};
 use crate::{CallId, FailedAttempt, Micros, SECOND, Time, Unresolved};
 
@@ -55,7 +56,7 @@ impl Failures {
     /// Returns a line for the log, if one is due. Attempts with no response cannot crowd out those that had one.
     /// The call `is_unsent` if neither this attempt nor any earlier one has left a node.
     pub fn note(&mut self, now: Time, ticket: Ticket, failure: FailedAttempt, is_unsent: bool) -> Option<String> {
-        let (Ticket { id, service, .. }, has_hung) = (ticket, ticket.has_hung && !is_unsent);
+        let (Ticket { id, service, .. }, has_hung) = (ticket, ticket.took >= BRISK && !is_unsent);
         if self.last.len() == MOST_CALLS && !self.last.contains_key(&id) {
             let next = *self.last.range(id..).chain(&self.last).next().expect("the table is full").0;
             self.last.remove(&next);

@@ -11,7 +11,7 @@ use std::ops::Range;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
-use super::congestion::{BRISK, Congestion};
+use super::congestion::Congestion;
 use super::failures::Failures;
 use super::quiet::QuietTimes;
 use super::slow_start::{LEAST_PLACES, SlowStart};
@@ -23,6 +23,8 @@ use crate::{
 
 /// An attempt is *overdue* once it has taken this many times as long as its service's answers do, and over a second.
 const OVERDUE: Micros = 4;
+/// A host ends every attempt within 30 s, so one that was open for this long has met a pause of its machine.
+const LONG_PAUSE: Micros = 600 * SECOND;
 /// How much of a call's body, or of its response, one place stands for.
 pub const BYTES_PER_PLACE: usize = 16 << 10;
 /// A response of up to this size is not worth abridging.
@@ -72,8 +74,8 @@ pub struct Ticket {
     pub provisos: &'static Provisos,
     /// Whether an earlier attempt may have been sent. That is known only when this one is, since a ticket may wait long.
     pub is_in_doubt: bool,
-    /// Whether the attempt, now that it is over, has kept its place for longer than a brisk one does.
-    pub has_hung: bool,
+    /// How long the attempt was in flight, once it is over.
+    pub took: Micros,
     /// From then on no response is dropped, since the call might not be retried in time.
     pub half_over_at: Time,
     pub body_bytes: usize,
@@ -99,6 +101,18 @@ impl Ticket {
             None => (self.abridger.and_then(|translate| Some((status, translate(status, body)?))))
                 .ok_or(Unresolved::FitsNoAnswer { status }),
         }
+    }
+
+    /// A line for the log, if the attempt may have reached its service long after the clocks had allowed it. Nothing can
+    /// prevent that, since a pause can fall between any check and the sending.
+    pub fn warning_of_lateness(&self) -> Option<String> {
+        let (service, seconds) = (self.service, self.took / SECOND);
+        (self.took >= LONG_PAUSE).then(|| {
+            format!(
+                "had a call to `{service}` open for {seconds} s, so this machine was paused or its clock has leapt. The call may \
+                 have arrived only now. If the service had forgotten its key by then, look in its records for a duplicate"
+            )
+        })
     }
 
     fn places(&self) -> usize {
@@ -149,9 +163,17 @@ impl Services {
     }
 
     /// Gives an attempt a place if there is one, and otherwise queues it. Returns whether it has a place.
-    pub fn request(&mut self, now: Time, ticket: Ticket) -> bool {
+    pub fn request(&mut self, now: Time, mut ticket: Ticket) -> bool {
         let free = self.places.saturating_sub(self.taken);
         let window = self.windows.entry(ticket.service).or_default();
+        // The retries that clients wait for may all hang, and then this is the only way to a place.
+        let is_crowded_out = ticket.urgency == Urgency::Awaited && !window.admits(Urgency::Awaited as usize, free);
+        if is_crowded_out
+            && window.admits(Urgency::Background as usize, free)
+            && self.failures.urgency_in_background(ticket.id) == Urgency::Background
+        {
+            ticket.urgency = Urgency::Background;
+        }
         let class = ticket.urgency as usize;
         window.congestion.end_promise(ticket.workflow);
         window.note_use(now);
@@ -302,7 +324,7 @@ impl Services {
             if ticket.urgency == Urgency::First && !window.abandonable.remove(&(sent_at, id)) {
                 window.abandoned -= 1;
             }
-            ticket.has_hung = now.since(sent_at) >= BRISK;
+            ticket.took = now.since(sent_at);
             window.congestion.note_call(now, now.since(sent_at));
             if is_answered {
                 window.usual = (15 * window.usual + now.since(sent_at)) / 16;
@@ -405,9 +427,10 @@ impl Window {
         // A few places are enough for attempts that end promptly, and a backlog needs all the rest.
         let kept = (in_background / 8).min(LEAST_PLACES / 4);
         let in_background = in_background.min(self.slow_start.as_ref().map_or(usize::MAX, SlowStart::places));
+        let beyond_half = if class == Urgency::Background as usize { kept } else { 0 };
         let fits = [
             self.taken_from(Urgency::First) < 4 * free,
-            2 * self.taken_from(Urgency::Awaited) < size,
+            2 * self.taken_from(Urgency::Awaited) < size + 2 * beyond_half,
             self.taken_from(Urgency::Background) < in_background,
             self.taken_from(Urgency::Unproven) < in_background - kept,
             self.taken_from(Urgency::Hung) < in_background - 2 * kept,

@@ -158,6 +158,7 @@ impl Node {
             }
             Input::Called { id, response } => {
                 if let Some(ticket) = env.services.end(env.now, id, response.is_ok()) {
+                    env.effects.extend(ticket.warning_of_lateness().map(Effect::Notice));
                     node.lead_at(env, caller, ticket.workflow.partition, |leader, parts| {
                         leader.called(parts, ticket, response)
                     });

@@ -167,3 +167,23 @@ fn a_service_that_fails_again_before_it_has_caught_up_soon_meets_no_more_retries
     cluster.wait(5 * SECOND);
     assert!((1..=64).contains(&cluster.hanging.len()), "{} are in flight", cluster.hanging.len());
 }
+
+#[test]
+fn clients_that_keep_asking_for_calls_that_hang_keep_no_other_call_from_its_retry() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.max_calls = 200);
+    let ask_all = |cluster: &mut Cluster| (0..100).for_each(|key| _ = cluster.send(&format!("order bad{key} 1")));
+    (cluster.stuck, cluster.hangs) = (Some("bad"), true);
+    ask_all(&mut cluster);
+    cluster.wait(25 * SECOND);
+    ask_all(&mut cluster);
+    cluster.wait(SECOND);
+    cluster.time_out_calls();
+    cluster.wait(SECOND);
+    assert!(cluster.hanging.len() >= 80, "they have half of the window");
+    (cluster.stuck, cluster.hangs) = (Some(""), false);
+    cluster.send("order good 1");
+    cluster.run_until(|it| attempts_for(it, "good") == 1);
+    (cluster.stuck, cluster.hangs) = (Some("bad"), true);
+    cluster.wait(5 * SECOND);
+    assert_eq!(attempts_for(&cluster, "good"), 2);
+}

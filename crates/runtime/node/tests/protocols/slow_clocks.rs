@@ -46,3 +46,17 @@ fn the_time_since_a_founding_is_not_overstated_when_the_founders_clock_leaps() {
     let (counted, passed) = (FLOWS.map(|it| cluster.figure(it, "founded_for_seconds")), (cluster.now - began) / SECOND);
     assert!(counted.iter().all(|it| (passed - 6..=passed).contains(it)), "{counted:?} s in {passed}");
 }
+
+#[test]
+fn a_leader_that_was_paused_with_an_attempt_open_says_that_it_may_have_arrived_late() {
+    for (pause, warnings) in [(20, 0), (700, 1)] {
+        let mut cluster = Cluster::new();
+        (cluster.stuck, cluster.hangs) = (Some(""), true);
+        cluster.send("order k 1");
+        cluster.wait(SECOND);
+        cluster.stuck = None;
+        cluster.pause(cluster.leader(FLOWS), |cluster| cluster.wait(pause * SECOND));
+        cluster.wait(5 * SECOND);
+        assert_eq!(cluster.notices.iter().filter(|it| it.1.contains("for a duplicate")).count(), warnings);
+    }
+}

@@ -202,7 +202,7 @@ impl Workflow {
             abridger,
             provisos: self.body.provisos(),
             is_in_doubt: true,
-            has_hung: false,
+            took: 0,
             half_over_at,
             body_bytes,
         };
