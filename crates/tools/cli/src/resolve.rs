@@ -37,13 +37,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn describe(call: &StuckCall) {
-    println!("The call to `{}` began {} s ago, and is halted.", call.service, call.seconds);
-    println!("It was sent as: {}", printable(call.head.as_deref().unwrap_or_default()));
-    println!("Its body: {}", printable(call.body.as_deref().unwrap_or_default()));
+    if let Some(body) = &call.body {
+        println!("The call to `{}` began {} s ago, and is halted.", call.service, call.seconds);
+        println!("It was sent as: {}", printable(call.head.as_deref().unwrap_or_default()));
+        println!("Its body: {}", printable(body));
+    } else {
+        println!(
+            "The call began {} s ago, and is halted. Its version is missing, so it cannot be shown.",
+            call.seconds
+        );
+    }
     call.last_attempt.iter().for_each(|failure| println!("Its last attempt got {failure}."));
     match (call.quiet_seconds_left, call.may_be_in_flight) {
         (None, _) => println!("Its quiet time begins once every replica has logged the halt. Repeat this command."),
         (Some(0), true) => println!("An attempt is still open. Repeat this command."),
+        (Some(0), false) if call.body.is_none() => {
+            println!("Its quiet time is over. Ask the service now, and then abandon the workflow with `becalm cancel`.")
+        }
         (Some(0), false) => println!("Its quiet time is over. Ask the service now, and then give its response."),
         (Some(left), _) => println!("{left} s of its quiet time are left. Repeat this command then."),
     }
