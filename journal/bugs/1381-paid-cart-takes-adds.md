@@ -9,12 +9,14 @@ The fix of [105](105-forced-recovery-forgets-a-seal.md) made the deciding group 
 ## Fix
 The [audit of keys](../audit-of-keys.md) gives such a key a seal with no note, which keeps its facts and takes no more. So does a commit whose fence has been forgotten.
 
+The first fix left out states that are sealed by a `once` with a constant key, as independent testing of recoveries found (`recoveries/seal_at_a_constant_key_is_not_audited`).
+Their replicas cannot tell which group has the markers. So they copy from every group of that role, and serve nothing of the state until then.
+
 ## Test
 `protocols/audits_of_keys.rs`. With the fix taken out, its adds to sealed keys gave `Done`.
 
 ## Still open
 The repeat of an add that was bought is told `sealed` if the survivor lacks it. The lost disks had the only copy of the sealed value.
-A state that is sealed by a `once` with a constant key is not audited, since its replicas cannot tell where its markers are. Such a key is sealed again only by its next `seal`.
 
 ## Cost
 A read of such a key gets 500 `lost`, where it got a wrong `open`. The order is still in the checkout's stored answer.

@@ -62,6 +62,8 @@ pub struct Checked {
     pub recursive_rules: BTreeSet<StepId>,
     /// The role that decides a state's seals, if each is decided by the group of the very key that is sealed.
     pub sealed_at: BTreeMap<StateId, RoleId>,
+    /// That role, if one group decides them all.
+    pub global_seals: BTreeMap<StateId, RoleId>,
 }
 
 /// Checks the whole program, and gives its errors, up to [`MAX_DIAGNOSTICS`], in the order of the text.
@@ -133,12 +135,14 @@ impl<'a> Checker<'a> {
         self.expiries();
         let recursive_rules = self.rules();
         let Checker { mut errors, streams, values, locks, .. } = self;
+        let global = locks.iter().filter(|(_, lock)| lock.sealed_at().is_none());
+        let global_seals = global.map(|(&state, lock)| (state, lock.role)).collect();
         let sealed_at = locks.into_iter().filter_map(|(state, lock)| Some((state, lock.sealed_at()?))).collect();
         errors.sort_by_key(|error| error.primary.span);
         // An arm for several outcomes is checked once for each.
         errors.dedup();
         errors.truncate(MAX_DIAGNOSTICS);
-        (Checked { streams, shapes: values.growth.into_shapes(), recursive_rules, sealed_at }, errors)
+        (Checked { streams, shapes: values.growth.into_shapes(), recursive_rules, sealed_at, global_seals }, errors)
     }
 
     fn variable_name(&self, variable: VarId) -> &'a str {

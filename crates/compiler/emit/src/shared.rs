@@ -57,6 +57,10 @@ impl<'a> Emitter<'a> {
             quote!((#subject, #aspect, becalm_node::Bound::#bound, #value))
         });
         let (rules, text) = (hexadecimal(edition.digest_of_rules()), self.source.text);
+        let global_seals = self.plan.checked.global_seals.iter().map(|(&state, &role)| {
+            let (table, role) = (self.constants.table(state), self.constants.role(role));
+            quote!((#table, #role))
+        });
         let steps = self.constants.named_steps(text);
         quote! {
             pub static SCHEMA: Schema = Schema {
@@ -65,6 +69,7 @@ impl<'a> Emitter<'a> {
                 edition: becalm_node::Edition {
                     clauses: &[#(#clauses),*],
                     rules: #rules,
+                    global_seals: &[#(#global_seals),*],
                     values_read: |request| becalm_data::values_read(gateway::ROUTES, request),
                     source: #text,
                     steps: &[#(#steps),*],

@@ -1,6 +1,6 @@
 //! What a node knows of one version of its program for the sake of the others.
 
-use crate::{Request, StepId};
+use crate::{Request, RoleId, StepId, TableId};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Edition {
@@ -8,6 +8,8 @@ pub struct Edition {
     pub clauses: &'static [(&'static str, &'static str, Bound, u64)],
     /// A digest of the rules, or 0 if there are none.
     pub rules: u64,
+    /// The states whose seals are all decided at one constant key, each with the role of that.
+    pub global_seals: &'static [(TableId, RoleId)],
     /// Where this version finds values in a request's body or query, or `None` if it refuses it for anything but its token.
     pub values_read: fn(&Request) -> Option<Places>,
     /// The program's text.
@@ -30,7 +32,8 @@ type Places = std::collections::BTreeSet<Vec<&'static str>>;
 
 impl Edition {
     /// For a program that no compiler wrote.
-    pub const NONE: Edition = Edition { clauses: &[], rules: 0, values_read: |_| None, source: "", steps: &[] };
+    pub const NONE: Edition =
+        Edition { clauses: &[], rules: 0, global_seals: &[], values_read: |_| None, source: "", steps: &[] };
 
     /// Whether this version accepts a request which the `other` would refuse, or of which it would ignore some value.
     pub fn reads_more_than(&self, other: &Edition, request: &Request) -> bool {

@@ -12,7 +12,7 @@ use crate::bytes::try_decode;
 use crate::caller::{Caller, Owner, RpcId, Work};
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::covered;
-use crate::storage::key::{Key, Space, hash_of, hashes, is_tombstone, is_verdict, split};
+use crate::storage::key::{Hashes, Key, Space, hash_of, hashes, is_tombstone, is_verdict, split};
 use crate::storage::{Disk, Meta, Record, Sweep};
 use crate::stored::parts::Head;
 use crate::stored::record::SavedAudit;
@@ -24,6 +24,7 @@ const PAUSE: Micros = 2 * MILLISECOND;
 const BYTES_PER_SURVEY: usize = 128 << 10;
 /// The callers of further keys ask again when their leases end.
 const MOST_QUESTIONS: usize = 1024;
+const ALL_HASHES: Hashes = 0..1 << u32::BITS;
 const MOST_CLEARED: usize = 1 << 15;
 
 pub struct Audit {
@@ -40,16 +41,17 @@ pub struct State {
     table: TableId,
     pub decider: RoleId,
     pub is_erasable: bool,
+    /// Whether one group of that role decides on every key. The replica cannot tell which, so it can ask about no single key.
+    is_global: bool,
 }
 
 /// An audit that is under way.
 struct Run {
     began: Time,
     tables: Vec<TableId>,
-    /// The tiers whose verdicts have yet to be copied, and the hash that the copy has reached in the last of them.
-    tiers: Vec<TierId>,
-    next_hash: u64,
-    /// The verdicts that would only repeat a seal which the replica has, for its keys from about `next_hash` up to `surveyed_to`.
+    /// The tiers whose verdicts have yet to be copied, each with the hashes that are left. The last is being copied.
+    tiers: Vec<(TierId, Hashes)>,
+    /// The verdicts that would only repeat a seal which the replica has, for its keys from about the next page up to `surveyed_to`.
     needless: BTreeSet<Key>,
     surveyed_to: u64,
     /// When the next page is asked for. That is never while one is awaited.
@@ -123,14 +125,16 @@ impl Audit {
         }
         self.run.take().into_iter().flat_map(|run| run.asked).for_each(|(_, (rpc, _))| caller.cancel(env, rpc));
         let is_owed = |it: &&State| saved.owes_seals || it.is_erasable && !saved.erased.contains(&it.table);
-        let mut tiers = Vec::from_iter(states.iter().filter(is_owed).map(|it| env.config.layout.tier_with(it.decider)));
-        tiers.sort_unstable();
+        let source = |it: &State| {
+            (env.config.layout.tier_with(it.decider), if it.is_global { ALL_HASHES } else { disk.keys.hashes() })
+        };
+        let mut tiers = Vec::from_iter(states.iter().filter(is_owed).map(source));
+        tiers.sort_unstable_by_key(|(tier, hashes)| (*tier, hashes.start, hashes.end));
         tiers.dedup();
         self.run = (!tiers.is_empty()).then(|| Run {
             began: env.now,
             tables: states.iter().filter(is_owed).map(|it| it.table).collect(),
             tiers,
-            next_hash: disk.keys.hashes().start,
             needless: BTreeSet::new(),
             surveyed_to: disk.keys.hashes().start,
             page_at: env.now,
@@ -171,7 +175,9 @@ fn states_of(env: &Env) -> Vec<State> {
     let lattices = env.tables.iter().filter(|it| matches!(it.kind, TableKind::Lattice { .. }));
     let own = lattices.filter(|it| env.config.layout.hosts(shard, it.role));
     own.filter_map(|it| {
-        Some(State { table: it.id, decider: it.sealed_at?, is_erasable: env.eraser_of(it.id).is_some() })
+        let global = env.schema.edition.global_seals.iter().find(|(table, _)| *table == it.id).map(|&(_, role)| role);
+        let (decider, is_erasable) = (it.sealed_at.or(global)?, env.eraser_of(it.id).is_some());
+        Some(State { table: it.id, decider, is_erasable, is_global: it.sealed_at.is_none() })
     })
     .collect()
 }
@@ -192,21 +198,26 @@ impl Run {
         }
     }
 
-    fn ask_for_page(&mut self, env: &mut Env, disk: &Disk, caller: &mut Caller, tier: TierId, with_seals: bool) {
+    fn ask_for_page(&mut self, env: &mut Env, disk: &Disk, caller: &mut Caller, with_seals: bool) {
+        let (tier, left) = self.tiers.last().expect("the copy is under way").clone();
         // A marker is in its key's partition, but has a hash of its own.
-        let known_to = if with_seals { start_of_partition(self.surveyed_to) } else { disk.keys.hashes().end };
-        if known_to <= self.next_hash {
+        let known_to = if with_seals && self.surveyed_to < disk.keys.hashes().end {
+            start_of_partition(self.surveyed_to)
+        } else {
+            left.end
+        };
+        if known_to <= left.start {
             self.page_at = env.now + PAUSE;
-            return self.survey_seals(disk);
+            return self.survey_seals(disk, left.start);
         }
-        let group = env.config.layout.group_at(tier, partition_of_hash(self.next_hash as u32));
+        let group = env.config.layout.group_at(tier, partition_of_hash(left.start as u32));
         let end = hashes(&env.config.layout.partitions_of(group)).end.min(known_to);
-        self.ask(env, caller, (group, LeaderRequest::ListVerdicts { hashes: self.next_hash..end, with_seals }), None);
+        self.ask(env, caller, (group, LeaderRequest::ListVerdicts { hashes: left.start..end, with_seals }), None);
         self.page_at = Time::MAX;
     }
 
-    fn survey_seals(&mut self, disk: &Disk) {
-        let passed = start_of_partition(self.next_hash);
+    fn survey_seals(&mut self, disk: &Disk, next_hash: u64) {
+        let passed = start_of_partition(next_hash);
         self.needless.retain(|verdict| u64::from(hash_of(verdict)) >= passed);
         let hashes = self.surveyed_to..disk.keys.hashes().end.min(self.surveyed_to + disk.hashes_per_search());
         let (sealed, end) = disk.cache.search_hashes(Space::Lattice, hashes, BYTES_PER_SURVEY, |key, _, value| {
@@ -233,7 +244,9 @@ impl Replica {
             run.filter(|it| !it.tiers.is_empty() && !it.cleared.contains_key(&disk.keys.name_digest(key)))
         {
             covered("key waited for its audit");
-            if run.wanted.len() < MOST_QUESTIONS {
+            if run.wanted.len() < MOST_QUESTIONS
+                && self.audit.states.iter().any(|it| it.table == table && !it.is_global)
+            {
                 run.wanted.entry(key.clone()).or_insert(false);
             }
             return false;
@@ -247,12 +260,12 @@ impl Replica {
     /// Takes the audit's next step, if that is due.
     pub fn advance_audit(&mut self, env: &mut Env, disk: &mut Disk, caller: &mut Caller) {
         let Audit { run: Some(run), saved, .. } = &mut self.audit else { return };
-        if let Some(&tier) = run.tiers.last() {
+        if !run.tiers.is_empty() {
             run.ask_about_wanted_keys(env, caller);
             if env.now >= run.page_at && disk.is_falling_behind() {
                 run.page_at = env.now + PAUSE;
             } else if env.now >= run.page_at {
-                run.ask_for_page(env, disk, caller, tier, saved.owes_seals);
+                run.ask_for_page(env, disk, caller, saved.owes_seals);
             }
             return;
         }
@@ -306,10 +319,11 @@ impl Replica {
         let Outcome::Values(values) = outcome else { return };
         let page = values.iter().flatten().find_map(|it| try_decode::<(Vec<Bytes>, u64)>(it));
         let Some((mut verdicts, end)) = page else { return };
-        run.next_hash = end.max(run.next_hash);
-        if run.next_hash >= disk.keys.hashes().end {
+        let (_, left) = run.tiers.last_mut().expect("it has asked");
+        left.start = end.max(left.start);
+        if left.is_empty() {
             run.tiers.pop();
-            (run.next_hash, run.surveyed_to) = (disk.keys.hashes().start, disk.keys.hashes().start);
+            run.surveyed_to = disk.keys.hashes().start;
         }
         verdicts.retain(|it| is_verdict(it) && disk.keys.owns(it) && !run.needless.contains(&it[..]));
         for verdict in &verdicts {

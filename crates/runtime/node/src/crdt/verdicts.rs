@@ -16,7 +16,7 @@ pub enum Fate {
 }
 
 /// The verdict that stands for the marker of this key of a group.
-pub fn verdict_on(disk: &Disk, name: &[u8]) -> Key {
+fn verdict_on(disk: &Disk, name: &[u8]) -> Key {
     in_space(Space::Lattice, &Name::marker_of(disk.keys, name))
 }
 

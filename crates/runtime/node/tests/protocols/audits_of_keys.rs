@@ -5,7 +5,7 @@ use becalm_node::*;
 
 use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS};
 use crate::expiry::{EXPIRING, cluster_of};
-use crate::program::{role, show};
+use crate::program::{SCHEMA, role, show};
 use crate::scripts;
 
 const SURVIVOR: NodeId = SETS[2];
@@ -78,7 +78,13 @@ fn a_forced_recovery_undoes_no_erasure_that_the_deciding_group_remembers() {
 
 #[test]
 fn a_key_whose_seal_was_forgotten_takes_no_new_fact() {
-    for roles in [&scripts::ROLES, &EXPIRING] {
+    static GLOBAL: Schema = Schema { edition: Edition { global_seals: &[(0, 1)], ..Edition::NONE }, ..SCHEMA };
+    static AT_A_CONSTANT_KEY: [Program; 3] = [
+        Program { schema: &GLOBAL, ..scripts::ROLES[0] },
+        Program { schema: &GLOBAL, ..scripts::ROLES[1] },
+        Program { schema: &GLOBAL, ..scripts::ROLES[2] },
+    ];
+    for roles in [&scripts::ROLES, &EXPIRING, &AT_A_CONSTANT_KEY] {
         let cluster = &mut with_a_survivor_that_missed(roles, "sC", ":sealed a:committed");
         recover(cluster);
         assert_eq!(["add old b", "add new b", "add old a"].map(|it| cluster.ask(it)), ["Sealed", "Sealed", "Done"]);

@@ -2,8 +2,8 @@
 //!
 //! Each is made from the store, after a commit. So it has every erasure that began before the question came, under any leader.
 
-use crate::bytes::{decode, encode};
-use crate::crdt::verdict_on;
+use crate::bytes::{decode, encode, try_decode};
+use crate::crdt::verdict_of_seal;
 use crate::leader::Context;
 use crate::leader::workflow::was_sealed;
 use crate::storage::key::{Hashes, Space, in_space, split};
@@ -43,10 +43,15 @@ impl Context<'_> {
         };
         let hashes = hashes.start..hashes.end.min(hashes.start + self.disk.hashes_per_search());
         let (found, end) = self.disk.cache.search_hashes(Space::Group, hashes, BYTES_PER_PAGE, is_wanted);
-        let verdicts = found.into_iter().map(|key| {
-            let is_marker = matches!(split(Space::Group, &key), Some((_, [Name::MARKER, ..])));
-            let verdict = if is_marker { in_space(Space::Lattice, &key) } else { verdict_on(self.disk, &key) };
-            Bytes::from(&verdict[..])
+        let verdicts = found.into_iter().filter_map(|key| {
+            let verdict = match split(Space::Group, &key) {
+                // The key may be of another partition than the workflow that sealed it.
+                Some((table, [Name::SEALED, name @ ..])) => {
+                    verdict_of_seal(self.disk, &self.disk.keys.lattice(table, try_decode(name)?))
+                }
+                _ => in_space(Space::Lattice, &key),
+            };
+            Some(Bytes::from(&verdict[..]))
         });
         Outcome::Values(vec![Some(encode(&(Vec::from_iter(verdicts), end)).into())])
     }
