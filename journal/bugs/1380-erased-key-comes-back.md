@@ -20,3 +20,6 @@ The leader chooses an erasure's states, and logs them. A replica [audits its key
 
 ## Cost
 See the design. A read or a fold of an erasable ordered value takes one more lookup.
+
+The first audit of older data also takes the keys that earlier edits had spared, with whatever they have gained since, and asks no consent. Independent testing of recoveries showed that (`recoveries/new_release_deletes_what_an_edit_spared`).
+Counting such states as audited would leave erased users' data in them for good, and only until the next new disk or restore, which cannot tell it from a forgotten erasure. So it is a step of the upgrade.
