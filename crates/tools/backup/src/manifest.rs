@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, Map, name_restore};
 use becalm_node::{DISK, NodeId, Version};
 use becalm_server::image::{ImageFile, Manifest};
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Place;
-use crate::notes::Names;
+use crate::notes::{Names, Note};
 use crate::pieces::{StoredFile, folder_of};
 
 pub(crate) const BACKUPS: &str = "backups";
@@ -68,6 +68,11 @@ pub(crate) fn name_of(id: &str) -> String {
     format!("{BACKUPS}/{id}")
 }
 
+/// The time that a backup's id names, if this is one.
+pub(crate) fn time_of(id: &str) -> Option<NaiveDateTime> {
+    NaiveDateTime::parse_from_str(id, ID_FORMAT).ok()
+}
+
 /// What the nodes' build carried.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Program {
@@ -86,21 +91,27 @@ struct Versioned {
 impl Backup {
     /// The ids of a place's backups, oldest first.
     pub fn ids(place: &Place) -> Result<Vec<String>> {
-        let ids = place.list(BACKUPS)?.into_keys();
-        Ok(ids.filter(|id| NaiveDateTime::parse_from_str(id, ID_FORMAT).is_ok()).collect())
+        Ok(Backup::listed_and_dropped(place)?.0)
     }
 
-    /// The id of a backup that began at this time. It follows every other, even if a clock has gone back.
-    pub(crate) fn next_id(place: &Place, began: DateTime<Utc>, doomed: &Names) -> Result<String> {
-        let last = Backup::ids(place)?.pop().and_then(|id| NaiveDateTime::parse_from_str(&id, ID_FORMAT).ok());
-        let time = last.map(|it| it + TimeDelta::seconds(1)).into_iter().fold(began.naive_utc(), Ord::max);
+    /// Also gives the ids of the manifests that are there although their backups have been dropped.
+    pub(crate) fn listed_and_dropped(place: &Place) -> Result<(Vec<String>, Vec<String>)> {
+        let (names, dropped) = (place.list(BACKUPS)?.into_keys(), Note::dropped_ids(place)?);
+        Ok(names.filter(|id| time_of(id).is_some()).partition(|id| !dropped.contains(id)))
+    }
+
+    /// The id of a backup that began at this time. It follows that of every `earlier` manifest, even if a clock has gone back.
+    pub(crate) fn next_id(began: DateTime<Utc>, earlier: &Names, doomed: &Names) -> String {
+        let times = earlier.iter().filter_map(|name| time_of(name.strip_prefix(&name_of(""))?));
+        let time = times.map(|it| it + TimeDelta::seconds(1)).fold(began.naive_utc(), Ord::max);
         let mut ids = (0..).map(|later| (time + TimeDelta::seconds(later)).format(ID_FORMAT).to_string());
-        Ok(ids.find(|id| !doomed.contains(&name_of(id))).expect("there is always another second"))
+        ids.find(|id| !doomed.contains(&name_of(id))).expect("there is always another second")
     }
 
     /// Reads the one that has this id, or else the latest.
     pub fn load(place: &Place, id: Option<&str>) -> Result<Backup> {
         let id = match id {
+            Some(id) if Note::dropped_ids(place)?.contains(id) => bail!("{place} has no backup `{id}`: it was dropped"),
             Some(id) => id.to_owned(),
             None => Backup::ids(place)?.pop().with_context(|| format!("{place} has no finished backup"))?,
         };

@@ -5,7 +5,7 @@ use std::fmt;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -16,6 +16,7 @@ use object_store::{BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, Obje
 
 /// For how long a request to S3 is repeated.
 const RETRY_FOR: Duration = Duration::from_secs(60);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// The seconds that a request is given at first, and by what factor that grows each time that it is not enough.
 const FIRST_LIMIT: u64 = 30;
@@ -28,6 +29,8 @@ pub struct Place {
     folder: Option<PathBuf>,
     store: Box<dyn ObjectStore>,
     runtime: tokio::runtime::Runtime,
+    /// How many requests are sent to it at once.
+    pub(crate) at_once: usize,
     /// The longest limit that a request has needed for its size.
     sufficient_seconds: AtomicU64,
     /// Is given each request's verb and name, and may hold it up or fail it.
@@ -53,6 +56,7 @@ impl Place {
             folder,
             store,
             runtime,
+            at_once: crate::THREADS,
             sufficient_seconds: FIRST_LIMIT.into(),
             #[cfg(test)]
             before_request: Box::new(|_, _| Ok(())),
@@ -121,6 +125,7 @@ impl Place {
         }
         let longest = RETRY_FOR.as_secs().max(bytes / SLOWEST_RATE);
         let mut limit = self.sufficient_seconds.load(Relaxed).min(LIMIT_GROWTH * longest);
+        let mut first_break = None;
         loop {
             let limited = async { tokio::time::timeout(Duration::from_secs(limit), send(&path)).await };
             let timeout = match self.runtime.block_on(limited) {
@@ -132,7 +137,14 @@ impl Place {
                 Ok(Err(error)) if error.to_string().contains("<Code>RequestTimeout</Code>") => {
                     anyhow::Error::from(error)
                 }
-                Ok(Err(error)) => return Err(error).with_context(failure),
+                Ok(Err(error)) => {
+                    let (error, broken_for) = (error.into(), first_break.get_or_insert_with(Instant::now).elapsed());
+                    if !is_broken_exchange(&error) || broken_for > RETRY_FOR {
+                        return Err(error.context(failure()));
+                    }
+                    std::thread::sleep(broken_for.clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
+                    continue;
+                }
                 Err(_) => anyhow!("it has not succeeded within {limit} s"),
             };
             if limit > longest {
@@ -156,6 +168,17 @@ impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(&self.name)
     }
+}
+
+/// Whether a failure may pass, although the library has not repeated the request. That looks only at an answer's head, so it
+/// misses a body that is cut short, and a deletion that fails under the status 200.
+fn is_broken_exchange(error: &anyhow::Error) -> bool {
+    let is_of_the_link = |it: &reqwest::Error| it.is_body() || it.is_decode() || it.is_request() && !it.is_connect();
+    // The library's own types for these are private.
+    let texts =
+        ["invalid list response", "invalid DeleteObjects response", "(code: InternalError)", "(code: SlowDown)"];
+    error.chain().filter_map(|cause| cause.downcast_ref()).any(is_of_the_link)
+        || texts.iter().any(|text| error.to_string().contains(text))
 }
 
 fn bucket(address: &str) -> Result<impl ObjectStore> {

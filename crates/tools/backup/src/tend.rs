@@ -13,7 +13,7 @@ use crate::manifest::{BACKUPS, name_of};
 use crate::notes::{Names, Note};
 use crate::pieces::{folder_of, stem_of};
 use crate::progress::Progress;
-use crate::{Backup, Place, THREADS, in_parallel};
+use crate::{Backup, Place, in_parallel};
 
 /// What to do about a backup in which [`verify`] has found faults.
 pub const IF_UNSOUND: &str = "Later backups may share its files, so delete any that is damaged, and take a new backup";
@@ -25,7 +25,7 @@ pub fn verify(place: &Place, backup: &Backup) -> Result<BTreeMap<String, String>
     let faults = Mutex::new(BTreeMap::new());
     let read = Progress::show("Verified", |progress| {
         progress.expect(backup.bytes());
-        in_parallel(backup.files().collect(), THREADS, |file| {
+        in_parallel(backup.files().collect(), place.at_once, |file| {
             match file.check(place, progress) {
                 Err(fault) if fault.kind() == ErrorKind::InvalidData => {
                     faults.lock().expect("no holder panics").insert(file.stem(), fault.to_string());
@@ -80,6 +80,8 @@ struct Dropping {
     /// The ids of backups, oldest first.
     kept: Vec<String>,
     dropped: Vec<String>,
+    /// Those that were dropped earlier, and whose manifests have stayed or come back.
+    unlisted: Vec<String>,
     /// The folders of the nodes that the place's backups know of. Any other is somebody else's.
     folders: BTreeSet<String>,
     /// The whole name and the size of each piece that is to go, by its file's stem.
@@ -88,7 +90,7 @@ struct Dropping {
 
 impl Dropping {
     fn plan(place: &Place, choice: &Choice) -> Result<Dropping> {
-        let ids = Backup::ids(place)?;
+        let (ids, unlisted) = Backup::listed_and_dropped(place)?;
         let (dropped, kept) = match choice {
             Choice::AllButTheLatest(count) => {
                 let (dropped, kept) = ids.split_at(ids.len().saturating_sub(*count));
@@ -101,7 +103,7 @@ impl Dropping {
                 ids.into_iter().partition(|id| named.contains(id))
             }
         };
-        let mut dropping = Dropping { kept, dropped, folders: BTreeSet::new(), unneeded: BTreeMap::new() };
+        let mut dropping = Dropping { kept, dropped, unlisted, folders: BTreeSet::new(), unneeded: BTreeMap::new() };
         dropping
             .find_unneeded(place, choice)
             .and_then(|()| dropping.check_latest(place))
@@ -158,7 +160,7 @@ impl Dropping {
         Ok(())
     }
 
-    /// Dooms all that is to go, and then spares whatever a backup has come to need since the plan was made.
+    /// Dooms all that is to go, spares whatever a backup has come to need since the plan was made, and unlists the backups.
     fn announce(&mut self, place: &Place) -> Result<()> {
         let doomed = Names::from_iter(self.dropped.iter().map(|id| name_of(id)).chain(self.unneeded.keys().cloned()));
         if doomed.is_empty() {
@@ -175,14 +177,14 @@ impl Dropping {
             needed.extend(Backup::load(place, Some(id))?.files().map(|file| file.stem()));
         }
         self.unneeded.retain(|stem, _| !needed.contains(stem));
-        Ok(())
+        self.dropped.iter().try_for_each(|id| Note::write_dropped(place, id))
     }
 
     fn carry_out(self, place: &Place) -> Result<(Vec<String>, u64)> {
-        self.dropped.iter().try_for_each(|id| place.delete(&name_of(id)))?;
+        self.dropped.iter().chain(&self.unlisted).try_for_each(|id| place.delete(&name_of(id)))?;
         place.folder_of(BACKUPS).iter().try_for_each(|folder| fs::File::open(folder)?.sync_all())?;
         let pieces = Vec::from_iter(self.unneeded.values().flatten());
-        in_parallel(pieces.clone(), THREADS, |(name, _)| place.delete(name))?;
+        in_parallel(pieces.clone(), place.at_once, |(name, _)| place.delete(name))?;
         self.folders.iter().try_for_each(|folder| delete_drafts(place, folder))?;
         Ok((self.dropped, pieces.iter().map(|(_, bytes)| bytes).sum()))
     }

@@ -1,5 +1,7 @@
 //! Backups and drops in one folder, with no cluster: in every order of their requests, and beside damage and others' files.
 
+mod simulation;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -7,6 +9,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
+use chrono::{DateTime, Utc};
 use tempfile::TempDir;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -45,18 +48,20 @@ fn backup_of(contents: &str) -> Backup {
     serde_json::from_str(&json).unwrap()
 }
 
-/// Does what `becalm backup` does once its lock has lapsed.
-fn upload(place: &Place, backup: Backup, contents: &str) -> Result<Backup> {
+/// Does what `becalm backup` does once its lock has lapsed. `cut` gives the backup and the time.
+fn upload(place: &Place, contents: &str, cut: impl FnOnce(Backup) -> (Backup, DateTime<Utc>)) -> Result<Backup> {
+    let backup = backup_of(contents);
     let upload = Upload::begin(place, &backup.owner())?;
+    let (backup, began) = cut(backup);
     for image in backup.images.values() {
         let mut pieces = upload.wanted(image)?.into_iter().take(1).flat_map(|(file, _)| file.pieces());
         pieces.try_for_each(|(name, _)| place.put(&name, contents.into()))?;
     }
-    upload.finish(backup, chrono::Utc::now())?
+    upload.finish(backup, began)?
 }
 
 fn back_up(place: &Place, contents: &str) -> Result<Backup> {
-    upload(place, backup_of(contents), contents)
+    upload(place, contents, |backup| (backup, Utc::now()))
 }
 
 /// Asserts that some backup is listed, and that all of those are sound. Returns how many there are.
@@ -146,6 +151,31 @@ fn deletions_that_land_again_after_their_command_has_ended_harm_no_later_backup(
 }
 
 #[test]
+fn a_backup_that_is_overtaken_by_a_later_cut_is_not_listed_after_that() {
+    let folder = folder();
+    let (place, older) = (open(folder.path()), backup_of("first"));
+    back_up(&place, "first").unwrap();
+    let slow = Upload::begin(&place, &older.owner()).unwrap();
+    let newer = back_up(&place, "second").unwrap();
+    let fast_clock = Utc::now() + chrono::TimeDelta::hours(1);
+    _ = slow.finish(older, fast_clock).unwrap();
+    assert_eq!(Backup::ids(&place).unwrap().last(), Some(&newer.id));
+}
+
+#[test]
+fn a_manifest_that_lands_again_after_its_backup_was_dropped_is_not_listed_and_goes_with_the_next_drop() {
+    let folder = folder();
+    let place = open(folder.path());
+    let first = back_up(&place, "first").unwrap();
+    back_up(&place, "second").unwrap();
+    drop_beside_others(&place, KEEP_ONE).unwrap();
+    first.save(&place).unwrap();
+    assert_eq!(count_sound(&place), 1);
+    drop_beside_others(&place, KEEP_ONE).unwrap();
+    assert!(!folder.path().join("backups").join(first.id).exists());
+}
+
+#[test]
 fn files_of_others_stay_however_old_they_are() {
     let (folder, sum) = (folder(), "0123456789abcdef".repeat(2));
     let others = [
@@ -225,7 +255,7 @@ fn a_place_that_two_clusters_began_to_use_together_is_the_first_ones_and_is_neve
     let stranger = || Backup { hash_seed: 1, id: "2999-01-01T00-00-00Z".into(), ..backup_of("first") };
     let late = Upload::begin(&place, &stranger().owner()).unwrap();
     back_up(&place, "first").unwrap();
-    assert!(late.finish(stranger(), chrono::Utc::now()).err().unwrap().to_string().contains("a place of its own"));
+    assert!(late.finish(stranger(), Utc::now()).err().unwrap().to_string().contains("a place of its own"));
 
     stranger().save(&place).unwrap();
     assert!(refusal(&place, KEEP_ONE).contains("several clusters"));

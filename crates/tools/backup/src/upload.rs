@@ -1,4 +1,7 @@
 //! Adds a backup to a place: says which files must be written, and lists the backup once it is sure to stay whole.
+//!
+//! Ids are in the order of the cuts, by no clock. A backup claims its id after its cut, and is listed only if every other claim
+//! was there before its cut.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 use becalm_server::image::Manifest;
 use chrono::{DateTime, Utc};
 
-use crate::manifest::Owner;
+use crate::manifest::{Owner, name_of};
 use crate::notes::{Names, Note};
 use crate::pieces::{StoredFile, folder_of};
 use crate::progress::Progress;
@@ -17,12 +20,16 @@ pub struct Upload<'a> {
     /// The names that were doomed when it began.
     doomed: Names,
     damaged: Names,
+    /// The [`claims`] that there were when it began.
+    earlier: Names,
 }
 
 impl<'a> Upload<'a> {
+    /// This comes before the cut.
     pub fn begin(place: &'a Place, owner: &Owner) -> Result<Upload<'a>> {
         check_owner(place, owner)?;
-        Ok(Upload { place, doomed: Note::Doomed.read_all(place)?, damaged: Note::Damaged.read_all(place)? })
+        let (doomed, damaged) = (Note::Doomed.read_all(place)?, Note::Damaged.read_all(place)?);
+        Ok(Upload { place, doomed, damaged, earlier: claims(place, None)? })
     }
 
     /// The files of an image that must be written, each with its number in the image, from 1.
@@ -41,26 +48,45 @@ impl<'a> Upload<'a> {
         Ok(files.zip(1..).filter(|(file, _)| !is_held(file)).collect())
     }
 
-    /// Gives the backup its id, and writes its manifest. The inner error says that it has lost a file, and is not listed.
+    /// Gives the backup its id, and writes its manifest. The inner error says why it is not listed, and needs another cut.
     pub fn finish(self, mut backup: Backup, began: DateTime<Utc>) -> Result<Result<Backup>> {
-        let Upload { place, doomed, .. } = self;
+        let Upload { place, doomed, earlier, .. } = self;
         let copy = |first: StoredFile| (first.stem(), StoredFile::avoiding(&doomed, first.node, &first.file).copy);
         backup.copies = BTreeMap::from_iter(backup.files().map(copy).filter(|&(_, copy)| copy > 0));
+        backup.id = Backup::next_id(began, &earlier, &doomed);
 
-        let needed = Names::from_iter(backup.files().map(|file| file.stem()));
+        let needed = Names::from_iter(backup.files().map(|file| file.stem()).chain([name_of(&backup.id)]));
         let note = Note::Needed.write(place, &needed)?;
-        let doomed = Note::Doomed.read_all(place)?;
-        let is_whole = needed.is_disjoint(&doomed) && backup.has_all_files(place)?;
-        if is_whole {
+        let find_setback = || {
             check_owner(place, &backup.owner())?;
-            backup.id = Backup::next_id(place, began, &doomed)?;
+            anyhow::Ok(if !needed.is_disjoint(&Note::Doomed.read_all(place)?) || !backup.has_all_files(place)? {
+                Some(anyhow!("some of its files were dropped from {place} meanwhile"))
+            } else if !claims(place, Some(&note))?.is_subset(&earlier) {
+                Some(anyhow!("another backup has reached {place} meanwhile, and may have a later cut"))
+            } else {
+                None
+            })
+        };
+        let setback = find_setback();
+        if let Ok(None) = setback {
             // A manifest may land although its request has failed, so the note then stays.
             backup.save(place)?;
         }
         // One that stays only keeps its files for longer.
         _ = place.delete(&note);
-        Ok(if is_whole { Ok(backup) } else { Err(anyhow!("some of its files were dropped from {place} meanwhile")) })
+        Ok(setback?.map_or(Ok(backup), Err))
     }
+}
+
+/// The names of the manifests that are listed or may appear, and of the notes that announce those, but for one's `own`.
+fn claims(place: &Place, own: Option<&String>) -> Result<Names> {
+    let mut claims = Names::new();
+    // A backup deletes its note once it has written its manifest, so they are read in this order.
+    for (note, names) in Note::Needed.read_each(place)?.into_iter().filter(|(note, _)| Some(note) != own) {
+        claims.extend(names.into_iter().filter(|name| name.starts_with(&name_of(""))).chain([note]));
+    }
+    claims.extend(Backup::ids(place)?.iter().map(|id| name_of(id)));
+    Ok(claims)
 }
 
 /// A drill's copy, or what is left of a cluster that was restored, must not write the other's latest backup.

@@ -17,6 +17,9 @@ impl Place {
     }
 }
 
+/// The connection breaks where an answer's body has this.
+const BREAK: char = '|';
+
 /// `answer` is given the number of each request, which must have no body, and gives a status and a body.
 fn place_that_answers(answer: impl Fn(usize) -> (u16, &'static str) + Send + Copy + 'static) -> Place {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -26,7 +29,7 @@ fn place_that_answers(answer: impl Fn(usize) -> (u16, &'static str) + Send + Cop
             std::thread::spawn(move || {
                 BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
                 let (status, body) = answer(number);
-                let length = body.len();
+                let (length, body) = (body.len(), body.split(BREAK).next().unwrap());
                 write!(
                     socket,
                     "HTTP/1.1 {status} -\r\nETag: \"1\"\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{body}"
@@ -70,4 +73,12 @@ fn a_request_that_s3_has_timed_out_is_repeated_and_one_that_it_refuses_is_not() 
         .put("piece", Vec::new())
         .unwrap();
     place_that_answers(|number| (if number == 0 { 403 } else { 200 }, "")).put("piece", Vec::new()).unwrap_err();
+}
+
+#[test]
+fn a_request_whose_answer_is_cut_short_is_repeated() {
+    for cut in ["<ListBucketResult>|</ListBucketResult>", "<ListBucketResult><Cont"] {
+        let place = place_that_answers(move |number| (200, if number < 2 { cut } else { "<ListBucketResult/>" }));
+        place.list("backups").unwrap();
+    }
 }
