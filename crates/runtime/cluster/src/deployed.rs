@@ -1,4 +1,4 @@
-//! What a node answers to `GET /program`.
+//! What a node answers to `GET /program`, and prints for `--check`.
 
 use becalm_node::Version;
 use serde::{Deserialize, Serialize};
@@ -6,16 +6,19 @@ use serde::{Deserialize, Serialize};
 use crate::Clauses;
 use crate::guards::Guards;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Deployed {
     pub name: String,
     /// The versions in the node's build, the newest first. `GET /program/VERSION` gives the text of each.
     pub carries: Vec<Version>,
     pub serves: Version,
-    /// Those of the node's data folder, if it has one.
+    /// Those of the node's data folder, if it has one. `--check` gives those of the newest version.
     pub clauses: Clauses,
     #[serde(default)]
     pub guards: Guards,
     /// See [`crate::guards::BuildTerms::consent`].
     pub consent: Option<String>,
+    /// A digest of all but the program that peers must have in common, such as the release and `hash_seed`.
+    #[serde(default)]
+    pub identity: u64,
 }

@@ -15,6 +15,7 @@ Runs one node of a Becalm cluster.
   --data DIR       where the node keeps its data (not for gateways or hubs)
   --anchor FILE    a small file outside DIR, which exposes old data (not for gateways or hubs)
   --memory SIZE    the memory budget, such as 512MiB
+  --check          read the settings and certificates, print what the node would run, and exit
   --version        print the release of Becalm, with its disk format and its wire format
 
 A node does not start without DIR and its anchor, and makes neither: `becalm prepare` does.
@@ -28,6 +29,7 @@ pub struct Args {
     pub data: Option<PathBuf>,
     pub anchor: Option<PathBuf>,
     pub memory: Option<Size>,
+    pub only_checks: bool,
 }
 
 impl Args {
@@ -42,6 +44,7 @@ impl Args {
                 Long("data") => args.data = Some(parser.value()?.into()),
                 Long("anchor") => args.anchor = Some(parser.value()?.into()),
                 Long("memory") => args.memory = Some(parser.value()?.parse()?),
+                Long("check") => args.only_checks = true,
                 Long("version") | Short('V') => {
                     println!("becalm {}", Release::this());
                     std::process::exit(0);

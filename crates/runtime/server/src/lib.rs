@@ -14,6 +14,7 @@ mod args;
 pub mod backup;
 mod batch_interval;
 mod calls;
+mod check;
 mod clock;
 mod core_wait;
 mod disk;
@@ -69,11 +70,19 @@ pub fn main(program: &'static Program, openapi: &[&'static str], terms: &str) ->
             return ExitCode::from(2);
         }
     };
+    let terms = serde_json::from_str(terms).expect("the compiler wrote them");
+    if args.only_checks {
+        let checked = NodeSetup::find(program, terms, &args).and_then(|setup| setup.check());
+        match &checked {
+            Ok(build) => println!("{}", serde_json::to_string(build).expect("plain data")),
+            Err(error) => eprintln!("{error:#}"),
+        }
+        return ExitCode::from(u8::from(checked.is_err()));
+    }
     start_logging();
     tracing::info!("becalm {}", Release::this());
     os::exit_on_signals();
     allocator::reuse_freed_blocks();
-    let terms = serde_json::from_str(terms).expect("the compiler wrote them");
     let setup = NodeSetup::find(program, terms, &args).map(|setup| &*Box::leak(Box::new(setup)));
     let Err(error) = setup.and_then(|setup| match setup.node().is_hub() {
         true => hub::run(setup),

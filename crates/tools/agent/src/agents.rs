@@ -1,5 +1,6 @@
 //! Asks a cluster's agents, one or many at a time.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::{Arc, mpsc};
@@ -84,11 +85,13 @@ impl Agents {
 
     /// Tries to make `edited` the version after `base`, and tells every agent of the version that was agreed.
     pub(crate) fn propose(&self, base: &Map, edited: Map) -> Result<Outcome> {
+        let failure = &OnceCell::new();
         let poll = |motion: Motion| {
             let votes = self.ask_all::<Vote>(plan::voters(base), &Request::Vote(motion.into()));
-            votes.filter_map(|(machine, vote)| Some((machine, vote.ok()?)))
+            votes.filter_map(|(machine, vote)| Some((machine, vote.map_err(|error| failure.set(error)).ok()?)))
         };
-        let outcome = agreement::propose(base, edited, poll)?;
+        let outcome = agreement::propose(base, edited, poll)
+            .map_err(|error| failure.get().map(|failure| anyhow!("{error} ({failure:#})")).unwrap_or(error))?;
         let mut hosts = [plan::hosts(base), plan::hosts(&outcome.map)].concat();
         hosts.sort_by(|a, b| (&a.name, &a.address).cmp(&(&b.name, &b.address)));
         hosts.dedup();

@@ -13,15 +13,17 @@ mod agreement;
 mod channel;
 mod folders;
 mod heirs;
+mod inspection;
 mod ledger;
 mod leftovers;
 mod messages;
 mod moves;
 pub mod plan;
 mod planner;
-mod ports;
 pub mod scale;
 mod serving;
+#[cfg(test)]
+mod simulation;
 mod tending;
 mod throttle;
 
@@ -34,8 +36,9 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use becalm_cluster::{Cluster, Generation, Machine, Map, Node};
+use becalm_cluster::{Cluster, Generation, Machine, Map, Node, Verdict};
 use becalm_node::NodeId;
+use becalm_operate::machine::Starter;
 
 pub use agents::{Agents, DEFAULT_PORT};
 pub use folders::{forerunners, has_sources, staged};
@@ -59,6 +62,8 @@ pub struct Setup {
     pub latest: Option<Arc<Map>>,
     /// Whether all of the cluster's machines are this computer, as under `becalm up`.
     pub hosts_all: bool,
+    /// How the machine's nodes are started. `becalm up` gives none, since all of its nodes have one build and one cluster file.
+    pub starter: Option<Starter>,
     /// The folder of the nodes' data and anchors.
     pub dir: PathBuf,
     pub map_file: PathBuf,
@@ -82,12 +87,16 @@ struct State {
     /// How each job failed when it was last done, so that the log does not repeat that.
     job_failures: BTreeMap<Job, String>,
     departures: BTreeMap<Generation, Departure>,
+    /// The verdicts that could not be saved. Such a one may yet have reached the disk, so the other is never given.
+    unsaved_verdicts: BTreeMap<Generation, Verdict>,
     /// The retired nodes that have been found to have stopped.
     stopped: BTreeSet<NodeId>,
     /// The leftover whose fate is being carried out.
     being_deleted: Option<NodeId>,
-    /// See [`messages::Report::failure`].
+    /// [`messages::Report`] explains these three.
     failure: Option<String>,
+    unsaved: Option<String>,
+    hindrance: Option<String>,
     /// Counts the changes that another thread may have to act on.
     changes: u64,
 }
@@ -114,7 +123,10 @@ impl Agent {
             departures: BTreeMap::new(),
             stopped: BTreeSet::new(),
             being_deleted: None,
+            unsaved_verdicts: BTreeMap::new(),
             failure: None,
+            unsaved: None,
+            hindrance: None,
             changes: 0,
         };
         let agent = Arc::new(Agent { setup, agents, throttle, state: Mutex::new(state), changed: Condvar::new() });
@@ -177,9 +189,11 @@ impl Agent {
             let goes_on = known.is_none_or(|known| joined.recuts.starts_with(&known.recuts));
             ensure!(goes_on, "version {} of the map lacks a recut that this machine has", joined.version);
             let cluster = self.setup.cluster.following(joined.clone().into())?;
-            state.ledger.record(|entries| _ = entries.first_seen.get_or_insert(joined.generation))?;
             known.iter().for_each(|known| self.keep_earlier_map(known, &joined));
-            joined.save(&self.setup.map_file).context("cannot save the map")?;
+            let noted = state.ledger.record(|entries| _ = entries.first_seen.get_or_insert(joined.generation));
+            let saved = noted.and_then(|()| Ok(joined.save(&self.setup.map_file)?)).context("cannot save the map");
+            state.unsaved = saved.as_ref().err().map(|error| format!("{error:#}"));
+            saved?;
             state.cluster = cluster.into();
             self.throttle.set_rate(joined.copy_rate);
             self.announce(state);

@@ -10,7 +10,7 @@ use becalm_server::image::ImageFile;
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::Motion;
-use crate::ports::Port;
+use crate::plan::Port;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
@@ -26,6 +26,8 @@ pub enum Request {
     Space,
     /// Is answered with those of these ports on which something listens.
     Taken(Vec<Port>),
+    /// Is answered with the [`becalm_cluster::Deployed`] that this node of this map would run, which nobody has agreed.
+    Check(Box<Map>, NodeId),
     /// The destination of a move asks these of its source. The first two are answered with an [`Offer`].
     Image {
         of: Generation,
@@ -84,6 +86,10 @@ pub struct Report {
     pub kept: Vec<PathBuf>,
     /// Why the agent's last attempt to make its machine match the map has failed.
     pub failure: Option<String>,
+    /// Why the agent could not save the last map that it was given, as on a full disk. It then takes no part in any change.
+    pub unsaved: Option<String>,
+    /// What kept the agent from its last edit, while it is the planner.
+    pub hindrance: Option<String>,
     /// Those of its nodes that answer.
     pub nodes: BTreeMap<NodeId, Standing>,
     pub jobs: Vec<(Job, Progress)>,

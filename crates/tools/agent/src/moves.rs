@@ -15,8 +15,9 @@ use becalm_node::{NodeId, Position};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_server::image::{Image, ImageFile, Manifest, Receiver};
 
+use crate::inspection::Remote;
 use crate::messages::{Job, Offer, Request};
-use crate::ports::Port;
+use crate::plan::{Fitness, Port};
 use crate::throttle::Throttled;
 use crate::{Agent, State, folders, heirs, plan};
 
@@ -47,7 +48,8 @@ impl Agent {
         for open in map.moves.iter().filter(|it| it.verdict.is_none()) {
             let (from, generation) = (&map.nodes[open.node as usize], open.to.generation);
             let is_late = |it: &Departure| it.deadline.is_some_and(|deadline| deadline < Instant::now());
-            if self.hosts(from) && (open.is_unwanted || self.state().departures.get(&generation).is_some_and(is_late)) {
+            let is_decided = open.is_unwanted || self.state().unsaved_verdicts.contains_key(&generation);
+            if self.hosts(from) && (is_decided || self.state().departures.get(&generation).is_some_and(is_late)) {
                 self.give_verdict(generation, None)?;
             } else if self.hosts(&open.to) && !open.is_unwanted {
                 let source = map.member(&from.machine).expect("a node's machine is in the map").machine.clone();
@@ -96,6 +98,7 @@ impl Agent {
                 }
                 return Err(error);
             }
+            let is_fit = self.check_arrival(of).inspect_err(|error| self.log(format_args!("{error:#}"))).is_ok();
             for _ in 0..MOST_TAILS {
                 let began = Instant::now();
                 fetch(Request::Image { of, extends_the_last: true })?;
@@ -103,8 +106,8 @@ impl Agent {
                     break;
                 }
             }
-            // A port may have been taken during the copy. The move is then called off, and planned again.
-            if self.map().is_some_and(|map| !self.taken_among(Port::all_of(&map, to)).is_empty()) {
+            // A port may have been taken during the copy, or an edit rolled out. The move is then called off, and planned again.
+            if !is_fit || self.map().is_some_and(|map| !self.taken_among(Port::all_of(&map, to)).is_empty()) {
                 None
             } else {
                 let (position, incarnation) = fetch(Request::LastImage { of })?;
@@ -114,6 +117,18 @@ impl Agent {
         };
         let map = self.agents.ask(source, &Request::Verdict { of, ready })?;
         self.learn(&mut self.state(), &map)
+    }
+
+    /// Fails unless this machine would still run the replica of a move as its peers run.
+    fn check_arrival(&self, of: Generation) -> Result<()> {
+        let cluster = &self.cluster();
+        let (map, inspector) = (
+            cluster.map.as_deref().expect("a move is in a map"),
+            &Remote { agents: &self.agents, cluster, survey: None },
+        );
+        let mut without = map.clone();
+        without.moves.retain(|open| open.to.generation != of);
+        Fitness { inspector, memory: crate::memory_of(cluster) }.check_builds(&without, map)
     }
 
     /// Only tables are held back. The log must be fetched faster than it grows, and its end while the replica is stopped.
@@ -197,18 +212,20 @@ impl Agent {
         ensure!(self.hosts(&state.cluster.nodes[open.node as usize]), "it does not have that replica");
         let has_all = |it: &Departure| it.lock.is_some() && ready == Some(it.image.manifest().position);
         let has_moved = state.departures.get(&of).is_some_and(has_all) && !open.is_unwanted;
-        open.verdict = Some(if has_moved { Verdict::Moved } else { Verdict::CalledOff });
+        let verdict = if has_moved { Verdict::Moved } else { Verdict::CalledOff };
+        open.verdict = Some(*state.unsaved_verdicts.entry(of).or_insert(verdict));
+        let has_moved = open.verdict == Some(Verdict::Moved);
         let line = format!(
             "`{}` {} to `{}`",
             open.to.name,
             if has_moved { "has moved" } else { "does not move" },
             open.to.machine
         );
-        // A save that fails may yet have reached the disk, so the other verdict must not be given either.
-        self.learn(&mut state, &map).expect("a verdict can be saved");
         if !has_moved {
             state.departures.remove(&of);
         }
+        self.learn(&mut state, &map)?;
+        state.unsaved_verdicts.remove(&of);
         self.log(line);
         drop(self.agents.ask_all::<()>(plan::hosts(&map), &Request::Learn(map.clone().into())));
         Ok(map)

@@ -1,6 +1,6 @@
 //! The planner: turns the map and the agents' reports into the next edit.
 //!
-//! The first voter that answers is the planner. It keeps nothing but timers, and two at once only cost time.
+//! The first voter that answers, and can save the map, is the planner. It keeps nothing but timers, and two at once only cost time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,9 +12,11 @@ use becalm_node::{NodeId, RecutState};
 use becalm_operate::admin::Admin;
 
 use crate::heirs::Estate;
+use crate::inspection::Remote;
 use crate::messages::{Report, Request, Stamp};
-use crate::plan::{self, Survey, replacement};
-use crate::{Agent, Agents, NODE_TIMEOUT, with_each};
+use crate::plan::turn::{Timers, Turn};
+use crate::plan::{self, Fitness, Survey};
+use crate::{Agent, Agents, NODE_TIMEOUT, memory_of, with_each};
 
 /// The time between two turns while votes are awaited, while anything else is changing, and otherwise.
 const CLOSING_PAUSE: Duration = Duration::from_millis(3);
@@ -22,39 +24,17 @@ const BUSY_PAUSE: Duration = Duration::from_millis(50);
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
 /// A recut is aborted if its votes take longer, so that no workflow waits long enough to give up.
 const VOTING_LIMIT: Duration = Duration::from_millis(1200);
-/// The least time between two attempts, in which the groups work off what has waited.
-const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(3);
-/// What the sources have written since the last round began is copied while requests wait. So they vote after a round this quick,
-/// or else once rounds have ceased to get much quicker.
-const QUICK_ROUND: Duration = Duration::from_millis(250);
-/// A longer round than this has probably met a compaction. Each round allows a fifth more, so a slow disk puts the vote off but not for ever.
-const SLOW_ROUND: Duration = Duration::from_millis(700);
 /// While votes are awaited, a planner that is silent for this long is passed over.
 const HASTY_TIMEOUT: Duration = Duration::from_millis(400);
-
-#[derive(Default)]
-struct Timers {
-    /// Since when nothing has been heard of each machine whose agent does not answer, not even of one of its nodes.
-    silent_since: BTreeMap<String, Instant>,
-    /// Those of these machines of which some node was heard at the last turn.
-    running: BTreeMap<String, NodeId>,
-    /// The last attempt at a recut, and when it was first seen.
-    attempt: Option<(u64, Instant)>,
-    /// The version beyond which some agent had accepted a map, at the last turn.
-    doubted: Option<u64>,
-    /// How long the last round of copying took.
-    last_round: Duration,
-    last_complaint: Option<String>,
-}
 
 impl Agent {
     pub(crate) fn plan_for_ever(&self) {
         let (mut timers, mut seen) = (Timers::default(), 0);
         loop {
             let turn = self.claim_address().and_then(|()| self.take_turn(&mut timers));
-            let complaint = turn.as_ref().err().map(|error| format!("{error:#}"));
-            complaint.iter().filter(|_| complaint != timers.last_complaint).for_each(|complaint| self.log(complaint));
-            timers.last_complaint = complaint;
+            let hindrance = turn.as_ref().err().map(|error| format!("{error:#}"));
+            let last = std::mem::replace(&mut self.state().hindrance, hindrance.clone());
+            hindrance.iter().filter(|_| hindrance != last).for_each(|hindrance| self.log(hindrance));
             self.await_change(&mut seen, turn.unwrap_or(IDLE_PAUSE / 4));
         }
     }
@@ -111,11 +91,11 @@ impl Agent {
         for voter in plan::voters(&map).iter().take_while(|voter| voter.name != self.setup.machine.name) {
             if let Ok((stamp, later)) = agents.ask::<(Stamp, Option<Map>)>(voter, &Request::Map(Stamp::of(Some(&map))))
             {
-                timers.silent_since.clear();
                 later.iter().try_for_each(|later| self.learn(&mut self.state(), later))?;
-                if stamp.may_lack(&map) {
-                    self.agents.ask::<()>(voter, &Request::Learn(map.clone().into()))?;
+                if stamp.may_lack(&map) && self.agents.ask::<()>(voter, &Request::Learn(map.clone().into())).is_err() {
+                    continue;
                 }
+                timers.forget_absences();
                 return Ok(if map.is_changing() { IDLE_PAUSE / 4 } else { IDLE_PAUSE });
             }
         }
@@ -132,10 +112,14 @@ impl Agent {
         }
         let behind = hosts.iter().filter(|host| survey.report(&host.name).is_some_and(|it| it.stamp.may_lack(&map)));
         drop(self.agents.ask_all::<()>(behind.cloned().collect(), &Request::Learn(map.clone().into())));
-        let since = |name: &String| (name.clone(), timers.silent_since.get(name).copied().unwrap_or_else(Instant::now));
-        timers.silent_since = survey.silent().map(since).collect();
+        timers.time_absences(&map, &survey, Instant::now());
         self.listen_for_nodes(&map, &survey, timers)?;
-        self.advance(&map, &survey, timers)?;
+        let cluster = &self.cluster();
+        let inspector = &Remote { agents: &self.agents, cluster, survey: Some(&survey) };
+        let fitness = Fitness { inspector, memory: memory_of(cluster) };
+        let Turn { edit, hindrance } = Turn::take(&map, &survey, timers, Instant::now(), fitness)?;
+        edit.into_iter().try_for_each(|(edited, news)| self.edit(&map, edited, &news))?;
+        hindrance.map_or(Ok(()), Err)?;
         Ok(if map.is_changing() { BUSY_PAUSE } else { IDLE_PAUSE })
     }
 
@@ -170,35 +154,6 @@ impl Agent {
         }
         timers.running = running;
         Ok(())
-    }
-
-    fn advance(&self, map: &Map, survey: &Survey, timers: &mut Timers) -> Result<()> {
-        let (mut edited, mut news) = (map.clone(), Vec::new());
-        survey.note_ledgers(&mut edited);
-        plan::record_verdicts(&mut edited);
-        let silences = timers.silent_since.iter().map(|(name, since)| (name.clone(), since.elapsed())).collect();
-        let replaced = replacement::replace_the_dead(&mut edited, survey, &silences);
-        if let Ok(Some(what)) = &replaced {
-            news.push(what.clone());
-        } else if let Some(open) = &mut edited.recut {
-            pace_recut(map, open, survey, timers);
-            news.extend(open.is_closing.then(|| format!("the sources are to vote, after {} rounds", open.rounds)));
-        } else if edited.goal.is_some() {
-            for step in plan::next_steps(&edited)? {
-                if step.has_room_in(&edited) && survey.obstacle_to(&edited, &step).is_none() {
-                    news.push(step.describe(&edited));
-                    step.begin(&mut edited)?;
-                }
-            }
-        }
-        // A proposer that died may have left a version agreed and untold. Any edit brings that to light.
-        let doubted = survey.reports().any(|report| report.is_in_doubt).then_some(map.version);
-        let was_left = std::mem::replace(&mut timers.doubted, doubted) == doubted && doubted.is_some();
-        if edited != *map || was_left {
-            let (edited, news) = self.note_taken_ports(map, &edited)?.unwrap_or((edited, news.join("; ")));
-            self.edit(map, edited, &news)?;
-        }
-        replaced.map(drop)
     }
 
     /// Commits the recut if all of its sources have voted alike, and aborts it if they cannot in time.
@@ -243,25 +198,5 @@ impl Agent {
             self.log(format_args!("map {}: {news}", outcome.map.version));
         }
         Ok(())
-    }
-}
-
-/// Once every machine has ended a round of copying, begins the next, or else the vote.
-fn pace_recut(map: &Map, open: &mut OpenRecut, survey: &Survey, timers: &mut Timers) {
-    let estates = Estate::all(map, &open.recut);
-    let sources = Vec::from_iter(estates.iter().flat_map(|estate| estate.sources.clone()));
-    let jobs = estates.iter().map(|estate| survey.job(map, estate.sources[0], estate.job()));
-    let has_rested = timers.attempt.is_none_or(|(attempt, at)| attempt < open.since || at.elapsed() > BETWEEN_ATTEMPTS);
-    if !has_rested || survey.obstacle_at(map, &sources).is_some() {
-        open.rounds = 0;
-    } else if jobs.clone().all(|job| job.is_some_and(|job| job.copied_at == Some(map.version))) {
-        let age = jobs.flatten().map(|job| job.age).max().unwrap_or_default();
-        let has_levelled_off = 4 * age >= 3 * std::mem::replace(&mut timers.last_round, age);
-        match age <= QUICK_ROUND
-            || has_levelled_off && age <= SLOW_ROUND.mul_f64(1.2f64.powi(open.rounds.min(99) as i32))
-        {
-            true => (open.is_closing, open.recut.attempt) = (true, map.version + 1),
-            false => open.rounds += 1,
-        }
     }
 }

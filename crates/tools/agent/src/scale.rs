@@ -10,14 +10,17 @@ use becalm_node::RecutState;
 
 use crate::Agents;
 use crate::heirs::Estate;
+use crate::inspection::Remote;
 use crate::messages::{Request, Space};
-use crate::plan::{self, Forecast, Survey, Wish};
+use crate::plan::{self, Fitness, Forecast, Survey, Wish};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A step that takes longer than this is explained, and as often again.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
 /// How long a cancelled move is awaited while its source is silent.
 const SOURCE_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a machine is awaited that keeps failing to finish the last step.
+const FAILURE_PATIENCE: Duration = Duration::from_secs(60);
 /// The planner's own edits may come between reading the map and changing it.
 const MOST_PROPOSALS: usize = 50;
 
@@ -49,7 +52,7 @@ impl Scaler {
             let goes_on = plan::has_a_wanted_change(&scaler.map);
             if !goes_on {
                 scaler.cluster.following(forecast.end.clone().into())?;
-                scaler.check_agents(&mut wished)?;
+                scaler.check_machines(&mut wished, &forecast.end)?;
                 forecast.check_space(&densities, &spaces, crate::memory_of(&scaler.cluster))?;
             }
             if !std::mem::replace(&mut is_shown, true) && !forecast.steps.is_empty() {
@@ -88,7 +91,7 @@ impl Scaler {
         let (goal, began, all) = (self.map.goal.clone(), Instant::now(), Forecast::of(&self.map)?);
         let densities = Forecast::densities(&self.map, &self.spaces(&self.map));
         let (mut shown, mut shown_at, mut last_goal) = (all.steps.len(), began, goal);
-        let (mut pace, mut stepped_at, mut heard_at) = (1.0, began, began);
+        let (mut pace, mut stepped_at, mut heard_at, earlier_nodes) = (1.0, began, began, self.map.nodes.len());
         while self.map.is_changing() {
             std::thread::sleep(LOOK_EVERY);
             let hosts = plan::hosts(&self.map);
@@ -104,7 +107,8 @@ impl Scaler {
                     (pace, stepped_at) = (began.elapsed().as_secs_f64() / (whole - rest), Instant::now());
                 }
                 let why = is_slow.then(|| self.explain(&survey)).flatten().map(|why| format!("; waiting: {why}"));
-                let (done, steps) = (all.steps.len().saturating_sub(left.steps.len()), all.steps.len());
+                let unstarted = survey.unstarted(&self.map).filter(|&id| id as usize >= earlier_nodes).count();
+                let (done, steps) = (all.steps.len().saturating_sub(left.steps.len() + unstarted), all.steps.len());
                 let estimate = match rest * pace - stepped_at.elapsed().as_secs_f64() {
                     seconds if seconds >= 0.5 => format!(", about {seconds:.0} s left"),
                     _ => String::new(),
@@ -118,8 +122,7 @@ impl Scaler {
         if shown > 0 {
             bail!("the change was cancelled");
         }
-        self.await_the_last_step();
-        Ok(())
+        self.await_the_last_step()
     }
 
     /// Fails if all that is left of a change is a move whose source has long been silent. `heard_at` is when none last was.
@@ -127,11 +130,11 @@ impl Scaler {
         let undecided =
             self.map.moves.iter().filter(|it| it.verdict.is_none() && !plan::has_a_wanted_change(&self.map));
         let mut leavers = undecided.map(|open| &self.map.nodes[open.node as usize]);
-        match leavers.find_map(|node| Some((&node.name, survey.silence_of(&node.machine)?))) {
+        match leavers.find_map(|node| Some((&node.name, survey.absence_of(&node.machine)?))) {
             None => *heard_at = Instant::now(),
             Some((node, silence)) if heard_at.elapsed() > SOURCE_PATIENCE => bail!(
-                "the change is cancelled, but only its source can end the move of `{node}`: {silence}. Start that agent. \
-                 If its machine is dead, give --machines a list that leaves it out"
+                "the change is cancelled, but only its source can end the move of `{node}`: {silence}. Start that agent, or \
+                 make room on its disk. If its machine is dead, give --machines a list that leaves it out"
             ),
             Some(_) => {}
         }
@@ -139,11 +142,16 @@ impl Scaler {
     }
 
     /// A step that was decided before a change was cancelled is in the map at once, but its machines have yet to finish it.
-    fn await_the_last_step(&self) {
-        let mut shown_at = Instant::now();
+    fn await_the_last_step(&self) -> Result<()> {
+        let (mut shown_at, mut well_at) = (Instant::now(), Instant::now());
         loop {
             let survey = Survey::take(&self.agents, &mut self.map.clone(), plan::hosts(&self.map));
-            let Some(why) = survey.unfinished_step(&self.map) else { return };
+            let Some(why) = survey.unfinished_step(&self.map) else { return Ok(()) };
+            if survey.reports().all(|report| report.is_tidy || report.trouble().is_none()) {
+                well_at = Instant::now();
+            } else if well_at.elapsed() > FAILURE_PATIENCE {
+                bail!("no change is in progress, but {why}. Put that right, or leave that machine out of --machines");
+            }
             if shown_at.elapsed() >= EXPLAIN_AFTER {
                 println!("Waiting: {why}.");
                 shown_at = Instant::now();
@@ -184,6 +192,9 @@ impl Scaler {
             for folder in report.into_iter().flat_map(|report| &report.kept) {
                 println!("{address} keeps {}, which may have data that no replica has.", folder.display());
             }
+            if let Some(unsaved) = report.and_then(|report| report.unsaved.as_ref()) {
+                println!("{address} {unsaved}. Its nodes stay as they were until it can.");
+            }
             if left.contains(&machine) && !report.is_some_and(|it| it.is_tidy && it.replicas == 0) {
                 println!(
                     "{address} has left, but may still have its data. Run its agent until that has deleted it, or wipe its disks."
@@ -208,8 +219,9 @@ impl Scaler {
         bail!("the map keeps changing: try again")
     }
 
-    /// Every machine that is to serve needs an agent, and so does a new spare.
-    fn check_agents(&self, wished: &mut Map) -> Result<()> {
+    /// Every machine that is to serve needs an agent, and so does a new spare. Each must be able to run the nodes that it has in
+    /// the `end`.
+    fn check_machines(&self, wished: &mut Map, end: &Map) -> Result<()> {
         if *wished == self.map {
             return Ok(());
         }
@@ -220,6 +232,13 @@ impl Scaler {
         };
         if let Some(silence) = survey.silent().find(is_needed).and_then(|name| survey.silence_of(name)) {
             bail!("{silence}. Start `becalm agent` there, or leave that machine out of --machines");
+        }
+        let cluster = &self.cluster.following(self.map.clone().into())?;
+        let inspector = &Remote { agents: &self.agents, cluster, survey: Some(&survey) };
+        let fitness = Fitness { inspector, memory: crate::memory_of(cluster) };
+        fitness.check_builds(&self.map, end).context("nothing was changed")?;
+        for spare in wished.with_duty(Duty::Spare).map(|spare| &spare.name).filter(is_needed) {
+            fitness.check_spare(wished, spare).context("nothing was changed")?;
         }
         survey.note_ledgers(wished);
         Ok(())
@@ -240,7 +259,9 @@ impl Scaler {
             }
             None => None,
         };
-        let silence = || plan::voters(&map).iter().find_map(|voter| survey.silence_of(&voter.name));
+        let silence = || plan::voters(&map).iter().find_map(|voter| survey.absence_of(&voter.name));
+        let planners = survey.reports().filter(|report| report.unsaved.is_none());
+        let hindrance = planners.filter_map(|report| report.hindrance.clone()).take(1);
         let refusal =
             survey.reports().flat_map(|report| &report.nodes).find_map(|(&id, standing)| match &standing.recut {
                 RecutState::Refused { attempt, why } if *attempt > map.recut.as_ref()?.since => {
@@ -251,8 +272,8 @@ impl Scaler {
         let mut troubles = survey.0.iter().filter_map(|(host, report)| Some((host, report.as_ref().ok()?.trouble()?)));
         let trouble = troubles.find(|(_, trouble)| obstacle.as_ref().is_none_or(|said| !said.contains(*trouble)));
         let trouble = trouble.map(|(host, trouble)| format!("on {host}, {trouble}"));
-        let both = obstacle.into_iter().chain(trouble).reduce(|obstacle, trouble| format!("{obstacle}; {trouble}"));
-        both.or(refusal).or_else(silence).or(Some("data is being copied".into()))
+        let all = obstacle.into_iter().chain(trouble).chain(hindrance).reduce(|first, next| format!("{first}; {next}"));
+        all.or(refusal).or_else(silence).or(Some("data is being copied".into()))
     }
 
     /// Other commands find the cluster by this copy. Under `becalm up` it is the agent's own.

@@ -7,14 +7,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use becalm_cluster::{Map, Storage};
+use becalm_cluster::Map;
 use becalm_operate::admin::Admin;
 use serde::Serialize;
 
 use crate::agreement::{Motion, Vote};
 use crate::channel::{Channel, Door};
 use crate::heirs::Estate;
-use crate::messages::{Job, Progress, Report, Request, Space, Stamp};
+use crate::messages::{Job, Progress, Report, Request, Stamp};
 use crate::{Agent, NODE_TIMEOUT, folders, with_each};
 
 /// Each caller that has yet to prove who it is has a thread. The oldest makes way for one more than this.
@@ -55,6 +55,7 @@ impl Agent {
             Request::Vote(motion) => reply(channel, self.vote(&motion)),
             Request::Report(known) => reply(channel, self.report(&known)),
             Request::Taken(ports) => reply(channel, Ok(self.taken_among(ports))),
+            Request::Check(map, node) => reply(channel, self.check(&map, node)),
             Request::Space => reply(channel, self.space()),
             Request::Image { of, extends_the_last } => reply(channel, self.offer_image(of, extends_the_last)),
             Request::LastImage { of } => reply(channel, self.offer_last_image(of)),
@@ -119,17 +120,11 @@ impl Agent {
             replicas,
             kept,
             failure: state.failure.clone(),
+            unsaved: state.unsaved.clone(),
+            hindrance: state.hindrance.clone(),
             nodes: standings.into_iter().flatten().collect(),
             jobs: state.jobs.iter().map(|(&job, progress)| (job, with_age(progress))).collect(),
         })
-    }
-
-    fn space(&self) -> Result<Space> {
-        let (cluster, dir) = (self.cluster(), &self.setup.dir);
-        let disk = rustix::fs::statvfs(dir.join("data")).or_else(|_| rustix::fs::statvfs(dir))?;
-        let size = |id| (id, folders::size(&Storage::under(dir, &cluster.nodes[id as usize].name)));
-        let replicas = self.living_here(&cluster).into_iter().map(size).collect();
-        Ok(Space { free: disk.f_bavail * disk.f_frsize, total: disk.f_blocks * disk.f_frsize, replicas })
     }
 }
 

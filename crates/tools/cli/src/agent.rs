@@ -56,18 +56,19 @@ pub fn run(args: Args) -> Result<()> {
         stop(&dir, &[], false)?;
     }
     let (name, log) = (machine.name.clone(), Mutex::new(Box::new(std::io::stderr()) as _));
+    let starter = Starter { cluster_file, bin, logs: args.logs.unwrap_or(dir.join("logs")), dir: dir.clone() };
     let agent = Agent::start(Setup {
         cluster,
         machine,
         claims_address: args.address.is_some(),
         latest,
         hosts_all: false,
+        starter: Some(starter.clone()),
         dir: dir.clone(),
         map_file,
         log,
     })?;
     agent.log(format_args!("the agent of `{name}` has started"));
-    let starter = Starter { cluster_file, bin, logs: args.logs.unwrap_or(dir.join("logs")), dir };
     let (mut keeper, mut seen) = (Keeper { agent: &agent, starter, children: Vec::new(), tried: BTreeMap::new() }, 0);
     loop {
         keeper.keep();

@@ -10,6 +10,9 @@ mod balanced;
 #[path = "faults/disks.rs"]
 mod disks;
 #[cfg(target_os = "linux")]
+#[path = "faults/fitness.rs"]
+mod fitness;
+#[cfg(target_os = "linux")]
 #[path = "faults/haproxy.rs"]
 mod haproxy;
 #[cfg(target_os = "linux")]

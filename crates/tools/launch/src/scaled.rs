@@ -24,6 +24,7 @@ pub fn start_agent(cluster: &Cluster, dir: &Path) -> Result<Arc<Agent>> {
         claims_address: false,
         latest: None,
         hosts_all: true,
+        starter: None,
         dir: dir.into(),
         map_file: Cluster::map_beside(&path),
         log: Mutex::new(Box::new(log)),

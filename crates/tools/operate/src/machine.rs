@@ -11,17 +11,18 @@ use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::{DRAIN_LIMIT, MAP_FILE, Node, Storage, check_unswappable, own_folder};
+use becalm_cluster::{DRAIN_LIMIT, Deployed, MAP_FILE, Node, Storage, check_unswappable, own_folder};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
 /// Long enough for a node to find fault with its cluster file or its data folder.
 const FIRST_BREATH: Duration = Duration::from_millis(500);
 
+#[derive(Clone)]
 pub struct Starter {
     pub cluster_file: PathBuf,
     /// Has one binary for each role.
@@ -66,9 +67,7 @@ impl Starter {
         if !take_emptied(&pid_file)? {
             return Ok(None);
         }
-        let binary = self.bin.join(node.binary());
-        let mut command = Command::new(&binary);
-        command.arg("--cluster").arg(&self.cluster_file).args(["--name", &node.name]);
+        let mut command = self.command(node)?;
         if self.dir.join(MAP_FILE).exists() {
             command.arg("--map").arg(self.dir.join(MAP_FILE));
         }
@@ -79,12 +78,32 @@ impl Starter {
         // The node never reads its standard input, but by having it open keeps the lock.
         let log = open(&self.log(node))?;
         command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
-        for file in [&binary, &self.cluster_file] {
-            check_unswappable(file).with_context(|| format!("cannot run {}", binary.display()))?;
-        }
-        let child = command.spawn().with_context(|| format!("cannot run {}", binary.display()))?;
+        let child = command.spawn().with_context(|| self.cannot_run(node))?;
         writeln!(pid_file, "{}", child.id())?;
         Ok(Some(child))
+    }
+
+    /// Has a node's binary say what it would run under the map in this file, or why it would not start.
+    pub fn check(&self, node: &Node, map: File) -> Result<Deployed> {
+        let output = self.command(node)?.args(["--check", "--map", "/dev/stdin"]).stdin(map).output();
+        let Output { status, stdout, stderr } = output.with_context(|| self.cannot_run(node))?;
+        let said = String::from_utf8_lossy(&stderr);
+        ensure!(status.success(), "{}", said.lines().next().map_or(status.to_string(), String::from));
+        serde_json::from_slice(&stdout).context("its binary does not say what it would run")
+    }
+
+    fn command(&self, node: &Node) -> Result<Command> {
+        let binary = self.bin.join(node.binary());
+        for file in [&binary, &self.cluster_file] {
+            check_unswappable(file).with_context(|| self.cannot_run(node))?;
+        }
+        let mut command = Command::new(binary);
+        command.arg("--cluster").arg(&self.cluster_file).args(["--name", &node.name]);
+        Ok(command)
+    }
+
+    fn cannot_run(&self, node: &Node) -> String {
+        format!("cannot run {}", self.bin.join(node.binary()).display())
     }
 }
 

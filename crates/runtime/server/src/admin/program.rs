@@ -10,17 +10,12 @@ use crate::setup::NodeSetup;
 
 pub struct Versions {
     schemas: Vec<&'static Schema>,
-    served: usize,
-    consent: Option<String>,
+    build: Deployed,
 }
 
 impl Versions {
     pub fn of(setup: &NodeSetup) -> Versions {
-        Versions {
-            schemas: setup.program.versions().map(|it| it.schema).collect(),
-            served: setup.served,
-            consent: setup.terms.consent.clone(),
-        }
+        Versions { schemas: setup.program.versions().map(|it| it.schema).collect(), build: setup.build() }
     }
 
     /// `rest` is what follows `/program` in the request's target.
@@ -28,12 +23,9 @@ impl Versions {
         let body = match self.schemas.iter().find(|it| rest == format!("/{:016x}", it.version)) {
             Some(schema) => serde_json::to_vec(schema.edition.source),
             None if rest.is_empty() => serde_json::to_vec(&Deployed {
-                name: self.schemas[0].name.into(),
-                carries: self.schemas.iter().map(|it| it.version).collect(),
-                serves: self.schemas[self.served].version,
                 clauses: disk.map(|disk| disk.clauses().0).unwrap_or_default(),
                 guards: keeper.guards(),
-                consent: self.consent.clone(),
+                ..self.build.clone()
             }),
             None => return Response::problem(404, "not_found", "This node's build has no such version."),
         };

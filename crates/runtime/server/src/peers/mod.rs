@@ -43,6 +43,7 @@ use directory::{Hello, PeerDirectory};
 use link::{Link, Stage};
 use redial::Redial;
 use router::{Map, PeerKind, Router};
+pub use tls::Tls;
 
 /// Beyond its own shard, a node dials this many peers at once and then one in each gap, as handshakes are expensive.
 const DIAL_BURST: u64 = 64;

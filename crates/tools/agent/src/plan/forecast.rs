@@ -53,11 +53,7 @@ impl Forecast {
                     step.begin(&mut end)?;
                 }
             }
-            end.moves.iter_mut().for_each(|open| open.verdict = Some(Verdict::Moved));
-            record_verdicts(&mut end);
-            if let Some(open) = end.recut.clone() {
-                commit_recut(&mut end, open.recut);
-            }
+            end = as_if_done(end);
             for Copy { to, replicas, .. } in &mut round {
                 *replicas =
                     end.nodes.iter().filter(|it| it.keeps_data() && (end.is_on_one_host || it.machine == *to)).count()
@@ -100,22 +96,40 @@ impl Forecast {
         for round in &self.rounds {
             round.iter().for_each(|copy| *growth.entry(&copy.to).or_default() += copy.bytes(densities) as i64);
             for (copy, space) in round.iter().filter_map(|copy| Some((copy, spaces.get(&copy.to)?))) {
-                // Each replica takes all on its disk to be like itself, and refuses writes unless all have room to compact.
-                let largest = space.replicas.values().copied().fold(copy.bytes(densities), u64::max);
-                let margin =
-                    ((memory / 4 + largest.min(memory + DEEP_COMPACTION)) * copy.replicas).min(space.total / 2);
+                let margin = margin(space, copy.bytes(densities), copy.replicas, memory);
                 let (host, reserve) = (&copy.to, (space.total / RESERVE_DIVISOR).min(AMPLE_RESERVE));
-                let needed = growth[host].max(0) as u64 + reserve.max(margin);
-                let (needed_mib, free_mib) = (needed >> 20, space.free >> 20);
-                ensure!(
-                    needed <= space.free,
-                    "this would fill the disk of {host}: it needs {needed_mib} MiB free, and has {free_mib}"
-                );
+                check_room(host, space, growth[host].max(0) as u64 + reserve.max(margin))?;
             }
             round.iter().for_each(|copy| *growth.entry(&copy.from).or_default() -= copy.bytes(densities) as i64);
         }
         Ok(())
     }
+}
+
+/// The map once its open moves and its open recut have succeeded.
+pub(super) fn as_if_done(mut map: Map) -> Map {
+    map.moves.iter_mut().for_each(|open| _ = open.verdict.get_or_insert(Verdict::Moved));
+    record_verdicts(&mut map);
+    if let Some(open) = map.recut.clone() {
+        commit_recut(&mut map, open.recut);
+    }
+    map
+}
+
+/// The free bytes below which so many `replicas` may refuse writes, if the largest that arrives has these `bytes`. Each takes all
+/// on its disk to be like itself, and wants room for all to compact.
+pub(super) fn margin(space: &Space, bytes: u64, replicas: u64, memory: u64) -> u64 {
+    let largest = space.replicas.values().copied().fold(bytes, u64::max);
+    ((memory / 4 + largest.min(memory + DEEP_COMPACTION)) * replicas).min(space.total / 2)
+}
+
+pub(super) fn check_room(host: &str, space: &Space, needed: u64) -> Result<()> {
+    let (needed_mib, free_mib) = (needed >> 20, space.free >> 20);
+    ensure!(
+        needed <= space.free,
+        "this would fill the disk of {host}: it needs {needed_mib} MiB free, and has {free_mib}"
+    );
+    Ok(())
 }
 
 impl Copy {

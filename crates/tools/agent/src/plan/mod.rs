@@ -3,24 +3,29 @@
 //! Shards are first split at the goal's boundaries, where they are. The pieces then move to their machines, and neighbours
 //! that have come together are merged.
 
+mod fitness;
 mod forecast;
 mod goal;
 mod nodes;
-pub(crate) mod replacement;
+mod ports;
+mod replacement;
 mod steps;
 mod survey;
 mod targets;
 #[cfg(test)]
 pub(crate) mod tests;
+pub(crate) mod turn;
 
 use std::collections::BTreeSet;
 
 use becalm_cluster::{Duty, Machine, Map, Sizing};
 
+pub(crate) use fitness::{Fitness, Inspector};
 pub use forecast::Forecast;
 pub use goal::{Wish, cancel, has_a_wanted_change, parse_list};
 pub(crate) use nodes::all as all_nodes;
 pub use nodes::new_name;
+pub(crate) use ports::Port;
 pub(crate) use steps::{Step, commit_recut, next_steps, record_verdicts};
 pub(crate) use survey::Survey;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use becalm_cluster::{Machine, Map, Standing};
+use becalm_cluster::{Machine, Map, Node, Standing};
 use becalm_node::NodeId;
 
 use super::{Step, host_of};
@@ -29,6 +29,11 @@ impl Survey {
 
     pub fn silent(&self) -> impl Iterator<Item = &String> {
         self.0.iter().filter(|(_, report)| report.is_err()).map(|(name, _)| name)
+    }
+
+    /// The machines whose agents can take no part in a change.
+    pub fn absent(&self) -> impl Iterator<Item = &String> {
+        self.0.keys().filter(|host| self.report(host).is_none_or(|report| report.unsaved.is_some()))
     }
 
     /// As the agent that the map makes responsible for the node reports it.
@@ -65,27 +70,42 @@ impl Survey {
             let others =
                 map.nodes.iter().zip(0..).filter(|(it, _)| !it.has_disk() && !it.is_retired && stays(&it.machine));
             nodes.extend(others.map(|(_, id)| id));
+        } else if let Step::Move { to, .. } = step {
+            nodes.extend(self.unstarted(map).filter(|&id| map.nodes[id as usize].machine == *to));
         }
         let other = match step {
-            Step::Move { to: machine, .. } | Step::Start { machine, .. } => self.silence_of(machine),
+            Step::Move { to: machine, .. } | Step::Start { machine, .. } => self.absence_of(machine),
             Step::Recut { .. } | Step::Finish => self.unfinished_step(map),
             Step::Stop(_) => None,
         };
         self.obstacle_at(map, &nodes).or(other)
     }
 
+    /// The gateways and hubs that the map has placed, and that do not run.
+    pub fn unstarted(&self, map: &Map) -> impl Iterator<Item = NodeId> {
+        let is_placed = |node: &Node| !node.has_disk() && !node.is_retired && !node.generation.is_of_the_file();
+        let placed = map.nodes.iter().zip(0..).filter(move |(node, _)| is_placed(node));
+        placed.map(|(_, id)| id).filter(|&id| self.standing(map, id).is_none())
+    }
+
+    /// Whether a replica is in no state to be moved, although its agent answers.
+    pub fn is_ailing(&self, map: &Map, replicas: &[NodeId], id: NodeId) -> bool {
+        let lags = replicas.iter().filter_map(|&peer| self.standing(map, peer)).any(|it| it.lagging.contains(&id));
+        self.report_on(map, id).is_some() && (lags || self.standing(map, id).is_none_or(|it| !it.is_ready))
+    }
+
     /// A machine keeps its old data until what has taken the place of that is ready.
     pub fn unfinished_step(&self, map: &Map) -> Option<String> {
         let is_behind = |report: &Report| map.version > map.first.version && report.stamp.version < map.version;
-        let (host, report) =
-            self.0.iter().find(|(_, report)| report.as_ref().is_ok_and(|it| !it.is_tidy || is_behind(it)))?;
+        let is_at_work = |report: &Report| report.unsaved.is_none() && (!report.is_tidy || is_behind(report));
+        let (host, report) = self.0.iter().find(|(_, report)| report.as_ref().is_ok_and(is_at_work))?;
         let why = report.as_ref().ok().and_then(Report::trouble).map(|trouble| format!(": {trouble}"));
         Some(format!("{host} has yet to finish an earlier step{}", why.unwrap_or_default()))
     }
 
     /// Says why not, unless all of these nodes are healthy, and every node has an agent to tell it of the next map.
     pub fn obstacle_at(&self, map: &Map, nodes: &[NodeId]) -> Option<String> {
-        let unattended = self.silent().find(|host| super::nodes::load(map, host) > 0);
+        let unattended = self.absent().find(|host| super::nodes::load(map, host) > 0);
         let unhealthy = nodes.iter().find_map(|&id| {
             let node = &map.nodes[id as usize];
             let trouble = match self.standing(map, id) {
@@ -97,7 +117,11 @@ impl Survey {
             };
             Some(format!("{} {trouble}", node.name))
         });
-        unattended.map_or(unhealthy, |host| self.silence_of(host))
+        unattended.map_or(unhealthy, |host| self.absence_of(host))
+    }
+
+    pub fn absence_of(&self, host: &str) -> Option<String> {
+        self.silence_of(host).or_else(|| Some(format!("{host} {}", self.report(host)?.unsaved.as_ref()?)))
     }
 
     pub fn silence_of(&self, host: &str) -> Option<String> {

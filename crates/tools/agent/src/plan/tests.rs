@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use becalm_cluster::{Cluster, Duty, Map, Standing, Tier, Verdict};
+use becalm_cluster::{Cluster, Deployed, Duty, Map, Standing, Tier, Verdict};
 use becalm_operate::place::{Ports, place};
 
 use super::replacement::replace_the_dead;
@@ -199,6 +199,26 @@ fn a_list_with_a_byte_order_mark_and_carriage_returns_is_read_as_a_clean_one() {
     assert!(parse_list("a\n\na b c").unwrap_err().to_string().contains("line 3"));
 }
 
+struct AllFit;
+
+impl Inspector for AllFit {
+    fn would_run(&self, _: &Machine, _: &Map, _: u32) -> anyhow::Result<Deployed> {
+        Ok(Deployed::default())
+    }
+
+    fn runs(&self, _: u32) -> Option<Deployed> {
+        Some(Deployed::default())
+    }
+
+    fn space(&self, _: &Machine) -> anyhow::Result<Space> {
+        Ok(Space::default())
+    }
+
+    fn taken(&self, _: &Machine, _: Vec<Port>) -> anyhow::Result<Vec<Port>> {
+        Ok(Vec::new())
+    }
+}
+
 /// What the planner does when these agents have been silent for so many seconds, and the nodes of these machines are down.
 fn after_silence(map: &mut Map, agents: &[&str], seconds: u64, down: &[&str]) -> Result<Option<String>, String> {
     let (layout, is_down) = (map.layout(), |id: &u32| down.contains(&&*map.nodes[*id as usize].machine));
@@ -219,7 +239,8 @@ fn after_silence(map: &mut Map, agents: &[&str], seconds: u64, down: &[&str]) ->
     let survey = Survey(hosts(map).into_iter().map(|host| (host.name.clone(), answer(&host.name))).collect());
     let (silences, before) =
         (agents.iter().map(|it| (it.to_string(), Duration::from_secs(seconds))).collect(), map.clone());
-    let outcome = replace_the_dead(map, &survey, &silences).map_err(|error| format!("{error:#}"));
+    let outcome = replace_the_dead(map, &survey, &silences, Fitness { inspector: &AllFit, memory: 0 })
+        .map_err(|error| format!("{error:#}"));
     assert_eq!(*map == before, !matches!(outcome, Ok(Some(_))));
     outcome
 }

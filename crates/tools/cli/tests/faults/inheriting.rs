@@ -194,7 +194,7 @@ fn a_gateway_that_is_paused_as_it_is_removed_is_stopped_when_it_wakes() {
 }
 
 /// Starts three machines with one shard, and adds a line to each of some carts.
-fn with_carts(test: impl FnOnce(&Fleet)) {
+pub fn with_carts(test: impl FnOnce(&Fleet)) {
     let (_share, provider) = (MACHINE.read().unwrap_or_else(PoisonError::into_inner), provider());
     let fleet = Fleet::launch(&provider.url(), "--combine");
     for cart in 0..CARTS {
@@ -203,7 +203,7 @@ fn with_carts(test: impl FnOnce(&Fleet)) {
     test(&fleet);
 }
 
-fn assert_carts(fleet: &Fleet) {
+pub fn assert_carts(fleet: &Fleet) {
     for cart in 0..CARTS {
         let answer = served(fleet, &format!("GET /carts/c{cart}"), "");
         assert!(answer.contains(r#""pen""#), "{answer}");
@@ -254,6 +254,6 @@ fn said_by(fleet: &Fleet, words: &str) -> String {
     String::from_utf8(becalm(fleet.dir.path(), words).output().unwrap().stdout).unwrap()
 }
 
-fn shell(fleet: &Fleet, script: &str) {
+pub fn shell(fleet: &Fleet, script: &str) {
     assert!(Command::new("sh").args(["-ec", script]).current_dir(&fleet.dir).status().unwrap().success(), "{script}");
 }

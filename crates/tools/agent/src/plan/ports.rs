@@ -4,15 +4,13 @@
 //! machine's agent tries to listen on that node's ports. The map notes any that are taken, and the step is planned again.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
-use std::net::TcpListener;
 
 use anyhow::{Context, Result};
 use becalm_cluster::{Map, Node};
 use serde::{Deserialize, Serialize};
 
-use crate::messages::Request;
-use crate::{Agent, plan};
+use super::Inspector;
+use crate::plan;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Port {
@@ -44,31 +42,19 @@ fn needed_by(map: &Map, edited: &Map) -> Vec<Port> {
     placed.chain(heirs).flat_map(|node| Port::all_of(edited, node)).filter(|port| !is_of_a_front(port)).collect()
 }
 
-impl Agent {
-    /// Those of this machine's `ports` on which something listens.
-    pub(crate) fn taken_among(&self, mut ports: Vec<Port>) -> Vec<Port> {
-        // A node that started meanwhile would find its own port taken.
-        let _no_node_starts = self.state();
-        ports.retain(|port| TcpListener::bind(&port.endpoint).is_err_and(|it| it.kind() == ErrorKind::AddrInUse));
-        ports
+/// If `edited` needs a port that is taken, gives the edit that notes this instead, with its news.
+pub fn note_taken(map: &Map, edited: &Map, inspector: &dyn Inspector) -> Result<Option<(Map, String)>> {
+    let (needed, mut taken) = (needed_by(map, edited), Vec::new());
+    for host in BTreeSet::from_iter(needed.iter().map(|port| &plan::host_of(edited, &port.machine).name)) {
+        let there = needed.iter().filter(|port| plan::host_of(edited, &port.machine).name == *host);
+        let asked = inspector.taken(plan::host_of(edited, host), there.cloned().collect());
+        taken.extend(asked.context("cannot tell whether the next nodes' ports are free")?);
     }
-
-    /// If `edited` needs a port that is taken, gives the edit that notes this instead, with its news.
-    pub(crate) fn note_taken_ports(&self, map: &Map, edited: &Map) -> Result<Option<(Map, String)>> {
-        let (needed, mut taken) = (needed_by(map, edited), Vec::new());
-        for host in BTreeSet::from_iter(needed.iter().map(|port| &plan::host_of(edited, &port.machine).name)) {
-            let there = needed.iter().filter(|port| plan::host_of(edited, &port.machine).name == *host);
-            let asked = self.agents.ask(plan::host_of(edited, host), &Request::Taken(there.cloned().collect()));
-            taken.extend::<Vec<Port>>(asked.context("cannot tell whether the next nodes' ports are free")?);
-        }
-        if taken.is_empty() {
-            return Ok(None);
-        }
-        let mut noted = Map { recut: None, ..map.clone() };
-        taken
-            .iter()
-            .for_each(|port| _ = noted.taken_ports.entry(port.machine.clone()).or_default().insert(port.number));
-        let endpoints = Vec::from_iter(taken.iter().map(|port| &*port.endpoint)).join(", ");
-        Ok(Some((noted, format!("another program listens on {endpoints}, so nodes take other ports"))))
+    if taken.is_empty() {
+        return Ok(None);
     }
+    let mut noted = Map { recut: None, ..map.clone() };
+    taken.iter().for_each(|port| _ = noted.taken_ports.entry(port.machine.clone()).or_default().insert(port.number));
+    let endpoints = Vec::from_iter(taken.iter().map(|port| &*port.endpoint)).join(", ");
+    Ok(Some((noted, format!("another program listens on {endpoints}, so nodes take other ports"))))
 }

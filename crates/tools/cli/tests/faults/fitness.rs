@@ -1,0 +1,40 @@
+//! Changes that meet machines which could not run their nodes, or cannot write.
+
+use super::inheriting::{assert_carts, shell, with_carts};
+use super::scaling::{await_map, await_that, spawn};
+
+#[test]
+fn no_node_is_placed_on_a_machine_whose_binaries_or_certificates_would_not_start_it() {
+    with_carts(|fleet| {
+        fleet.list(&[1, 2, 6], &[]);
+        fleet.start(6, "");
+        shell(fleet, r#"cp cluster.toml sound.toml && sed -i '1i serve = "0000000000000001"' cluster.toml"#);
+        assert!(fleet.fails("scale . --machines machines").contains("cannot run `"));
+        assert!(fleet.fails("scale . --shards 2").contains("0000000000000001"));
+        fleet.list(&[1, 2, 3], &[6]);
+        shell(fleet, "mv sound.toml cluster.toml && rm */*-6.machine.key");
+        assert!(fleet.fails("scale . --machines machines").contains("-6.machine.key"));
+        assert!(!fleet.dir.path().join("m1/machine.map").exists());
+    });
+}
+
+#[test]
+fn a_planner_that_cannot_save_the_map_holds_up_no_cancellation_and_can_be_removed_while_it_runs() {
+    with_carts(|fleet| {
+        fleet.succeeds("scale . --replace-after 200");
+        await_map(&fleet.dir.path().join("m1/machine.map"), |_| true);
+        shell(fleet, "until mkdir m1/machine.map; do rm m1/machine.map; done");
+        let command = spawn(fleet.dir.path(), "scale . --shards 2");
+        let said = || std::fs::read_to_string(fleet.dir.path().join("command.log")).unwrap();
+        await_that(|| said().contains("cannot save the map"));
+        drop(command);
+        assert!(fleet.succeeds("scale . --cancel").contains("Shards: 1 of"));
+
+        fleet.list(&[2, 3, 4], &[]);
+        fleet.start(4, "");
+        assert!(fleet.succeeds("scale . --machines machines").contains("has left, but may still have its data"));
+        assert!(fleet.succeeds("status . --ready --wait 120").contains("6 of 6 nodes"));
+        [1, 3].into_iter().for_each(|machine| fleet.cut_power(machine));
+        assert_carts(fleet);
+    });
+}
