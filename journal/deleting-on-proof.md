@@ -47,7 +47,7 @@ The code is in [notes.rs](../crates/tools/backup/src/notes.rs). This replaces th
 | Who reads shared files? | `backup` too, on S3 | It would double the reads that are paid for. There it reads only those that a drop has noted as damaged. In a folder it reads all. It mends what it finds. |
 | A place that takes no writes | A spare object to make room | A bucket can be over its quota by any amount. `--no-lock` writes nothing, on the operator's word that it is alone. |
 
-**What is open.** A request that is over seven days late. A second copy of a manifest's request that lands after that backup has been dropped lists it again.
+**What is open.** A request that is over seven days late. Two more faults were fixed later: [the order of backups](bugs/1560-older-cut-is-listed-last.md), and [a late copy of a dropped manifest](bugs/1562-late-manifest-lists-a-dropped-backup.md).
 
 ## Wrong guesses
 - That the vote's founding would do for every folder. A replica that was moved or replaced has no vote.

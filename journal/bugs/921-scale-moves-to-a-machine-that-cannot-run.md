@@ -9,4 +9,11 @@ In [a trial of the manual](../first-weeks.md), three new machines were given the
 A step that starts a gateway or moves a replica counts as done although the node does not run.
 
 ## Fix
-None yet. A move could wait until a node of the new machine has been ready, or its agent could try the binaries on the cluster file first. We did not try a plan that also removes the old gateways.
+Before a node is placed, its machine's agent runs the node's own binary with `--check`, and the planner compares the result with what the running nodes have. [Placing nodes](../placing.md) has the rule.
+`scale` refuses such a machine at once, with the binary's own complaint. A new gateway that does not run is not counted as a step that is done, and no replica moves to its machine.
+The old gateways were safe already: none is stopped until all that stay are ready.
+
+It costs a process for each node that is placed. An agent needs binaries of its own release, which have `--check`.
+
+## Tests
+`no_node_is_placed_on_a_machine_whose_binaries_or_certificates_would_not_start_it` runs on real processes. The agents' simulation asserts that every node fits the machine on which it is placed.

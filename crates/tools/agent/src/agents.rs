@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use becalm_cluster::{Cluster, Machine, Map};
+use becalm_cluster::{Cluster, Machine, Map, nonce};
 use becalm_operate::admin::Admin;
 use serde::de::DeserializeOwned;
 
@@ -90,7 +90,7 @@ impl Agents {
             let votes = self.ask_all::<Vote>(plan::voters(base), &Request::Vote(motion.into()));
             votes.filter_map(|(machine, vote)| Some((machine, vote.map_err(|error| failure.set(error)).ok()?)))
         };
-        let outcome = agreement::propose(base, edited, poll)
+        let outcome = agreement::propose(base, edited, nonce(), poll)
             .map_err(|error| failure.get().map(|failure| anyhow!("{error} ({failure:#})")).unwrap_or(error))?;
         let mut hosts = [plan::hosts(base), plan::hosts(&outcome.map)].concat();
         hosts.sort_by(|a, b| (&a.name, &a.address).cmp(&(&b.name, &b.address)));

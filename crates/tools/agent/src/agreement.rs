@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
-use becalm_cluster::{Map, nonce};
+use becalm_cluster::Map;
 use serde::{Deserialize, Serialize};
 
 use crate::plan;
@@ -70,12 +70,12 @@ enum Count {
 }
 
 /// `poll` puts a motion to the voters, and gives the votes of those that answer, each with the name of its machine.
-pub fn propose<Votes>(base: &Map, edited: Map, mut poll: impl FnMut(Motion) -> Votes) -> Result<Outcome>
+pub fn propose<Votes>(base: &Map, edited: Map, nonce: String, mut poll: impl FnMut(Motion) -> Votes) -> Result<Outcome>
 where
     Votes: Iterator<Item = (String, Vote)>,
 {
     let proposed = Map { version: base.version + 1, ..edited };
-    let mut motion = Motion { base: base.clone(), ballot: (1, nonce()), next: None };
+    let mut motion = Motion { base: base.clone(), ballot: (1, nonce), next: None };
     for _ in 0..2 * MOST_BALLOTS {
         match (count(&motion, poll(motion.clone()))?, motion.next.take()) {
             (Count::Decided(map), _) | (Count::Carried(_), Some(map)) => {
@@ -151,7 +151,7 @@ mod tests {
                 Vec::from_iter(votes).into_iter()
             };
             let edited = Map { replace_after: value, ..self.base.clone() };
-            propose(&self.base, edited, poll).ok().map(|outcome| outcome.map.replace_after)
+            propose(&self.base, edited, becalm_cluster::nonce(), poll).ok().map(|outcome| outcome.map.replace_after)
         }
     }
 

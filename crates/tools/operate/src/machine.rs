@@ -87,6 +87,7 @@ impl Starter {
     pub fn check(&self, node: &Node, map: File) -> Result<Deployed> {
         let output = self.command(node)?.args(["--check", "--map", "/dev/stdin"]).stdin(map).output();
         let Output { status, stdout, stderr } = output.with_context(|| self.cannot_run(node))?;
+        ensure!(status.code() != Some(2), "its binaries are of an earlier release than its agent: build them again");
         let said = String::from_utf8_lossy(&stderr);
         ensure!(status.success(), "{}", said.lines().next().map_or(status.to_string(), String::from));
         serde_json::from_slice(&stdout).context("its binary does not say what it would run")

@@ -12,7 +12,7 @@ use crate::messages::{Report, Space, Stamp};
 
 const ROLES: [(&str, usize); 2] = [("store", 3), ("ledger", 3)];
 
-fn list(machines: impl IntoIterator<Item = usize>, zones: usize) -> String {
+pub fn list(machines: impl IntoIterator<Item = usize>, zones: usize) -> String {
     machines.into_iter().map(|number| format!("m{number}.example z{}\n", number % zones)).collect()
 }
 
@@ -39,7 +39,7 @@ fn map_of(cluster: &Cluster) -> Map {
     Map { version: map.version + 1, ..map }
 }
 
-fn wish(list: &str) -> Wish {
+pub fn wish(list: &str) -> Wish {
     Wish { machines: Some(parse_list(list).unwrap()), ..Wish::default() }
 }
 
