@@ -240,6 +240,21 @@ fn data_that_no_anchor_speaks_for_does_not_inherit_the_label_of_data_that_was_mo
 }
 
 #[test]
+fn a_quiet_log_is_replaced_in_time_so_that_rot_in_it_costs_nothing() {
+    let mut machine = Machine::new("a");
+    machine.run(|node| _ = node.commit(3, 10));
+    let rotten = machine.logs();
+    machine.1.renew_log_every = Duration::ZERO;
+    machine.run(|node| {
+        node.wait_for(DiskEvent::LogIsOld);
+        assert!(matches!(node.disk.handle_event(DiskEvent::LogIsOld), becalm_node::Input::Checkpoint));
+        node.commit(1, 10).checkpoint().commit(1, 10);
+    });
+    rotten.iter().filter(|path| path.exists()).for_each(|path| fs::write(path, [0xff; 100]).unwrap());
+    assert!(machine.is_trusted());
+}
+
+#[test]
 fn anchors_that_were_swapped_can_be_swapped_back() {
     let machines = ["a", "b"].map(Machine::new);
     machines.iter().for_each(|machine| machine.run(|node| _ = node.commit(3, 10)));

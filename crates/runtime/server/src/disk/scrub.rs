@@ -3,13 +3,18 @@
 //!
 //! A table that cannot be read is no proof of damage, since that may strike every replica at once, and pass. It becomes
 //! a *suspect*, which the node reports until the table has been read whole or replaced.
+//!
+//! The log's files are written over while the node runs, so they cannot be scrubbed. But the node has all of their contents in
+//! memory, and is asked now and then to put those in the store.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Instant;
 
 use lsm_tree::{Table, TableId};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -41,7 +46,14 @@ pub struct Suspects {
 impl DiskState {
     /// Scrubs the store until it finds damage, or the sender of `closed` is dropped.
     pub fn scrub(&self, mut suspects: Suspects, closed: &Receiver<()>) {
-        let pause = |steps| closed.recv_timeout(self.options.scrub_every * steps) == Err(RecvTimeoutError::Timeout);
+        let renewed_at = Cell::new(Instant::now());
+        let pause = |steps| {
+            if renewed_at.get().elapsed() >= self.options.renew_log_every {
+                renewed_at.set(Instant::now());
+                self.post(DiskEvent::LogIsOld);
+            }
+            closed.recv_timeout(self.options.scrub_every * steps) == Err(RecvTimeoutError::Timeout)
+        };
         while pause(STEPS_OF_REST) {
             if let Err(error) = self.scrub_once(&mut suspects, &pause) {
                 return self.post(DiskEvent::Damaged(format!("found by scrubbing: {error}")));

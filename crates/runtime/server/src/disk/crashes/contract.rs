@@ -77,7 +77,7 @@ impl Contract {
         match *event {
             DiskEvent::Synced(position) => (self.synced, self.anchor) = (position, Some(self.anchor_at(position))),
             DiskEvent::Checkpointed(_) => _ = self.checkpoints.remove(0),
-            DiskEvent::Purge => unreachable!("these tests take the steps of a purge themselves"),
+            DiskEvent::Purge | DiskEvent::LogIsOld => unreachable!("these tests take the steps of a purge themselves"),
             DiskEvent::Space { .. } | DiskEvent::Unreadable(_) | DiskEvent::Failed | DiskEvent::Damaged(_) => {}
         }
     }
