@@ -98,3 +98,22 @@ fn a_rollback_cannot_be_acknowledged_while_its_replica_waits() {
     cluster.wait(3 * SECOND);
     assert!(!cluster.acknowledge_rollback(SETS[0]) && cluster.status(SETS[0]).served_after_rollback);
 }
+
+#[test]
+fn a_replica_that_was_replaced_while_it_ran_is_exposed_before_a_recovery_can_take_it_for_intact() {
+    let mut cluster = Cluster::new();
+    cluster.wait(2 * SECOND);
+    let (replaced, data) = (cluster.swap(SETS[2], None), cluster.data(SETS[2]));
+    cluster.restart_with(SETS[2], Default::default());
+    cluster.wait(10 * SECOND);
+    SETS.into_iter().for_each(|node| cluster.kill(node));
+    cluster.wait(SECOND);
+    cluster.swap(SETS[2], replaced);
+    cluster.put_data(SETS[2], data);
+    for &node in &SETS[..2] {
+        cluster.anchors.remove(&node);
+        cluster.restart_with(node, Default::default());
+    }
+    cluster.wait(SECOND);
+    assert!(cluster.status(SETS[2]).data_missing);
+}
