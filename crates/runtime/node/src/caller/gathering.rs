@@ -31,12 +31,13 @@ impl Caller {
         let Some(gathering) = &mut rpc.work.gathering else { return Some(outcome) };
         gathering.until = env.now + LULL;
         let Outcome::Reserved(keys) = outcome else { return Some(outcome) };
-        let (is_first, is_void) = (gathering.decided.is_empty(), keys.iter().any(|it| it.1 == Reserved::Void));
+        let is_first = gathering.decided.is_empty();
+        let must_reserve = keys.iter().any(|it| matches!(it.1, Reserved::Void | Reserved::HasRoom));
         gathering.decided.extend(keys);
-        gathering.undecided -= usize::from(!is_void);
+        gathering.undecided -= usize::from(!must_reserve);
         rpc.work.sub_requests[id.sub_request as usize].exchange = Exchange::Done(Outcome::Done);
         (rpc.unfinished, rpc.advanced_at) = (rpc.unfinished - 1, Some(env.now));
-        if is_void || gathering.undecided == 0 {
+        if must_reserve || gathering.undecided == 0 {
             self.end_gathering(env, id);
         } else if is_first {
             // The sub-request has no more use for its timer.

@@ -172,7 +172,7 @@ impl Quorum {
         let forced = merger == Some(Merger::Inherited) && planted(Bug::InheritedMergeIsForced);
         let stage = match merger {
             Some(Merger::Ordinary) if planted(Bug::NoCheckForRoom) => Stage::Merge { forced },
-            Some(Merger::Ordinary | Merger::Refused) => Stage::Check { waits_for_thaw: true },
+            Some(Merger::Ordinary | Merger::Refused | Merger::Unreserved) => Stage::Check { waits_for_thaw: true },
             _ => Stage::Merge { forced },
         };
         Quorum { merger, start, ..Quorum::new(env, table, key, stage, facts) }

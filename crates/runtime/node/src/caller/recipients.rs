@@ -20,6 +20,9 @@ pub enum Merger {
     /// A workflow that has found no room in this key, which may have been frozen. It sends nothing, and only waits to
     /// learn whether the key is sealed or merely full.
     Refused,
+    /// The same, if only its check has said so. That may have counted a fact of a frozen key which no read will show, so the
+    /// key is checked again once it is open.
+    Unreserved,
     /// A rule that spreads facts which its own replica has. They may never be admitted elsewhere as new, since their
     /// client may be told `full` if this replica loses them. So it alone is asked, and they are forced on its word.
     Holder,
@@ -34,7 +37,7 @@ impl Merger {
             Merger::Ordinary => peers.present(env, shard, Time::MIN),
             Merger::Checked(at) => peers.present(env, shard, at),
             Merger::Inherited => u8::MAX,
-            Merger::Refused => 0,
+            Merger::Refused | Merger::Unreserved => 0,
             Merger::Holder => env.shard_and_index(env.config.node).map_or(0, |(_, replica_index)| 1 << replica_index),
             Merger::Forwarder(mask) => mask,
         }

@@ -41,6 +41,8 @@ pub enum JournalEntry {
     Checked(ClockReadings),
     /// The size limit under which every leader reserves the pending merge's places. This is in the same Raft entry as its intent.
     Limit(u32),
+    /// These of the pending merge's `full_keys` have room after all. It is committed before any place is reserved in them.
+    FoundRoom(Vec<Bytes>),
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.

@@ -245,6 +245,8 @@ pub enum Reserved {
     },
     /// It had been granted, but a forced recovery came before the facts.
     Void,
+    /// It has not been asked for, since the key seemed full while it was frozen. But the key has room.
+    HasRoom,
 }
 
 /// The units that one take holds in one group.

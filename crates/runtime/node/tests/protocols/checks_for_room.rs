@@ -104,6 +104,26 @@ fn a_merge_into_several_keys_brings_no_fact_to_a_full_key_that_is_frozen() {
 }
 
 #[test]
+fn a_merge_into_several_keys_is_not_told_full_for_a_fact_that_no_read_shows() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask("add k a,b"), "Done");
+    separate_the_replicas(&mut cluster);
+    let (holder, others) = (SETS[0], &SETS[1..]);
+    cluster.disconnect(&[GATE], others);
+    assert_eq!(cluster.ask_checked("add k c"), "504");
+    cluster.cut_links.retain(|link| link.0 != GATE);
+    cluster.disconnect(&FLOWS, &[&UNITS[..], &[holder]].concat());
+    cluster.send("buy k 1");
+    cluster.wait(100 * MILLISECOND);
+    cluster.cut_links.retain(|&(from, to)| !FLOWS.contains(&from) || to != holder);
+    cluster.send("share j,k 1");
+    cluster.wait(100 * MILLISECOND);
+    cluster.kill(holder);
+    cluster.cut_links.clear();
+    assert_eq!(["share j,k 1", "read k"].map(|it| cluster.ask(it)), ["Done", "open abj"]);
+}
+
+#[test]
 fn a_merge_into_several_keys_says_sealed_if_a_frozen_key_without_room_is_then_sealed() {
     let mut cluster = stocked(1);
     assert_eq!(["add j a,b,c", "add k a,b,c"].map(|it| cluster.ask(it)), ["Done"; 2]);

@@ -15,7 +15,7 @@ use crate::caller::{Merger, Peers, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{CorrelationId, Count, MAX_REPLICAS};
-use crate::{Outcome, TableKind, Time};
+use crate::{Outcome, Reserved, TableKind, Time};
 
 #[derive(Default)]
 pub struct Tally {
@@ -107,6 +107,7 @@ impl Quorum {
         SubRequestStatus::Done(match self.merger {
             None | Some(Merger::Forwarder(_)) => Outcome::FullKeys(Vec::from_iter(is_full.then(|| self.key.clone()))),
             Some(merger) if is_full || merger == Merger::Refused => Outcome::Full,
+            Some(Merger::Unreserved) => return self.end_reservation(Reserved::HasRoom),
             Some(_) => {
                 (self.stage, self.asked, self.has_reread) = (Stage::Merge { forced: false }, 0, false);
                 (self.votes, self.flagged, self.frozen, self.suppliers) = (0, 0, 0, 0);

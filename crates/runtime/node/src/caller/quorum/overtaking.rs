@@ -27,7 +27,7 @@ impl Start {
         match merger {
             Merger::Ordinary => Start::At(now),
             Merger::Checked(_) | Merger::Inherited => Start::Unknown,
-            Merger::Refused | Merger::Holder | Merger::Forwarder(_) => Start::Irrelevant,
+            Merger::Refused | Merger::Unreserved | Merger::Holder | Merger::Forwarder(_) => Start::Irrelevant,
         }
     }
 }

@@ -94,24 +94,28 @@ impl Workflow {
         is_inherited: bool,
     ) -> Work {
         let merger = if is_inherited { Merger::Inherited } else { Merger::Checked(self.wait.since) };
+        let by_reservation = BTreeSet::from_iter(full_keys.iter().rev().take(self.obligations.refusals as usize));
         let (has_one_key, full_keys) = (writes.len() == 1, BTreeSet::from_iter(full_keys));
         let (refused, writes): (Vec<_>, Vec<_>) = writes.into_iter().partition(|(key, _)| full_keys.contains(key));
         let skips_reserving = planted(Bug::NoReservation) || is_inherited && planted(Bug::InheritedMergeIsForced);
-        let Some(served) = limit_of(env, table).filter(|_| !writes.is_empty() && !skips_reserving) else {
-            return Work::merge_for(env, merger, table, writes).beside_refused(env, table, refused);
+        let Some(served) = limit_of(env, table).filter(|_| !skips_reserving) else {
+            return Work::merge_for(env, merger, table, writes).beside_refused(env, Merger::Refused, table, refused);
         };
         let limit = self.obligations.limit.unwrap_or(served) as usize;
-        let Some(reserved) = &self.obligations.reserved else {
+        let reserved = self.obligations.reserved.as_ref();
+        if reserved.is_none() && !writes.is_empty() {
             return Work::reserve(env, merger, table, writes, limit, has_one_key);
-        };
+        }
+        let (refused, unreserved) = refused.into_iter().partition(|(key, _)| by_reservation.contains(key));
         let knows_whom = !is_inherited && !env.config.layout.has_reordered();
         let asked = |key: &Bytes| self.deferred.get(key).copied().filter(|_| knows_whom).unwrap_or(u8::MAX);
-        let place = |key: &Bytes| match reserved.get(key) {
+        let place = |key: &Bytes| match reserved.and_then(|it| it.get(key)) {
             Some(&founding) => Reserved::Granted { founding },
             None => Reserved::Deferred { asked: asked(key) },
         };
         Work::claim(env, merger, table, writes.into_iter().map(|(key, facts)| (place(&key), key, facts)), limit)
-            .beside_refused(env, table, refused)
+            .beside_refused(env, Merger::Refused, table, refused)
+            .beside_refused(env, Merger::Unreserved, table, unreserved)
     }
 
     /// Ends the step if no key has room, and otherwise journals which reservations have been decided.
@@ -120,9 +124,11 @@ impl Workflow {
             unreachable!("only a merge reserves")
         };
         let (mut granted, mut refused, mut deferred) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let mut with_room = Vec::new();
         for (key, reserved) in keys {
             match reserved {
                 Reserved::Granted { founding } => granted.push((key, founding)),
+                Reserved::HasRoom => with_room.push(key),
                 Reserved::Refused => refused.push(key),
                 Reserved::Deferred { asked } => _ = deferred.insert(key, asked),
                 // This need not be journalled, since a successor would be told the same.
@@ -139,6 +145,11 @@ impl Workflow {
         }
         self.log(cx, shared, &encode(&JournalEntry::Reserved { granted: granted.clone(), refused: refused.clone() }));
         self.obligations.note_reserved(granted, refused).expect("a merge is pending");
+        if !with_room.is_empty() {
+            covered("a key that seemed full had room");
+            self.obligations.note_room(&with_room).expect("a merge is pending");
+            self.log(cx, shared, &encode(&JournalEntry::FoundRoom(with_room)));
+        }
         self.act_after_commit(cx, None);
     }
 }
