@@ -7,8 +7,8 @@ beside the cluster that it replaced ([1461](bugs/1461-old-cluster-charges-beside
 ## The rule
 A held shard is resumed only when each reconciliation that its roles need has a receipt for this founding, or is waived by name; and when the old cluster had been silent for a quiet time before those receipts.
 
-1. The program says what is needed: a bar for each `once` that calls or takes, marks for each state that is sealed, a count for each counter that is taken from, and erasures for each `erase`.
-2. The shard's first group stores the receipts under the founding's nonce. A command takes its receipt back, carries out its lines, and gives it again.
+1. The program says what is needed: a bar for each `once` that calls or moves units, and for any that takes while takes are open, marks for each state that is sealed, a count for each counter that is taken from, and erasures for each `erase`.
+2. The shard's first group stores the receipts under the founding's nonce. A command takes its receipt back, carries out its lines, and gives it again. The bars of calls get none until the founding's quiet time is over.
 3. A restored cluster's file has the old replicas' admin addresses. Each command asks those for a *badge*, which tells the old cluster from this one, or from a stranger on the same ports. The shards remember that one has answered.
    Only `reconcile calls` ends that, after a whole quiet time of silence, and it takes back every receipt.
 4. A drill sends no call, for good. So it needs nothing, and looks for nobody.
@@ -27,6 +27,8 @@ Each of these is reasoned, and only the chosen one was built.
 
 ## Wrong guesses
 - At first `resume` alone was to look for the old cluster. An operator would then stop it and resume at once, with bars that lack its last payments.
+- Only `reconcile calls` waited for the quiet time, and it left no receipt. An independent tester left it out, resumed 4 s after the loss, and had a slow call charge twice (`recoveries/resume_skips_the_quiet_time`).
+- Every `once` that takes needed a bar. That refused a restore of `seats` which had followed the earlier manual in full.
 - An operator's erasure was to wait for a key's lock, as the program's does. A workflow in the middle of a seal keeps its lock until `resume`, which waits for the erasure.
 
 ## What it costs
@@ -37,4 +39,4 @@ Each of these is reasoned, and only the chosen one was built.
 ## What is left
 - A receipt shows that a file was given, and not that it was whole. Only the services have those records.
 - An old cluster that is silent until after `resume`, or that the operator's machine cannot reach, is not noticed. Nor is a second restore of the same backup. Revoking the old keys at the services covers those.
-- A `once` that only adds to a counter needs no receipt. `reconcile counters` names such requests.
+- A `once` that only adds to a counter needs no receipt, and nor does one that only takes while no take is open. Its repeat takes effect again unless it is barred. `reconcile counters` names such requests.

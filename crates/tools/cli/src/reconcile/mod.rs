@@ -171,8 +171,10 @@ fn counters(bulk: &Bulk) -> Result<()> {
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let loaded = crate::deployed::program(&admin, bulk.program.as_deref())?;
     let (key_name, lines) = corrections::counters(&loaded, &bulk.name, &bulk.file)?;
-    for request in needed::adding_to(&loaded.program, &bulk.name) {
-        eprintln!("note: bar each `{request}` whose units your count will have, or its repeat adds them again");
+    for request in needed::changing(&loaded.program, &bulk.name) {
+        eprintln!(
+            "note: each `{request}` that your count includes must be barred, or its repeat changes its counters again"
+        );
     }
     let mut rows = vec![[key_name, "seen".into(), "unsold".into()]];
     admin.correct(&[], &Vec::from_iter(lines.iter().map(|line| line.correction.clone())), |index, finding| {
@@ -225,6 +227,14 @@ fn correct(
     })?;
     let totals = Vec::from_iter(totals.iter().map(|(result, count)| format!("{count} {result}")));
     eprintln!("Lines: {}.", if totals.is_empty() { "none".into() } else { totals.join(", ") });
+    let may_have_called = held.iter().any(|it| it.runs_workflows && !it.is_drill)
+        && needed::follows_calls(&loaded.program, reconciliation);
+    if let Some(left) = may_have_called.then(|| admin.await_end_of_quiet_time()).flatten() {
+        bail!(
+            "every line is done, but the file does not count yet. A call from before the recovery may be on its way for {left} s \
+             more. Wait with `becalm reconcile calls`, export your services' records again, and give all of their files again"
+        );
+    }
     // A line that has failed is no reason to withhold it. A refused count is an obstacle of its own, and the rest are remembered.
     admin.checklists(&held, Some(ChecklistChange::Finish(reconciliation)))?;
     if !overheld.is_empty() {

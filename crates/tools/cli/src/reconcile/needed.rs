@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use becalm_ir::{Op, Program, RoleId};
+use becalm_ir::{Op, Program, RoleId, StateKind};
 use becalm_operate::admin::Admin;
 use becalm_operate::reconcile::{Needed, Reconciliation};
 
@@ -22,13 +22,16 @@ pub fn by_cluster(admin: &Admin) -> Result<Vec<Needed>> {
 
 fn by_program(program: &Program) -> Vec<Needed> {
     let mut all = Vec::new();
-    let mut need = |reconciliation, role: RoleId, name: String, advice: String| {
-        all.push(Needed { reconciliation, role: program.roles[role].name.clone(), name, advice })
+    let mut need = |reconciliation, role: RoleId, name: String, advice: String, is_for_open_takes| {
+        all.push(Needed { reconciliation, role: program.roles[role].name.clone(), name, advice, is_for_open_takes })
     };
     for request in &program.requests {
         let onces = onces(&request.flow);
         for (once, number) in onces.iter().zip(1..) {
             if once.later.iter().any(|step| matches!(step.op, Op::Call { .. } | Op::Take { .. })) {
+                // A repeat of any other request only takes units that the recount has found unsold.
+                let is_a_credit = |op: &Op| matches!(op, Op::Merge(it) if matches!(program.states[it.state].kind, StateKind::Bounded));
+                let pays = once.later.iter().any(|step| matches!(step.op, Op::Call { .. }) || is_a_credit(&step.op));
                 let name = &request.name;
                 let (suffix, option) = if onces.len() > 1 {
                     (format!(":{number}"), format!(" --once {number}"))
@@ -37,7 +40,7 @@ fn by_program(program: &Program) -> Vec<Needed> {
                 };
                 let advice =
                     format!("Bar the requests that have run, with `becalm reconcile bar CLUSTER {name} FILE{option}`");
-                need(Reconciliation::Bars(once.step.id), once.role, format!("bar:{name}{suffix}"), advice);
+                need(Reconciliation::Bars(once.step.id), once.role, format!("bar:{name}{suffix}"), advice, !pays);
             }
             for step in &once.later {
                 let (reconciliation, role, name, command, task) = match step.op {
@@ -62,18 +65,30 @@ fn by_program(program: &Program) -> Vec<Needed> {
                     _ => continue,
                 };
                 let advice = format!("{task}, with `becalm reconcile {command} CLUSTER {name} FILE`");
-                need(reconciliation, role, format!("{command}:{name}"), advice);
+                need(reconciliation, role, format!("{command}:{name}"), advice, false);
             }
         }
     }
     all
 }
 
-/// The requests that add to this counter after a `once`. A held shard does not let them be sent again before a count.
-pub fn adding_to<'p>(program: &'p Program, name: &str) -> Vec<&'p str> {
-    let adds = |op: &Op| matches!(op, Op::Merge(merge) if program.states[merge.state].name == name);
+/// Whether the lines of this reconciliation come from the records of services, which may lack a call that is still on its way.
+pub fn follows_calls(program: &Program, reconciliation: Reconciliation) -> bool {
+    let mut all = program.requests.iter().flat_map(|request| onces(&request.flow));
+    all.any(|once| {
+        Reconciliation::Bars(once.step.id) == reconciliation
+            && once.later.iter().any(|it| matches!(it.op, Op::Call { .. }))
+    })
+}
+
+/// The requests that add to this counter, or take from it, after a `once`. A held shard does not let them be sent again before a count.
+pub fn changing<'p>(program: &'p Program, name: &str) -> Vec<&'p str> {
+    let changes = |op: &Op| match *op {
+        Op::Merge(becalm_ir::Merge { state, .. }) | Op::Take { state, .. } => program.states[state].name == name,
+        _ => false,
+    };
     let all =
-        program.requests.iter().filter(|it| onces(&it.flow).iter().flat_map(|it| &it.later).any(|it| adds(&it.op)));
+        program.requests.iter().filter(|it| onces(&it.flow).iter().flat_map(|it| &it.later).any(|it| changes(&it.op)));
     all.map(|request| &*request.name).collect()
 }
 

@@ -187,6 +187,9 @@ fn the_quiet_time_is_waited_for_although_no_call_was_in_flight_at_the_cut() {
     [1, 2, 3].into_iter().for_each(|machine| fleet.stop(machine));
     restore_on_three_machines(&fleet, &terminal);
     assert!(terminal.run("! becalm reconcile calls . --wait 1").contains("the quiet time is not over"));
+    terminal.run("echo cart,id > none.csv");
+    assert!(terminal.run("! becalm reconcile bar . checkout none.csv").contains("does not count yet"));
+    assert!(terminal.run("becalm reconcile list .").contains("--waive bar:checkout"));
 }
 
 #[test]

@@ -1,11 +1,17 @@
 //! Which reconciliations a held shard still lacks. Each leaves a receipt in the shard, under the founding that holds it.
 
-use anyhow::{Result, bail, ensure};
-use becalm_node::{Checklist, ChecklistChange, Correction, Finding, Reconciliation};
+use std::time::Instant;
 
-use super::HeldShard;
+use anyhow::{Result, bail, ensure};
+use becalm_node::{Checklist, ChecklistChange, Correction, Finding, LastingEffect, Reconciliation, WorkflowSummary};
+
 use super::old_cluster::{OLD_CLUSTER, still_answers};
+use super::{HeldShard, TIME_LIMIT};
 use crate::admin::Admin;
+use crate::workflows::BETWEEN_LOOKS;
+
+/// The nodes count a quiet time some seconds longer than an operator's watch does, to allow for their clocks.
+const MOST_SECONDS_AWAITED: u64 = 5;
 
 /// A reconciliation that the program needs wherever a shard of this role is held.
 pub struct Needed {
@@ -15,6 +21,8 @@ pub struct Needed {
     pub name: String,
     /// What it is, and how it is done.
     pub advice: String,
+    /// Whether it is needed only while some workflow has a take, which it may have sold in what was forgotten.
+    pub is_for_open_takes: bool,
 }
 
 /// Something that `resume` refuses without, unless it is waived by this name.
@@ -43,6 +51,18 @@ impl Admin<'_> {
         Ok(lists)
     }
 
+    /// Gives the seconds that are left of the quiet time since the recovery, unless they are so few that it waits for them.
+    pub fn await_end_of_quiet_time(&self) -> Option<u64> {
+        let deadline = Instant::now() + TIME_LIMIT;
+        loop {
+            match self.quiet_seconds_left() {
+                0 => return None,
+                left if left > MOST_SECONDS_AWAITED || Instant::now() >= deadline => return Some(left),
+                _ => std::thread::sleep(BETWEEN_LOOKS),
+            }
+        }
+    }
+
     pub fn omissions(&self, held: &[HeldShard], needed: &[Needed]) -> Result<Vec<Omission>> {
         if held.iter().all(|shard| shard.is_drill) {
             return Ok(Vec::new());
@@ -56,14 +76,23 @@ impl Admin<'_> {
         };
         let old = old_nodes.first().map(|address| still_answers(address));
         let old = old.or_else(|| lists.iter().any(|(_, list)| list.has_met_old_cluster).then(has_answered));
+        let has_a_take = |(_, it): &(_, WorkflowSummary)| {
+            !it.takes.is_empty()
+                || it.pending_take.is_some()
+                || it.effects.iter().any(|it| matches!(it, LastingEffect::CommittedTake(_)))
+        };
+        let are_takes_open =
+            needed.iter().any(|it| it.is_for_open_takes) && self.examined_workflows()?.iter().any(has_a_take);
         let is_undone = |it: &&Needed| {
             let has_role = |shard: &HeldShard| self.cluster.nodes[shard.replicas[0] as usize].has_role(&it.role);
             lists.iter().any(|(shard, list)| has_role(shard) && !list.done.contains(&it.reconciliation))
         };
-        let undone = needed.iter().filter(is_undone).map(|Needed { name, advice, .. }| Omission {
-            name: name.clone(),
-            words: format!("{advice}, or give `--waive {name}`."),
-        });
+        let undone = needed.iter().filter(|it| are_takes_open || !it.is_for_open_takes).filter(is_undone).map(
+            |Needed { name, advice, .. }| Omission {
+                name: name.clone(),
+                words: format!("{advice}, or give `--waive {name}`."),
+            },
+        );
         Ok(old.map(|words| Omission { name: OLD_CLUSTER.into(), words }).into_iter().chain(undone).collect())
     }
 

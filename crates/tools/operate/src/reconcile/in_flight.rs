@@ -53,7 +53,7 @@ impl Admin<'_> {
 
     /// What is left of the quiet time since the last founding. The cluster knows nothing of the calls that were sent after its backup.
     /// Each replica gives the least time that has passed since its own, so the longest of a founding's replicas counts.
-    fn quiet_seconds_left(&self) -> u64 {
+    pub(super) fn quiet_seconds_left(&self) -> u64 {
         let quiet = self.cluster.quiet_seconds.map_or(Tuning::default().quiet_time / SECOND, |it| it.get().into());
         let mut ages = BTreeMap::new();
         for status in self.ask_all().iter().flatten().filter(|it| it.founding.is_some()) {
@@ -132,7 +132,7 @@ impl Admin<'_> {
     }
 
     /// Every workflow, after its leader. It fails unless every group has one, which has looked at all of its workflows.
-    fn examined_workflows(&self) -> Result<Vec<(&Node, WorkflowSummary)>> {
+    pub(super) fn examined_workflows(&self) -> Result<Vec<(&Node, WorkflowSummary)>> {
         let look = || {
             let leaders = Some(self.leaders()).filter(|it| it.leaderless.is_empty() && self.are_all_examined());
             let leaders = leaders

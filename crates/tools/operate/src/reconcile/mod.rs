@@ -32,7 +32,7 @@ const MOST_IN_A_BATCH: usize = 400;
 pub struct HeldShard {
     pub replicas: Vec<NodeId>,
     pub founding: u64,
-    runs_workflows: bool,
+    pub runs_workflows: bool,
     has_groups: bool,
     /// Whether every replica says that it sends no call.
     pub is_drill: bool,
