@@ -11,6 +11,7 @@ The hold stopped only what cannot be undone, and took a read for harmless. An er
 
 ## Fix
 Gateways refuse reads of a held shard's erasable states, and merges into them. Its leaders give no answer at a role that has an `erase`. `reconcile erase` commits each key's marker, and then sends its tombstones. `resume` needs [its receipt](../receipts.md).
+At first it also erased states that only a carried edit made erasable, which an independent tester showed (`recoveries/reconcile_erases_by_an_unserved_edit`). Only a version that has been served counts now.
 
 ## Test
 `a_held_shard_serves_nothing_erasable_and_takes_an_operators_erasures_in_each_hold`, on real processes. Before the fix, its first `resume` succeeded.

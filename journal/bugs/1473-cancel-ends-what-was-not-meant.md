@@ -13,7 +13,7 @@ Only the command asked for `--unsold`, and it took a number that is unique now f
 The leader refuses such a take unless the request says `unsold`, and the list no longer calls it cancellable. Once shards have been merged, a plain `cancel` needs `--partition`.
 
 ## Test
-The tests of `cancel` show that nothing else is refused. Neither refusal has a test of its own.
+`after_a_merge_a_number_needs_its_partition_although_it_is_unique_now`. The leader's refusal has no test of its own.
 
 ## Cost
 After a merge, one command cancels the workflows of only one partition.

@@ -8,6 +8,7 @@ import io
 import itertools
 import json
 import random
+import re
 import shutil
 import subprocess
 import threading
@@ -286,6 +287,8 @@ class Restores(Cells):
                 inherited = {(row["workflow"], row["partition"]) for row in c.workflows(tries=3)}
                 self.expect(not c.command("resume", *foundings), "`resume` refuses while an old node answers")
                 self.operate("resume", folder / "cluster.toml", *foundings, "--waive=old-cluster")
+                file = folder / "cluster.toml"
+                file.write_text(re.sub(r"(?ms)^old_nodes = \[.*?\]\n", "", file.read_text(), count=1))
                 if is_judged:
                     self.end_the_rest(inherited)
                     self.judge_cut(backup, folder)

@@ -97,7 +97,13 @@ fn report_on(args: &Args, cluster: becalm_cluster::Cluster) -> Result<()> {
         }
     });
 
-    let report = report_of(&answers, baseline.as_ref(), was_roll_called);
+    let mut report = report_of(&answers, baseline.as_ref(), was_roll_called);
+    if !args.ready
+        && let Some(problem) = admin.problem_of_old_cluster()
+    {
+        report.problems.push(problem);
+        report.healthy = false;
+    }
     let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
     std::io::stdout().write_all(printable(&text).as_bytes())?;
     ensure!(passes(&report), "the cluster is not {}", if args.ready { "ready" } else { "healthy" });

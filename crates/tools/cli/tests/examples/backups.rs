@@ -128,6 +128,10 @@ fn a_restored_folder_can_be_resumed_split_backed_up_and_restored_again() {
     archive.expect("backup live --to own", false, "a place of its own");
     drop(copy);
     let _restarted = archive.expect_restored("copy", 41);
+    archive.expect("status copy", false, "was restored from still answers");
+    let file = archive.dir.path().join("copy/cluster.toml");
+    let cluster = becalm_cluster::Cluster::parse(&fs::read_to_string(&file).unwrap()).unwrap();
+    fs::write(file, becalm_cluster::Cluster { old_nodes: Vec::new(), ..cluster }.to_toml()).unwrap();
     archive.expect("status copy --wait 60", true, "");
     archive.expect("restore folder --from own --dir second", true, "");
     archive.expect_restored("second", 41);

@@ -32,3 +32,19 @@ fn a_number_that_two_shards_have_is_cancelled_only_with_its_partition_and_a_node
     let left = fleet.workflows();
     assert!(left.len() == DESKS - 1 && left.iter().all(|it| it["key"] != meant["key"]), "{left:?}");
 }
+
+#[test]
+fn after_a_merge_a_number_needs_its_partition_although_it_is_unique_now() {
+    let desk = crate::restored_folders::Desk(tempfile::tempdir().unwrap());
+    let settings = ["mail_url=http://127.0.0.1:1", "admin_token=test-token", "mail_key=key"].map(String::from);
+    let cluster = crate::cluster::Cluster::up(crate::fleet::PROGRAM.as_ref(), &desk.path("live"), &settings);
+    ["2", "1"].into_iter().for_each(|shards| _ = desk.ok(&format!("scale live --shards {shards}")));
+    crate::client::Client(cluster.address).assert_waits(r#"POST /desks/front/queue {"id": 0}"#);
+    let listed = || serde_json::from_str::<Value>(&desk.ok("workflows live --json")).ok();
+    let row = wait_for(|| listed().filter(|it| it["may_be_cancelled"] == true));
+    let cancel = format!("cancel live {} {}", row["node"].as_str().unwrap(), row["workflow"]);
+    let mut becalm = std::process::Command::new(env!("CARGO_BIN_EXE_becalm"));
+    let refusal = becalm.args(cancel.split(' ')).current_dir(&desk.0).output().unwrap();
+    assert!(crate::fleet::printed(&refusal).contains("since a merge"));
+    desk.ok(&format!("{cancel} --partition {}", row["partition"]));
+}

@@ -12,6 +12,7 @@ use ureq::{Agent, Timeout};
 
 use super::{HeldShard, held_shards};
 use crate::admin::{Admin, TIMEOUT, at_once};
+use crate::status::Problem;
 
 /// The name by which an operator waives the wait for the old cluster.
 pub const OLD_CLUSTER: &str = "old-cluster";
@@ -28,6 +29,18 @@ impl Admin<'_> {
             self.checklists(held, Some(ChecklistChange::MeetOldCluster))?;
         }
         Ok(found)
+    }
+
+    /// The problem of a restore whose old cluster runs too, as when that has come back since `resume`.
+    pub fn problem_of_old_cluster(&self) -> Option<Problem> {
+        let found = if self.cluster.drill { Vec::new() } else { old_nodes_that_answer(self.cluster) };
+        (!found.is_empty()).then(|| Problem {
+            name: "old_cluster_answers",
+            title: "The cluster that this one was restored from still answers, and may sell and charge beside it",
+            advice: "Stop it for good, and look in your services' records for what it has done. If you have cut it off from \
+                     its clients and its services, delete `old_nodes` from the cluster file.",
+            nodes: found.into_iter().map(|address| (address, 1)).collect(),
+        })
     }
 
     /// What an operator must be told of the old cluster at the end of a restore, if anything.
