@@ -39,4 +39,4 @@ Each of these is reasoned, and only the chosen one was built.
 ## What is left
 - A receipt shows that a file was given, and not that it was whole. Only the services have those records.
 - An old cluster that is silent until after `resume` only makes `status` fail. One that the operator's machine cannot reach is not noticed. Nor is one whose nodes all have new addresses, or a second restore of the same backup. Revoking the old keys at the services covers those.
-- A `once` that only adds to a counter needs no receipt, and nor does one that only takes while no take is open. Its repeat takes effect again unless it is barred. `reconcile counters` names such requests.
+- A `once` that only adds to a counter needs no receipt, and nor does one that only takes while no take is open. Its repeat takes effect again unless it is barred. `reconcile lower` names such requests.

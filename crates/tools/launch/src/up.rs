@@ -98,7 +98,8 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let (mut settings, listen) =
         (Settings::new(program, &options.settings, &private, &past), options.listen.or(past.listen()));
     let endpoints = options.endpoints.or(past.endpoints());
-    let mut addresses = Addresses::of(&cluster.name, endpoints);
+    // A restore leaves the old cluster its addresses, so that it is found there if it starts again.
+    let mut addresses = Addresses::of(&counted, endpoints);
     listen.map(|address| addresses.exactly(address)).transpose()?;
     let stubs = demo.stubs.iter().filter_map(|it| Placed::of(it, &mut settings, &mut addresses).transpose());
     let stubs = stubs.collect::<Result<Vec<_>>>()?;

@@ -171,11 +171,6 @@ fn counters(bulk: &Bulk) -> Result<()> {
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let loaded = crate::deployed::program(&admin, bulk.program.as_deref())?;
     let (key_name, lines) = corrections::counters(&loaded, &bulk.name, &bulk.file)?;
-    for request in needed::changing(&loaded.program, &bulk.name) {
-        eprintln!(
-            "note: each `{request}` that your count includes must be barred, or its repeat changes its counters again"
-        );
-    }
     let mut rows = vec![[key_name, "seen".into(), "unsold".into()]];
     admin.correct(&[], &Vec::from_iter(lines.iter().map(|line| line.correction.clone())), |index, finding| {
         let Finding::Shown { units } = finding else { bail!("a node has not shown a counter: {finding:?}") };
@@ -206,6 +201,9 @@ fn correct(
         obstacles.all.retain(|it| !matches!(it, Obstacle::RefusedCounts { .. }));
         obstacles.refuse("nothing was lowered. More units may yet be sold or given back, so count again afterwards")?;
         held = obstacles.held;
+        for request in needed::changing(&loaded.program, &bulk.name) {
+            eprintln!("note: each `{request}` that your count includes must be barred, or its repeat counts again");
+        }
     }
     let (mut out, mut totals, mut failed) = (std::io::stdout().lock(), BTreeMap::<_, usize>::new(), 0);
     let mut overheld = BTreeSet::new();

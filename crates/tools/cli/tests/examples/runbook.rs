@@ -126,9 +126,8 @@ fn follow_the_manual(options: &str, shards: usize) {
     // A restock comes between the count and its line.
     count(0);
     restock("late", 2);
-    assert!(
-        fleet.fails("reconcile lower cluster.toml units counts.csv --program program.calm").contains("\tchanged\t")
-    );
+    let said = fleet.fails("reconcile lower cluster.toml units counts.csv --program program.calm");
+    assert!(said.contains("\tchanged\t"), "{said}");
     assert!(fleet.fails(&resume).contains("last said `changed` or `too_many_held` (1)"));
     count(3);
     assert!(reconcile("lower cluster.toml units counts.csv").contains("\"vase\" 4 3\tlowered\tit had 4"));
