@@ -21,4 +21,7 @@ To look the answer up after such a step would not do: the `once`'s key, its iden
 
 ## Cost
 Such a program must move its `once` up at its next edit, and has the bug until then.
-A new request at an erased key cannot be told from a repeat. So it gets 410 too, although a merge before its `once` has been made.
+
+## A wrong guess
+We first gave that 410 to a new request at an erased key too, thinking that it could not be told from a repeat. It denied the merge that had been made. An erased answer leaves a marker, so the two differ, except in a group that has been recovered by force.
+`after_a_merge_only_a_repeat_is_told_410_by_an_erased_key` failed with the first fix.

@@ -205,6 +205,7 @@ impl<'p> World<'p> {
             self.erased.get(&(role, once_key.1.clone())).is_some_and(|erasers| !erasers.contains(&once_key));
         match self.answers.get(&once_key) {
             Some(Kept::Running) => return None,
+            None if is_erased => return Some(Outcome::Repeat(crate::Fault::Expired.into())),
             _ if is_erased => return Some(Outcome::Expired),
             Some(Kept::Answer(answer)) => return Some(Outcome::Repeat(answer.clone())),
             Some(Kept::Gone) => return Some(Outcome::Expired),

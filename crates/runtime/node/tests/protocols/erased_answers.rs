@@ -119,3 +119,29 @@ fn the_second_request_to_erase_a_key_keeps_its_answer_unless_that_was_gone_alrea
         assert_eq!([request, "run k 2 !", "run k 3 !"].map(|it| cluster.ask(it)), [repeated, "secret", "410"]);
     }
 }
+
+/// Merges into the key `seen`, and then comes to its `once`.
+fn merge_first(cx: Cx, request: &Request) -> Result<Routed, Reply> {
+    let (identity, event) = (request.target.as_bytes().into(), request.target.as_bytes().into());
+    let flow = async move {
+        cx.perform(9, Op::Merge { table: 0, writes: vec![(b"seen"[..].into(), Facts::one(b"a", b""))] }).await;
+        crate::program::show(
+            cx.perform(0, Op::Once { role: 1, version: 1, key: b"k"[..].into(), identity, event }).await,
+        )
+    };
+    Ok(Routed { name: "", durable: true, flow: Box::pin(flow) })
+}
+
+#[test]
+fn after_a_merge_only_a_repeat_is_told_410_by_an_erased_key() {
+    static MERGING: Program = Program { schema: &SCHEMA, part: Part::Gateway { route: merge_first }, earlier: &[] };
+    let mut cluster = cluster_of(&ERASING);
+    cluster.edited_gateway = Some(&MERGING);
+    cluster.start(GATE);
+    assert_eq!(["first", "!"].map(|it| cluster.ask(it)), ["secret"; 2]);
+    // By the second time, the sweep has deleted the answer.
+    for wait in [0, 15 * SECOND] {
+        cluster.wait(wait);
+        assert_eq!(["first", "new"].map(|it| cluster.ask(it)), ["410", "500"]);
+    }
+}

@@ -389,7 +389,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         let ir::Op::Once { role, .. } = self.judge.under_test.step(admission.step).op else { unreachable!() };
         let Some(erasures) = self.erasures.get(&(role, admission.key)) else { return Ok(false) };
         let mut of_others = erasures.iter().filter(|it| it.1.identity() != admission.identity()).map(|it| it.0);
-        if *told == Reply::gone() {
+        if [Reply::gone(), becalm_node::Fault::Expired.reply()].contains(told) {
             return Ok(of_others.any(|erasure| erasure.began < span.ended));
         }
         let Some(erased) = of_others.map(|it| it.ended).min().filter(|&ended| ended < span.began) else {
