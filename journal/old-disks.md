@@ -9,6 +9,7 @@ After a boot, every byte that the replica can read is the same whether its disk 
 ## The choice
 **Within one boot there is proof.** The *memory anchor* is a file in `/dev/shm` with the anchor that was last synced, and the one being written. It is written before any acknowledgement, and is never synced. An anchor
 between the two is *proven*. One that is behind is an old disk, which waits for a new incarnation. One that is ahead has run on another machine, and proves nothing. An agent writes the file for an heir or a moved replica.
+The first version still proved an original whose copy had been adopted on the same machine, as after a move to a larger disk. Adoption now clears the original's file; `an_original_is_no_longer_proven_…` failed before that.
 
 **Without proof, a replica is unconfirmed.** That is logged in the start's first batch, so a restart, a move and an heir all keep it. Each write that the replica acknowledged is also on one of any majority that leaves it out. So it takes the word
 of that many peers that have their data, which may be unconfirmed themselves:
@@ -40,5 +41,5 @@ of that many peers that have their data, which may be unconfirmed themselves:
 ## What is left
 - A machine whose memory went back with its disk, and a majority of a shard that went back with all who knew better. No node can see these.
 - An operator's false word. Witnesses then expose the replica as before, with the gaps of [337](bugs/337-machine-from-a-snapshot.md).
-- A volume that has run on another machine, and is put back exactly as this one left it, within one boot.
+- A volume that has run on another machine, or whose copy has, and that is put back exactly as this one left it, within one boot.
 - A write that reaches its second replica only after the first has rebooted, been reverted and pulled, while its sender is cut off from that first one. Anti-entropy then repairs it.

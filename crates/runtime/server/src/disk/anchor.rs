@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::blocks::BlockFile;
 use super::files::{make_private, sync_parents};
 use super::log::Log;
-use super::memory_anchor::{MemoryAnchor, Progress};
+use super::memory_anchor::{MemoryAnchor, Progress, forget_originals};
 use super::origin::Origin;
 use super::segment::{Patch, Segment};
 
@@ -97,7 +97,7 @@ impl AnchorFile {
         if let Some(here) = here {
             let warn = |error: &io::Error| tracing::warn!(%error, "cannot keep an anchor in /dev/shm, so each start will wait for the node's peers");
             anchors.memory = MemoryAnchor::open(path, former, &here).inspect_err(warn).ok();
-            anchors.compare_with_memory(found.as_mut(), tail.is_empty())?;
+            anchors.compare_with_memory(former, found.as_mut(), tail.is_empty())?;
         }
         make_private(path)?;
         if found.is_some() {
@@ -107,12 +107,14 @@ impl AnchorFile {
         Ok((anchors, found))
     }
 
-    fn compare_with_memory(&mut self, found: Option<&mut Found>, is_vouched: bool) -> io::Result<()> {
+    fn compare_with_memory(&mut self, owner: u64, found: Option<&mut Found>, is_vouched: bool) -> io::Result<()> {
         let remembered = self.memory.as_ref().and_then(|memory| memory.progress);
         match (found, remembered) {
-            (Some(_), _) if is_vouched => {
+            (Some(found), _) if is_vouched => {
                 self.continuity = Continuity::Vouched;
-                self.memory.iter_mut().try_for_each(MemoryAnchor::forget)?;
+                if let Some(memory) = &mut self.memory {
+                    memory.forget().and_then(|()| forget_originals(owner, found.anchor))?;
+                }
             }
             (Some(found), Some(Progress { synced, .. })) if found.anchor < synced => {
                 tracing::warn!(

@@ -291,7 +291,8 @@ fn a_copied_anchor_counts_as_blank_until_it_is_written_again_or_adopted() {
 
 #[test]
 fn a_disk_is_proven_only_as_this_machine_left_it_and_is_not_trusted_once_it_is_reverted_in_place() {
-    let mut machine = Machine::new("a");
+    // Another test's node of the same name could pass for a copy of this one.
+    let mut machine = Machine::new(&crate::os::random().to_string());
     machine.1.detects_copies = true;
     machine.run(|node| _ = node.commit(3, 10));
     assert_eq!(machine.run(|node| node.continuity), Continuity::Proven);
@@ -310,6 +311,18 @@ fn a_disk_is_proven_only_as_this_machine_left_it_and_is_not_trusted_once_it_is_r
     machine.1.storage.adopt_anchor().unwrap();
     assert_eq!(machine.run(|node| node.continuity), Continuity::Vouched);
     assert!(machine.is_trusted());
+}
+
+#[test]
+fn an_original_is_no_longer_proven_once_its_copy_has_been_adopted_on_the_same_machine() {
+    let [mut original, mut moved] = ["a", "a"].map(Machine::new);
+    (original.1.detects_copies, moved.1.detects_copies) = (true, true);
+    original.run(|node| _ = node.commit(37, 10));
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-a").args([original.path("."), moved.path(".")]).status().unwrap().success());
+    moved.1.storage.adopt_anchor().unwrap();
+    moved.run(|node| _ = node.commit(1, 10));
+    assert_eq!(original.run(|node| node.continuity), Continuity::Unknown);
 }
 
 #[test]

@@ -43,13 +43,15 @@ pub struct MemoryAnchor {
 impl MemoryAnchor {
     /// Opens or makes the one that goes with this anchor's file.
     pub fn open(anchor: &Path, owner: u64, origin: &Origin) -> io::Result<MemoryAnchor> {
+        let path = path_of(owner, origin)?;
+        // The node goes on without the file, which would then prove a snapshot from before this start.
+        MemoryAnchor::open_at(&path, anchor, origin).inspect_err(|_| _ = fs::remove_file(&path))
+    }
+
+    fn open_at(path: &Path, anchor: &Path, origin: &Origin) -> io::Result<MemoryAnchor> {
         // Other processes delete the same files meanwhile, and one that stays does no harm.
-        for entry in fs::read_dir(FOLDER)?.flatten() {
-            if entry.file_name().as_bytes().starts_with(PREFIX.as_bytes()) {
-                _ = delete_if_orphaned(&entry.path());
-            }
-        }
-        let (file, bytes) = open_own(&path_of(owner, origin)?, true)?;
+        all_paths()?.for_each(|path| _ = delete_if_orphaned(&path));
+        let (file, bytes) = open_own(path, true)?;
         file.lock_shared()?;
         let anchor = std::path::absolute(anchor)?;
         file.write_all_at(&[&origin.encode(), anchor.as_os_str().as_bytes()].concat(), PROGRESS_BYTES as u64)?;
@@ -79,6 +81,27 @@ impl MemoryAnchor {
             [progress.synced, progress.writing].map(|it| [it.incarnation.0, it.position.0].map(u64::to_le_bytes));
         self.file.write_all_at(numbers.as_flattened().as_flattened(), 0)
     }
+}
+
+/// Takes the proof from any original on this machine, of which a copy with this anchor is about to run.
+pub fn forget_originals(owner: u64, copy: Anchor) -> io::Result<()> {
+    for path in all_paths()? {
+        let Ok((file, bytes)) = open_own(&path, false) else { continue };
+        let Some((progress, origin)) = decode(&bytes).zip(origin_in(&bytes)) else { continue };
+        if (progress.synced..=progress.writing).contains(&copy) && path == path_of(owner, &origin)? {
+            MemoryAnchor { file, progress: None }.forget()?;
+        }
+    }
+    Ok(())
+}
+
+fn all_paths() -> io::Result<impl Iterator<Item = PathBuf>> {
+    let entries = fs::read_dir(FOLDER)?.flatten();
+    Ok(entries.filter(|entry| entry.file_name().as_bytes().starts_with(PREFIX.as_bytes())).map(|entry| entry.path()))
+}
+
+fn origin_in(bytes: &[u8]) -> Option<Origin> {
+    Origin::decode(bytes.get(PROGRESS_BYTES..)?)
 }
 
 /// The name has the boot id, in case the folder is on a disk after all, as it may be in a chroot.
@@ -117,8 +140,7 @@ fn delete_if_orphaned(path: &Path) -> io::Result<()> {
         let (file, bytes) = open_own(path, false)?;
         let anchor = Path::new(OsStr::from_bytes(bytes.get(PATH_AT..).unwrap_or_default()));
         let there = unless_missing(Origin::of(anchor))?;
-        if (there.is_none() || there != bytes.get(PROGRESS_BYTES..).and_then(Origin::decode)) && file.try_lock().is_ok()
-        {
+        if (there.is_none() || there != origin_in(&bytes)) && file.try_lock().is_ok() {
             fs::remove_file(path)?;
         }
     }
@@ -145,10 +167,10 @@ mod tests {
         let (_, path) = open_in(folder.path(), "anchor");
         fs::set_permissions(&path, fs::Permissions::from_mode(0o666)).unwrap();
         assert!(open_in(folder.path(), "anchor").0.is_err());
-        fs::remove_file(&path).unwrap();
+        assert!(path.symlink_metadata().is_err(), "it could be believed at a later start");
         symlink(folder.path().join("victim"), &path).unwrap();
         assert!(open_in(folder.path(), "anchor").0.is_err() && !folder.path().join("victim").exists());
-        fs::remove_file(&path).unwrap();
+        assert!(path.symlink_metadata().is_err(), "it could be believed at a later start");
     }
 
     #[test]
