@@ -179,6 +179,10 @@ fn main() {
             });
             under_test += &format!(".with_edits(&[{}])", Vec::from_iter(edits).join(", "));
         }
+        if module == "expiring" {
+            let kept = emit(&mut code, "answers_kept", name, &text.replace("] for 1 hour", "]"), &mistake);
+            code += &format!("pub fn answers_kept() -> ProgramUnderTest {{ {under_test}.followed_by(&[{kept}]) }}\n");
+        }
         code += &format!("pub fn {module}() -> ProgramUnderTest {{ {under_test} }}\n");
     }
     emit_evolution(&mut code);

@@ -31,3 +31,9 @@ fn every_mistake_planted_in_an_edit_is_caught() {
         assert_eq!(failures.first().map(|(_, violation)| violation.promise), Some(promise), "{failures:?}");
     }
 }
+
+#[test]
+fn a_longer_lifetime_holds_through_its_rollout_and_its_rollback() {
+    let options = Options { expire: Some(true), ..rolling_out() };
+    assert_eq!(survey(&programs::answers_kept(), 0..60, &options, programs::cores()).failures, []);
+}

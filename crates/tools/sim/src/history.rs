@@ -52,6 +52,8 @@ pub enum Entry<'s> {
         /// Otherwise it has only refused this attempt, and would act on another.
         is_saved: bool,
     },
+    /// Some node serves this version, counted from 0. None has served it, or a later one, before.
+    FirstServed(usize),
     /// The shard has been founded, so the workflows that it had begun may have done more than their journals say.
     Founded(Shard),
     /// The workflow's seal has met a key in doubt, so it may repeat a request that was forgotten.

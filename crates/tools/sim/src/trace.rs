@@ -88,6 +88,7 @@ fn describe(under_test: &ProgramUnderTest, entry: &Entry) -> String {
         Entry::Quiescent => "all is quiescent".to_owned(),
         Entry::LivenessPhase => "the liveness phase begins".to_owned(),
         Entry::TargetedScenario => "the targeted scenario begins".to_owned(),
+        Entry::FirstServed(version) => format!("edit {version} is first served"),
         Entry::Remark(remark) => remark.clone(),
     }
 }

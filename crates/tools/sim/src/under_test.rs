@@ -6,7 +6,7 @@ use crate::Options;
 use crate::random::Random;
 use becalm_interpret::{Context, Value};
 use becalm_ir::{self as ir, StateKind, Step, StepId};
-use becalm_node::{Lifetime, Micros, Part, Program, SECOND, Schema, Table, TableId, TableKind, Version};
+use becalm_node::{Expiring, Lifetime, Micros, Part, Program, SECOND, Schema, Table, TableId, TableKind, Version};
 
 use crate::release::{Build, Release, settings};
 use crate::values::Literals;
@@ -238,9 +238,27 @@ impl Variant {
         if self.is_short_lived { SHORT_LIFETIME } else { (count * lifetime.unit.seconds()) as Micros * SECOND }
     }
 
-    /// The shortest that any version has of a lifetime.
-    pub fn shortest(&self, lifetime: impl Fn(&ir::Program) -> Option<ir::Duration>) -> Option<Micros> {
-        self.versions().filter_map(|it| Some(it.length_of(lifetime(&it.program)?))).min()
+    /// How long this version keeps these things, if it has them. For ever is [`Micros::MAX`].
+    pub fn lifetime_of(&self, things: Expiring) -> Option<Micros> {
+        let expiry = |table| Some(&self.program.states[state_of(&self.program, table)?].expiry);
+        let declared = match things {
+            Expiring::IdleKeys(table) => expiry(table)?.idle.as_ref().map(|idle| idle.after),
+            Expiring::SealedKeys(table) => expiry(table)?.sealed,
+            Expiring::Answers(step) => step_of(&self.program, step)?.op.kept_for(),
+            Expiring::ErasedBytes(_) => return None,
+        };
+        Some(declared.map_or(Micros::MAX, |it| self.length_of(it)))
+    }
+
+    /// The lifetimes that are longer by this version than in some earlier one.
+    pub fn lengthened_by(&self, version: usize) -> Vec<(Expiring, Micros)> {
+        let so_far = Vec::from_iter(self.versions().take(version + 1));
+        let lengthened = |things: Expiring| {
+            let mut lengths = so_far.iter().rev().filter_map(|it| it.lifetime_of(things));
+            lengths.next().filter(|&latest| lengths.any(|earlier| earlier < latest)).map(|latest| (things, latest))
+        };
+        let declared = so_far.iter().flat_map(|it| it.schema.lifetimes).map(|it| it.of);
+        declared.filter_map(lengthened).collect()
     }
 
     fn lengths(&self) -> impl Iterator<Item = Micros> {

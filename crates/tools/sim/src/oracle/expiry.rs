@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{Duration, Program, StateKind};
-use becalm_node::{Micros, Op, Outcome, Trace};
+use becalm_ir::StateKind;
+use becalm_node::{Expiring, Micros, Op, Outcome, Trace};
 
 use super::lattices::sealed_values;
 use super::ledger::{Fate, LatticeLog, Ledger, NEVER, Sealing, Span, StateKey};
 use super::{Judge, require};
 use crate::Violation;
 use crate::history::{Entry, History, Moment};
-use crate::under_test::state_of;
+use crate::under_test::Variant;
 use crate::world::DRIFT;
 
 pub const NEVER_EARLY: &str = "nothing expires early";
@@ -22,6 +22,8 @@ pub struct Timeline {
     pub times: Vec<Micros>,
     /// When anyone first began to seal each key, even a leader whose log was lost.
     first_fences: BTreeMap<(becalm_node::TableId, becalm_node::Bytes), Moment>,
+    /// When each version was first served, by its number.
+    first_served: BTreeMap<usize, Moment>,
 }
 
 impl Timeline {
@@ -30,16 +32,28 @@ impl Timeline {
             Entry::Traced(_, Trace::Began { op: Op::Seal { table, key }, .. }) => Some(((*table, key.clone()), moment)),
             _ => None,
         });
-        Timeline { times: history.iter().map(|it| it.0).collect(), first_fences: fences.collect() }
+        let edits = history.iter().enumerate().filter_map(|(moment, (_, entry))| match entry {
+            Entry::FirstServed(version) => Some((*version, moment)),
+            _ => None,
+        });
+        let first_served = edits.chain([(0, 0)]).collect();
+        Timeline { first_served, times: history.iter().map(|it| it.0).collect(), first_fences: fences.collect() }
     }
 }
 
 impl Judge<'_> {
-    /// Whether a lifetime can have passed between two moments, by the fastest clocks that count as right.
-    pub fn outlasts(&self, lifetime: impl Fn(&Program) -> Option<Duration>, from: Moment, to: Moment) -> bool {
+    /// Whether a lifetime can have passed between two moments, by the fastest clocks that count as right. Each version's
+    /// is the promised one from when that is first served, until a later one is that has these things.
+    pub fn outlasts(&self, things: Expiring, from: Moment, to: Moment) -> bool {
         let time = |moment: Moment| self.timeline.times.get(moment).copied().unwrap_or(self.end);
-        let passed = time(to).saturating_sub(time(from));
-        from < to && self.variant.shortest(lifetime).is_some_and(|length| passed + passed / 1000 * DRIFT >= length)
+        let served_from = |number| self.timeline.first_served.range(number..).next().map(|(_, &moment)| moment);
+        let promise = |(number, version): (usize, &Variant)| Some((served_from(number)?, version.lifetime_of(things)?));
+        let promises = Vec::from_iter(self.variant.versions().enumerate().filter_map(promise).filter(|it| it.0 < to));
+        let ends = promises.iter().skip(1).map(|it| it.0).chain([to]);
+        promises.iter().zip(ends).any(|(&(_, length), end)| {
+            let passed = time(end).saturating_sub(time(from));
+            from < end && passed + passed / 1000 * DRIFT >= length
+        })
     }
 }
 
@@ -74,8 +88,7 @@ pub fn check_end(judge: &Judge, key: &StateKey, last: &Outcome, later: &Outcome)
 
 fn may_be_gone(judge: &Judge, ledger: &Ledger, key: &StateKey, by: Moment) -> bool {
     let state = &judge.context.program.states[key.0];
-    let idle = |it: &Program| Some(it.states[state_of(it, state.table)?].expiry.idle.as_ref()?.after);
-    let sealed = |it: &Program| it.states[state_of(it, state.table)?].expiry.sealed;
+    let (idle, sealed) = (Expiring::IdleKeys(state.table), Expiring::SealedKeys(state.table));
     if ledger.erasures.get(key).is_some_and(|all| all.iter().any(|erasure| erasure.began < by)) {
         return ledger
             .lattices

@@ -205,6 +205,7 @@ impl<'h> Runs<'h> {
                 Entry::Traced(_, Trace::Errored { .. } | Trace::MergeIntended { .. } | Trace::FencedToExpire(_))
                 | Entry::Traced(_, Trace::DeadlineSet { .. })
                 | Entry::Served { .. }
+                | Entry::FirstServed(_)
                 | Entry::Remark(_) => {}
             }
         }

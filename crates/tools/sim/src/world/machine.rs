@@ -57,6 +57,8 @@ pub struct Machine {
     pub deaf_until: Micros,
     pub stalled_until: Micros,
     pub disk_fails: bool,
+    /// The longer lifetimes that its process has been told to keep.
+    pub lengthened: Vec<(becalm_node::Expiring, Micros)>,
     /// By sender: when the latest packet that has reached this process was sent, and in which incarnation.
     pub heard: BTreeMap<NodeId, (Micros, Option<u64>)>,
     pub request_ids: RequestIds,
@@ -134,6 +136,7 @@ impl Machine {
             deaf_until: 0,
             stalled_until: 0,
             disk_fails: false,
+            lengthened: Vec::new(),
             heard: BTreeMap::new(),
             request_ids: RequestIds::default(),
             syncing: false,
@@ -161,6 +164,7 @@ impl Machine {
 
 impl World<'_> {
     pub(super) fn start(&mut self, id: NodeId) {
+        self.note_served(self.machines[id as usize].release.served());
         let is_optimised = self.choose_build(id);
         let version = self.scenario.variant.build(self.machines[id as usize].release);
         let code = if is_optimised { version.optimised } else { version.unoptimised };
@@ -221,6 +225,7 @@ impl World<'_> {
     pub(super) fn crash(&mut self, random: &mut Random, id: NodeId) -> Process {
         let machine = &mut self.machines[id as usize];
         machine.node = None;
+        machine.lengthened.clear();
         machine.process.starts += 1;
         machine.request_ids = RequestIds::default();
         machine.cpu.iter_mut().for_each(Cpu::clear);
@@ -250,6 +255,7 @@ impl World<'_> {
 
     pub(super) fn handle_in(&mut self, id: NodeId, partition: Option<Partition>, input: Input) {
         self.look_for_doubt(id);
+        self.restrain(id);
         let machine = &mut self.machines[id as usize];
         if machine.node.as_ref().is_some_and(Node::is_on_probation) {
             machine.started_at = machine.started_at.max(self.now);
@@ -271,6 +277,7 @@ impl World<'_> {
 
     /// Flushes the node, and tells it that its last iteration took this long.
     pub(super) fn flush_after(&mut self, id: NodeId, delay: Micros) {
+        self.restrain(id);
         let machine = &mut self.machines[id as usize];
         machine.record(self.now, || Step::Flush { delay });
         let Some(node) = &mut machine.node else { return };

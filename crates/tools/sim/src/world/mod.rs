@@ -11,6 +11,7 @@ mod doubts;
 mod expiry;
 mod failover;
 mod flows;
+mod guards;
 mod inject;
 mod inspect;
 mod lifetimes;
@@ -80,6 +81,7 @@ pub struct World<'s> {
     service: Service,
     /// Whether the fault profile's rates apply.
     in_fault_phase: bool,
+    guards: guards::Guards,
     fault_phase_ends: Micros,
     /// The time from which no fault that is known so far is active, apart from wrong clocks.
     fair_from: Micros,
@@ -172,6 +174,7 @@ impl<'s> World<'s> {
             seals: Seals::default(),
             service: Service::default(),
             in_fault_phase: false,
+            guards: Default::default(),
             fault_phase_ends: 0,
             fair_from: 0,
             lacked_voters_at: BTreeMap::new(),

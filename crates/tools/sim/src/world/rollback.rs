@@ -59,6 +59,7 @@ pub enum Step {
     Abandon(u64, becalm_node::Abandonment),
     LeaveNumbers(u64),
     AskForLeaders,
+    Restrain(becalm_node::Restraints),
     Layout(Arc<Layout>),
     Checkpoint,
     TrustDisk,
@@ -220,6 +221,7 @@ impl Step {
             Step::Reopen(attempt) => node.handle(now, Input::Reopen { attempt }),
             Step::InPartition(partition, step) => step.repeat(now, Some(partition), node, disk),
             Step::AskForLeaders => node.ask_for_leaders(),
+            Step::Restrain(restraints) => node.restrain(now, restraints),
             Step::LeaveNumbers(left) => node.leave_numbers(left),
         }
     }

@@ -17,7 +17,7 @@ use super::{Judge, require};
 use crate::history::{Moment, is_definite, is_refusal};
 use crate::scenario::Http;
 use crate::trace::name;
-use crate::under_test::{state_of, step_of};
+use crate::under_test::state_of;
 use crate::{Counts, Violation};
 
 const NEVER_REFUSED: &str = "a workflow that has changed something is never refused";
@@ -404,9 +404,8 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
     fn check_expired_answer(&self, workflow: &Workflow, span: Span, told: &Reply) -> Result<(), Violation> {
         let Workflow { admission, steps, .. } = workflow;
         let ended = steps.iter().map(|step| step.began).fold(self.offered[admission].0, Moment::max);
-        let lifetime = |program: &ir::Program| step_of(program, admission.step)?.op.kept_for();
         require!(
-            self.judge.outlasts(lifetime, ended, span.ended),
+            self.judge.outlasts(becalm_node::Expiring::Answers(admission.step), ended, span.ended),
             NEVER_EARLY,
             "{span:?}, of an answer after @{ended}"
         );

@@ -9,11 +9,17 @@ use super::Builder;
 use crate::release::Release;
 use crate::scenario::traffic::{self, Names};
 use crate::scenario::{FaultKind, Request};
+use crate::under_test::SHORT_LIFETIME;
 
 impl Builder<'_> {
     pub(super) fn roll_out_in_passes(&mut self) {
         let passes = self.passes();
-        let each = self.random.span(200 * MILLISECOND, 2 * SECOND);
+        // A node that went by a former, shorter lifetime must have the time to act on it.
+        let variant = self.scenario.variant;
+        let lengthens =
+            variant.is_short_lived && (1..=variant.edits.len()).any(|it| !variant.lengthened_by(it).is_empty());
+        let usual = self.random.span(200 * MILLISECOND, 2 * SECOND);
+        let each = usual + if lengthens { 4 * SHORT_LIFETIME } else { 0 };
         self.fault_phase.lasts = each * (passes.len() as Micros + 2);
         let start_of = |pass: usize| each * (pass as Micros + 1);
         for (number, version) in self.scenario.variant.versions().enumerate() {
@@ -28,7 +34,7 @@ impl Builder<'_> {
         for (pass, (release, share)) in passes.into_iter().enumerate() {
             for node in 0..self.scenario.layout.nodes as NodeId {
                 let (at, lasts) =
-                    (start_of(pass) + self.random.between(0, each - 1), self.random.span(10 * MILLISECOND, each / 2));
+                    (start_of(pass) + self.random.between(0, each - 1), self.random.span(10 * MILLISECOND, usual / 2));
                 if self.random.chance(share) {
                     self.add(at, lasts, FaultKind::Deploy(node, release));
                 }
