@@ -25,3 +25,5 @@ That may depend on the type, since no edit can add a field to an inner record of
 ## Wrong guesses
 - That the interpreter had the same heights as the runtime. It had the right ones, and random programs never had such a type, so nothing compared them.
 - That showing an acknowledged field could only help. Other stored facts had been derived from its absence.
+
+A repeat of a value that has such a tag [looks for its former bytes first](bugs/1220-new-release-refuses-a-stored-add.md).

@@ -43,6 +43,7 @@ each final answer must be the last one, and each lower bound at most that.
 | The guard that outlasts its merge (1204) | 42: a lower bound falls from 0 to -1 |
 | No search for divisions (1302) | 152: a request gets 422, and then a final 200 |
 
+A search of 20,000 seeds, made before products with a parameter were made common, found nothing.
 It has no `late` arm, since that needs a mark; no claims; no negative amounts; and no workflow that merges a lower bound, since no repeat makes up for that.
 
 ## Wrong guesses

@@ -2,12 +2,14 @@
 //!
 //! The types are chosen when this crate is built. To search further, build it with other values of `ROUND_TRIP_SEED`.
 
+use std::collections::BTreeSet;
+
 use becalm_data::{Text, Value as _};
 use becalm_interpret::Value;
 use becalm_ir::{Program, Type};
 use becalm_node::{Facts, Op};
 use fastrand::Rng;
-use serde_json::json;
+use serde_json::{Value as Json, json};
 
 use crate::twins;
 use crate::twins::Twins;
@@ -63,11 +65,35 @@ fn a_value_of_format_21_can_be_read_and_is_whole_unless_its_tags_collide() {
         let read = send("GET", "");
         assert_eq!(read["all"].as_array().unwrap().len(), 1);
         assert!(old.collides || read["all"] == json!([json]), "{json} reads as {read}");
+        assert_eq!(without_optional_fields(&read["all"][0]), without_optional_fields(&json));
         if !old.is_ambiguous {
+            assert!(only_lacks_fields(&read["all"][0], &json), "{json} reads as {read}");
             send("POST", &json!({ "value": json }).to_string());
             assert_eq!(send("GET", "")["all"], read["all"], "a repeat is the same element");
         }
     });
+}
+
+/// Arrays become sets, since elements that lose fields can change places or become one.
+fn without_optional_fields(value: &Json) -> Json {
+    match value {
+        Json::Object(fields) => {
+            let ordinary = fields.iter().filter(|(name, _)| !name.starts_with("extra"));
+            ordinary.map(|(name, it)| (name.clone(), without_optional_fields(it))).collect()
+        }
+        Json::Array(items) => {
+            json!(BTreeSet::from_iter(items.iter().map(|it| without_optional_fields(it).to_string())))
+        }
+        scalar => scalar.clone(),
+    }
+}
+
+fn only_lacks_fields(read: &Json, written: &Json) -> bool {
+    match (read, written) {
+        (Json::Object(fields), _) => fields.iter().all(|(name, it)| only_lacks_fields(it, &written[name])),
+        (Json::Array(read), Json::Array(all)) => read.iter().all(|it| all.iter().any(|one| only_lacks_fields(it, one))),
+        _ => read == written,
+    }
 }
 
 /// Has so few choices at each place that two values often differ only in their last `?` fields.

@@ -52,6 +52,8 @@ const PARTS: &[&[&str]] = &[
     &["\"\npay\n"],
     &[
         "",
+        "",
+        "",
         "  |> if cents > 6 => error 402 \"no\" \"No.\"\n",
         "  |> if cents > 2 => error 402 \"no\" \"No.\"\n",
         "  |> let part = 9 / cents\n",
