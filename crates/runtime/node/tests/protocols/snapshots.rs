@@ -193,3 +193,23 @@ fn a_follower_whose_clock_has_stopped_does_not_keep_all_of_its_log() {
 fn increment(cluster: &mut Cluster, numbers: Range<u32>) {
     numbers.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"))
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the replica waits for its clock")]
+fn a_replica_whose_clock_has_stopped_catches_up() {
+    for is_stopped in [false, true] {
+        let (mut cluster, [_, new, _]) = (Cluster::new(), UNITS);
+        cluster.fast.insert(new, 3600 * SECOND);
+        increment(&mut cluster, 0..200);
+        cluster.restart_with(new, Data::default());
+        for _ in 0..3000 {
+            cluster.now += SECOND / 50;
+            *cluster.fast.get_mut(&new).unwrap() -= if is_stopped { SECOND / 50 } else { 0 };
+            (0..=crate::cluster::GATE).for_each(|node| cluster.flush(node));
+            cluster.drain();
+        }
+        let why = if is_stopped { "the replica waits for its clock" } else { "the control has failed" };
+        assert!(cluster.status(new).ready, "{why}");
+    }
+}
