@@ -9,6 +9,9 @@ use crate::Shape;
 use crate::parse::transcode;
 use crate::shape::Fields;
 
+/// How much work, in bytes of the budget, a microsecond of checking signatures is reported as.
+const WORK_PER_MICROSECOND: usize = 1 << 10;
+
 /// The token that one route needs.
 pub struct SignedToken {
     /// The set of keys, the issuer and the audience.
@@ -37,9 +40,15 @@ impl SignedToken {
                 verifiers.push((terms.map(String::from), Verifier::new(keys, issuer, audience)));
                 verifiers.len() - 1
             });
-            let claims =
-                verifiers[index].1.claims(authorization, cx.arrived().0 / SECOND).map_err(|it| it.to_string())?;
-            transcode(&Shape::Record(self.claims), claims.as_bytes(), out).map_err(|it| format!("In the token, {it}"))
+            let verifier = &mut verifiers[index].1;
+            let claims = verifier.claims(authorization, cx.arrived().0 / SECOND).map_err(|it| it.to_string());
+            let admitted = claims.and_then(|claims| {
+                transcode(&Shape::Record(self.claims), claims.as_bytes(), out)
+                    .map_err(|it| format!("In the token, {it}"))
+            });
+            // A forged token costs its sender nothing, so its checks must end the gateway's iteration as other work does.
+            becalm_node::count_work(verifier.take_micros_spent() * WORK_PER_MICROSECOND);
+            admitted
         })
     }
 }

@@ -147,6 +147,40 @@ fn a_field_that_is_left_out_is_reported_as_work() {
     assert_eq!(work(r#"[{"a": true}]"#), 0);
 }
 
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "one body takes longer than a whole iteration")]
+fn a_body_of_empty_records_is_decoded_within_one_iteration_of_a_gateway() {
+    let fields = (0..40).map(|number| (&*format!("f{number:02}").leak(), Shape::Option(&Shape::Bool)));
+    let records = Shape::List(Box::leak(Box::new(Shape::Record(Vec::from_iter(fields).leak()))));
+    let body = format!(r#"{{"items": [{}]}}"#, vec!["{}"; 21_000].join(","));
+    let start = |_, _: &mut Decoder| flow::start(becalm_data::budget::EVENT, async { flow::reply(200, &true) });
+    let routes = [Route { path: &[Segment::Literal("a")], fields: vec![("items", records)].leak(), start, ..OPEN }];
+    let request = Request { method: "POST", target: "/a", authorization: None, body: Some(body.as_bytes()) };
+    let (_, work) = becalm_node::metered(|| route(&routes, Cx::new(Rc::from([])), &request));
+    assert!(work <= 4 << 20, "one body takes longer than a whole iteration");
+}
+
+#[test]
+fn each_check_of_a_forged_signature_is_reported_as_work() {
+    static TOKEN: becalm_data::SignedToken =
+        becalm_data::SignedToken { terms: |settings| [&settings[0], "issuer", "audience"], claims: &[] };
+    let work = |keys: usize| {
+        let keys = vec![r#"{"kty": "EC", "crv": "P-384", "x": "AQ", "y": "AQ"}"#; keys].join(",");
+        // The token's header is `{"alg":"ES384"}`.
+        let authorization = Some(&b"Bearer eyJhbGciOiJFUzM4NCJ9.e30.AQ"[..]);
+        let request = Request { method: "POST", target: "/a", authorization, body: Some(b"{}") };
+        let routes = [Route { path: &[Segment::Literal("a")], token: Some(&TOKEN), ..OPEN }];
+        let cx = Cx::new(Rc::from([format!(r#"{{"keys": [{keys}]}}"#)]));
+        let (routed, work) = becalm_node::metered(|| route(&routes, cx, &request));
+        assert_eq!(routed.err().map(|reply| reply.status), Some(401));
+        work
+    };
+    // An iteration of a gateway ends after 4 MiB.
+    assert!(work(1) >= 1 << 19, "a check is reported as {}", work(1));
+    assert_eq!(work(4), 4 * work(1));
+}
+
 #[test]
 fn a_version_reads_more_of_a_request_only_if_the_other_would_refuse_it_or_ignore_a_field() {
     const MAYBE: Shape = Shape::Option(&Shape::TEXT);

@@ -6,9 +6,11 @@ mod keys;
 mod parts;
 mod signatures;
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::fmt;
 
+use jsonwebtoken::Algorithm;
 use jsonwebtoken::crypto::verify;
 use ring::digest::{SHA256, digest};
 use serde_json::value::RawValue;
@@ -31,6 +33,7 @@ pub struct Verifier {
     /// The tokens of this generation and of the one before, by their digests.
     generations: [HashMap<[u8; 32], Verified>; 2],
     bytes: usize,
+    micros_spent: Cell<usize>,
 }
 
 struct Verified {
@@ -57,7 +60,19 @@ pub enum Refusal {
 impl Verifier {
     pub fn new(keys: Keys, issuer: &str, audience: &str) -> Verifier {
         signatures::install();
-        Verifier { keys, issuer: issuer.into(), audience: audience.into(), generations: Default::default(), bytes: 0 }
+        Verifier {
+            keys,
+            issuer: issuer.into(),
+            audience: audience.into(),
+            generations: Default::default(),
+            bytes: 0,
+            micros_spent: Cell::new(0),
+        }
+    }
+
+    /// Roughly how many microseconds its checks of signatures have taken since this was last asked. No clock is read.
+    pub fn take_micros_spent(&mut self) -> usize {
+        self.micros_spent.take()
     }
 
     /// The JSON of the claims of the token in an `Authorization` header, if that is valid so many seconds after 1970.
@@ -94,7 +109,8 @@ impl Verifier {
         let (header, payload) = message.split_once('.').ok_or(Refusal::Malformed)?;
         let (header, _) = decode::<Header>(header).ok_or(Refusal::Malformed)?;
         let algorithm = header.algorithm().ok_or(Refusal::Malformed)?;
-        let mut keys = self.keys.that_may_have_signed(algorithm, header.kid.as_deref());
+        let keys = self.keys.that_may_have_signed(algorithm, header.kid.as_deref());
+        let mut keys = keys.inspect(|_| self.micros_spent.update(|spent| spent + micros_to_check(algorithm)));
         if !keys.any(|key| matches!(verify(signature, message.as_bytes(), key, algorithm), Ok(true))) {
             return Err(Refusal::Forged);
         }
@@ -103,6 +119,15 @@ impl Verifier {
             return Err(Refusal::Misaddressed);
         }
         Ok(Verified { claims, times: Times { exp, nbf } })
+    }
+}
+
+/// An estimate for one signature under one key. An HMAC costs about as much as reading the token, and is not counted.
+fn micros_to_check(algorithm: Algorithm) -> usize {
+    match algorithm {
+        Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512 => 0,
+        Algorithm::ES384 => 1000,
+        _ => 100,
     }
 }
 
