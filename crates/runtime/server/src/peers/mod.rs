@@ -348,12 +348,13 @@ impl Peers {
                 }
             };
             // Strangers who connect and say nothing must neither use up our files nor displace the links that we dial.
-            let mut strangers = self.opening.iter().filter(|&&link_id| self.links[link_id].dialed.is_none());
-            if self.opening.len() >= self.most_strangers
-                && strangers.clone().count() >= self.most_strangers
-                && let Some(&oldest) = strangers.next()
-            {
-                self.close(oldest);
+            let strangers = self.opening.iter().filter(|&&link_id| self.links[link_id].dialed.is_none());
+            if self.opening.len() >= self.most_strangers && strangers.clone().count() >= self.most_strangers {
+                // An address that has over an eighth of their places displaces only its own, and so no peer's handshake.
+                let own = strangers.clone().filter(|&&link_id| self.links[link_id].remote.ip() == remote.ip());
+                let is_crowding = own.clone().nth(self.most_strangers / 8).is_some();
+                let oldest = own.take_while(|_| is_crowding).chain(strangers).next().copied();
+                oldest.into_iter().for_each(|link_id| self.close(link_id));
             }
             let socket = Socket::new(stream, registry, Source::Peers.token(self.links.vacant_key()));
             if let Ok(link) = socket.and_then(|socket| Link::new(now, socket, remote, None)) {

@@ -212,6 +212,21 @@ fn silent_strangers_keep_to_their_share_of_a_low_limit_of_files_and_displace_no_
     assert_eq!(a.peers.counts().dials, 1);
 }
 
+#[test]
+fn strangers_at_one_address_do_not_displace_a_caller_at_another() {
+    let mut b = Host::new(1, None, ClusterIdentity::default(), None);
+    b.peers.most_strangers = Peers::most_strangers(NAMES.len(), 256);
+    let caller = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    let own = SocketAddr::from(([127, 0, 0, 2], 0));
+    caller.bind(&own.into()).and_then(|()| caller.connect(&b.address().into())).unwrap();
+    let mut strangers = Vec::new();
+    for _ in 0..100 {
+        strangers.push(TcpStream::connect(b.address()).unwrap());
+        b.iteration(Time::MIN);
+    }
+    assert!(b.peers.links.iter().any(|(_, link)| link.remote.ip() == own.ip()), "the caller was displaced");
+}
+
 /// If the node went on until the backlog was empty, strangers who kept it full would have all of its time.
 #[test]
 fn an_iteration_accepts_only_some_of_a_crowd_of_strangers_and_later_ones_the_rest() {
