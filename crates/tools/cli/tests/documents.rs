@@ -92,6 +92,15 @@ fn no_configuration_of_haproxy_shares_a_connection_of_http2_among_clients() {
     }
 }
 
+/// A busy gateway refuses most new connections to its public port, and so a check that is made there.
+#[test]
+fn no_configuration_of_haproxy_checks_a_gateway_at_its_public_port() {
+    for (path, lines) in configurations_of_haproxy() {
+        let mut checked = lines.iter().filter(|line| line.starts_with("server ") && line.contains(" check"));
+        assert!(checked.all(|line| line.contains(" check port ")), "{path} does");
+    }
+}
+
 /// A rolling restart is only a delay for clients that do this.
 #[test]
 fn each_configuration_of_haproxy_takes_a_refused_connection_to_another_gateway() {
