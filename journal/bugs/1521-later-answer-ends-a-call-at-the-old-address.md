@@ -12,7 +12,7 @@ An event ends with four bytes of a digest of the `later` answers that its gatewa
 An edit that adds one and changes such a default is refused, and `check --against` says what a `later` answer will do.
 
 ## Test
-`a_later_answer_ends_a_call_at_an_old_address_only_if_its_workflow_began_with_that_answer`, and `a_later_answer_is_refused_if_it_would_end_calls_that_it_is_not_lent_to`, whose edits were accepted before.
+`a_later_answer_ends_a_call_at_an_old_address_only_if_its_workflow_began_with_that_answer` fails if a `later` answer always counts. The other is `a_later_answer_is_refused_if_it_would_end_calls_that_it_is_not_lent_to`, whose edits were accepted before.
 
 ## Cost
 Four bytes in each admission of a request that has a `later` answer. A workflow that an earlier release began has no digest, so after a change of its settings a response that fits only a `later` answer leaves its call to an operator.

@@ -11,7 +11,7 @@ A known key moves only if a changed setting has the whole new host, or if the ea
 To ask only that a changed setting has a say in the host would not do: `{region}.a` can be edited to `{region}.b` while the region changes.
 
 ## Test
-`a_given_setting_moves_a_known_key_only_if_the_new_host_is_its_doing`.
+`a_given_setting_moves_a_known_key_only_if_the_new_host_is_its_doing`. Under the old condition it fails, since the edited host is accepted.
 
 ## Cost
 Such a move within one provider needs a bound secret.

@@ -15,7 +15,7 @@ To refuse every such segment would have been simpler, but an author may write on
 `a/b` is still sent as `a%2Fb`, which the reference promises and some APIs need. A proxy that decodes it reaches a deeper path, and the sender cannot tell such a proxy from such an API. So the script's second code still shows. An alphabet on the parameter rules it out.
 
 ## Test
-`a_parameters_slash_that_leaves_an_empty_segment_is_a_fault_in_both_forms`.
+`a_parameters_slash_that_leaves_an_empty_segment_is_a_fault_in_both_forms`. Without the fix `/` got 200.
 
 ## Cost
 A parameter in a path can no longer be a whole URL, or begin or end a segment with a slash. Each call's path is scanned once more. Speed was not measured.

@@ -253,6 +253,9 @@ fn edit_under_load(nodes: &str, more: &[(&str, &str)]) {
         MACHINES.into_iter().for_each(|machine| fleet.stop(machine));
         fleet.start_all();
         fleet.ok("status . --ready --wait 60");
+        // That version's call has another body, so no answer of today's is lent to it.
+        let key = wait_for(|| fleet.workflows().first()?["stuck_call"]["idempotency_key"].as_str().map(str::to_owned));
+        fleet.resolves(&format!(r#"resolve . {key} --status 402 --body {{"error":{{"type":"card_error"}}}}"#));
     }
     let orders = std::thread::scope(|scope| {
         let (is_over, load) = (&is_over, EndsTheLoad(&is_over));
