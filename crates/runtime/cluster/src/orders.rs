@@ -42,6 +42,8 @@ pub struct Standing {
     pub is_ready: bool,
     pub is_draining: bool,
     pub is_held: bool,
+    #[serde(default)]
+    pub is_low_on_space: bool,
     /// See [`becalm_node::Status::founding`].
     pub founding: Option<u64>,
     pub lagging: Vec<NodeId>,

@@ -27,6 +27,9 @@ pub struct Standing {
     /// How the last cut that this node was told to open has ended, if it has.
     pub outcome: Option<Result<ClosedCut, String>>,
     pub point: Option<CutPoint>,
+    /// See [`Node::timed_out_cut`].
+    #[serde(default)]
+    pub timed_out: u64,
     /// The length of that point's manifest once its image is pinned, or else what went wrong.
     pub manifest_bytes: Option<Result<u64, String>>,
 }
@@ -101,6 +104,7 @@ impl Backup {
         Standing {
             outcome: node.cut_outcome().cloned(),
             point: self.0.as_ref().map(|kept| kept.point.clone()),
+            timed_out: node.timed_out_cut(),
             manifest_bytes: self.0.as_ref().and_then(|kept| match &kept.stage {
                 Stage::Pinning(_) => None,
                 Stage::Pinned(reader) => Some(Ok(reader.manifest_bytes)),

@@ -32,6 +32,8 @@ pub struct Agents {
     timeout: Duration,
     /// Machines that are called at these addresses, whatever a map says. An agent proves its name wherever it is.
     moved: Arc<[Machine]>,
+    /// Whether an operator has said that no voter's disk has been reverted.
+    pub(crate) trusts_disks: bool,
 }
 
 impl Agents {
@@ -41,6 +43,7 @@ impl Agents {
             port: cluster.agent_port.unwrap_or(DEFAULT_PORT),
             timeout: TIMEOUT,
             moved: [].into(),
+            trusts_disks: false,
         })
     }
 
@@ -88,7 +91,11 @@ impl Agents {
         let failure = &OnceCell::new();
         let poll = |motion: Motion| {
             let votes = self.ask_all::<Vote>(plan::voters(base), &Request::Vote(motion.into()));
-            votes.filter_map(|(machine, vote)| Some((machine, vote.map_err(|error| failure.set(error)).ok()?)))
+            votes.filter_map(|(machine, vote)| {
+                let vote = vote.map_err(|error| failure.set(error)).ok()?;
+                let vote = if self.trusts_disks { vote.trusted(base, &machine) } else { vote };
+                Some((machine, vote))
+            })
         };
         let outcome = agreement::propose(base, edited, nonce(), poll)
             .map_err(|error| failure.get().map(|failure| anyhow!("{error} ({failure:#})")).unwrap_or(error))?;

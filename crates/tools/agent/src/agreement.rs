@@ -1,8 +1,9 @@
 //! How the agents agree on the map: one instance of Paxos for each version, among the machines that serve in the version
 //! before. There is no I/O here.
 //!
-//! An agent that has lost its ledger has forgotten what it promised. The map names each voter's ledger, so such an agent
-//! counts towards no majority until a later version names its new one. All voters together are a quorum in any case.
+//! An agent whose ledger is lost, or may have been reverted, may have forgotten what it promised. The map names each voter's
+//! ledger, so such an agent counts towards no majority until a later version names its new one.
+//! All voters together are a quorum in any case.
 
 use std::collections::BTreeMap;
 
@@ -62,6 +63,32 @@ impl Acceptor {
     }
 }
 
+/// The number for a ledger that is the same file as `ledger`, but whose disk may have been reverted, as after any boot.
+pub fn unproven_successor(ledger: &str, nonce: &str) -> String {
+    format!("{}.{nonce}", first_number(ledger))
+}
+
+fn first_number(ledger: &str) -> &str {
+    ledger.split_once('.').map_or(ledger, |(first, _)| first)
+}
+
+/// The number that the map has for a machine's ledger, if that is the same file.
+fn listed_number<'a>(map: &'a Map, machine: &str, ledger: &str) -> Option<&'a String> {
+    map.member(machine)?.ledger.as_ref().filter(|listed| first_number(listed) == first_number(ledger))
+}
+
+impl Vote {
+    /// The vote as it counts on an operator's word that no disk has been reverted.
+    pub fn trusted(self, base: &Map, machine: &str) -> Vote {
+        match self {
+            Vote::Cast(ledger, acceptor) => {
+                Vote::Cast(listed_number(base, machine, &ledger).cloned().unwrap_or(ledger), acceptor)
+            }
+            decided => decided,
+        }
+    }
+}
+
 enum Count {
     /// The last map that any of a quorum has accepted.
     Carried(Option<Map>),
@@ -91,10 +118,12 @@ where
 fn count(Motion { base, ballot, .. }: &Motion, votes: impl Iterator<Item = (String, Vote)>) -> Result<Count> {
     let (voters, is_founded) = (plan::voters(base).len(), base.version > base.first.version);
     let (mut ayes, mut last, mut outbid) = (BTreeMap::new(), None::<(Ballot, Map)>, None);
+    let mut trustable = 0;
     for (machine, vote) in votes {
         match vote {
             Vote::Decided(map) => return Ok(Count::Decided(map)),
             Vote::Cast(ledger, acceptor) if (acceptor.version, &acceptor.promised) == (base.version + 1, ballot) => {
+                trustable += usize::from(listed_number(base, &machine, &ledger).is_some());
                 let remembers = !is_founded || base.member(&machine).is_some_and(|it| it.ledger == Some(ledger));
                 ayes.insert(machine, remembers);
                 last = last.into_iter().chain(acceptor.accepted).max_by(|a, b| a.0.cmp(&b.0));
@@ -107,6 +136,10 @@ fn count(Motion { base, ballot, .. }: &Motion, votes: impl Iterator<Item = (Stri
     }
     match outbid {
         Some(round) => Ok(Count::Outbid(round.max(ballot.0))),
+        None if 2 * trustable > voters => bail!(
+            "the map cannot change until every agent answers, since too many have booted, and their disks may have been reverted. \
+             If none has been, run `becalm scale CLUSTER --trust-disks`"
+        ),
         None if 2 * ayes.len() > voters => {
             let (forgetful, _) = ayes.iter().find(|(_, remembers)| !**remembers).expect("no majority remembers");
             let silent =

@@ -9,10 +9,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, Generation, Node, Storage, nonce, own_folder, write_durably};
 use becalm_node::NodeId;
+use becalm_server::WriteStamp;
 use serde::{Deserialize, Serialize};
 
 use crate::Setup;
-use crate::agreement::Acceptor;
+use crate::agreement::{Acceptor, unproven_successor};
 
 /// The file that an agent keeps locked while it runs.
 pub const LOCK_FILE: &str = "agent.lock";
@@ -20,14 +21,20 @@ pub const LOCK_FILE: &str = "agent.lock";
 pub struct Ledger {
     entries: Entries,
     path: PathBuf,
+    /// A machine that cannot keep this is as if it had booted before each start.
+    last_write: Option<WriteStamp>,
     _lock: File,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Entries {
     machine: String,
-    /// The number by which the map knows this ledger. A copy, as from a backup, takes a new one.
+    /// The number by which the map knows this ledger. A copy, as from a backup, takes a new one, and so does a ledger whose
+    /// disk may have been reverted.
     pub id: String,
+    /// Tells these entries from those of every other write.
+    #[serde(default)]
+    stamp: u64,
     /// The identity of the lock file, which no copy has.
     origin: String,
     pub acceptor: Acceptor,
@@ -68,10 +75,18 @@ impl Ledger {
             dir.display(),
             entries.machine
         );
-        let (mut ledger, origin) =
-            (Ledger { entries, path, _lock: lock }, format!("{} {:?}", file.ino(), file.created().ok()));
+        let origin = format!("{} {:?}", file.ino(), file.created().ok());
+        // The only voter is a quorum whatever it has forgotten.
+        let last_write = (!hosts_all).then(|| WriteStamp::open(&dir.join(LOCK_FILE)).ok()).flatten();
+        let is_proven = *hosts_all || last_write.as_ref().is_some_and(|it| it.is_last(entries.stamp));
+        let mut ledger = Ledger { entries, path, last_write, _lock: lock };
         if ledger.origin != origin {
             ledger.record(|entries| (entries.id, entries.origin) = (nonce(), origin))?;
+        } else if !is_proven {
+            let id = unproven_successor(&ledger.id, &nonce());
+            // An agent must be able to start on a full disk. Its first vote then saves the number.
+            _ = ledger.record(|entries| entries.id.clone_from(&id));
+            ledger.entries.id = id;
         }
         Ok(ledger)
     }
@@ -81,8 +96,11 @@ impl Ledger {
         let mut entries = self.entries.clone();
         change(&mut entries);
         if entries != self.entries {
+            entries.stamp = u64::from_str_radix(&nonce()[..16], 16)?;
+            self.last_write.iter_mut().try_for_each(|it| it.note_writing(entries.stamp))?;
             let written = write_durably(&self.path, &serde_json::to_vec(&entries)?, 0o600);
             written.with_context(|| format!("cannot write {}", self.path.display()))?;
+            self.last_write.iter_mut().try_for_each(|it| it.note_written(entries.stamp))?;
             self.entries = entries;
         }
         Ok(())
@@ -103,5 +121,34 @@ impl std::ops::Deref for Ledger {
 
     fn deref(&self) -> &Entries {
         &self.entries
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ledger_keeps_its_number_through_a_restart_unless_it_has_been_reverted_in_place() {
+        let home = tempfile::tempdir().unwrap();
+        let setup = Setup {
+            cluster: Cluster::default(),
+            machine: becalm_operate::place::machine_at("127.0.0.1").unwrap(),
+            claims_address: false,
+            latest: None,
+            hosts_all: false,
+            starter: None,
+            dir: home.path().join("run"),
+            map_file: PathBuf::new(),
+            log: std::sync::Mutex::new(Box::new(std::io::sink())),
+        };
+        own_folder(&setup.dir).unwrap();
+        let mut ledger = Ledger::open(&setup, &[]).unwrap();
+        let (id, path, snapshot) = (ledger.id.clone(), ledger.path.clone(), fs::read(&ledger.path).unwrap());
+        ledger.record(|entries| entries.acceptor.version = 7).unwrap();
+        drop(ledger);
+        assert_eq!(Ledger::open(&setup, &[]).unwrap().id, id);
+        fs::write(path, snapshot).unwrap();
+        assert_ne!(Ledger::open(&setup, &[]).unwrap().id, id);
     }
 }

@@ -89,6 +89,8 @@ struct State {
     departures: BTreeMap<Generation, Departure>,
     /// The verdicts that could not be saved. Such a one may yet have reached the disk, so the other is never given.
     unsaved_verdicts: BTreeMap<Generation, Verdict>,
+    /// See [`messages::Request::Moved`].
+    new_addresses: BTreeMap<String, Machine>,
     /// The retired nodes that have been found to have stopped.
     stopped: BTreeSet<NodeId>,
     /// The leftover whose fate is being carried out.
@@ -124,6 +126,7 @@ impl Agent {
             stopped: BTreeSet::new(),
             being_deleted: None,
             unsaved_verdicts: BTreeMap::new(),
+            new_addresses: BTreeMap::new(),
             failure: None,
             unsaved: None,
             hindrance: None,

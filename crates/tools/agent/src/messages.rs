@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use becalm_cluster::{Generation, Map, Standing, Verdict};
+use becalm_cluster::{Generation, Machine, Map, Standing, Verdict};
 use becalm_node::{Incarnation, NodeId, Position};
 use becalm_server::image::ImageFile;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,8 @@ pub enum Request {
     Vote(Box<Motion>),
     /// Is answered with a [`Report`].
     Report(Stamp),
+    /// Gives a machine's new address, which no map has yet. It is answered with all such that the agent has been given.
+    Moved(Machine),
     /// Is answered with a [`Space`].
     Space,
     /// Is answered with those of these ports on which something listens.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use becalm_cluster::{Cluster, Duty, Map, OpenRecut};
+use becalm_cluster::{Cluster, Duty, Machine, Map, OpenRecut};
 use becalm_node::{NodeId, RecutState};
 use becalm_operate::admin::Admin;
 
@@ -59,10 +59,19 @@ impl Agent {
                 own.name,
                 listed.address
             );
-            // Too few of the others may be where the map has them. The operator then gives their addresses in the cluster file.
-            let moved = Vec::from_iter([own].into_iter().chain(&self.setup.cluster.machines).cloned());
-            let propose = |moved| self.propose_address(&self.agents.with_addresses(moved), &cluster);
-            propose(&moved[..1]).or_else(|error| propose(&moved).or(Err(error)))?;
+            // Too few of the others may be where the map has them. They have then told those that are, or else the operator has
+            // given their addresses in the cluster file.
+            let propose = |others: &[Machine]| {
+                let moved = [std::slice::from_ref(own), others].concat();
+                self.propose_address(&self.agents.with_addresses(&moved), &cluster)
+            };
+            let told = || {
+                let answers =
+                    self.agents.ask_all::<Vec<Machine>>(cluster.machines.clone(), &Request::Moved(own.clone()));
+                Vec::from_iter(answers.flat_map(|(_, answer)| answer).flatten())
+            };
+            propose(&[])
+                .or_else(|error| propose(&self.setup.cluster.machines).or_else(|_| propose(&told())).or(Err(error)))?;
         }
         Ok(())
     }

@@ -65,6 +65,16 @@ impl Scaler {
         })
     }
 
+    /// Gives their votes back to the agents that have booted, on the operator's word that no disk has been reverted.
+    pub fn trust_disks(&mut self) -> Result<()> {
+        self.agents.trusts_disks = true;
+        self.edit(|Scaler { agents, map, .. }| {
+            let mut edited = map.clone();
+            Survey::take(agents, &mut map.clone(), plan::hosts(map)).note_ledgers(&mut edited);
+            Ok(edited)
+        })
+    }
+
     pub fn cancel(&mut self) -> Result<()> {
         println!(
             "{}",

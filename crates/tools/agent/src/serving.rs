@@ -56,6 +56,11 @@ impl Agent {
             Request::Report(known) => reply(channel, self.report(&known)),
             Request::Taken(ports) => reply(channel, Ok(self.taken_among(ports))),
             Request::Check(map, node) => reply(channel, self.check(&map, node)),
+            Request::Moved(machine) => {
+                self.state().new_addresses.insert(machine.name.clone(), machine);
+                let all = Vec::from_iter(self.state().new_addresses.values().cloned());
+                reply(channel, Ok(all))
+            }
             Request::Space => reply(channel, self.space()),
             Request::Image { of, extends_the_last } => reply(channel, self.offer_image(of, extends_the_last)),
             Request::LastImage { of } => reply(channel, self.offer_last_image(of)),

@@ -164,7 +164,7 @@ impl World {
         let elsewhere = self.hosts.iter().filter(|(other, _)| **other != name).flat_map(|(_, host)| host.keys());
         let is_dispensable = BTreeSet::from_iter(elsewhere).len() == self.acknowledged.len();
         let (host, fault, nonce) =
-            (self.hosts.get_mut(&name).unwrap(), self.rng.u8(..14), self.rng.u64(..).to_string());
+            (self.hosts.get_mut(&name).unwrap(), self.rng.u8(..15), self.rng.u64(..).to_string());
         println!("fault {fault} at {name}");
         match fault {
             0..3 => host.cut_power(),
@@ -174,8 +174,26 @@ impl World {
             6 => host.taken.extend((0..3).map(|_| format!("{name}.example:{}", self.rng.u16(7000..7020)))),
             7 => host.ledger = (nonce, Acceptor::default()),
             8 | 9 if is_dispensable => *host = Host { ledger: (nonce, Acceptor::default()), ..Host::default() },
-            10 | 11 => self.hosts.values_mut().for_each(|it| it.snapshot = Some((it.map.clone(), it.ledger.clone()))),
-            _ => self.revert_ledger(&name, &nonce),
+            10 | 11 => self.take_snapshots(),
+            12 | 13 => self.revert_ledger(&name, &nonce),
+            _ => self.vote_in_two_halves(&name, &nonce),
+        }
+    }
+
+    fn take_snapshots(&mut self) {
+        self.hosts.values_mut().for_each(|host| host.snapshot = Some((host.map.clone(), host.ledger.clone())));
+    }
+
+    /// Puts two edits of one version to two halves of the voters. One machine is in both, and is reverted between them.
+    fn vote_in_two_halves(&mut self, name: &str, nonce: &str) {
+        self.take_snapshots();
+        let base = self.latest.clone();
+        for half in 0..2 {
+            for (voter, index) in plan::voters(&base).iter().filter(|voter| voter.name != name).zip(0..) {
+                self.hosts.get_mut(&voter.name).unwrap().has_no_agent = index % 2 != half;
+            }
+            self.propose(&base, Map { replace_after: 20 + half, ..base.clone() }, "an edit by half of the voters");
+            self.revert_ledger(name, &format!("{nonce}-{half}"));
         }
     }
 

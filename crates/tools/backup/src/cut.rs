@@ -64,6 +64,7 @@ pub fn take(admin: &Admin, cluster: &Cluster, attempt: usize, own: &mut BTreeSet
         let chosen = closed.choose(&layout, &points).map_err(|shard| {
             anyhow!("no majority of {} took part in the cut", names(cluster, layout.replicas(shard)))
         })?;
+        check_clocks(admin, cluster, closed.number)?;
         Ok(Cut { number: closed.number, began, map, program, chosen })
     });
     let is_unwanted = |id: &NodeId| !cut.as_ref().is_ok_and(|cut| cut.chosen.contains(id));
@@ -84,6 +85,17 @@ fn open(admin: &Admin, opener: &Node) -> Result<ClosedCut> {
         }
     }
     bail!("`{}` has not ended it", opener.name)
+}
+
+/// Fails if any node has stopped waiting for the cut before it was told to.
+fn check_clocks(admin: &Admin, cluster: &Cluster, number: u64) -> Result<()> {
+    let living = cluster.nodes.iter().zip(0..).filter(|(node, _)| !node.is_retired && !node.is_hub()).map(|it| it.1);
+    let has_timed_out =
+        |node: &Node| (standing(admin, node, number).ok()?.timed_out == number).then(|| node.name.clone());
+    match for_each((admin, cluster), &living.collect(), has_timed_out).pop_first() {
+        Some((_, name)) => bail!("`{name}` did not wait for the end of the cut, as when its clock runs fast"),
+        None => Ok(()),
+    }
 }
 
 /// Fails unless they are a majority of every shard, and none is held.

@@ -35,7 +35,11 @@ pub fn on_machines(
 
     let living = || nodes.iter().filter(|node| !node.is_retired);
     let size = |tier: &Tier| (tier.name.clone(), living().filter(|node| tier.includes(&node.role)).count());
-    let hosts = BTreeSet::from_iter(living().map(|node| &node.machine)).len();
+    // `becalm up` calls each node a machine, and stands for the fewest that its shards need.
+    let hosts = match backup.of_up {
+        Some(_) => roles.iter().map(|&(_, replicas)| replicas).fold(1, usize::max),
+        None => BTreeSet::from_iter(living().map(|node| &node.machine)).len(),
+    };
     let gateways = (living().filter(|node| node.is_gateway()).count() * machines.len()).div_ceil(hosts);
     let counts = Vec::from_iter(tiers.iter().map(size).chain([(GATEWAY.into(), gateways)]).chain(counts.to_vec()));
     let is_front = |tier: &&Tier| living().any(|node| node.is_front() && tier.includes(&node.role));

@@ -283,3 +283,15 @@ fn a_restored_cluster_keeps_its_certificates_below_its_own_file() {
         assert_eq!(crate::replan::on_machines(&backup, "id", machines, &[], ports).unwrap().tls, Some(new.into()));
     }
 }
+
+#[test]
+fn a_backup_of_up_keeps_its_gateways_on_three_machines() {
+    let mut backup = Backup { of_up: Some(String::new()), ..backup_of("first") };
+    backup.map.nodes.iter_mut().for_each(|node| node.machine = node.name.clone());
+    let machines = becalm_operate::place::parse_machines("10.0.0.1\n10.0.0.2\n10.0.0.3").unwrap();
+    let ports = becalm_operate::place::Ports { first: 7000, http: 8080 };
+    let restored = crate::replan::on_machines(&backup, "id", machines, &[], ports).unwrap();
+    let [before, after] =
+        [backup.map.nodes, restored.nodes].map(|all| all.iter().filter(|it| it.is_gateway() && !it.is_retired).count());
+    assert!(before > 1 && after == before, "{before} gateways became {after}");
+}

@@ -123,9 +123,7 @@ impl Args {
     /// A rollout must reach every machine, so it needs the map that the nodes follow.
     pub fn load_cluster(&self) -> Result<Cluster> {
         let cluster = self.cluster.load()?;
-        let admin = Admin::new(&cluster, TIMEOUT)?;
-        let answering = admin.deployed().into_iter().filter_map(|(node, deployed)| deployed.map(|_| node));
-        Ok(with_the_map_of(answering, &admin, &cluster)?.unwrap_or_else(|| cluster.clone()))
+        Ok(with_a_later_map(&Admin::new(&cluster, TIMEOUT)?, &cluster)?.unwrap_or_else(|| cluster.clone()))
     }
 
     pub fn note_way_back(&self, version: u64) -> Result<()> {
@@ -180,6 +178,7 @@ impl Args {
             it.carries.first() == Some(&build.newest) && it.consent == build.consent && it.serves == served
         };
         admin.roll(is_wanted, Duration::from_secs(self.wait.into()), &mut |machine, nodes| {
+            check_unmoved(admin, cluster)?;
             let names = Vec::from_iter(nodes.iter().map(|node| node.name.as_str())).join(" ");
             println!("  restarting {}: {names}", machine.name);
             let status = self.run_script(build, machine, &names)?;
@@ -200,7 +199,7 @@ impl Args {
                  with `becalm scale`, and run this again"
             );
         }
-        Ok(())
+        check_unmoved(admin, cluster)
     }
 
     fn run_script(&self, build: &Build, machine: &Machine, nodes: &str) -> Result<ExitStatus> {
@@ -210,6 +209,24 @@ impl Args {
         command.env("BECALM_MACHINE", &machine.name).env("BECALM_ADDRESS", &machine.address);
         command.status().context("cannot run `sh`")
     }
+}
+
+fn with_a_later_map(admin: &Admin, cluster: &Cluster) -> Result<Option<Cluster>> {
+    let answering = admin.deployed().into_iter().filter_map(|(node, deployed)| deployed.map(|_| node));
+    with_the_map_of(answering, admin, cluster)
+}
+
+/// A pass would miss any node or spare that has been added since it began.
+fn check_unmoved(admin: &Admin, cluster: &Cluster) -> Result<()> {
+    let spares = |it: &Cluster| Vec::from_iter(it.map.iter().flat_map(|map| map.with_duty(Duty::Spare)).cloned());
+    let is_the_same = |now: Cluster| {
+        now.nodes == cluster.nodes && spares(&now) == spares(cluster) && !now.map.is_some_and(|map| map.is_changing())
+    };
+    ensure!(
+        with_a_later_map(admin, cluster)?.is_none_or(is_the_same),
+        "the cluster has been scaled meanwhile: run this again once `becalm scale` has ended"
+    );
+    Ok(())
 }
 
 fn replace(file: &Path, text: &str) -> Result<()> {

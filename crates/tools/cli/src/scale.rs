@@ -39,6 +39,9 @@ pub struct Args {
     /// End the change that is in progress, and keep the steps that are done
     #[arg(long, conflicts_with_all = ["machines", "shards", "gateways", "hubs", "copy_rate", "replace_after", "plan"])]
     cancel: bool,
+    /// Vouch that no machine's disk has been reverted, so that agents which have booted need not wait for a dead one
+    #[arg(long, conflicts_with = "plan")]
+    trust_disks: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -47,6 +50,9 @@ pub fn run(args: Args) -> Result<()> {
     let Args { shards, gateways, hubs, copy_rate, .. } = args;
     let wish = Wish { machines, shards, gateways, hubs, replace_after, copy_rate };
     let mut scaler = Scaler::new(args.cluster.load()?, Cluster::map_beside(&args.cluster.file()?))?;
+    if args.trust_disks {
+        scaler.trust_disks()?;
+    }
     if args.cancel {
         scaler.cancel()?;
     } else if wish != Wish::default() {

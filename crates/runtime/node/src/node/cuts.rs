@@ -35,6 +35,8 @@ pub(super) struct Cuts {
     /// What clients and services will be told once it is closed.
     withheld: VecDeque<Effect>,
     point: Option<CutPoint>,
+    /// See [`Node::timed_out_cut`].
+    timed_out: u64,
     opening: Option<Opening>,
     outcome: Option<Result<ClosedCut, String>>,
 }
@@ -123,6 +125,12 @@ impl Node {
         self.cuts.outcome.as_ref()
     }
 
+    /// The number of the last cut that this node has closed by its own clock. If that is fast, it has done so before the opener,
+    /// and clients may have carried what came after one shard's point to before another's. So no backup is made of such a cut.
+    pub fn timed_out_cut(&self) -> u64 {
+        self.cuts.timed_out
+    }
+
     /// The number of the latest cut that this node has heard of, and whether that is open.
     #[cfg(feature = "sim")]
     pub fn latest_cut(&self) -> (u64, bool) {
@@ -190,6 +198,7 @@ impl Node {
             *ask_at = (now + now.since(*since)).min(*since + OPEN_AT_MOST);
             if now.since(*since) >= OPEN_AT_MOST {
                 covered("cut closed without its opener");
+                self.cuts.timed_out = self.cuts.latest.number;
                 self.set_cut(BackupCut { is_open: false, ..self.cuts.latest }, own);
             } else if *teller != own && (*teller as usize) < self.env.config.layout.nodes {
                 self.env.outbox.send(*teller, &Message::Recall(0));

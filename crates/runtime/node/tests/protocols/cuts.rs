@@ -94,6 +94,23 @@ fn no_cut_is_opened_while_a_shard_has_no_majority_that_is_caught_up() {
 }
 
 #[test]
+fn a_gateway_whose_fast_clock_lets_an_answer_out_of_a_cut_says_so() {
+    let mut cluster = Cluster::new();
+    open(&mut cluster);
+    cluster.cut_off.extend(FLOWS);
+    let late = cluster.send("add k late");
+    cluster.wait(100 * MILLISECOND);
+    cluster.cut_off.insert(GATE);
+    cluster.fast.insert(GATE, SECOND);
+    cluster.flush(GATE);
+    assert_eq!(cluster.answer_so_far(late).as_deref(), Some("Done"));
+    cluster.cut_off.retain(|&node| node == GATE);
+    let cut = close(&mut cluster).unwrap();
+    assert_eq!(left_out(&mut cluster, &cut), Ok(vec![]), "no replica can tell");
+    assert_eq!(with(&mut cluster, GATE, |node| node.timed_out_cut()), Some(cut.number));
+}
+
+#[test]
 fn an_answer_from_after_a_cut_waits_until_every_shard_has_its_points() {
     let mut cluster = Cluster::new();
     assert_eq!(cluster.ask("add k early"), "Done");

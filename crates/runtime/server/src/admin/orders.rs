@@ -70,6 +70,7 @@ impl Orders {
             is_ready: status.ready,
             is_draining: status.draining,
             is_held: status.held.is_some(),
+            is_low_on_space: status.disk_low,
             founding: status.founding,
             lagging: status.lagging,
             recut: node.recut_state(),

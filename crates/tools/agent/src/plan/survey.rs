@@ -91,7 +91,9 @@ impl Survey {
     /// Whether a replica is in no state to be moved, although its agent answers.
     pub fn is_ailing(&self, map: &Map, replicas: &[NodeId], id: NodeId) -> bool {
         let lags = replicas.iter().filter_map(|&peer| self.standing(map, peer)).any(|it| it.lagging.contains(&id));
-        self.report_on(map, id).is_some() && (lags || self.standing(map, id).is_none_or(|it| !it.is_ready))
+        let is_stuck = |it: &Standing| it.is_low_on_space && it.is_checkpointing;
+        self.report_on(map, id).is_some()
+            && (lags || self.standing(map, id).is_none_or(|it| !it.is_ready || is_stuck(it)))
     }
 
     /// A machine keeps its old data until what has taken the place of that is ready.
@@ -106,17 +108,15 @@ impl Survey {
     /// Says why not, unless all of these nodes are healthy, and every node has an agent to tell it of the next map.
     pub fn obstacle_at(&self, map: &Map, nodes: &[NodeId]) -> Option<String> {
         let unattended = self.absent().find(|host| super::nodes::load(map, host) > 0);
-        let unhealthy = nodes.iter().find_map(|&id| {
-            let node = &map.nodes[id as usize];
-            let trouble = match self.standing(map, id) {
-                None => "is down",
-                Some(standing) if standing.is_held => "is held after a forced recovery",
-                Some(standing) if !standing.is_ready => "is not ready",
-                Some(standing) if !standing.lagging.is_empty() => "has a peer that lags",
-                Some(_) => return None,
-            };
-            Some(format!("{} {trouble}", node.name))
+        let name = |id: NodeId| &map.nodes[id as usize].name;
+        // A node that is down is also why its peers are not ready, or see one lag. So causes rank before effects.
+        let troubles = nodes.iter().filter_map(|&id| match self.standing(map, id) {
+            None => Some((0, id, "is down")),
+            Some(standing) if standing.is_held => Some((1, id, "is held after a forced recovery")),
+            Some(standing) if !standing.is_ready => Some((2, id, "is not ready")),
+            Some(standing) => standing.lagging.first().map(|&peer| (3, peer, "lags behind its peers")),
         });
+        let unhealthy = troubles.min().map(|(_, id, trouble)| format!("{} {trouble}", name(id)));
         unattended.map_or(unhealthy, |host| self.absence_of(host))
     }
 

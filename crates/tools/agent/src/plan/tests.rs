@@ -297,3 +297,11 @@ fn nothing_is_replaced_while_that_could_cost_a_key_its_last_copies_or_a_zone() {
     assert!(refusal(6, "b z9 spare", &["m1", "m4"], &["m1", "m4"]).contains("zone `z1` is silent"));
     assert!(refusal(6, "b z9 spare", &["m0", "m4"], &["m0", "m4"]).contains("2 of 6 machines are silent"));
 }
+
+#[test]
+fn a_step_waits_for_the_replica_that_is_down_by_its_own_name() {
+    let (map, standing) = (founded(3, 3, 1), Standing { is_ready: true, lagging: vec![2], ..Standing::default() });
+    let report = Report { nodes: [0, 1].map(|id| (id, standing.clone())).into(), ..Report::default() };
+    let survey = Survey(hosts(&map).into_iter().map(|host| (host.name, Ok(report.clone()))).collect());
+    assert_eq!(survey.obstacle_at(&map, &[0, 1, 2]).unwrap(), "store-3 is down");
+}

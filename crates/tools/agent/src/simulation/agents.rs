@@ -100,13 +100,13 @@ impl World {
     }
 
     /// The map goes back too, unless folders would have to.
-    pub fn revert_ledger(&mut self, name: &str, _nonce: &str) {
+    pub fn revert_ledger(&mut self, name: &str, nonce: &str) {
         let host = self.host(name);
         if let Some((map, ledger)) = host.snapshot.clone() {
             if map.as_ref().map(Map::placed) == host.map.as_ref().map(Map::placed) {
                 host.map = map;
             }
-            host.ledger = ledger;
+            host.ledger = (agreement::unproven_successor(&ledger.0, nonce), ledger.1);
         }
     }
 

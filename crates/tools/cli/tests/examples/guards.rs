@@ -80,3 +80,22 @@ fn an_upgrade_finds_the_map_and_gives_the_spare_its_binaries() {
     assert!(is_done, "{said}");
     assert_eq!(fs::read(fleet.path("m4/given")).ok(), fs::read(fleet.path("cluster.toml")).ok(), "{said}");
 }
+
+#[test]
+fn an_upgrade_stops_if_a_spare_is_named_meanwhile_and_reaches_it_when_it_is_run_again() {
+    let fleet = &Fleet::plan_named("promised");
+    fleet.launch();
+    let machines = fs::read_to_string(fleet.path("machines")).unwrap();
+    fs::write(fleet.path("machines"), format!("{machines}{} zone-1 spare\n", fleet.address(4))).unwrap();
+    fleet.ok("certs . --machines machines");
+    let _agents = Vec::from_iter((1..=4).map(|machine| crate::expiry::Agent::start(fleet, machine)));
+
+    fs::write(fleet.path("long"), PROMISED.replace("30 days", "31 days")).unwrap();
+    let becalm = env!("CARGO_BIN_EXE_becalm");
+    let script = format!(r#"ln -s "$BECALM_BIN" new; mv -T new bin; touch $m/given; exec "{becalm}" stop --dir $m"#);
+    let (is_done, said) =
+        roll(fleet, "upgrade . long", &format!(r#""{becalm}" scale . --machines machines; {script}"#));
+    assert!(!is_done && said.contains("has been scaled meanwhile"), "{said}");
+    let (is_done, said) = roll(fleet, "upgrade . long", &script);
+    assert!(is_done && fs::exists(fleet.path("m4/given")).unwrap(), "{said}");
+}

@@ -1,7 +1,7 @@
-//! Changes that meet machines which could not run their nodes, or cannot write.
+//! Changes that meet machines which could not run their nodes, cannot write, or may have forgotten their votes.
 
-use super::inheriting::{assert_carts, shell, with_carts};
-use super::scaling::{await_map, await_that, spawn};
+use super::inheriting::{assert_carts, shell, stop, with_carts};
+use super::scaling::{await_map, await_that, becalm, spawn};
 
 #[test]
 fn no_node_is_placed_on_a_machine_whose_binaries_or_certificates_would_not_start_it() {
@@ -36,5 +36,21 @@ fn a_planner_that_cannot_save_the_map_holds_up_no_cancellation_and_can_be_remove
         assert!(fleet.succeeds("status . --ready --wait 120").contains("6 of 6 nodes"));
         [1, 3].into_iter().for_each(|machine| fleet.cut_power(machine));
         assert_carts(fleet);
+    });
+}
+
+#[test]
+fn a_ledger_that_was_reverted_in_place_makes_no_majority_but_on_an_operators_word() {
+    with_carts(|fleet| {
+        fleet.succeeds("scale . --replace-after 200");
+        shell(fleet, "cp m2/agent.ledger snapshot");
+        stop(fleet, &[3]);
+        await_that(|| becalm(fleet.dir.path(), "scale . --replace-after 201").status().unwrap().success());
+        stop(fleet, &[2]);
+        shell(fleet, "cat snapshot > m2/agent.ledger");
+        fleet.start(2, "");
+        await_that(|| fleet.fails("scale . --replace-after 202").contains("--trust-disks"));
+        fleet.succeeds("scale . --trust-disks");
+        fleet.succeeds("scale . --replace-after 202");
     });
 }

@@ -136,6 +136,8 @@ fn most_machines_and_then_all_come_back_with_new_addresses() {
         fleet.succeeds("scale . --shards 2");
         let restart_at = |numbers: [usize; 3]| {
             stop(fleet, &[1, 2, 3]);
+            // As after a boot, nothing shows that the ledgers are the last that were written.
+            shell(fleet, r#"sed -i 's/"stamp":[0-9]*/"stamp":1/' m?/agent.ledger"#);
             let addresses = numbers.map(|number| fleet.address(number));
             (1..).zip(&addresses).for_each(|(machine, address)| fleet.start(machine, &format!("--address {address}")));
             await_map(&fleet.dir.path().join("m3/machine.map"), |map| {
@@ -225,7 +227,7 @@ fn served(fleet: &Fleet, request: &str, body: &str) -> String {
 }
 
 /// Cuts the power of these machines, and returns once their nodes have gone.
-fn stop(fleet: &Fleet, machines: &[usize]) {
+pub fn stop(fleet: &Fleet, machines: &[usize]) {
     machines.iter().for_each(|&machine| fleet.cut_power(machine));
     for machine in machines {
         let words = format!("stop --kill --dir m{machine}");
