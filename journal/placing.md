@@ -27,3 +27,24 @@ And a machine that answered, but could do nothing, [could not be removed](bugs/1
 | It had just moved, and only its source knew. | The blank one has a higher generation. That is one lost disk. |
 | Most voters' disks are full. | Nothing: the map cannot change. `scale` names the disk. |
 | The binaries are swapped, or a port is taken, after the last check. | The node stays down until that is put right, or the machine is left out. |
+
+## The simulations
+[The agents' simulation](../crates/tools/agent/src/simulation.rs) runs their own agreement, wishes, turns and judgement of leftovers. The tending of folders, the handover of a move and the nodes are a model, so it shows nothing about that code.
+[That of backups](../crates/tools/backup/src/tests/simulation.rs) runs the real uploads and drops in a folder, with no cluster. Each old fault was put back by itself, to see that it is caught:
+
+| Put back | The first seed that fails | What it says |
+| --- | --- | --- |
+| No check of binaries or space | 1 | A node does not fit its machine |
+| No check of ports | 1 | The same |
+| An agent that cannot save the map is never given up | 5 | The change never ends |
+| Nor is a replica that stays down | 1 | The same |
+| A cancelled move blocks the next change | 137 | No list is accepted |
+| A leftover goes once its successors are ready | 7 | A key is in no folder |
+| A reverted ledger keeps its number | 0 | Two maps have one version |
+| A backup ignores new claims | 5 | The latest cut is not listed |
+| A dropped backup's manifest counts | 6 | A listed backup cannot be loaded |
+| A drop ignores what backups need | 7 | A listed backup lacks a file |
+| Doomed names are ignored | 2 | The same |
+
+`cargo test` runs 40 seeds of the first, and 20 of the second. At first the agents' simulation caught neither the deletion nor the reverted ledger, since random faults seldom lined up. It now has a fault for each.
+It also found two maps of one version where every machine that knew of the first had lost or reverted its disk. Nothing can prevent that, and it no longer counts.

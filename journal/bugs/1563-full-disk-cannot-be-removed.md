@@ -14,7 +14,7 @@ An agent acts on no map that it has not saved. It still answered, so it never co
 
 ## Fix
 An agent reports that it could not save the map. The others then pass it over as the planner, `--cancel` does not wait for it, and once it is left out of the list it counts as dead.
-It remembers a verdict that it could not save, and tries the same one again. A replica that is to leave its machine, and is down or behind for a minute, starts blank elsewhere. [Placing nodes](../placing.md) has the rule.
+It starts even if it cannot save the map that it has missed, which no test shows. It remembers a verdict that it could not save, and tries the same one again. A replica that is to leave its machine, and is down or behind for a minute, starts blank elsewhere. [Placing nodes](../placing.md) has the rule.
 
 The cost is that a replica which takes over a minute to restart, on a machine that is being removed, catches up from its peers instead of being moved.
 The full machine keeps its data, and runs its gateways, until it has room for the map or is turned off. `scale` names it.

@@ -136,7 +136,9 @@ impl Agent {
         agent.spawn("agent-port", move |agent| agent.listen(&listener, &Arc::new(door)));
         // The map may have changed while this machine was down, and its nodes be elsewhere.
         if let Some(latest) = &agent.setup.latest {
-            agent.learn(&mut agent.state(), latest)?;
+            let learnt = agent.learn(&mut agent.state(), latest);
+            // An agent whose disk is full must run to say so, or its machine could not be removed.
+            learnt.or_else(|error| agent.state().unsaved.as_ref().map(drop).ok_or(error))?;
         }
         agent.spawn("agent-tending", |agent| agent.tend_for_ever());
         agent.spawn("agent-planner", |agent| agent.plan_for_ever());

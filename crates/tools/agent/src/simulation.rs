@@ -88,6 +88,13 @@ fn no_key_is_lost_and_health_can_be_reached_whatever_befalls_the_machines() {
     }
 }
 
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a key is in no folder")]
+fn a_staged_copy_is_kept_if_two_disks_of_its_shard_are_lost() {
+    World::new(803).suffer();
+}
+
 impl Host {
     fn answers(&self) -> bool {
         !self.is_off && !self.has_no_agent
@@ -164,7 +171,7 @@ impl World {
         let elsewhere = self.hosts.iter().filter(|(other, _)| **other != name).flat_map(|(_, host)| host.keys());
         let is_dispensable = BTreeSet::from_iter(elsewhere).len() == self.acknowledged.len();
         let (host, fault, nonce) =
-            (self.hosts.get_mut(&name).unwrap(), self.rng.u8(..15), self.rng.u64(..).to_string());
+            (self.hosts.get_mut(&name).unwrap(), self.rng.u8(..16), self.rng.u64(..).to_string());
         println!("fault {fault} at {name}");
         match fault {
             0..3 => host.cut_power(),
@@ -176,8 +183,20 @@ impl World {
             8 | 9 if is_dispensable => *host = Host { ledger: (nonce, Acceptor::default()), ..Host::default() },
             10 | 11 => self.take_snapshots(),
             12 | 13 => self.revert_ledger(&name, &nonce),
+            14 => self.lose_the_data_of_all_that_run(),
             _ => self.vote_in_two_halves(&name, &nonce),
         }
+    }
+
+    /// Only the keys on machines that are off outlast this, and some of those machines have been replaced.
+    fn lose_the_data_of_all_that_run(&mut self) {
+        for host in self.hosts.values_mut() {
+            host.staged.clear();
+            if !host.is_off {
+                (host.folders, host.running) = Default::default();
+            }
+        }
+        self.acknowledged = self.hosts.values().flat_map(Host::keys).copied().collect();
     }
 
     fn take_snapshots(&mut self) {
@@ -187,7 +206,7 @@ impl World {
     /// Puts two edits of one version to two halves of the voters. One machine is in both, and is reverted between them.
     fn vote_in_two_halves(&mut self, name: &str, nonce: &str) {
         self.take_snapshots();
-        let base = self.latest.clone();
+        let (base, one_lost_in) = (self.latest.clone(), self.one_lost_in.take());
         for half in 0..2 {
             for (voter, index) in plan::voters(&base).iter().filter(|voter| voter.name != name).zip(0..) {
                 self.hosts.get_mut(&voter.name).unwrap().has_no_agent = index % 2 != half;
@@ -195,6 +214,7 @@ impl World {
             self.propose(&base, Map { replace_after: 20 + half, ..base.clone() }, "an edit by half of the voters");
             self.revert_ledger(name, &format!("{nonce}-{half}"));
         }
+        self.one_lost_in = one_lost_in;
     }
 
     /// Every machine gets a turn, and some seconds pass.

@@ -25,7 +25,7 @@ pub fn is_leaving(map: &Map, machine: &String) -> bool {
     map.goal.as_ref().is_some_and(|goal| !goal.machines.contains(machine)) && !map.is_on_one_host
 }
 
-/// Replaces one machine if it is time to, and says so. It fails, with no change, if that is due and not safe.
+/// Replaces one machine if it is time to, and says so. It fails, and places nothing, if that is due and not safe.
 /// `silences` says for how long each silent agent has been so. One that is leaving and cannot save the map counts as silent.
 pub fn replace_the_dead(
     map: &mut Map,
@@ -43,16 +43,18 @@ pub fn replace_the_dead(
     let Some(dead) = map.with_duty(Duty::Serving).filter(is_due).max_by_key(|it| is_leaving(it)).cloned() else {
         return Ok(None);
     };
+    let here = map.nodes.iter().zip(0..).filter(|(node, _)| node.machine == dead.name && !node.is_retired);
+    let orphans = Vec::from_iter(here.map(|(_, id)| id));
+    let is_removed = is_leaving(&dead);
+    call_off_moves_beside(map, &orphans);
     // A replica that is on its way there may have arrived, and only its source knows.
     if map.moves.iter().any(|open| open.to.machine == dead.name) {
         map.moves.iter_mut().for_each(|open| open.is_unwanted |= open.to.machine == dead.name);
         return Ok(None);
     }
     let replace = || {
-        let here = map.nodes.iter().zip(0..).filter(|(node, _)| node.machine == dead.name && !node.is_retired);
-        let orphans = Vec::from_iter(here.map(|(_, id)| id));
-        check_peers(map, survey, &orphans, is_leaving(&dead))?;
-        let (mut replaced, news) = if is_leaving(&dead) {
+        check_peers(map, survey, &orphans, is_removed)?;
+        let (mut replaced, news) = if is_removed {
             let news = format!("the replicas of `{}`, which takes no part, start blank elsewhere", dead.name);
             (disperse(map, survey, &orphans, fitness)?, news)
         } else {
@@ -73,7 +75,9 @@ pub fn replace_the_ailing(
     ailments: &BTreeMap<NodeId, Duration>,
     fitness: Fitness,
 ) -> Result<Option<String>> {
-    let attempts = ailments.iter().filter(|(_, lasted)| **lasted >= AILING_LIMIT).map(|(&id, _)| {
+    let due = Vec::from_iter(ailments.iter().filter(|(_, lasted)| **lasted >= AILING_LIMIT).map(|(&id, _)| id));
+    call_off_moves_beside(map, &due);
+    let attempts = due.into_iter().map(|id| {
         let name = &map.nodes[id as usize].name;
         let replaced = check_peers(map, survey, &[id], true).and_then(|()| disperse(map, survey, &[id], fitness));
         let replaced = replaced.with_context(|| format!("`{name}` cannot be moved, and is not replaced"))?;
@@ -181,18 +185,29 @@ fn with_blanks(map: &Map, orphans: &[NodeId], machine: &str, fitness: Fitness) -
     fitness.check(map, &edited).map(|()| edited)
 }
 
+/// A peer that is being moved may have arrived, and only its source knows. So the machine must suit either outcome.
 fn may_take(map: &Map, node: NodeId, machine: &str) -> bool {
     let layout = map.layout();
-    let place = layout.shard_and_index(node);
-    place.is_none_or(|(shard, index)| may_put(map, &machines_of(map, layout.replicas(shard)), index, machine))
+    let Some((shard, index)) = layout.shard_and_index(node) else { return true };
+    let (replicas, now) = (layout.replicas(shard), machines_of(map, layout.replicas(shard)));
+    let destination =
+        |&id: &NodeId| map.moves.iter().find(|open| open.node == id && id != node).map(|it| &it.to.machine);
+    let later = Vec::from_iter(replicas.iter().zip(&now).map(|(id, now)| destination(id).unwrap_or(now).clone()));
+    may_put(map, &now, index, machine) && may_put(map, &later, index, machine)
+}
+
+/// A shard that lacks a replica cannot spare another for its move, and that may be bound for the only machine that would do.
+fn call_off_moves_beside(map: &mut Map, orphans: &[NodeId]) {
+    let layout = map.layout();
+    let shard_of = |id| layout.shard_and_index(id).map(|(shard, _)| shard);
+    for open in &mut map.moves {
+        open.is_unwanted |= orphans.iter().any(|&orphan| shard_of(orphan) == shard_of(open.node));
+    }
 }
 
 fn place_blank(map: &mut Map, node: NodeId, machine: &str) -> Result<()> {
-    let layout = map.layout();
-    let peers = layout.shard_and_index(node).map_or(&[][..], |(shard, _)| layout.replicas(shard));
     // The new generation is above that of the node's own move, so this outranks any verdict that is still to be heard of.
     map.moves.retain(|open| open.node != node);
-    map.moves.iter_mut().filter(|open| peers.contains(&open.node)).for_each(|open| open.is_unwanted = true);
     map.nodes[node as usize] = nodes::place_anew(map, &map.nodes[node as usize].clone(), machine)?;
     Ok(())
 }

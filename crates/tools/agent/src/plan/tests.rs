@@ -305,3 +305,21 @@ fn a_step_waits_for_the_replica_that_is_down_by_its_own_name() {
     let survey = Survey(hosts(&map).into_iter().map(|host| (host.name, Ok(report.clone()))).collect());
     assert_eq!(survey.obstacle_at(&map, &[0, 1, 2]).unwrap(), "store-3 is down");
 }
+
+#[test]
+fn no_replica_starts_blank_where_a_peer_may_just_have_arrived() {
+    for listed in [[0, 3, 4], [0, 4, 3], [1, 3, 4], [2, 3, 4]] {
+        let mut map = wish(&list(listed, 100)).apply(&founded(3, 100, 1)).unwrap();
+        while map.moves.is_empty() {
+            next_steps(&map).unwrap()[0].begin(&mut map).unwrap();
+        }
+        let (moving, goal) = (map.clone(), map.goal.as_mut().unwrap());
+        goal.tiers.iter_mut().flatten().for_each(|target| target.machines.rotate_right(1));
+        let source = &moving.nodes[moving.moves[0].node as usize].machine;
+        let dead = ["m0", "m1", "m2"].into_iter().find(|it| it != source && !goal.machines.contains(&it.to_string()));
+        after_silence(&mut map, dead.as_slice(), 10, dead.as_slice()).unwrap().unwrap();
+        map.moves[0].verdict = Some(Verdict::Moved);
+        record_verdicts(&mut map);
+        carry_out(map);
+    }
+}

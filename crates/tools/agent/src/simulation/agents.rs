@@ -70,8 +70,8 @@ impl World {
             "two maps have version {}",
             map.version
         );
-        if Stamp::of(Some(&self.latest)).may_lack(map) {
-            self.latest = self.latest.joined(map);
+        if map.version >= self.latest.version {
+            self.latest = map.joined(&self.latest);
             self.layout = self.latest.layout();
             let cluster = self.file.following(self.latest.clone().into()).unwrap();
             for replicas in self.layout.shards().map(|shard| self.layout.replicas(shard)) {
@@ -79,6 +79,14 @@ impl World {
                 assert_eq!(BTreeSet::from_iter(zones).len(), replicas.len(), "replicas of {replicas:?} share a zone");
             }
         }
+    }
+
+    /// A version is as if it had never been agreed once every machine that voted for it or saved it has forgotten that.
+    fn drop_forgotten_versions(&mut self) {
+        let knows = |host: &Host, version| {
+            host.map.iter().chain(host.ledger.1.accepted.iter().map(|(_, map)| map)).any(|it| it.version >= version)
+        };
+        self.agreed.retain(|&version, _| self.hosts.values().any(|host| knows(host, version)));
     }
 
     fn vote(&mut self, name: &str, motion: &Motion) -> Result<Vote> {
@@ -113,6 +121,7 @@ impl World {
     /// Returns whether the edit was agreed.
     pub fn propose(&mut self, base: &Map, edited: Map, news: &str) -> bool {
         self.file.following(edited.clone().into()).unwrap();
+        self.drop_forgotten_versions();
         let nonce = self.rng.u64(..).to_string();
         let poll = |motion: Motion| {
             let mut votes = Vec::new();

@@ -53,7 +53,7 @@ impl World {
     pub fn write_a_key(&mut self) {
         let (tier, partition) = (self.rng.u16(..2), self.rng.usize(..becalm_node::PARTITIONS) as Partition);
         let mut quorum = self.layout.replicas(self.layout.group_at(tier, partition).shard).to_vec();
-        let (key, majority) = ((tier, partition, self.acknowledged.len()), quorum.len() / 2 + 1);
+        let (key, majority) = ((tier, partition, self.rng.usize(..)), quorum.len() / 2 + 1);
         quorum.retain(|&id| self.standing(id).is_some_and(|it| it.is_ready) && self.writable_folder(id).is_some());
         self.rng.shuffle(&mut quorum);
         for &id in quorum.get(..majority).unwrap_or_default() {

@@ -80,7 +80,8 @@ impl World {
                 }
                 _ if self.commands.is_empty() => {}
                 _ => {
-                    let (index, most) = (self.rng.usize(..self.commands.len()), 1 << self.rng.u8(..6));
+                    // Later commands are favoured, so that they overtake earlier ones.
+                    let (index, most) = (self.rng.usize(..6).min(self.commands.len() - 1), 1 << self.rng.u8(..6));
                     self.commands[index].is_killed |= self.rng.u8(..30) == 0;
                     (0..most).find(|_| !self.advance(index));
                 }

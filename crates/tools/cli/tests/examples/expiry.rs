@@ -90,7 +90,10 @@ impl Agent {
         let words = format!("agent . --machine {} --bin bin --dir m{machine}", fleet.address(machine));
         let mut command = Command::new(env!("CARGO_BIN_EXE_becalm"));
         std::os::unix::process::CommandExt::process_group(&mut command, 0);
-        Agent(command.args(words.split(' ')).current_dir(&fleet.dir).spawn().unwrap())
+        let agent = Agent(command.args(words.split(' ')).current_dir(&fleet.dir).spawn().unwrap());
+        let endpoint = format!("{}:{}", fleet.address(machine), becalm_agent::DEFAULT_PORT);
+        crate::operations::wait_for(|| std::net::TcpStream::connect(&endpoint).ok());
+        agent
     }
 }
 
