@@ -16,3 +16,5 @@ The cluster keeps [guards](../guards.md), and no node's lifetime is shorter than
 
 ## Cost
 A node with a lowered setting now runs, and is named by `status`, where it used to exit. A consent counts once, so the same change by hand needs `#2` the second time.
+
+**The tests, with the fix taken out.** With no node restrained, the first fails: its note gets 410.

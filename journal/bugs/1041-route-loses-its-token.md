@@ -18,3 +18,5 @@ The cluster keeps a [guard](../guards.md) for each issuer's value and each claim
 ## Cost
 A new value of an issuer's setting needs `BECALM_ACCEPT_ISSUER`. During the second pass of an edit that adds a token, the old gateways give 503 on that route.
 Keys, audiences and `bearer` secrets have no guard, so a `serve` that is set back by hand still changes those.
+
+**The tests, with the fix taken out.** With that check taken out of `rollback`, the first fails, though only by its words, since a second check refuses too.

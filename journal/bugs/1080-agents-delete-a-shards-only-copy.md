@@ -21,3 +21,5 @@ The same mistake deleted the folder of a replaced machine after its shard had be
 
 **A gap in the procedure.** Its test failed by chance. A replica that hears of a later map before its agent does keeps that in its own folder, as `map`. After the step back it handed that map to the others, and no recovery began.
 The manual and the test now delete those copies too.
+
+**The tests, with the fix taken out.** Three of the latter fail if any founding counts as proof.

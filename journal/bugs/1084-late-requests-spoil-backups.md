@@ -15,3 +15,5 @@ and `defaults/one_rotten_file_spoils_every_kept_backup`.
 **Tests.** `backup/src/tests.rs` runs a whole drop before each request of a backup, a whole backup before each request of a drop, and two drops likewise. It repeats deletions late, and has a test for each other row.
 
 **Cost.** A drop reads the whole latest backup. A backup to a folder reads the files that it shares. Each command makes a few more requests, and one for each drop of the last week. An old manifest that is damaged no longer ages out, and must be dropped by its id.
+
+**The tests, with the fix taken out.** Five of them fail if a drop neither announces itself nor reads the latest backup.

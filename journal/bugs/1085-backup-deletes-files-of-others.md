@@ -11,3 +11,5 @@
 **Tests.** `files_of_others_stay_however_old_they_are`, `what_only_has_the_name_of_a_backup_is_dropped_only_by_that_name` and `the_marker_of_a_folder_and_what_lies_deeper_are_not_listed`.
 
 **Cost.** Pieces that a killed backup wrote for a node that no finished backup knows stay until one does.
+
+**The tests, with the fix taken out.** The first fails if any name counts as a piece.

@@ -21,3 +21,5 @@ An empty text still gives an empty segment, as the reference says, and a server 
 
 ## Cost
 A text such as `a/../b` is a runtime error even for a service that would not decode it. A replay decodes its whole journal before it begins. Speed was not measured.
+
+**The tests, with the fix taken out.** Both fail if the path is not decoded.

@@ -24,3 +24,5 @@ So `check`, `run`, `sim`, `cluster` and `upgrade` reject it. `build` warns. `up`
 
 ## Cost
 A program with such an answer needs one more line for it at its next edit. An edit that is rolled out by hand, with `build` alone, gets only the warning.
+
+**The tests, with the fix taken out.** Two of the former fail without the error.

@@ -18,3 +18,5 @@ The tests of `pairings` in `server`; `a_group_keeps_a_bare_key_from_another_addr
 ## Cost
 A new service that takes a known key to another address of the same provider needs a bound secret. So does a cluster of 0.1.0 that has made no call lately, or whose address is written in its program.
 A shard that is founded with no data still trusts its first pair. The log of 0.1.0 is searched for the key and the address apart, so one that has had two pairs lately vouches for their mixture too.
+
+**The tests, with the fix taken out.** The one of a group fails without its check of other services: the call is paid.

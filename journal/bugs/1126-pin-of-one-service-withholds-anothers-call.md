@@ -14,3 +14,5 @@ A service looks first for the digest of one of its addresses, which covers its n
 
 ## Cost
 None is known. Each service still needs its own pin.
+
+**The tests, with the fix taken out.** It gets 504 without the fix.

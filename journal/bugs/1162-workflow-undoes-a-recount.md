@@ -17,3 +17,5 @@ A cancellation had folded, and had yet to return its seats. The lost cluster fin
 
 ## Cost
 One stored key for each recounted counter, and one round trip for each increment of a workflow from before a recovery. An operator must end each workflow that is stopped.
+
+**The tests, with the fix taken out.** The first fails if a recounted counter confirms every increment.

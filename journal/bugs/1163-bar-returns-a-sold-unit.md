@@ -17,3 +17,5 @@ A barred workflow gave up its pending take, and released every part, since a rec
 
 ## Cost
 The take is listed only once its workflow has ended, so `reconcile takes` may be needed a second time.
+
+**The tests, with the fix taken out.** The first fails if any counter releases the take.

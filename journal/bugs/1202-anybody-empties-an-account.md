@@ -14,3 +14,5 @@ It needs `--accept-repeats`, for the new test before the `once`. That is safe: a
 **Cost.** The example needs the secret `holder_keys`. A balancer no longer routes a transfer by its key, which now comes from the token.
 
 **The same in `auction`.** Anybody could bid in another's name. The bidder now comes from a token, whose keys are `bidder_keys`. The interpreter's test `auction` bids with no token, and with another's name in the body. Two pinned seeds of overloads run the earlier text.
+
+**The tests, with the fix taken out.** The test of `ledger` fails without the comparison of the path with `sub`.

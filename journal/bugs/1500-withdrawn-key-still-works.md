@@ -13,3 +13,5 @@ A file of another owner at that path is ignored, since it may lie in `/tmp`.
 **Test.** `a_withdrawn_key_stops_working_and_a_broken_file_withdraws_none`.
 
 **Cost.** One thread and one read a second, in programs with tokens. Nothing is added to a request. Keys from the environment still need a restart.
+
+**The tests, with the fix taken out.** It fails if gateways do not read the file again.
