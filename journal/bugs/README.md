@@ -161,7 +161,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 250 | [A second `resolve` that was refused was reported as accepted](250-refused-resolve-reported-as-accepted.md) | Fixed |
 | 251 | [After a change of leader, `status` said healthy although a call was stuck](251-healthy-after-a-change-of-leader.md) | Fixed |
 | 252 | [Commands that ran at once failed, and blamed the `admin_key`](252-commands-use-up-challenges.md) | Fixed |
-| 253 | [A workflow whose fold awaits a missing version cannot be cancelled](253-pending-fold-cannot-be-cancelled.md) | **Open** |
+| 253 | [A workflow whose fold awaits a missing version cannot be cancelled](253-pending-fold-cannot-be-cancelled.md) | Fixed |
 | 255 | [Long responses took replicas to many times their memory](255-long-responses-fill-memory.md) | Fixed |
 | 257 | [A small body that decodes to a huge value let one client slow a gateway](257-small-body-decodes-to-a-huge-value.md) | Fixed |
 | 258 | [A call to a port above 65535 went to port 80](258-bad-port-goes-to-port-80.md) | Fixed |
@@ -197,7 +197,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 321 | [A request that was sent again after its refund was confirmed with no money](321-repeat-after-a-refund.md) | Fixed |
 | 335 | [Behind a cache, a cart was read without its acknowledged add](335-answers-may-be-cached.md) | Fixed |
 | 336 | [Carts' ids crossed the network in the clear, and anyone could read the metrics](336-admin-port-in-the-clear.md) | Fixed |
-| 337 | [A machine that booted from a snapshot lost an add, and nothing ever said so](337-machine-from-a-snapshot.md) | **Partly open** |
+| 337 | [A machine that booted from a snapshot lost an add, and nothing ever said so](337-machine-from-a-snapshot.md) | Fixed |
 | 338 | [After a forced recovery a refused fact appeared, at any later time](338-forgotten-reservation.md) | Fixed |
 | 340 | [`cancel` made money in the ledger](340-cancel-makes-money.md) | Fixed |
 | 341 | [One bad input made money](341-runtime-error-makes-money.md) | Fixed |
@@ -281,7 +281,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 904 | [A receiver that came back met every retry at once](904-receiver-meets-all-retries.md) | Fixed |
 | 940 | [A shard's requests wait if most agents fail in the middle of its split or merge](940-recut-waits-for-agents.md) | **Open** |
 | 920 | [`stop` waited for ever for a node that an agent had started again](920-stop-waits-for-a-restarted-node.md) | Fixed |
-| 921 | [`scale` moves a replica to a machine that cannot run it](921-scale-moves-to-a-machine-that-cannot-run.md) | **Open** |
+| 921 | [`scale` moves a replica to a machine that cannot run it](921-scale-moves-to-a-machine-that-cannot-run.md) | Fixed |
 
 ## Found since 0.4.0
 | | Bug | State |
@@ -289,8 +289,8 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1000 | [Any edit stopped every node, if a lifetime was a setting](1000-lifetime-setting-stops-every-node.md) | Fixed |
 | 1001 | [A `?` field after an enum was lost or misread, and could end every replica](1001-optional-field-after-an-enum.md) | Partly fixed |
 | 1002 | [After an accepted edit, the same bytes could pay twice, or be refused though paid](1002-same-bytes-other-effects.md) | Fixed |
-| 1003 | [A workflow in flight was run by a version with another enum](1003-variant-in-flight-becomes-another.md) | Partly fixed |
-| 1004 | [An edit gave the stored number of a `once`, or of a type of identity, to another](1004-stored-numbers-go-to-others.md) | Partly fixed |
+| 1003 | [A workflow in flight was run by a version with another enum](1003-variant-in-flight-becomes-another.md) | Fixed |
+| 1004 | [An edit gave the stored number of a `once`, or of a type of identity, to another](1004-stored-numbers-go-to-others.md) | Fixed |
 | 1005 | [One branch of an old fold erased a new field](1005-one-branch-of-an-old-fold.md) | Fixed |
 | 1006 | [A new lifetime stranded a workflow that had paid](1006-new-lifetime-strands-a-workflow.md) | Partly fixed |
 | 1007 | [A gateway told a newer version's requests by counting their values](1007-newer-requests-were-counted.md) | Fixed |
@@ -298,9 +298,9 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1009 | [A `GET` could not take a list from a token](1009-list-claim-on-a-get.md) | Fixed |
 | 1010 | [`becalm run` never answered a merge into 12,000 keys](1010-run-is-quadratic-in-keys.md) | Fixed |
 | 1040 | [A rollback, a clean build, a new disk, a split or a spare shortened a lifetime](1040-shorter-lifetime-without-consent.md) | Fixed |
-| 1041 | [A route could lose its signed token, or change its issuer](1041-route-loses-its-token.md) | Partly fixed |
+| 1041 | [A route could lose its signed token, or change its issuer](1041-route-loses-its-token.md) | Fixed |
 | 1042 | [A rollout passed over spares, and over machines that its cluster file lacked](1042-rollout-misses-machines.md) | Fixed |
-| 1043 | [A full disk or a power cut lost a needed version, or left empty binaries to roll out](1043-sources-and-binaries-lost-to-a-power-cut.md) | Partly fixed |
+| 1043 | [A full disk or a power cut lost a needed version, or left empty binaries to roll out](1043-sources-and-binaries-lost-to-a-power-cut.md) | Fixed |
 | 1044 | [An edit was judged against the served version alone, and the wrong versions were carried](1044-edits-judged-by-one-version.md) | Fixed |
 | 1045 | [Five gaps in the first guards](1045-gaps-in-the-guards.md) | Fixed |
 | 1046 | [`HEAD /ready` was refused](1046-head-of-ready.md) | Fixed |
@@ -358,20 +358,92 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1203 | [A `late` arm hid a check-then-act](1203-late-arm-hides-a-check-then-act.md) | Fixed |
 | 1204 | [The checker kept a merge's guard, and missed a race](1204-checker-keeps-a-guard.md) | Fixed |
 | 1205 | [A clock that had been put right stayed ahead](1205-corrected-clock-stays-ahead.md) | Fixed |
-| 1210 | [An edit that takes a parameter from `sub` lets a repeat pay twice](1210-token-edit-pays-a-repeat-twice.md) | **Open** |
-| 1211 | [A finished request whose answer has gone is told 500 `partly_done`](1211-expired-answer-says-that-a-paid-request-stopped-short.md) | **Open** |
-| 1212 | [A split that waits keeps erased contents in the healthy replicas' logs](1212-stalled-split-keeps-later-erasures-in-the-log.md) | **Open** |
-| 1213 | [Giving gateways a certificate makes every client behind HAProxy get 400](1213-new-certificate-makes-the-balancer-refuse-all.md) | **Open** |
-| 1214 | [Over HTTPS, a whole response with no length never resolves its call](1214-https-response-without-a-length-never-resolves.md) | **Open** |
-| 1215 | [A leader's slow clock stretches every deadline of its group](1215-one-slow-clock-stretches-deadlines.md) | **Open** |
-| 1216 | [After a forced recovery, a damaged log makes a replica "another history"](1216-damaged-log-after-a-recovery-is-another-history.md) | **Open** |
-| 1217 | [A service's second outage gets more than 64 retries at a time](1217-second-outage-passes-the-limit-of-retries.md) | **Open** |
-| 1218 | [HAProxy's own answers lack `no-store`, and some are HTML](1218-haproxys-own-answers-break-the-contract.md) | **Open** |
-| 1219 | [Bugs of 0.4.0 that are still open](1219-open-since-0.4.0.md) | **Open** |
-| 1220 | [The new release tells a stored add `sealed` or `full`](1220-new-release-refuses-a-stored-add.md) | **Open** |
-| 1221 | [A new `let` before a `once` refuses a paid repeat](1221-new-let-refuses-a-paid-repeat.md) | **Open** |
-| 1222 | [A new merge with a `full` arm refuses a counted repeat](1222-new-full-arm-refuses-a-counted-repeat.md) | **Open** |
-| 1223 | [`seal |> commit |> erase` leaves paid workflows to an operator, with no fault](1223-closing-an-inbox-strands-gifts-with-no-fault.md) | **Open** |
-| 1224 | [`up` cuts the last line break from a setting that `--set-env` gives](1224-env-setting-loses-its-last-line-break.md) | **Open** |
-| 1225 | [A served program that bug 1204's fix rejects cannot be built](1225-served-program-cannot-be-built-or-restored.md) | **Open** |
+| 1210 | [An edit that takes a parameter from `sub` let a repeat pay twice](1210-token-edit-pays-a-repeat-twice.md) | Fixed |
+| 1211 | [A step before a `once` gave a repeat the wrong answer](1211-expired-answer-says-that-a-paid-request-stopped-short.md) | Partly fixed |
+| 1212 | [A split that waits keeps erased contents in the healthy replicas' logs](1212-stalled-split-keeps-later-erasures-in-the-log.md) | Fixed |
+| 1213 | [Giving gateways a certificate makes every client behind HAProxy get 400](1213-new-certificate-makes-the-balancer-refuse-all.md) | Fixed |
+| 1214 | [Some whole responses never resolved their calls](1214-https-response-without-a-length-never-resolves.md) | Fixed |
+| 1215 | [One slow clock stretched every deadline of its group](1215-one-slow-clock-stretches-deadlines.md) | Fixed |
+| 1216 | [After a forced recovery, a damaged log makes a replica "another history"](1216-damaged-log-after-a-recovery-is-another-history.md) | Fixed |
+| 1217 | [A service's second outage met more than 64 retries at a time](1217-second-outage-passes-the-limit-of-retries.md) | Fixed |
+| 1218 | [HAProxy's own answers lack `no-store`, and some are HTML](1218-haproxys-own-answers-break-the-contract.md) | Partly fixed |
+| 1219 | [Bugs of 0.4.0 that are still open](1219-open-since-0.4.0.md) | Partly fixed |
+| 1220 | [The new release told a stored add `sealed` or `full`](1220-new-release-refuses-a-stored-add.md) | Partly fixed |
+| 1221 | [A new `let` before a `once` refused a paid repeat](1221-new-let-refuses-a-paid-repeat.md) | Fixed |
+| 1222 | [A new merge with a `full` arm refused a counted repeat](1222-new-full-arm-refuses-a-counted-repeat.md) | Fixed |
+| 1223 | [`seal |> commit |> erase` left paid workflows to an operator, with no fault](1223-closing-an-inbox-strands-gifts-with-no-fault.md) | Partly fixed |
+| 1224 | [`up` cut the last line break from a setting that `--set-env` gave](1224-env-setting-loses-its-last-line-break.md) | Fixed |
+| 1225 | [A served program that bug 1204's fix rejects could not be built](1225-served-program-cannot-be-built-or-restored.md) | Fixed |
 | 1240 | [A merge that was stored and read was told 410, and its hold was released](1240-stored-merge-told-expired.md) | Partly fixed |
+| 1300 | [Safe edits needed `--accept-repeats`, or were refused](1300-safe-edits-needed-consent.md) | Fixed |
+| 1301 | [A renewed token made a repeat another request](1301-renewed-token-makes-another-request.md) | Partly fixed |
+| 1302 | [A runtime error hid a race from the checker](1302-runtime-error-hides-a-race.md) | Partly fixed |
+| 1303 | [A new `Option` field inside a claim counted a repeat twice](1303-new-field-of-a-claim.md) | Fixed |
+| 1304 | [A repeat counted twice, once by itself and once through a new rule](1304-repeat-counts-through-a-new-rule.md) | Fixed |
+| 1305 | [A route's first `Option` field refused a paid repeat whose body was `null`](1305-first-field-refuses-null.md) | Partly fixed |
+| 1306 | [Going back brought back an older `bearer` secret, key set or audience](1306-serve-brings-back-an-old-secret.md) | Partly fixed |
+| 1307 | [A chain of edits did what no single edit may](1307-edits-forget-old-versions.md) | Partly fixed |
+| 1308 | [After a restore, `upgrade` judged nothing, and `rollback` went forwards](1308-upgrade-after-a-restore.md) | Fixed |
+| 1309 | [Two edits that needed no consent could together count a repeat twice](1309-repeat-across-a-chain-of-edits.md) | Fixed |
+| 1310 | [A rule dropped a fact in silence](1310-rule-drops-a-fact-in-silence.md) | Fixed |
+| 1311 | [`becalm sim` failed a correct program](1311-sim-fails-a-correct-program.md) | Fixed |
+| 1312 | [The simulator's oracle allowed the shortest lifetime of any version](1312-oracle-takes-the-shortest-lifetime.md) | Fixed |
+| 1340 | [A disk that was reverted in place voted while its witnesses were silent](1340-reverted-disk-votes.md) | Fixed |
+| 1341 | [After a crash, `up` served a copy that had been written over its folder](1341-up-trusts-a-copy-written-over-its-folder.md) | Fixed |
+| 1342 | [After a `limit` was raised, facts appeared whose workflows had been told `full`](1342-raised-limit-promotes-refused-reservations.md) | Fixed |
+| 1343 | [A merge into several keys was told `full` for a fact that no read showed](1343-full-for-a-fact-that-no-read-shows.md) | Fixed |
+| 1344 | [A replica that was replaced while it ran on passed for intact](1344-replaced-replica-that-ran-on-passes-for-intact.md) | Fixed |
+| 1345 | [Rot could lie unseen in the logs of several replicas](1345-rot-in-a-quiet-log.md) | Fixed |
+| 1380 | [An erased key came back, or was never erased, and could not be erased again](1380-erased-key-comes-back.md) | Partly fixed |
+| 1381 | [After a forced recovery, a paid cart took adds that could never be bought](1381-paid-cart-takes-adds.md) | Partly fixed |
+| 1382 | [Erased bytes outstayed their time, and `status` passed](1382-erased-bytes-outstay-their-time.md) | Partly fixed |
+| 1383 | [A fact aged on a minority, and its key expired just after the fact's 200](1383-fact-ages-on-a-minority.md) | Partly fixed |
+| 1384 | [Large expired values kept their space](1384-large-expired-values-keep-their-space.md) | Fixed |
+| 1385 | [An operator's bar kept the name of its request for ever](1385-bar-keeps-a-name.md) | Fixed |
+| 1420 | [A clock that was put right after a restore skipped the quiet time](1420-clock-step-skips-the-quiet-time.md) | Fixed |
+| 1421 | [The quiet time could end 3 s early](1421-quiet-time-ends-three-seconds-early.md) | Fixed |
+| 1422 | [Deadlines waited behind retries, and retries behind other waits](1422-deadlines-wait-behind-retries.md) | Fixed |
+| 1423 | [Calls that hung kept others from being retried](1423-hanging-calls-starve-other-retries.md) | Fixed |
+| 1424 | [A split refused requests if very many workflows were waiting](1424-split-refuses-beside-many-waits.md) | Fixed |
+| 1425 | [One page of a scan cost as much as all the workflows in the cache](1425-scan-passes-a-whole-table.md) | Fixed |
+| 1426 | [A workflow that had made a call could not be ended while its version was missing](1426-called-workflow-cannot-be-ended-without-its-version.md) | Fixed |
+| 1427 | [A new leader that lacked a call's key let workflows take their holds](1427-new-leader-without-a-key-lets-holds-be-taken.md) | Fixed |
+| 1428 | [The outcomes of folds stayed on disk for ever](1428-outcomes-of-folds-stay-for-ever.md) | Fixed |
+| 1429 | [No leader was elected while every sync took many seconds](1429-no-leader-while-syncs-take-many-seconds.md) | Fixed |
+| 1430 | [Calls that hung kept others from their retries for as long as their clients kept asking](1430-awaited-retries-that-hang-starve-others.md) | Fixed |
+| 1431 | [An attempt that a paused leader sent too late went unreported](1431-late-attempt-goes-unreported.md) | Fixed |
+| 1460 | [`resume` asked for no reconciliation](1460-resume-asks-for-no-reconciliation.md) | Fixed |
+| 1461 | [An old cluster charged beside its restore](1461-old-cluster-charges-beside-its-restore.md) | Partly fixed |
+| 1462 | [A drill called a real service if it had the real secret](1462-drill-calls-with-the-real-secret.md) | Fixed |
+| 1463 | [A restore served a key that had been erased](1463-restore-serves-an-erased-key.md) | Fixed |
+| 1464 | [A bar did not stop a workflow's second call](1464-bar-lets-a-second-call-through.md) | Fixed |
+| 1465 | [A cart that was marked as sealed took adds](1465-marked-cart-takes-adds.md) | Fixed |
+| 1466 | [Answered bookings took their seats again after a recount](1466-recount-takes-sold-seats-twice.md) | Fixed |
+| 1467 | [A sold-out section could not be recounted](1467-sold-out-section-is-sold-again.md) | Fixed |
+| 1468 | [A pending take counted on a hold that its counter had forgotten](1468-pending-take-counts-on-a-forgotten-hold.md) | Fixed |
+| 1469 | [`cancel`, `resolve` and `reconcile` failed when a lead moved](1469-decisions-fail-when-a-lead-moves.md) | Fixed |
+| 1470 | [Listed calls could not be told apart](1470-listed-calls-cannot-be-told-apart.md) | Fixed |
+| 1471 | [One frozen key kept all later keys from being exported](1471-frozen-key-stops-an-export.md) | Fixed |
+| 1472 | [The build that `restore plan` printed was refused](1472-printed-build-fails-after-two-edits.md) | Fixed |
+| 1473 | [`cancel` could end what was not meant](1473-cancel-ends-what-was-not-meant.md) | Fixed |
+| 1500 | [A withdrawn signing key still let its holder in](1500-withdrawn-key-still-works.md) | Fixed |
+| 1501 | [Some tokens were judged against their RFCs](1501-tokens-against-the-rfcs.md) | Fixed |
+| 1502 | [HAProxy never looked a name up again](1502-balancer-never-looks-a-name-up-again.md) | Fixed |
+| 1520 | [Answers were still lent to calls that they were not written for](1520-answers-are-lent-past-an-edit.md) | Fixed |
+| 1521 | [A `later` answer declined a paid call at an old address](1521-later-answer-ends-a-call-at-the-old-address.md) | Fixed |
+| 1522 | [A bare key was sent with no record of its pair, or withheld despite one](1522-bare-key-is-sent-with-no-record.md) | Fixed |
+| 1523 | [`up` sent a bare key to an edited host, if the path had a setting](1523-up-sends-a-key-to-an-edited-host.md) | Fixed |
+| 1524 | [A client's `/` took a call and its secret to the parent path](1524-slash-takes-a-call-to-a-parent-path.md) | Partly fixed |
+| 1525 | [Forged tokens kept a gateway's thread for seconds at a time](1525-forged-tokens-stall-a-gateway.md) | Fixed |
+| 1526 | [Strangers at one address displaced a peer's unfinished handshake](1526-strangers-displace-a-peers-handshake.md) | Fixed |
+| 1527 | [The manual's HAProxy took a busy gateway out of service](1527-balancer-drops-a-busy-gateway.md) | Fixed |
+| 1560 | [`--keep` drops the newer of two backups](1560-older-cut-is-listed-last.md) | Fixed |
+| 1561 | [One broken connection fails a backup to S3](1561-broken-connection-fails-a-backup.md) | Fixed |
+| 1562 | [A late copy of a manifest lists a backup that was dropped](1562-late-manifest-lists-a-dropped-backup.md) | Fixed |
+| 1563 | [A machine whose disk is full cannot be removed](1563-full-disk-cannot-be-removed.md) | Fixed |
+| 1564 | [An agent whose disk is reverted in place can vote twice](1564-reverted-ledger-votes-twice.md) | Fixed |
+| 1565 | [A fast clock lets an answer out of a backup's cut](1565-fast-clock-lets-an-answer-out-of-a-cut.md) | Fixed |
+| 1566 | [An upgrade misses the machines that `scale` adds meanwhile](1566-upgrade-misses-what-scale-adds.md) | Fixed |
+| 1567 | [A backup of `up` is restored with too few gateways, and `scale` names the wrong node](1567-restore-of-up-loses-gateways.md) | Fixed |
+| 1568 | [A replacement can put two replicas of a shard on one machine](1568-two-replicas-on-one-machine.md) | Fixed |
+| 1569 | [The copy of a move that is called off goes without proof](1569-staged-copy-goes-without-proof.md) | Fixed |

@@ -1,0 +1,158 @@
+# The known faults of 0.4.0, judged
+
+An independent reading of the journal, the tests and the manual at 901701b5 listed each fault that they admit (K), and each warning that hides one (c). This is what became of them.
+Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. **Nobody independent has yet checked those that say "Impossible" or "No fault".**
+
+## Losses, wrong answers and leaks
+| | What happened | Verdict | Why |
+| --- | --- | --- | --- |
+| K1 | Setting `serve` back by hand, past an edit that gave a route a signed token, opens that route again. Anybody can then read its users' stored answers. No node checks it. | Fixed | 1041, 1306 |
+| K2 | A new value of a token's issuer setting is not checked. A user of the new issuer gets the stored answers of the old user with the same `sub`. The manual offers this route, and leaves it to the operator that each user keeps their `sub`. | Fixed | 1041 |
+| K3 | A disk is reverted in place while every node that knows better is down, or silent for 0.7 s. The replica serves without acknowledged adds, and an order can be confirmed without one. | Fixed | 1340. |
+| K4 | That rollback is never reported if the replica writes past the witness's position and restarts, or if the witness logged no position after the snapshot. The journal says that the first gap could be closed. | Fixed | 1340: such a replica no longer serves, so there is nothing to report. Both gaps in the report remain after an operator's false `trust-disk` or `--moved` beside an absent peer. |
+| K5 | A new volume that is made from a snapshot is not noticed on LVM, RAID, ZFS or btrfs, since no serial number is read there. `start` and the systemd units keep the anchor on the data's disk by default. | Fixed | 1340: any old volume is behind the memory anchor or has none, so no serial number is needed. Not tried on real LVM, ZFS or btrfs. |
+| K6 | A whole shard can go back unseen. It takes all shards going back together, or one shard whose gateways have restarted, or three replicas that go back a little while all witnesses restart. Adds are lost, and a paid cart can be charged again. | Impossible after a boot | Within one boot each replica now sees that it went back (1340). After a boot with no witness left, the cluster is in a state that it really had. |
+| K7 | A machine that runs `up` is reverted together with the user's cache, or a copy of its folder runs elsewhere. The old folder is served with no hold, so units sell twice. | Impossible | Folder, cache and memory are all as they once were, or the copy runs where nothing can reach the original. A copy written over the folder is now seen (1341). |
+| K8 | A state that becomes erasable by a later edit keeps the keys that were erased before. They cannot be erased again. | Fixed | 1380 |
+| K9 | A bare key is sent to the present address, even if only one of the two has changed. It takes the first start after 0.1.0, or a shard that is founded with no data. | Open | A shard that is founded with no data still trusts its first pair (433; its expected failure stays). The 0.1.0 half is 1125. Groups of every role now record pairs, so by reading another tier's leaders fail `status`, but nothing stops the send. |
+| K10 | An unmarked `answer` settles a call that is in doubt, so a refused retry hides a charge and the client pays again. That is the default for any program. `check` only warns, and says nothing of a 400. | Fixed | In 0.5.0 (1121-1128): every answer but a 2xx or 402 must say `when in doubt`. So is c3. |
+| K11 | A service or proxy holds a request for longer than the quiet time of five minutes. It then charges a shopper whom `resolve` had declined. | Impossible | Another system's delay has no bound, and no node can observe a request that a proxy holds. workflows.md tells the operator to set `quiet_seconds` to cover it. |
+| K12 | The quiet time before `resolve` can end 3 s early. It takes one fast clock and late packets. The full allowance of 3.5 s was taken out because 20 scripted tests failed. The bug counts as fixed. | Fixed | 1421 |
+| K13 | A machine whose disk is reverted in place, while a version of the map is being decided, can vote twice. So two maps could be chosen for one version. | Fixed | 1564, but for the first map of a cluster |
+| K14 | A rule of the model for moves is not built: a source's probation does not ask the destination. A source that is rolled back past its verdict is left to its peers to expose. | Fixed, by argument only | 1340: a reverted source is behind its memory anchor, or unconfirmed, and peers that know the verdict open no link to its generation, so cannot confirm it. No test of this case; a revert within one boot to the very position of its stop still rests on the generations. |
+| K15 | `backups --keep` or `--drop` is paused for 20 s between its look at the lock and a deletion. It can then delete a file of the next backup, which is still listed as whole. | Fixed | 1084; the simulation of backups pauses drops at any request and repeats deletions late, and fails if the doomed names are ignored |
+| K16 | A file that rots in the backup's place is shared by later backups, which all report success. `--keep` checks only that the files are there, so it can drop the last good backup. | Fixed | By the first landing: `--keep` reads the latest that stays before it drops any, and the next backup mends (unit test rerun; script not rerun) |
+| K17 | A backup can have a client's second write and not its first. It takes two clocks whose rates differ by over a factor of two for half a second. The guarantees allow one clock to be wrong in any way. | Open | Narrowed by 1565: now needs the fast-clocked node to fall silent too. The command's check has no test with a fast clock |
+| K18 | A backup is not encrypted. It has all data, the cluster file and `hash_seed`, and may go to S3. Nor are data folders encrypted. | Left | Encryption is a feature. |
+| K19 | Certificates never expire and cannot be revoked. Every machine has all of the cluster's secrets, and by the manual so has each balancer. One machine that is taken over can export all data and give any command. | Left | Certificates that expire are a feature. |
+| K20 | Another user of a machine can swap binaries or keys through `--bin`, the cluster file's folder or a parent folder, if those are writable. Their owners are not checked. | Open | 1095 covers --bin, the cluster file and their folders. Folders further up are still trusted. Not attempted |
+| K21 | A client's parameter `../x` is sent to a service as `..%2Fx`, with the service's secret. A server that decodes before it splits the path runs the call on another path. | Fixed in part | 1121, 1524. `a%2Fb` is still sent. |
+| K22 | Only the part of an address before its first parameter is compared. A setting after it, as in `/orders/{id}?account={account}`, can change without the secret being withheld. | No fault | The key goes to the host that it is for, and a workflow keeps its settings, so no retry changes its account. By reading. |
+| K23 | A proxy that runs as the nodes' user lets its clients read `/metrics` with no token. With `trust_network`, the token and all packets travel in the clear, unsigned. | Open | Not judged yet. |
+| K24 | Erased bytes outlast `within` on a replica that is away, in a held shard, in a workflow that has not ended, in `damaged` and `leftovers`, and in backups. They also do if a disk has no room for a copy of its store. | Fixed in part | 1382: `damaged`, `leftovers`, a held shard and a disk with no room are purged or fail `status`. A disk that is away cannot be erased (status fails as it is down); a workflow that has not ended, and backups, stay Open and unreported. |
+| K25 | The data of a retired state is never deleted. That includes a state that 0.3.0 retired although it had a lifetime, and answers that were retired before a sweep had stamped them. | Open | A retired state had no lifetime that a build still knows, so deleting it needs a consent, which is a new command. |
+| K26 | The names in an operator's bars outlive their answers' lifetime, unless the key is erased. | Fixed | 1385 |
+| K27 | A step can say `full` untruly. A check reads a frozen key whose last place is taken by a fact that was never acknowledged, and the seal is then released. | Fixed | 1343. |
+| K28 | During an upgrade, a gateway that lacks the new binaries ignores a new field, and answers 200. The field is lost. Only the manual tells clients to wait. | No fault | No gateway serves the new version until all have its binaries, and one that has them gives 503 to the new field. Before that the field is unknown to the served program, which is promised to ignore it. |
+| K29 | The checker ignores a runtime error as a branch. So with no mark, `1 / count(xs)` answers 422 or 200 by timing. The brief asks that every order-sensitive case be marked. | Fixed | 1302, for divisions; overflow by huge numbers, negative amounts and the budget remain, and the reference says so |
+| K30 | A request can store its fact at one try, and be told `full` at the next. A merge into several keys can stop half way. Racing adds can pass a `limit` by one limit for each replica. | No fault | The first try's 504 said that it might be stored, and `full` speaks of its own attempt. A `limit` needs a mark, and its excess has the stated bound. |
+| K31 | With `ordered` on a setting, or `--accept-repeats` on an edit, a retry can store a second fact, or be refused after it has taken effect. | No fault | Each needs an explicit mark or option that names this very risk. |
+| K32 | While a leader is short of memory, a checkout can get the final answer `unavailable` before its 3 s, from a shard that is only slow. Up to 7 of 300 did. | No fault | By reading: `Window::failing_since` is reset by any answer, so a step is cut short only once the shard has answered none of this leader's live requests for 3 s, while one trial always gets its full time. The contract's `unavailable` says "out of reach" and names no time; nothing is taken. |
+| K33 | A program's own error that format 18 stored with the very bytes of a runtime refusal counts as the runtime's. Its client can get 500 `partly_done`. | Impossible | The stored bytes are the same, and the error is on the safe side. Only format 18 can have it. |
+| K34 | In the shipped `ledger`, anyone can send a transfer from any account. In `auction`, anyone can bid in another's name. | Fixed | 1202. |
+| K35 | A forced recovery or a restore forgets acknowledged writes. Any payment or sale that the operator leaves out of the reconciliation can happen again. No expected failure is left for this. | Fixed | 1460. That a file is whole cannot be known: only the provider has the records. |
+| K36 | A bar does not stop a workflow that remembers a first call from making a second. If the second was forgotten, it is made again, perhaps after the service has dropped its key. | Fixed | 1464 |
+| K37 | A partly forgotten workflow sends its call under the old key, with a fresh `retry for` and perhaps another body. A wholly forgotten one is not in doubt at its first attempt, so a refusal can hide its charge. | Fixed, given the bars | A barred workflow begins no call (1464), and `resume` needs the bars (1460). A wholly forgotten request that was charged is in those records; if the file omits it, nothing can know. By reading. |
+| K38 | A restore or a forced recovery brings erased and expired keys back. The cluster keeps no list of erasures. The numbered steps of a restore do not include sending them again. | Fixed | 1463, where the deciding role forgot too. The list must be the operator's, since no disk has it. |
+| K39 | What is left of an old cluster goes on charging beside its restored copy. Nothing fences it, and the quiet time does not count from its stop. | Open in part | 1461 covers an old cluster that answers at any command up to `resume`. One that comes back later is not fenced. |
+| K40 | After a forced recovery of a cart's shard, a cart with a confirmed order can be open again, and take adds that are never bought. | Fixed | 1381 |
+| K41 | A key that an operator marks as sealed has no note. It reads as open and acknowledges adds, but can never be bought. No command corrects an `Ordered` value either. | Fixed in part | 1465. No command corrects an `Ordered` value: open. |
+| K42 | Two requests are both told that they sealed one key. It takes a recovery from a deposed leader, a key's shard that forgot the other seal, and no mark. | Impossible | No surviving disk has the other seal. `resume` now needs the marks or their waiver (1460). By reading. |
+| K43 | A commit that was really made is answered 500 `abandoned` after a recovery, if its counter has dropped the record or its workflow was suspended. | No fault | 500 `abandoned` says that effects may remain, and is given only on an operator's `--abandon`. By reading. |
+| K44 | A request that paid in what was forgotten, and is not barred, gets 409 `cart_sealed` for its own order, for good. | Fixed, given the bars | Its answer waits for `resume`, which needs the bars (1460). A payment that the file omits still gets the 409. By reading. |
+| K45 | A refund that is made with no bar lets the client's repeat confirm an order with no money. | Impossible | No node hears of a refund. `resume` needs the bars first (1460). By reading. |
+| K46 | `reconcile lower` takes away an increment that was stored and never acknowledged. An old file that is run after a newer one can take away a restock. At a counter that is not held, a sale since the count looks like a missing unit. | Open | Not tried. The first two parts only leave too few units. |
+| K47 | If holds that a recount refuses cannot be ended, the manual says to accept that their units may be sold twice. | Fixed in part | 1467. A holder that has called, or whose own shard was never recovered, still cannot be ended; the manual now has its take committed. |
+| K48 | A pending take is not among the open takes that a recount waits for. It matters when two shards are recovered and a workflow waits at one of them. | Fixed | 1468, reproduced. |
+| K49 | After a split or a merge, nobody looks for forgotten takes that have the names of formats 18 and 19. After a merge, the search asks about only one key of a take in each group. Units can stay held unlisted, or sell twice. | Open | Not reproduced. By reading, the first needs a take of format 18 or 19 that outlives an upgrade, a recut and a recovery; the second needs `--open-takes-are-sold` before the merge. |
+| K50 | A signed `POST /cancel` releases a forgotten take whose units may be sold, and the list says `may_be_cancelled`. Only the command checks for `--unsold`. | Fixed | 1473. A number given with another shard's node still names that shard's workflow, if it is unique. |
+| K51 | A plain `cancel` with no `--partition` can end another shard's workflow with the same number, if the one that was meant has since ended. | Fixed | 1473. A number given with another shard's node still names that shard's workflow, if it is unique. |
+| K52 | A plain `cancel` reopens a key in doubt that may have been paid for. | Fixed | By 1460: a key is in doubt only after a recovery, a held shard gives no seal, and `resume` needs the marks; where only the key's shard forgot, its group keeps it unsealable. So reopening alone cannot lead to a second payment. |
+| K53 | With `resume --keys-stay-frozen`, facts of forgotten requests appear after the resume, even if their repeats were refused. | No fault | An explicit waiver after an accepted loss, and `status` fails meanwhile. By reading. |
+| K54 | A recovery or a restore forgets a workflow that had answered early. The order was confirmed, and is never delivered. A recovery can also tell a deposed leader's answer after the real leader told another. | Impossible in part | The duty was only on the lost disks. The deposed leader's answer is open, not tried. |
+| K55 | A replaced machine whose process runs on, cut off, passes for intact in a forced recovery. A cancelled request can then be charged. | Fixed | 1344. Impossible where no node that remembers can be reached (one shard of fronts). |
+| K56 | A forced recovery prefers any log to any copy of a snapshot, however little the log has, and the larger copy to the newer. It can so erase the only copy of acknowledged data. | Open | Not attempted. A partial copy and a log cannot be joined (210), and neither contains the other, so no ranking loses nothing; but the loser could be set aside, and is still overwritten, under `--accept-loss`. |
+| K57 | Damage in an older log file sets a replica's whole store aside, so it offers nothing to a forced recovery. The log is checked only at a start, so such damage can lie unseen on several replicas. | Partly fixed | 1345 bounds unseen rot to an hour. Open: damage in an older log file still sets the store aside (kept in DATA/damaged), and a forced recovery does not use it. |
+| K58 | A node on a blank folder overwrites any anchor that it is given, even another node's. An operator can also `prepare` a bare mount point. | No fault (by reading) | An overwritten anchor counts as blank, so its owner waits and catches up, and `status` says so; nothing is answered wrongly. It is one bad disk, made by the operator. |
+| K59 | A false `replaces=` or `account=`, and `prepare --moved` on a backup, are believed. A false `replaces=` charged four carts twice. | Partly fixed; the rest impossible | A false `--moved` is now repaired by the peers that run (protocols/reboots.rs). Beside an absent peer, or for a whole shard, nothing can check it; nor `replaces=`, which only the provider knows. An original that is started again is left to its witnesses (no receipt was built). |
+| K60 | A shard that was forced to recover under 0.1.0 is not held after the upgrade. Going back to an earlier release loses all writes since, and its copies know nothing of later calls. | Impossible | Format 18 did not store whether anyone had reconciled, and an old release can neither read later writes nor be changed. upgrades.md now advises a backup as the way back, since its restore is held. |
+| K61 | A machine that is resumed from an image of its memory gives stale answers until a witness speaks to it. If its clock went back too, nothing is promised. | Impossible | A process whose memory and disk went back has no sign of it but a pause, and to distrust each pause would break "a pause beside a dead peer goes on". The contract names this case. |
+| K62 | A call is charged twice if two clocks of a shard are wrong, or if a leader is paused for longer than the provider's margin just before it sends. | Impossible, now loud | 1431. A pause can fall between any check and the send, and two wrong clocks of three outvote the right one; the pause is now logged, the two clocks cannot be told. |
+
+## Warnings
+| | What happened | Verdict | Why |
+| --- | --- | --- | --- |
+| c1 | By default the anchor is under the same `--dir` as the data. After a revert in place, a replica waits 0.7 s for silent peers, and then votes with old data. Acknowledged adds can miss an order, and a counter or a `once` goes on from an older state. `status` "may never say so". Bug 337. | Fixed | 1340. |
+| c2 | After a restore or a forced recovery, nothing says that `resume` needs any payment barred or any counter counted. A cart is charged twice, stock is oversold, or an order is confirmed with no money. | Fixed | 1460. That a file is whole cannot be known: only the provider has the records. |
+| c3 | "An answer without them always counts". A retry's refusal hides a charge, and the holds are released. `becalm check` only warns, and not for a 400 or a 402. Quillmart's earlier program stays so until it is replaced. | Fixed | In 0.5.0 (1121-1128): every answer but a 2xx or 402 must say `when in doubt`. So is c3. |
+| c4 | After a restore or a forced recovery, "The key is back", and is served. None of the numbered steps of either procedure sends erasures again. | Fixed | 1463, where the deciding role forgot too. The list must be the operator's, since no disk has it. |
+| c5 | The old cluster "could go on charging" beside the restored one. A charge that lands or shows after 300 s follows a checkout that was resolved as declined. | Open in part | 1461 covers an old cluster that answers at any command up to `resume`. One that comes back later is not fenced. |
+| c6 | "nothing stops you here, and anybody could then read its users' answers". | Fixed | 1041, 1306 |
+| c7 | A bare key goes to another provider's address, after 0.1.0 or in a shard with no data. Bug 433. A kept `account=` name on another account's key is believed, so a retry can charge twice. | Open | As K9. A kept `account=` on another account's key is Impossible to check: only the provider knows. |
+| c8 | The scheduled commands have no `--verify`. Backups share their files, so one damaged file spoils each that uses it, while `--keep 14` drops the older good ones. | Fixed | As K16 |
+| c9 | A shopper is charged for an add that was never acknowledged. | Open | Not judged yet. |
+| c10 | The node gives old answers. "If its clock went back with it, nothing is promised." | Impossible | A process whose memory and disk went back has no sign of it but a pause, and to distrust each pause would break "a pause beside a dead peer goes on". The contract names this case. |
+| c11 | A new field is ignored, and the request succeeds without it. A repeat of a request that took effect gets 400. | Fixed | 1002 for the range; the new field is K28 |
+| c12 | Erased bytes stay past their time. `status` passes, and that metric is not among the problems on which the alert rules fire. | Fixed | 1382 |
+| c13 | It serves the old folder as if nothing were lost. Sales and payments happen again. | Impossible | Folder, cache and memory are all as they once were, or the copy runs where nothing can reach the original. A copy written over the folder is now seen (1341). |
+| c14 | The systemd units run `prepare` before every start. If a volume that is mounted in another way is missing, the node starts on the bare mount point. The real volume becomes an old copy, and mounting it is a rollback (c1). | No fault (by reading), but for K6 | A replica on a bare mount point catches up as a new incarnation, which both peers log, so any majority exposes the old volume; after a boot that is unconfirmed too. Only a majority of old volumes with no witness left is unseen. The units still prepare at each start. |
+| c15 | The numbered steps copy `cluster.secrets`, which "gives full control", to the machine that faces clients. Certificates never expire, and cannot be revoked. | Open | Not attempted: a read-only key and revocation are new features |
+| c16 | Gateways and the written HAProxy file serve clear text. The admin token, users' tokens and carts' ids, which are secrets, cross the network unencrypted. | Open | Not judged yet. |
+| c17 | Whoever can read the bucket has every cart's id, every order and `hash_seed`. Only a folder is kept to its owner. | Left | As K18. |
+| c18 | Intact disks cannot be used. | No fault | Every machine has the secrets, every backup has the seed and the map, and each data folder has the map. |
+| c19 | The drill resumes the copy, and replaces only the secrets. No step replaces the provider's address, so a trial checkout may reach the real provider, with a made-up key. | Fixed | 1462 |
+| c20 | The option is believed. Old data votes, or two copies of a node run. | Partly fixed; the rest impossible | A false `--moved` is now repaired by the peers that run (protocols/reboots.rs). Beside an absent peer, or for a whole shard, nothing can check it; nor `replaces=`, which only the provider knows. An original that is started again is left to its witnesses (no receipt was built). |
+| c21 | The documents name no guard, and do not say what happens. | Fixed | 1566 |
+| c22 | A start upgrades the folder for good. Going back loses all since, with no hold, and "a service may have carried out calls of which the copies know nothing". | Impossible | Format 18 did not store whether anyone had reconciled, and an old release can neither read later writes nor be changed. upgrades.md now advises a backup as the way back, since its restore is held. |
+| c23 | "A merge can stop half way", and the other keys "may never get" their facts. The checker accepts it. | No fault | The client gets 504, and its repeat finishes the merge. |
+| c24 | A state has none by default. A client can grow a key past 2 MiB, and it can then never be sent in a reply. | Open | Not attempted. Rejecting such replies rejects the manual's own programs, and refusing merges breaks keys that are only counted, which the reference promises. |
+| c25 | Two pledges or restocks with one id and amount count once. A value outside its range is stored. A derived fact is missing. | Open | Not judged yet. |
+| c26 | Nothing checks the figure. A late retry takes effect twice. | Open | Not judged yet. |
+| c27 | One user gets another's stored answers. A key that its provider has withdrawn is accepted until a restart. | Open | Not judged yet. |
+| c28 | Each choice is believed. A wrong one makes money or stock, or charges twice. | Open | Not judged yet. |
+| c29 | Anybody can empty any account. | Open | Not judged yet. |
+
+## Others, as far as they have been judged
+| | What happened | Verdict | Why |
+| --- | --- | --- | --- |
+| K63 | Stored data that passes its checksum and does not decode stops the node at every start. All replicas may share it. The shard is then down until a new release. | No fault | It takes another bug that writes such bytes; to skip them would give wrong answers, so stopping is the safe act. By reading. |
+| K65 | A faulty peer stops a node with a value that is not of the program's type. The emitted decoder panics. | No fault | It takes a peer with `peer_key` that lies, which the threat model trusts. By reading. |
+| K66 | Some damaged packets make nodes exchange packets without end. It was not traced or fixed. The fuzz target drops packets after 12,000. | Open, not reproduced | 7,786 runs of the fuzz target's schedule with random damage (no coverage guidance) never passed 8,000 packets. Such damage is a lie by an authenticated peer, which the assumptions exclude. The target still drops packets after 12,000. |
+| K67 | Clients that hold more connections than a gateway has files reconnect as fast as they are refused. On machines of one core the service did not recover. This was not measured again after bugs 53 and 75. | No fault | Not reproduced. One core, 1,024 files, 4,000 clients that redial at once (7,000 accepted a second): 5,600 and 6,500 answers of 200 a second in two runs, and a median of 2 ms a second after. About half of newcomers were refused at once meanwhile. |
+| K70 | If most agents fail during a split or a merge, the shard's keys get 503 until they are back. P119 is not kept. | Open | 940. Not attempted: replicas would have to decide recuts and start their own heirs |
+| K71 | If two machines lose their sources after a recut's votes, the heirs need a forced recovery. If most agents lose their ledgers, no map can change until every voter answers again. | No fault | Two lost disks of a shard are beyond the guarantees. With most ledgers lost, a silent voter may hold the only record of an agreed map, so waiting is needed; `scale` says so and names the way on (tested) |
+| K72 | `scale` moves a replica to a machine with stale binaries, and then waits with the shard one replica short. It also counts dead gateways as started. A plan that then removes the old gateways was not tried. | Fixed | 921 |
+| K73 | A workflow that has made a call cannot be ended while its version is missing. If that source is lost, its holds stay for ever. | Fixed | 1426 |
+| K74 | A workflow that has begun a fold cannot be ended while the fold's shard lacks its version. | Fixed | 253 |
+| K77 | Each change of leader begins the five minutes before `resolve` again. So calls cannot be resolved while leaders move that often. `reconcile answers` fails when a lead moves. | Fixed | 1469 |
+| K78 | In a program that can fail between an effect and its commit, any client's bad input keeps units held until an operator acts. `check` only warns. | Open | Only an operator can tell whether to commit or release (journal/naming-the-effects.md), and any step can pass its budget. `check` still only warns. |
+| K79 | A recursive rule that joins a key with itself had not come to rest after 750 s. It has not been shown that it ends. | Open | Not attempted. |
+| K80 | One round of a rule that is over its budget stalls that key's derived facts for good, and rules cannot be edited. A restart can cause a false stall. A long round blocks the node, and may cost it an election. | Open | Not attempted. |
+| K82 | A replica whose snapshot is always slower than the writes never catches up. | Open | Not attempted: it needs the leader to slow writes for one replica's sake. `status` reports `snapshot_restarts`. |
+| K83 | If all syncs of a shard take much over 3 s, it elects no leader. After failed elections, the next may begin 19 s later. | Fixed | 1429. The back-off of up to 19 s after several failed elections is deliberate and stays. |
+| K84 | A replica whose clock has stopped cannot fetch a snapshot or catch up. If a peer is away too, it does not notice that its disk hangs. | Open | Not attempted. `status` reports the slow clock. |
+| K86 | A rejected checkout's cart stays frozen if its shard and its gateway go down together. Adds get 504 although all of the cart's replicas are up. | Impossible | The cart's replicas hold the very same bytes as after a seal that was paid for, and all who know otherwise are down; to take adds could lose them. `status` fails, since the deciding shard is down. |
+| K87 | A workflow that merges several facts into a key that fills waits for a silent replica, and cannot be cancelled. | Open | Not attempted. |
+| K89 | While a leader lacks a call's key, requests of that route get 504. Those that a new leader admits first take their holds and keep them. | Fixed in part; rest Impossible | 1427. A request whose way depends on a seal or read gets 504: only taking its holds shows whether it calls, and 503 would be untrue if another leader has the key. `status` reports `lacks_key`. |
+| K90 | Some valid responses never resolve a call, so a charged checkout waits for an operator: a head of over 32 KiB or 1,024 headers, or no length with an empty body or a bare number. | Fixed in part; rest Impossible | 1214 for heads. With no length, an empty body or a bare number has the same bytes as a response that was cut (bug 245); `status` lists the call with that cause. |
+| K91 | Checkouts that begin with a well-formed address of the wrong host keep that address. Correcting the setting does not free them. | Impossible | A wrong host cannot be told from a right one that failed, and may have charged; to send the call elsewhere could charge twice. The calls are listed as stuck with their cause, and `resolve` or `reconcile answers` frees them. |
+| K92 | Data in `damaged` or `leftovers` that no anchor vouches for can leave a replica no room to catch up. Only an operator frees it. | No fault | It may be the only copy, so only an operator may delete it; `status` names it and the shard goes on. |
+| K94 | One bad sector makes a node exit at every start. | No fault | A failed read may strike all replicas and pass, so it must not cost the data. The node exits loudly, its shard goes on, and the manual has the cure. |
+| K95 | After a forced recovery, a request that is partly forgotten may never finish. If the founder dies in mid-recovery, groups that still worked stay stopped until the command is run again. | Open | Not tried. |
+| K96 | A held shard can deadlock on a forgotten take or a reservation. The only ways out are `--open-takes-are-sold` and `--keys-stay-frozen`. A counter that clients keep adding to cannot be lowered. | Open in part | 1467 removes the fold. The two waivers remain the way out of the rest. |
+| K98 | An export waits at some frozen keys, and gives up after 60 s. So one stuck payment or key in doubt can keep all orders from being exported. | Fixed in part | 1471. The frozen key itself is not exported, so FILE stays `.partial`. |
+| K110 | An add that loses the race for a cart's last place gets 504, and not 413, if a replica goes silent just then. | Impossible without reserving | The silent replica may have stored the add, so 413 could be untrue; 504 is true. Only a reservation before every add (two more syncs) would decide it. Not attempted. |
+| K118 | While over 100,000 calls wait for a service, each is retried less than once a minute. | Impossible | Any number of calls can wait and each attempt costs a place and time, so at any finite rate r more than 60 r calls cannot each be retried in a minute. Since 1422 that backlog delays only other calls; `status` lists them as stuck. |
+| K130 | One cart can hold all of an item. Two or three checkouts a second with a declined card keep everyone else from buying it. | No fault | The contract sets no cap, and takes units before the charge; `contended` is a right answer. By reading. Keep it in limits.md. |
+| K131 | Work is shared by key, and not by client. One client with many keys, or many kept-alive connections, displaces the others. | Open | Seen in K133's runs. Behind a balancer a gateway has nothing by which to tell clients apart. No fix tried, no test. |
+| K132 | One client that keeps a gateway busy, and abandons 2,000 connections a second, has most newcomers refused. A balancer's check of `/healthz` is refused too, and the manual's sample uses that check. | Open | Reproduced: 5 of 301 newcomers served beside 100,000 abandoned connections a second; it ends with the flood. The balancer's half is fixed (1527). No fix tried, no expected-failure test. |
+| K133 | A forged token costs a gateway's one thread a check of a signature for each key. Nothing limits that, and it was not measured with RSA or a curve. | Open | Partly fixed (1525): the thread no longer stalls (slowest 1.66 s to 0.92 s), but others still get 503, which is K131. |
+| K134 | A body of 64 KiB can decode to 40 MB. Other clients' reads then took up to 2.7 s on a busy gateway. | Open | Measured again at a load of 65: others' adds took 220 ms, at most 327, all 200; the gateway peaked at 61 MB. To refuse the body would change the language. Expected failure: `a_body_of_empty_records_is_decoded_within_one_iteration_of_a_gateway` (data/tests/requests.rs). |
+| K135 | A flood of connections to the peer port can crowd out a real peer's attempt to connect. | Open | Fixed for a flood from one address (1526); many addresses, or a full backlog, remain. It did not show on loopback. |
+| K144 | A client that begins many long answers keeps a slow reader from its own. | Open | No new attempt; its expected failure stays. |
+| K150 | A state with no `limit` that clients can grow answers 422 for ever once it passes the budget. The compiler does not work out whether a route fits. | Open | Not attempted. Rejecting such replies rejects the manual's own programs, and refusing merges breaks keys that are only counted, which the reference promises. |
+| K154 | Outcomes of folds stay on disk for ever. A store had 856 MiB for 5 MB of values, and a node of 64 MiB took 267. | Fixed (disk); Open (memory, not measured) | 1428 |
+| K159 | A node needs about five copies of its largest key, and nothing bounds a key with no `limit`. One client can so exhaust all of a shard's replicas. | Open | Not attempted. Rejecting such replies rejects the manual's own programs, and refusing merges breaks keys that are only counted, which the reference promises. |
+| K162 | A role that has ever had an `erase` rewrites its whole store four to eight times in each `within`, for good. A literal `within` can never be raised as the store grows. | No fault | It is the stated price of `within`, and no answer is wrong. A `within` that must grow can be a setting. |
+| K163 | Expired data frees its space by a merge of all tables only if the disk has room for a copy of the store. So a disk that is over half full may not get it back. | Open | lsm-tree 3.1 can merge only all tables or by its own strategy, so freeing needs room for a copy. |
+| K164 | A cluster that had shrunk was refused when it was to grow again, for want of disk. | No fault | By reading: the refusal is documented, comes before any change, and estimates the margin below which the replicas would refuse writes. The estimate may be high; not measured |
+| K168 | `resolve` or `cancel` can fail although it has counted. An interrupted `cancel` does not name the workflows that went on. | Fixed | 1469 |
+| K169 | `upgrade` does not check a setting that comes from a file or the environment. A bad one leaves the first machine down. | Open | `upgrade` cannot read another machine's files or environment; it stops at the first machine, and the rest serve. Node binaries now have `--check`, which a restart script could run, but nothing makes it |
+| K170 | A backup of `up` with three gateways is restored onto three machines with one gateway. Under `up`, `scale` gives the wrong cause if a retired source is dead. | Fixed | 1567 |
+| K174 | After CI refused it, the test was given retries. Old: `cancel` and `resolve` succeed at once, and each front leads one group. New: it waits for that, and repeats a command if a term has risen. Why leads move is a guess, and no log was kept. | Fixed | The retries are out (1469). |
+| K175 | It failed in one run of six. Old: `reconcile answers` succeeds in one pass. New: it is repeated whenever it says that a lead has moved, or `too_early`. The command's word is taken. | Fixed | The retries are out (1469). |
+| K176 | After seed 85187 failed, each step of `reconcile` got more tries. Old: 1. New: 5. Only its author had checked that. | Fixed | The retries are out (1469). |
+| K177 | Old: an export works while the cluster is held, and one pass of the steps is enough. New: the export follows `resume`, and the steps are repeated. The manual was changed to match. | Open in part | One pass of each step is enough again. The test still exports after `resume`, since a workflow in mid-step keeps its key frozen until then. |
+| K200 | The oracle for edits takes the shortest lifetime and the first limit of any version, and skips retired states. A node that deletes data by an old, shorter lifetime passes. | Fixed | 1312, for lifetimes. Limits and retired states are judged as before, and the exchange of guards is not simulated. |
+| K225 | The simulator has no moves and no exports, and never loses the map. The agents' Paxos is hand-written. The model of a merge has only one order of replicas. | Open | In part: the agreement and planning are simulated, with a MODEL of moves; the node simulator still has no moves |
+| K244 | The checker's rules are not proved. Random programs do not explore the edge of what it accepts. | Fixed | interpret/tests/any_order; it fails with the holes of 1204 and 1302 put back |
