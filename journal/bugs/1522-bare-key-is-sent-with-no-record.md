@@ -19,5 +19,7 @@ To record a new service's pair only at its first admission would have spared a m
 In `protocols/secrets.rs`: `a_withheld_call_stays_so_when_its_service_is_only_carried`, `a_group_records_the_pair_of_a_service_that_only_its_gateways_serve` and `a_pair_that_the_group_has_recorded_overrules_a_host_that_began_with_a_wrong_one`.
 Without the fix, the call was paid in the first two, and got 504 in the third. `a_replica_whose_pairings_are_damaged_sends_no_bare_key_…` has a damaged file and a changed key together, on real processes.
 
+The simulator had changed addresses under a bare key, which only its lack of a host allowed. Such calls are now withheld there too, so it writes the key with both addresses, as the manual says.
+
 ## Cost
 A wrong pair of a new service binds from the first pass of an upgrade, and takes a bound secret to correct. A file that has a wrong pair goes on logging so at each start, and vetoes a later bare pair that shares a half with it.

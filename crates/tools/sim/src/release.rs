@@ -1,7 +1,10 @@
 //! The code and the settings that a process is started with.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use becalm_interpret::Value;
 use becalm_ir::{self as ir, Type};
+use becalm_node::{Program, base_of};
 
 use crate::values::{nth_int, nth_text};
 
@@ -55,6 +58,35 @@ pub fn settings(program: &ir::Program, first: &ir::Program) -> [(Vec<String>, Ve
         let given: Vec<_> = names.zip(texts.iter().cloned()).collect();
         (texts, becalm_interpret::settings(program, &given).expect("each setting has a value of its type"))
     })
+}
+
+/// A node's settings. A bare key is withheld from a second address, so a key that has several is written with all of
+/// them, as an operator must write it.
+pub fn with_bound_secrets(
+    program: &Program,
+    release: Release,
+    settings_of: impl Fn(Release) -> Vec<Vec<String>>,
+) -> Vec<Vec<String>> {
+    let mut addresses = BTreeMap::<_, BTreeSet<_>>::new();
+    let both = [false, true].map(|changed_settings| settings_of(Release { changed_settings, ..release }));
+    for (version, values) in both.iter().flat_map(|settings| program.versions().zip(settings)) {
+        for service in version.schema.services {
+            let Some((secret, url)) = service.secret.and_then(|it| Some((it, (service.address)(values)?))) else {
+                continue;
+            };
+            let base = base_of(&url, service.settings.iter().map(|&index| values[index].as_str()));
+            addresses.entry(version.schema.settings[secret].name).or_default().insert(format!("address={base} "));
+        }
+    }
+    let mut settings = settings_of(release);
+    for (version, values) in program.versions().zip(&mut settings) {
+        for (setting, value) in version.schema.settings.iter().zip(values) {
+            if let Some(addresses) = addresses.get(setting.name).filter(|it| it.len() > 1) {
+                *value = format!("{}key={value}", String::from_iter(addresses.iter().cloned()));
+            }
+        }
+    }
+    settings
 }
 
 fn setting(program: &ir::Program, id: ir::SettingId) -> String {

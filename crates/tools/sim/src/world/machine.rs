@@ -17,7 +17,7 @@ use super::{Event, Purpose, World};
 use crate::Violation;
 use crate::history::{Entry, Process};
 use crate::random::Random;
-use crate::release::Release;
+use crate::release::{Release, with_bound_secrets};
 use crate::scenario::{FaultKind, Scenario};
 
 /// How long a node goes on being told the same delay.
@@ -194,7 +194,7 @@ impl World<'_> {
             node: id,
             layout: self.machines[id as usize].layout.clone(),
             cluster: "sim".to_owned(),
-            settings: scenario.variant.settings_of_build(release),
+            settings: with_bound_secrets(program, release, |it| scenario.variant.settings_of_build(it)),
             version: Some(scenario.variant.served(release).schema.version),
             seed: random.seed(),
             tuning: scenario.tuning.clone(),
