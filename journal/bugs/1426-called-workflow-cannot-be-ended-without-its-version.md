@@ -14,3 +14,7 @@ A missing version counts too. If the call is still pending, it is listed with it
 
 ## Cost
 Such a call is listed without its service or its body. The simulator's operator leaves these workflows alone, since the reference cannot tell that a version is missing.
+
+## What the first fix broke
+A workflow that had answered, and only owed a settlement, was listed as one that may be abandoned, although the command was refused. `neither_an_operator_nor_an_edit_changes_the_answer_or_the_commit` caught that. The list now looks for a stored answer.
+One case of `a_workflow_that_has_called_is_not_cancelled_wherever_it_waits_afterwards` demanded this very bug. It now demands that a plain cancellation is refused, as do its other four.

@@ -204,13 +204,19 @@ fn a_workflow_that_has_called_is_not_cancelled_wherever_it_waits_afterwards() {
         let leader = cluster.leader(FLOWS);
         let waiting = cluster.workflows(leader).remove(0);
         assert!(cluster.calls.len() == 1 && waiting.waits_for != WaitsFor::Call);
-        cluster.end(leader, waiting.workflow);
+        // Only one whose version is missing can be abandoned, by naming its call. None can be cancelled.
+        let lacks_its_version = cluster.edited.is_some_and(|it| std::ptr::eq(it, &HASTY));
+        if !lacks_its_version {
+            cluster.end(leader, waiting.workflow);
+            cluster.wait(SECOND);
+        }
+        cluster.input(leader, becalm_node::Input::Cancel { workflow: waiting.workflow });
         cluster.wait(SECOND);
 
         cluster.cut_off.clear();
         run(&mut cluster, None);
         assert_eq!([cluster.ask("pay k"), cluster.ask("order k")], ["Done", "open paid"]);
-        assert!(!waiting.may_be_cancelled && !waiting.may_be_abandoned);
+        assert_eq!((waiting.may_be_cancelled, waiting.may_be_abandoned), (false, lacks_its_version));
     }
 }
 

@@ -70,7 +70,7 @@ impl Scheduler {
                 }
                 let (replayed, cost) =
                     metered(|| suspended.journal(cx, id).and_then(|it| self.replay(cx, id, &it.bytes, Some(it.notes))));
-                let summary = replayed.map(|replayed| replayed.summary(cx.env, &self.shared, now));
+                let summary = replayed.map(|replayed| replayed.summary(cx, &self.shared, now));
                 bytes += summary.as_ref().map_or(0, effect_bytes);
                 workflows.extend(summary);
                 (work, last) = (work + cost, Some(position));

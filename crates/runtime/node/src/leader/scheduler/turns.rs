@@ -108,7 +108,7 @@ impl Scheduler {
             cx.run_queue.charge(cx.env, work);
             self.paging.charge(cx.env, work);
             if let Some(replayed) = replayed {
-                let summary = replayed.summary(cx.env, &self.shared, cx.env.now);
+                let summary = replayed.summary(cx, &self.shared, cx.env.now);
                 self.shared.suspended.note(summary);
             }
         }

@@ -321,8 +321,8 @@ pub fn abridged(bytes: &[u8]) -> String {
 
 impl ReplayedWorkflow {
     /// Summarises a suspended workflow without resuming it.
-    pub fn summary(self, env: &Env, shared: &SchedulerState, now: Time) -> WorkflowSummary {
-        let workflow = &self.workflow;
+    pub fn summary(self, cx: &Context, shared: &SchedulerState, now: Time) -> WorkflowSummary {
+        let (env, workflow) = (&*cx.env, &self.workflow);
         let (waits_for, stuck_call) = match self.next {
             Some(Next::Perform(_, op)) if workflow.obligations.pending.is_some() => {
                 match workflow.calling(env, shared, op, Attempt::Inherited) {
@@ -337,6 +337,13 @@ impl ReplayedWorkflow {
             None if matches!(workflow.body, Body::Errored) => (WaitsFor::Operator, None),
             None => (WaitsFor::Program, None),
         };
-        workflow.summary_of(env, shared, waits_for, stuck_call, workflow.has_nothing_to_finish(env, shared))
+        // Without its version, only the store shows that a workflow has answered and merely owes a settlement.
+        let has_answered = || {
+            let stored = cx.answer_in(&workflow.name, cx.proposer.read_once(cx.disk, &workflow.name));
+            matches!(stored, Some(Answer::Given(..) | Answer::Withheld(..))) && !workflow.is_at_a_call()
+        };
+        let may_be_ended =
+            workflow.has_nothing_to_finish(env, shared) && !(waits_for == WaitsFor::Program && has_answered());
+        workflow.summary_of(env, shared, waits_for, stuck_call, may_be_ended)
     }
 }
