@@ -2,7 +2,7 @@
 
 use becalm_node::{Continuity, Input, MILLISECOND, NodeId, SECOND};
 
-use crate::cluster::{Cluster, Data, GATE, SETS, UNITS};
+use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 
 fn reboot(cluster: &mut Cluster, nodes: impl IntoIterator<Item = NodeId>) {
     for node in nodes {
@@ -66,6 +66,29 @@ fn a_reverted_member_elects_no_leader_that_lacks_what_it_had_acknowledged() {
         cluster.wait(10 * SECOND);
         assert_eq!(cluster.ask("count u"), "Units([1])", "{bad} was reverted, and {behind} was behind");
     }
+}
+
+#[test]
+fn two_reverted_disks_of_five_do_not_confirm_each_other_and_three_live_peers_confirm_one() {
+    let five = [SETS[0], SETS[1], SETS[2], GATE + 1, GATE + 2];
+    let mut cluster = Cluster::with_shards(1, vec![vec![five.into()], vec![FLOWS.into()], vec![UNITS.into()]]);
+    cluster.kill(five[4]);
+    let (data, anchor) = (cluster.data(five[1]), cluster.anchors[&five[1]]);
+    revert_after(&mut cluster, "add k a", five[0], five[3]);
+    cluster.anchors.insert(five[1], anchor);
+    cluster.put_data(five[1], data);
+    (FLOWS[0]..=five[4]).for_each(|node| cluster.start(node));
+    reboot(&mut cluster, [five[0], five[1]]);
+    cluster.wait(10 * SECOND);
+    assert_eq!(cluster.ask("read k"), "503");
+    assert!(five[..2].iter().all(|&node| cluster.status(node).disk_unconfirmed));
+
+    cluster.start(five[2]);
+    cluster.quiesce();
+    cluster.kill(five[4]);
+    reboot(&mut cluster, [five[0]]);
+    cluster.wait(3 * SECOND);
+    assert_eq!((cluster.status(five[0]).ready, cluster.ask("read k").as_str()), (true, "open a"));
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub struct Folder {
     path: PathBuf,
     label: Mutex<Label>,
     pub aside: Aside,
+    /// Whether an earlier release was the last to use the folder.
+    pub was_upgraded: bool,
     _lock: File,
 }
 
@@ -40,10 +42,11 @@ impl Folder {
         if image::is_in(path).with_context(|| format!("cannot read the data folder {name}"))? {
             bail!("{name} holds an image that has not been installed, so it is no data folder. Nothing was changed");
         }
-        let folder = Folder {
+        let mut folder = Folder {
             path: path.into(),
             label: Mutex::new(identity.first_label()),
             aside: Aside::of(path),
+            was_upgraded: false,
             _lock: lock,
         };
         let label = match folder.read_label() {
@@ -67,6 +70,7 @@ impl Folder {
             if label.format() == DISK && writer.is_none() {
                 return Ok(folder);
             }
+            folder.was_upgraded = label.format() < DISK;
             // Every format since the oldest has only added to it, so this one rename is the whole upgrade.
             tracing::info!(from = label.format(), to = DISK, "upgrading the disk format of the data folder");
         }

@@ -326,6 +326,23 @@ fn an_original_is_no_longer_proven_once_its_copy_has_been_adopted_on_the_same_ma
 }
 
 #[test]
+fn a_folder_that_went_back_to_an_earlier_release_is_not_held_to_the_abandoned_upgrade() {
+    let mut machine = Machine::new(&crate::os::random().to_string());
+    machine.1.detects_copies = true;
+    machine.run(|node| _ = node.commit(3, 10));
+    let (data, anchor) = (snapshot(&machine.path("data")), fs::read(&machine.1.storage.anchor).unwrap());
+    machine.run(|node| _ = node.commit(3, 10));
+    machine.logs().into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    data.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    fs::write(&machine.1.storage.anchor, anchor).unwrap();
+    let label = fs::read_to_string(machine.path("data/identity")).unwrap();
+    let label = label.lines().next().unwrap().replace(&format!(r#""format":{}"#, becalm_node::DISK), r#""format":21"#);
+    fs::write(machine.path("data/identity"), super::identity::with_checksum(label.as_bytes())).unwrap();
+    assert_eq!(machine.run(|node| node.continuity), Continuity::Unknown);
+    assert!(machine.is_trusted());
+}
+
+#[test]
 fn an_anchor_from_before_origins_is_believed_wherever_it_is_and_is_then_given_one() {
     let mut machine = Machine::new("a");
     machine.run(|node| _ = node.commit(3, 10));

@@ -43,9 +43,8 @@ pub struct MemoryAnchor {
 impl MemoryAnchor {
     /// Opens or makes the one that goes with this anchor's file.
     pub fn open(anchor: &Path, owner: u64, origin: &Origin) -> io::Result<MemoryAnchor> {
-        let path = path_of(owner, origin)?;
         // The node goes on without the file, which would then prove a snapshot from before this start.
-        MemoryAnchor::open_at(&path, anchor, origin).inspect_err(|_| _ = fs::remove_file(&path))
+        MemoryAnchor::open_at(&path_of(owner, origin)?, anchor, origin).inspect_err(|_| delete(owner, origin))
     }
 
     fn open_at(path: &Path, anchor: &Path, origin: &Origin) -> io::Result<MemoryAnchor> {
@@ -81,6 +80,11 @@ impl MemoryAnchor {
             [progress.synced, progress.writing].map(|it| [it.incarnation.0, it.position.0].map(u64::to_le_bytes));
         self.file.write_all_at(numbers.as_flattened().as_flattened(), 0)
     }
+}
+
+/// Deletes the memory anchor of this anchor's file, if it has one that is ours.
+pub fn delete(owner: u64, origin: &Origin) {
+    _ = path_of(owner, origin).and_then(fs::remove_file);
 }
 
 /// Takes the proof from any original on this machine, of which a copy with this anchor is about to run.
