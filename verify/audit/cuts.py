@@ -9,14 +9,18 @@ from history import STORED_NOTHING, lower, order_in
 Json = dict[str, Any]
 
 
-def broken_rules(attempts: list[Json], began: float, exported: list[Json]) -> Iterator[str]:
+def broken_rules(attempts: list[Json], began: float, exported: list[Json], was_restored: bool = False) -> Iterator[str]:
     """`exported` has the lines of an export of the carts, from a restore of the backup that `began` then."""
     sent: dict[tuple[str, str], float] = {}
     acknowledged: dict[tuple[str, str], float] = {}
-    for add in (it for it in attempts if it["op"] == "add" and it["status"] not in STORED_NOTHING):
-        lower(sent, (add["key"], add["body"]["id"]), add["t0"])
+    for add in (it for it in attempts if it["op"] == "add"):
+        if add["status"] not in STORED_NOTHING:
+            lower(sent, (add["key"], add["body"]["id"]), add["t0"])
         if add["status"] == 200:
             lower(acknowledged, (add["key"], add["body"]["id"]), add["t1"])
+        elif was_restored and add["t1"] < began and add["reply"].get("code") in ("cart_sealed", "lost"):
+            # An earlier restore forgot this line, and its cart was marked as sealed before the line was sent again.
+            acknowledged.pop((add["key"], add["body"]["id"]), None)
     kept = {(cart["key"], line["id"]) for cart in exported for line in cart["value"]["lines"]}
     lost = {line: time for line, time in acknowledged.items() if line not in kept}
     if strange := kept - sent.keys():

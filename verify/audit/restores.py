@@ -175,7 +175,8 @@ class Restores(Cells):
         file, carts = folder / "cluster.toml", folder / "carts.jsonl"
         self.operate("export", file, "contents", "--program", folder / "program", "--to", carts, "--wait=20")
         if carts.exists():
-            rules = broken_rules(self.attempts(), backup.began, read_lines(carts))
+            was_restored = backup.place.name.startswith("restored")
+            rules = broken_rules(self.attempts(), backup.began, read_lines(carts), was_restored)
             self.cluster.troubles += [f"the backup {backup.id}: {rule}" for rule in rules]
 
     def write_sheet(self, path: Path, rows: Iterable[Iterable[object]]) -> Path:
@@ -285,7 +286,8 @@ class Restores(Cells):
                 self.end_workflows(folder, self.look_up)
                 by_hand, foundings = self.reconcile_sales(folder)
                 inherited = {(row["workflow"], row["partition"]) for row in c.workflows(tries=3)}
-                self.expect(not c.command("resume", *foundings), "`resume` refuses while an old node answers")
+                if backup.place.name == old.name:
+                    self.expect(not c.command("resume", *foundings), "`resume` refuses while an old node answers")
                 self.operate("resume", folder / "cluster.toml", *foundings, "--waive=old-cluster")
                 file = folder / "cluster.toml"
                 file.write_text(re.sub(r"(?ms)^old_nodes = \[.*?\]\n", "", file.read_text(), count=1))

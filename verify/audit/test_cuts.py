@@ -37,6 +37,11 @@ class Cuts(unittest.TestCase):
         self.assertIn("lacks 1 lines", rules())
         self.assertIn("lacks 1 orders", rules("early", order=None))
 
+    def test_only_an_earlier_restore_excuses_a_line_whose_repeat_found_its_cart_sealed(self):
+        attempts = [attempt("add", "marked", 0), attempt("add", "marked", 5, 409, {"code": "cart_sealed"})]
+        self.assertIn("lacks 1 lines", " ".join(broken_rules(attempts, 10, [])))
+        self.assertEqual(list(broken_rules(attempts, 10, [], was_restored=True)), [])
+
     def test_a_refused_line_is_found(self):
         self.assertIn("only refused", rules("early", "refused"))
 
