@@ -22,10 +22,13 @@ pub fn by_cluster(admin: &Admin) -> Result<Vec<Needed>> {
 
 fn by_program(program: &Program) -> Vec<Needed> {
     let mut all = Vec::new();
-    let mut need = |reconciliation, role: RoleId, name: String, advice: String, is_for_open_takes| {
-        all.push(Needed { reconciliation, role: program.roles[role].name.clone(), name, advice, is_for_open_takes })
-    };
+    let versions = becalm_emit::workflow_versions(program);
     for request in &program.requests {
+        let mut need = |reconciliation, role: RoleId, name: String, advice: String, is_for_open_takes| {
+            let other_workflows = versions.iter().filter(|it| it.0 != request.name).map(|it| it.1).collect();
+            let role = program.roles[role].name.clone();
+            all.push(Needed { reconciliation, role, name, advice, is_for_open_takes, other_workflows })
+        };
         let onces = onces(&request.flow);
         for (once, number) in onces.iter().zip(1..) {
             if once.later.iter().any(|step| matches!(step.op, Op::Call { .. } | Op::Take { .. })) {

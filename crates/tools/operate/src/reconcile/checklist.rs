@@ -1,9 +1,12 @@
 //! Which reconciliations a held shard still lacks. Each leaves a receipt in the shard, under the founding that holds it.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
-use becalm_node::{Checklist, ChecklistChange, Correction, Finding, LastingEffect, Reconciliation, WorkflowSummary};
+use becalm_node::{
+    Checklist, ChecklistChange, Correction, Finding, LastingEffect, Reconciliation, Version, WorkflowSummary,
+};
 
 use super::old_cluster::{OLD_CLUSTER, still_answers};
 use super::{HeldShard, TIME_LIMIT};
@@ -23,6 +26,8 @@ pub struct Needed {
     pub advice: String,
     /// Whether it is needed only while some workflow has a take, which it may have sold in what was forgotten.
     pub is_for_open_takes: bool,
+    /// The versions of other requests' workflows, whose takes do not count for that.
+    pub other_workflows: Vec<Version>,
 }
 
 /// Something that `resume` refuses without, unless it is waived by this name.
@@ -81,18 +86,19 @@ impl Admin<'_> {
                 || it.pending_take.is_some()
                 || it.effects.iter().any(|it| matches!(it, LastingEffect::CommittedTake(_)))
         };
-        let are_takes_open =
-            needed.iter().any(|it| it.is_for_open_takes) && self.examined_workflows()?.iter().any(has_a_take);
+        let workflows =
+            if needed.iter().any(|it| it.is_for_open_takes) { self.examined_workflows()? } else { Vec::new() };
+        let takers = BTreeSet::from_iter(workflows.into_iter().filter(has_a_take).map(|(_, it)| it.version));
+        let applies =
+            |it: &&Needed| !it.is_for_open_takes || takers.iter().any(|taker| !it.other_workflows.contains(taker));
         let is_undone = |it: &&Needed| {
             let has_role = |shard: &HeldShard| self.cluster.nodes[shard.replicas[0] as usize].has_role(&it.role);
             lists.iter().any(|(shard, list)| has_role(shard) && !list.done.contains(&it.reconciliation))
         };
-        let undone = needed.iter().filter(|it| are_takes_open || !it.is_for_open_takes).filter(is_undone).map(
-            |Needed { name, advice, .. }| Omission {
-                name: name.clone(),
-                words: format!("{advice}, or give `--waive {name}`."),
-            },
-        );
+        let undone = needed.iter().filter(applies).filter(is_undone).map(|Needed { name, advice, .. }| Omission {
+            name: name.clone(),
+            words: format!("{advice}, or give `--waive {name}`."),
+        });
         Ok(old.map(|words| Omission { name: OLD_CLUSTER.into(), words }).into_iter().chain(undone).collect())
     }
 
