@@ -317,8 +317,9 @@ class Shop(Site):
                 self.expect(status != 200, "a paid checkout is rejected", name, answer)
         for sku, units in self.unsold().items():
             is_right = until(
-                lambda: self.ask("GET", f"/items/{sku}")[1].get("available") == units, 1 if self.wrong else 10  # noqa: B023
-            )  # noqa: B023
+                lambda sku=sku, units=units: self.ask("GET", f"/items/{sku}")[1].get("available") == units,
+                1 if self.wrong else 10,
+            )
             self.expect(is_right, "wrong stock", sku, units, self.ask("GET", f"/items/{sku}"))
         code, said = self.f.run("status", "cluster.toml", "--wait", 40)
         self.expect(code == 0, "`status` fails", said[-1500:])
