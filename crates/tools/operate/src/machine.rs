@@ -67,7 +67,7 @@ impl Starter {
         if !take_emptied(&pid_file)? {
             return Ok(None);
         }
-        let mut command = self.command(node)?;
+        let (log, mut command) = (open(&self.log(node))?, self.command(node)?);
         if self.dir.join(MAP_FILE).exists() {
             command.arg("--map").arg(self.dir.join(MAP_FILE));
         }
@@ -76,7 +76,6 @@ impl Starter {
             command.args(Storage::under(&self.dir, &node.name).options());
         }
         // The node never reads its standard input, but by having it open keeps the lock.
-        let log = open(&self.log(node))?;
         command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
         let child = command.spawn().with_context(|| self.cannot_run(node))?;
         writeln!(pid_file, "{}", child.id())?;
