@@ -18,7 +18,7 @@ Restamping at a release would have mended the first case alone, and let rejected
 `a_fact_that_raced_with_a_seal_renews_…` and `a_new_disk_that_adopts_…`, in `protocols/expiry.rs`. With its part of the fix taken out, each found the key expired.
 
 ## Cost
-A message to each peer for each batch of nominations, and a read there. An open key goes when a majority finds it due, and not the first replica. After a disk is replaced, its older keys wait while another replica is down.
+With three replicas, a message to one peer for each batch of nominations, and a read there. Asking both peers made expiry add 17.4% to the bytes sent, where a test allows 16.6%. An open key goes when a majority finds it due, and not the first replica. After a disk is replaced, its older keys wait while another replica is down.
 
 ## Still open
 If every other disk of the shard is replaced within that lifetime, and each takes the early age, the key is early by as much as before.

@@ -188,7 +188,7 @@ fn support(env: &mut Env, supporters: Supporters, keys: Vec<(Nomination, bool)>)
     }
 }
 
-/// Sends nominations to their groups if this replica and the supporters suffice, and otherwise to the other replicas.
+/// Sends nominations to their groups if this replica and the supporters suffice, and otherwise to the next replicas.
 /// Nothing is sent again, since the next round nominates the keys too.
 fn pass_on(env: &mut Env, mut supporters: Supporters, keys: Vec<Nomination>) {
     let layout = env.config.layout.clone();
@@ -200,8 +200,10 @@ fn pass_on(env: &mut Env, mut supporters: Supporters, keys: Vec<Nomination>) {
         return;
     } else if (supporters.mask.count_ones() as usize) < needed {
         let message = Message::from(PeerMessage::Second { supporters, keys });
-        let others = replicas.iter().enumerate().filter(|(index, _)| supporters.mask & 1 << index == 0);
-        return others.for_each(|(_, &node)| env.outbox.send(node, &message));
+        // Round the ring of indexes, every majority is joined by steps of at most half of it.
+        let next = (1..=replicas.len() / 2).map(|step| (index + step) % replicas.len());
+        let unasked = next.filter(|index| supporters.mask & 1 << index == 0);
+        return unasked.for_each(|index| env.outbox.send(replicas[index], &message));
     }
     let mut by_group = BTreeMap::<GroupId, Vec<Nomination>>::new();
     for nomination in keys {
