@@ -21,7 +21,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. *
 | K13 | A machine whose disk is reverted in place, while a version of the map is being decided, can vote twice. So two maps could be chosen for one version. | Fixed | 1564, but for the first map of a cluster |
 | K14 | A rule of the model for moves is not built: a source's probation does not ask the destination. A source that is rolled back past its verdict is left to its peers to expose. | Fixed, by argument only | 1340: a reverted source is behind its memory anchor, or unconfirmed, and peers that know the verdict open no link to its generation, so cannot confirm it. No test of this case; a revert within one boot to the very position of its stop still rests on the generations. |
 | K15 | `backups --keep` or `--drop` is paused for 20 s between its look at the lock and a deletion. It can then delete a file of the next backup, which is still listed as whole. | Fixed | 1084; the simulation of backups pauses drops at any request and repeats deletions late, and fails if the doomed names are ignored |
-| K16 | A file that rots in the backup's place is shared by later backups, which all report success. `--keep` checks only that the files are there, so it can drop the last good backup. | Fixed | By the first landing: `--keep` reads the latest that stays before it drops any, and the next backup mends (unit test rerun; script not rerun) |
+| K16 | A file that rots in the backup's place is shared by later backups, which all report success. `--keep` checks only that the files are there, so it can drop the last good backup. | Fixed | 1084: `--keep` reads the latest that stays before it drops any, and the next backup mends (unit test rerun; script not rerun) |
 | K17 | A backup can have a client's second write and not its first. It takes two clocks whose rates differ by over a factor of two for half a second. The guarantees allow one clock to be wrong in any way. | Open | Narrowed by 1565: now needs the fast-clocked node to fall silent too. The command's check has no test with a fast clock |
 | K18 | A backup is not encrypted. It has all data, the cluster file and `hash_seed`, and may go to S3. Nor are data folders encrypted. | Left | Encryption is a feature. |
 | K19 | Certificates never expire and cannot be revoked. Every machine has all of the cluster's secrets, and by the manual so has each balancer. One machine that is taken over can export all data and give any command. | Left | Certificates that expire are a feature. |

@@ -359,3 +359,198 @@ Leads:
 - `judge_merge` knows `Marker::Gone` but not `Condemned`. In a state that joined an `erase` later, a key that was erased before, and is now expiring, may confirm a merge that was never stored.
 - A key that expired under 901701b5 has no such marker at all.
 - `check_drill` skips any service with a bearer. It also takes any edit of the program for a new address.
+
+## Old disks, audits and receipts in 0.5.0
+Three independent tests of 0fb70a82 found 21 new bugs. Two more then read the later fixes and tried to break them, and found 10. What follows is from their reports.
+Nobody has yet attacked the fixes of the checker and of edits (1300 to 1312), of tokens and HAProxy (1500 to 1502), of lending (1520, 1521) or of placing and backups (1560 to 1563), nor the mends of those 10.
+
+### The core, at 0fb70a82
+#### Finds
+Both lose acknowledged data to an early expiry. They have one cause: a key is condemned on one replica's stamp, which may date from an attempt that got 504.
+Both came from reading the code. The records did not show them, since their holds were mostly short.
+
+| Script | Trigger | Showed | Control |
+| --- | --- | --- | --- |
+| `add_that_raced_a_seal_does_not_renew.py` | Three replicas. An add races a seal that is held long, and released. No node need fail | 2 of 2 runs with pauses of 30 ms; 2 of 3 with none | passed 2 of 2 |
+| `add_on_a_minority_does_not_renew.py` | Five replicas, no seal. Three are down | 2 of 2 | passed 1 of 1 |
+
+Both use a lifetime of 40 s. Quillmart's 30 days were not run. By the code its carts go early by the length of the hold.
+
+#### Records
+Ten records have 1,543,656 attempts, 190 fault events, 108 successful runs of `scale` and 22,407 of Quillmart's charges.
+`lab.calm` has expiry, erasure, deadlines, early answers, limits, folds and a rule.
+
+| Run | Program | Layout | Faults |
+| --- | --- | --- | --- |
+| 1 | Quillmart | 3 replicas | Kills, pauses, cuts, lost and old disks, a slow and refusing provider; splits, merges, moves |
+| 4 | Quillmart | 5 replicas, 2 groups | Much the same, and pauses of over 30 s; no moves |
+| 8 | Quillmart | 3 replicas | A rush with unsaved refusals, which broke P20 in 0.4.0 |
+| 9 | Quillmart | 5 replicas, long ids | Two disks lost at once, slow syncs, stuck checkpoints |
+| 5 | `ledger` | 3 groups, 16 MiB | Long pauses and cuts, kills, scaling |
+| 7 | `seats`, with waits of 60 s | Shared nodes, fronts | All of the earlier kinds, scaling |
+| 2, 6 | `lab` | 3 replicas; hubs in 6 | Wrong clocks, also with a new disk; scaling |
+| 3, 10 | `lab` | 5 replicas, fronts | Wrong clocks; slow disks, two lost disks; scaling |
+
+#### Promises that the records checked
+All held there.
+
+| Promises | Cases |
+| --- | --- |
+| P2, P3, P5, P7, P8, P33, P34, P218, P219 | 204,167 reads of carts |
+| P9, P10, P75 | 722, 141, 536; and 26,497 merges under a limit of 6 |
+| P11 to P15, P220 to P223, K231 | 22,407 orders with 168,228 facts |
+| P16, P17, P18 | 1,179, 15, 307 |
+| P19 to P25, P27, P32, P40, P96, P225, P227 | 22,407 charges; 24,691 rejections; 135,602 prices |
+| P29 to P31 | 153,011 sales; 694 final counts; 1,869 exact reads |
+| P35, P269, K221 | 43,529 reads in Quillmart and `seats`; 138,938 reads and folds in `lab`. Which reads went through a follower was not counted |
+| P36, P38; P37 | 3,119; 2,217 |
+| P41; P44, P217, P228 | 433,004; 688,662 answers. Bad ids and long bodies are only in run 9 |
+| P42, P53, P55, P63, P115 to P117 | 1,662 logs; 95,287 requests during drains and scaling; 19,097 exported keys |
+| P72, P78, P277, P279 | 1,259 accounts; 1,964 sections; 3,597 forced outcomes |
+| P110 to P113, P296; P150's 410 | 23,042 expired keys; 3,001 expired answers; 6,690 |
+| P151, P152, P154, P155; P156 | 15,507 waits in `lab`; 771 timed in `seats` |
+| P26's "never after", at 40 s; P73 | 442 calls; 200 derived counters |
+
+Not checked: P1 and P6 (their rules met no case), P4, P39, P43's times, P45 to P52, P114, P295's real durations, backups, upgrades, forced recovery, TLS and HTTP/2.
+The requests and faults behind bugs 36, 37, 67 and 940 came only by chance. Bugs 38, 248 and 337 were not set up.
+
+#### Alarms that were the harness's
+- In runs 2 and 3, the last `status` failed. It listed just the 442 calls that the load makes to a service that never answers.
+- In run 10, one wait had not ended, and four counters were 5 units short in all. Two reservations had begun 18 and 24 s before the export, and `workflows` listed exactly those units.
+
+The checker of `lab` fails when its limits are tightened, so it can fail. `check.py --seeded` ran out of time, so the new rules for P10, P16 to P18 and P37 have met no planted lie.
+
+#### Leads
+- With one machine's clock at ten times the rate, `scale` made no step for seven minutes: "has a peer that lags". It ended once the clock was right. `Lifecycle::is_silent` goes by the node's own clock. Seen once.
+- The finds undo the premise of `overtaking.rs`, so a merge whose facts were read may be told 410. Not run.
+- `adopt_ages` copies one peer's age to a new disk. A fix that counts a majority's stamps must allow for that.
+- Tried, and held: a stall of all disks for 60 s did not shorten the life of an answer or an ordered value.
+
+### Clients and connectors, at 0fb70a82
+#### Finds
+Each showed in 2 of 2 runs on real processes, and its control passed in 2 of 2. (The drill's script first gave `unknown`, from my wrong use of `resume`.)
+`_clients.py` and `_rig.py` are unchanged copies from verify/bugs/calls. `_hosts.py` and `_lending.py` are new. Providers are mocks.
+
+| Script | Result |
+| --- | --- |
+| `withheld_key_is_sent_once_its_service_is_carried` | A bare key goes to another provider after `upgrade` |
+| `pair_of_a_service_added_by_hand_is_never_remembered` | The same, and `status` succeeds |
+| `up_sends_a_key_to_an_edited_host` | The same, under `up` |
+| `answer_is_lent_though_an_argument_moves_the_call` | 402 "Nothing was charged", and charged |
+| `later_answer_ends_a_call_at_the_old_address` | The same, although `check` says that it cannot happen |
+| `looser_answer_is_lent_past_a_stricter_service` | An unpaid order is confirmed |
+| `slash_takes_a_call_to_another_path` | Behind nginx, `/` reaches the parent path, and `a/b` a deeper one. The manual admits that `a/b` is sent |
+| `new_field_of_a_claim_counts_a_repeat_twice` | 200 for 100 |
+| `repeat_counts_twice_through_a_new_rule` | 200 for 100 |
+| `first_optional_field_refuses_a_null_body` | 400 though paid. Journal 1008 admits the kind; the known issues do not |
+| `drill_calls_a_second_written_address` | A drill calls a real service, though `restore` had named it |
+| `new_disk_keeps_a_wrong_pair_after_it_is_undone` | The right key stays withheld; no leak |
+
+#### What held on real processes
+- **Parameters:** 5,000 requests with random awkward text in a call's path, query, header, form and JSON, to a mock with no proxy. 3,310 arrived exactly, and 1,690 rightly got 422 with no call. None changed the host.
+- **Calls in doubt:** 16,640 payments with signed tokens, and 47,785 attempts. The provider cut responses, and gave unsaved 400, 404 and 409, some with another answer's header. There were 16 kills and pauses, an upgrade with an added answer, a rollback, and an upgrade with a `later` answer. Every answer was right and final, and 11,288 charges counted 11,288.
+- **A split, then a changed address and a new disk for all six replicas:** all 90 calls were withheld.
+- **Earlier scripts, once each:** `declined_checkout_is_charged` (0 of 42,000), `corrected_clock_still_refuses_tokens`, `head_of_ready_is_refused` and `retry_after_is_lost_with_an_unreadable_body`.
+
+About 30 more edits were tried with `check --against` alone.
+
+#### Leads
+- By reading: lending ignores `secret_header`, settings passed as arguments, and a `let` that can fail. A drill accepts a written host once its port is given.
+- `check` accepts a new merge before a `once` whose amount can be negative (like 1221), and a changed key of a `Max`.
+- `check` says "will get 400" of a changed claim, which gets 401.
+- Only read: the guards of 06d7732c. Not tried: HTTP/2, HTTPS, HAProxy, merges of shards, and data of 0.1.0 or 0.4.0.
+
+### The operator's tools, at 0fb70a82
+All runs used real processes, with agents, on loopback, with `--trust-network`. Payments went to rig.py's mock. Quiet times were 1 to 35 s.
+The scripts run from the project's root, with `PYTHONPATH=verify/bugs`. They import `scaling/_fleet.py`, `outside/_s3.py`, and `_site.py` and `_stages.py` beside them.
+`_fleet.py` serves clients at PORT + 300.
+
+#### Finds, worst first
+Each showed in 2 runs of 2, and its control passed.
+
+| Script | What happens |
+| --- | --- |
+| `sold_out_section_cannot_be_recounted` | Barred bookings cannot be ended while held. The manual's last resort, which warns of this, put 1 and 50 sold seats on sale |
+| `recount_takes_sold_seats_twice` | Bookings that `bar` calls `answered` commit after `resume`. 12 and 16 counted seats vanished, in 2 of 5 restores |
+| `keep_drops_the_newer_of_two_backups` | After 25 s of 503s, the older cut gets the later id. `--keep 1` deletes the newer |
+| `rollback_serves_a_version_that_was_not_served` | Restore at 1, upgrade to 3, roll back: 2 is served |
+| `upgrade_after_a_restore_is_not_judged` | An edit that `check` refuses goes out, and a gateway panics |
+| `printed_build_fails_after_two_edits` | The build that `restore plan` prints is refused. The stranded workflow was shown in 1 run |
+| `one_broken_connection_fails_a_backup` | A cut listing or deletion is not repeated |
+
+#### What held
+- **`_orders.py`:** 8 histories of Quillmart, with 109,212 requests and 14 restores, and no violation. They were the given order; seeds 1, 2 and 3; seeds 5 and 10 with node kills;
+  one with backups from a stale `cluster.map`; and one with backups and exports begun beside splits, merges, growth and upgrades, with kills. The layouts were separate roles, combined roles, and fronts.
+  With `lower` and `sealed` left out, its checker reported double payments and wrong stock. It does not judge latency or 503s.
+- **`_recounts.py ledger`:** 13 recounts were exact. Each was followed by a split or a merge, and by repeats. My time limit ended the last run in its sixth round.
+- **`_recounts.py seats`** never passed a round. One failure was the driver's own. The other four led to the first two finds.
+- **SeaweedFS**, for 270 s behind a proxy that slows and breaks connections: two loops of `backup` and two of `--keep 2`, with 8 pauses of 26 s and 4 kills. 21 backups and 22 prunings succeeded.
+  Both backups that were left verified, and restored all that was acknowledged before them (5,325 and 5,971 writes).
+- **A mock S3 at 64 KiB/s:** 6.2 MiB took about 290 s, verified, and kept its lock.
+- **`--keep` that failed half way**, after a split: the next run deleted the erased data.
+- **0.4.0:** a cluster that was killed during a `scale` went on under this release. A spare and a merge worked. Its backup shared a place with a new one, and both restored exactly.
+- The manual's restart script, with `stop && start`, works beside agents.
+- `reconcile abandon` leaves workflows alone whose deadlines pass during the hold.
+
+#### Leads
+- backups.md's step 6 names neither reservations nor confirmations. A reservation from before the backup that was confirmed after it should be released and resold, unless it is barred.
+- After such a reservation is abandoned, nothing sets `sold`, so `confirm` should get 504 for ever.
+- A barred cancellation leaves its booking as `booked`, and no request can then correct that.
+- `abandon_untouched` ignores an early answer. A workflow that has answered 202, and is queued at a lock, may be dropped unnamed.
+- A booking that was taking at the cut, and then got `sold_out`, may book by itself after `resume`.
+- If the last binaries no longer carry the backup's version, `restore finish` only says "Connection refused". Seen once.
+- An upgrade that is not judged may also skip `--accept-repeats`, or meet a sealed key with no arm for it.
+- Not run: TLS, hubs, five replicas, large data, drills under `up`, and partitions during the steps.
+
+### The fixes of erasure and resuming, at 596569ab
+#### Finds
+Each showed in 2 of 2 runs, and each control passed.
+
+| Script | What happens |
+| --- | --- |
+| `reconcile_erases_by_an_unserved_edit` | Loss: `reconcile erase` destroys a state that only a carried edit makes erasable |
+| `new_release_deletes_what_an_edit_spared` | Loss: the first start on data of 0.4.0 deletes acknowledged facts, against `docs/language.md` |
+| `bought_line_is_told_it_was_left_out` | A seal with no note gives a bought add 409 |
+| `resume_skips_the_quiet_time` | With `reconcile calls` left out, a restore is resumed 4 s after the loss, and a cart has two charges |
+| `old_cluster_hides_behind_a_split` | The probe misses an old cluster that was split on the same machines |
+| `up_misses_its_old_cluster_at_other_ports` | It misses an old folder of `up` that restarts at other ports |
+| `seal_at_a_constant_key_is_not_audited` | 1381 remains for a `once` with a constant key |
+
+#### What held
+Each ran once, but for the third, which ran twice.
+
+- 1,041 open, sealed and erased keys, some long or large, went through a forced recovery, a split, two new disks and a merge, the last three under load. No erased key came back, no sealed one took a fact, and short-lived keys expired. No file or export had erased bytes.
+- A backup by 0fb70a82, under load and with a replica down, was restored. All 2,496 carts from before it were right, both while held and after new disks, a restart and `resume`. The probe found that old cluster.
+- `reconcile erase` with seals and calls in flight served nothing erased. A paid workflow waited for an operator, with its bytes, and `status` failed.
+- A drill from `restore plan --drill`, with the real secrets, made no call, even after a restart.
+- Three scripts of 1380 and 1382 pass: `erasure_misses_a_state…`, `forced_recovery_undoes…` and `erased_bytes_stay_at_a_role…`.
+
+#### Leads
+- Seen once: a key that had expired, and got 410, is open after a forced recovery of its own shard, and can be written and sealed. `list_verdicts` leaves out `Marker::Gone`.
+- A cart that `reconcile sealed` marks gets its seal with no note if a replica audits after the mark. By the code, the command itself tells no replica.
+- From reading: a drill at the old ports counts as the old cluster. `reconcile erase` that is cut short leaves a marker with no tombstones until that line is given again. Seals that a recovery under 0.4.0 forgot are not audited at the upgrade.
+- Not tried: expiry by a majority with five replicas or a fact on a minority, rollbacks during an audit, TLS, backups of 0.4.0, and purges of damaged data or stalled splits.
+
+### The fixes of old disks and waiting, at 80a50893
+A boot is a kill, and the deletion of the machine's memory anchors, in a private /dev/shm.
+
+#### Finds (each 2 of 2, and one control passed)
+- two_reverted_disks_of_five_confirm_each_other: an order lacks an acknowledged add.
+- snapshot_brings_back_the_word_of_a_move: the same, with one disk.
+- second_upgrade_after_going_back_stalls: every replica waits. The copy that was run gave 0.4.0 a build cache of its own.
+
+#### What held
+- Quillmart under 40 clients, 20 rounds (13 reverts, 3 triple power cuts, 4 blank disks with `trust-disk`): 4,130 carts, 2,766 orders and charges, exact stock.
+- 32 power cuts in splits, merges and moves, with 300 keys read after each. 5 while a replica was about 25 MB behind.
+- `up`: crash and boot, rename, a copy of the last stop, old copies written over it, `--moved`, `--restored`.
+- `limit 4` to 8 by a rolling upgrade, with pauses: 702 accepted bookings are all there, and none of 792 refused.
+- Folders of 0.4.0 and of 0fb70a82, each killed with 400 waits, 400 calls and racing bookings, then split and merged: 500 calls charged once, counters and sets exact.
+  No 45 s deadline was early. They ended after 53 to 64 s, within what language.md allows.
+
+#### Documented, and seen
+After a boot of all, one damaged or exposed replica stops its shard until `trust-disk` or `--moved`. `up` then says only "Still waiting".
+
+#### Leads
+- DISK and WIRE are still 22, although both formats changed. Mixed nodes were not run.
+- Anchors from releases that wrote no origin count as vouched for. Not run.
+- A power cut just after `init`, `force-recover` or `restore finish` seems to need `trust-disk`. Not run.

@@ -367,7 +367,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1216 | [After a forced recovery, a damaged log makes a replica "another history"](1216-damaged-log-after-a-recovery-is-another-history.md) | Fixed |
 | 1217 | [A service's second outage met more than 64 retries at a time](1217-second-outage-passes-the-limit-of-retries.md) | Fixed |
 | 1218 | [HAProxy's own answers lack `no-store`, and some are HTML](1218-haproxys-own-answers-break-the-contract.md) | Partly fixed |
-| 1219 | [Bugs of 0.4.0 that are still open](1219-open-since-0.4.0.md) | Partly fixed |
+| 1219 | [Bugs of 0.4.0 that outlasted the first fixes](1219-open-since-0.4.0.md) | Partly fixed |
 | 1220 | [The new release told a stored add `sealed` or `full`](1220-new-release-refuses-a-stored-add.md) | Partly fixed |
 | 1221 | [A new `let` before a `once` refused a paid repeat](1221-new-let-refuses-a-paid-repeat.md) | Fixed |
 | 1222 | [A new merge with a `full` arm refused a counted repeat](1222-new-full-arm-refuses-a-counted-repeat.md) | Fixed |
@@ -394,6 +394,9 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1343 | [A merge into several keys was told `full` for a fact that no read showed](1343-full-for-a-fact-that-no-read-shows.md) | Fixed |
 | 1344 | [A replica that was replaced while it ran on passed for intact](1344-replaced-replica-that-ran-on-passes-for-intact.md) | Fixed |
 | 1345 | [Rot could lie unseen in the logs of several replicas](1345-rot-in-a-quiet-log.md) | Fixed |
+| 1346 | [Two reverted disks of five confirmed each other](1346-two-reverted-disks-of-five.md) | Fixed |
+| 1347 | [A second upgrade stalled every shard, if the first had been taken back within one boot](1347-second-upgrade-after-going-back-stalls.md) | Fixed |
+| 1348 | [A snapshot brings back the operator's word for a move](1348-snapshot-brings-back-the-word-of-a-move.md) | **Open** |
 | 1380 | [An erased key came back, or was never erased, and could not be erased again](1380-erased-key-comes-back.md) | Partly fixed |
 | 1381 | [After a forced recovery, a paid cart took adds that could never be bought](1381-paid-cart-takes-adds.md) | Partly fixed |
 | 1382 | [Erased bytes outstayed their time, and `status` passed](1382-erased-bytes-outstay-their-time.md) | Partly fixed |
@@ -441,9 +444,9 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1561 | [One broken connection fails a backup to S3](1561-broken-connection-fails-a-backup.md) | Fixed |
 | 1562 | [A late copy of a manifest lists a backup that was dropped](1562-late-manifest-lists-a-dropped-backup.md) | Fixed |
 | 1563 | [A machine whose disk is full cannot be removed](1563-full-disk-cannot-be-removed.md) | Fixed |
-| 1564 | [An agent whose disk is reverted in place can vote twice](1564-reverted-ledger-votes-twice.md) | Fixed |
-| 1565 | [A fast clock lets an answer out of a backup's cut](1565-fast-clock-lets-an-answer-out-of-a-cut.md) | Fixed |
+| 1564 | [An agent whose disk is reverted in place can vote twice](1564-reverted-ledger-votes-twice.md) | Partly fixed |
+| 1565 | [A fast clock lets an answer out of a backup's cut](1565-fast-clock-lets-an-answer-out-of-a-cut.md) | Partly fixed |
 | 1566 | [An upgrade misses the machines that `scale` adds meanwhile](1566-upgrade-misses-what-scale-adds.md) | Fixed |
 | 1567 | [A backup of `up` is restored with too few gateways, and `scale` names the wrong node](1567-restore-of-up-loses-gateways.md) | Fixed |
 | 1568 | [A replacement can put two replicas of a shard on one machine](1568-two-replicas-on-one-machine.md) | Fixed |
-| 1569 | [The copy of a move that is called off goes without proof](1569-staged-copy-goes-without-proof.md) | Fixed |
+| 1569 | [The copy of a move that is called off goes without proof](1569-staged-copy-goes-without-proof.md) | Partly fixed |
