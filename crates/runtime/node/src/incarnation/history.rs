@@ -24,7 +24,7 @@ struct Data {
 /// Asks for a checkpoint if data with this identity is going over to another founding. Until there is one, damage to the log
 /// would take the data back into its former history, and only an operator could let it join again.
 pub fn checkpoint_if_refounded(disk: &mut Disk, before: &Identity, founding: &Founding) {
-    let has_a_history = before.incarnations.iter().any(|&it| it != Incarnation::NONE);
+    let has_a_history = !before.founding.is(&Founding::default());
     disk.wants_checkpoint |= has_a_history && !before.founding.is(founding);
 }
 

@@ -397,9 +397,7 @@ impl World<'_> {
                 self.later(id, disk_is_free + random.span(latency, 30 * latency), Local::CheckpointWritten);
             }
             Effect::Fetch { from, packet, .. } => {
-                // Where hops and syncs are counted by their time, nothing else may take any.
-                let takes = if self.fault_phase.profile.is_exact { 0 } else { random.span(latency, 4 * latency) };
-                self.later(id, self.now + takes, Local::Fetched(from, packet));
+                self.later(id, self.now + random.span(latency, 4 * latency), Local::Fetched(from, packet));
             }
             Effect::Call { id, idempotency_key, call, headers } => {
                 self.call(random, (process, id), idempotency_key, call, headers)
