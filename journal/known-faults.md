@@ -1,7 +1,7 @@
 # The known faults of 0.4.0, judged
 
 An independent reading of the journal, the tests and the manual at 901701b5 listed each fault that they admit (K), and each warning that hides one (c). This is what became of them.
-Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. **Nobody independent has yet checked those that say "Impossible" or "No fault".**
+Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. An independent reader has checked those that say "Impossible" or "No fault". **[Those with which that reader disagrees](#the-independent-check) are open.**
 
 ## Losses, wrong answers and leaks
 | | What happened | Verdict | Why |
@@ -156,3 +156,25 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. *
 | K200 | The oracle for edits takes the shortest lifetime and the first limit of any version, and skips retired states. A node that deletes data by an old, shorter lifetime passes. | Fixed | 1312, for lifetimes. Limits and retired states are judged as before, and the exchange of guards is not simulated. |
 | K225 | The simulator has no moves and no exports, and never loses the map. The agents' Paxos is hand-written. The model of a merge has only one order of replicas. | Open | In part: the agreement and planning are simulated, with a MODEL of moves; the node simulator still has no moves |
 | K244 | The checker's rules are not proved. Random programs do not explore the edge of what it accepts. | Fixed | interpret/tests/any_order; it fails with the holes of 1204 and 1302 put back |
+
+## The independent check
+A reader who wrote none of the verdicts checked each "Impossible" and "No fault", by reading alone.
+
+The argument holds for K7, K11, K22, K28, K30, K31, K32, K33, K42, K43, K53, K54, K58, K62, K63, K65, K67 (on its author's measurements), K71, K89, K90, K91, K92, K94, K130, K164, c7, c13 and c23, and for `replaces=` in K59 and the lost writes in K60 and c22.
+
+These have a fix left to try, so they are open. Most of the fixes cost speed or availability, which is no reason to leave a wrong answer. None has been built.
+
+| Row | At stake | Why the argument fails | The fix that is left to try |
+| --- | --- | --- | --- |
+| K45 | A wrong answer | No node hears of the refund, but one does see the provider replay a saved success to what it takes for a first attempt. Quillmart's provider says so in `Idempotent-Replayed`. | In a shard that has been recovered, halt a workflow whose call was not in doubt, and whose response has the header that the program names for a replay. It stays impossible for a service with no such header. |
+| K55, with no witness | A charge against an operator's word | The founder cannot be told from an intact one, but it need not be taken for intact. The guarantees promise this even if nothing is reconciled. | Count a founder as intact only if a node outside its shard, or the map, confirms that it was not replaced. Otherwise halt the inherited calls, as after a recovery from backups. |
+| K61, c10 | Stale answers | A pause is not the only sign. Several hypervisors change a generation id when they resume an image, and nothing reads that. The rest is a choice of availability, the opposite of that in [1340](bugs/1340-reverted-disk-votes.md). | Become unconfirmed when that id changes, or after a long gap in the clock. It stays impossible only with no id and a clock that went back too. |
+| K6, where one shard goes back and others do not | A loss | The cluster is then in no state that it ever had: a deciding group may have seals that the cart's replicas lack. [Bug 21](bugs/21-whole-shard-rolled-back-unseen.md) itself calls only the other two cases undetectable. | When all of a shard's replicas have booted, [audit its keys](audit-of-keys.md), and hold it if it lacks a seal. Have `backup` fail if a position is behind that of the last backup. That narrows it; an add that no other shard saw stays unseen. |
+| K59, c20, for `--moved` | A loss | Something can check it. The row admits that no receipt was built. | A command retires the stopped original, and writes a receipt with its last position. `--moved` needs that receipt, so no older backup passes, and the original cannot start. |
+| K60, for a recovery under 0.1.0 | A second charge | Format 18 lacks whether anyone reconciled, but its groups have `forced_in`. [The hold](the-hold.md) declined to use that only because a shard that was recovered long ago would be held. | Hold such a shard at its first start after format 18, until one `resume`. |
+| c18 | The loss of all data | A data folder has only a fingerprint of `hash_seed`. If the volumes outlive the machines, and there is no backup, intact disks are still of no use. | Keep the seed in each data folder, and add a command that rebuilds the cluster's files from those. |
+| c14 | A bad disk that the product makes | The manual says never to `prepare` a volume that is not mounted, and the written units do it at every start. Replicas can so move to their root disks one by one, and mounting the volumes is then K6. | Note outside the volume that it has been prepared, and have the units refuse a blank mount point after that. |
+| K162 | Erased bytes that stay | A setting helps only those who chose one at first. No edit may lengthen a literal `within`, so a store that outgrows it misses its time for good. | Let an edit lengthen it, with the consent that already raises a setting. |
+| K86 | Adds that wait | The bytes are the same only because a workflow goes on after one round of fences. | Have a majority confirm the fence before any effect. A majority that has no confirmation may then agree to refuse it, and reopen the key. It costs each seal a round trip and a sync. |
+| K110 | A true 504, in place of 413 | The row names the fix, and [bug 37](bugs/37-full-key-gets-504.md) declines it for its speed. That is a trade. | Reserve a place before each add under a `limit`. |
+| K118 | Late retries | It assumes that any number of calls may wait. The contract lets a checkout be refused, and [bug 41](bugs/41-calls-retried-too-late.md) declines that. It too is a trade. | Give 503 to new workflows that would call a service, while more calls wait for that service than can be retried in a minute. |

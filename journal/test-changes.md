@@ -1112,3 +1112,50 @@ These verdicts come from reading.
 | `leftovers/tests.rs` | As strict, for the new rule. I saw no new test of the exception for `hosts_all`. |
 | `meaning.rs`, `edits/repeats.rs`, `guards/tests.rs`, `format.rs`, and the tests of `sheet.rs`, `backup` and `machine_list.rs` | Stricter. |
 | `heir_tests.rs`, `nested_types.rs`, `examples/expiry.rs`, `tidy.rs`, `format.txt` | As strict. |
+
+## Old disks, audits and receipts in 0.5.0
+A reader who wrote none of these changes read them, from 06d7732c to 0a09caf0, and built and ran nothing. The looser ones come first, worst first. New tests are not listed.
+
+| Change | Verdict | Why, and what would mend it |
+| --- | --- | --- |
+| The audit's `cuts.py` excuses a missing line, after a restore, if a repeat of it got `cart_sealed` or `lost` | **Looser** | The old rule was wrong, since a marked cart no longer takes a forgotten line back (1465). But the new one takes the system's own refusal as proof that a restore forgot the line. It also excuses a line that the earlier backup had, or that the restored cluster acknowledged, and that a seal then dropped. Mend: excuse a line only if its cart was marked, and each 200 for it came between the start of the earlier backup and that restore. |
+| The simulator's `interrupt_a_snapshot` caps its latency ([1311](bugs/1311-sim-fails-a-correct-program.md)) | **Looser** | The old test was wrong to demand that a long request finish. But the timing was changed after a failure, and for the whole program: one request of over four steps before its `once` gives all others a faster network, and the snapshot less time in which to be interrupted. Mend: keep the latency, and excuse only the request that cannot fit, for as long as it cannot. |
+| The simulator's `cancel_some` skips a workflow that awaits its version, and has called or is at a fold | **Looser** | It drops the plain `Cancel` too, which must still be refused. And the new abandonment (1426, 253) is never simulated. Mend: send those workflows the plain `Cancel`, and teach the reference the abandonment. |
+| Half of the simulator's crashes are reboots, after which its operator gives `trust-disk` | Stricter on answers, **looser on progress** | Beside a lost peer that follows the weaker promise of [1340](bugs/1340-reverted-disk-votes.md). But the operator also vouches in any shard that is recovering, though every peer may be up with its data. And `has_rebooted` is never cleared, so it excuses a later restart of the process alone. A replica that wrongly waits would pass in both. Mend: vouch only beside a peer that is off or lacks its data, and clear the flag once the disk is confirmed. |
+| The oracle drops every read that a gateway's merge makes (1220) | **Looser** | Any merge may now read any key, or at a leader, unjudged. Mend: drop only a quorum read of that merge's own keys, and only if its type has former tags. |
+| The oracle's `is_answer_erased` takes either 410 | **Looser** | One of them denies any effect, and the other does not. At an erased key, the oracle would pass both [1211](bugs/1211-expired-answer-says-that-a-paid-request-stopped-short.md) and its first, wrong fix. Only a scripted test tells them apart. Mend: demand `Reply::gone` if the identity has had a workflow, and the other if not, except after a forced recovery. |
+| `live_edits.rs` resolves the call of 0.1.0 by hand, before the edits | **Looser**, under `verify/upgrade/edit` alone | No workflow of 0.1.0 is then in flight through the edit, and `payment_declined` only repeats the operator's word. Its author did not run it. Mend: assert that the call is still stuck after the first edit, and resolve it then. |
+| `reconcile/sheet.rs` no longer demands that a file with only headings is refused | **Looser**, by design (1460) | An export of the wrong period or account, which matches nothing, now earns the receipt that `resume` needs. Mend: refuse it again. `--waive` already says that there is nothing to reconcile. |
+| `erased_answers.rs`: a repeat that joins a running workflow gets 504 and then 410, and not 410 at once | **A little looser** | It is exact, and still forbids the erased contents. But only a new leader needs that doubt ([1129](bugs/1129-repeats-and-erasures.md)), and in this test the leader stays. Mend: have the leader that admitted the workflow say 410 to a request that it knows to be another, and expect that. |
+| `forgotten_seals.rs`: four tests expect a paid key to refuse adds | Stricter on the seal, **a little looser on the facts** | The old ones demanded bug 1381. `a_fence_that_is_delayed_…` demanded `a` and `b`, and now asks only for `b`. Mend: have `is_sealed_with_b` repeat `add k a` too. |
+| `sim-tests/expiry.rs`: seeds 9177 and 12978 need not take their rare path | As strict | Both must still pass. The same count is demanded of 300 seeds of `lingering.calm`, which must pass too. Nothing now shows Quillmart on that path. |
+| `suspension.rs`: a workflow that has called, and lacks its version | As strict | The old case demanded bug 1426. All five cases now try a plain `Cancel`, and must still end paid. |
+| `resolving.rs` waits 3 s longer for the quiet time; the unit test of `calls/quiet.rs` takes twice the steps | As strict | The quiet time is that much longer (1421). The bounds on both sides, in `assert_quiet_time_runs`, are untouched. |
+| `two_ways_to_pay.rs` halts all calls before it declines any | As strict | A refused `resolve` halted them anyway. The faults, the payments and the answers that it demands are the same. |
+| `open_attempts.rs` kills the leader before the quiet time is over | As strict | A quiet time that is over now stays over (1469). The assertions are the same, and two new tests have that rule and its limit. |
+| `starting.rs`, and the audit's `only_a_gateway_remembers`, give a false `--moved` | As strict | Without it the replica no longer serves, and the witness would go untested. The case without it has new tests, which demand more. |
+| `protocols/cluster.rs` starts a node as `Proven` | As strict | That is the old behaviour, so tests of reverted disks still rest on witnesses alone. |
+| The simulator writes a key with each of its addresses (`with_bound_secrets`) | As strict | Real nodes withhold a bare key from a second address, so the old operator was wrong. No draw moves, and a key with one address stays bare. Withholding is left to scripted and real tests. |
+| The oracle takes each version's lifetime from when that is served | Stricter | Whatever it allows, the shortest lifetime allowed. The simulator hands the guards to all nodes at once, so their exchange is not tested. Only a rollout that lengthens a lifetime is slower. |
+| The simulator's `roll_back` cuts the witnesses off too, in half of the cases of a disk alone | Stricter | It only adds faults. |
+| `oracle/wire.rs`, `round_trips.rs`, `rotation.rs`, `pairings.rs` | Stricter | They mend three changes that the last review found looser. Its `MaybeMerged` is not mended. |
+| `fronts.rs`, `late_fault.rs`, `restoring.rs` and the audit's `restores.py` lose their retries | Stricter | Each command must succeed at once, but for a call's quiet time. `late_fault.rs` first waits for `status --ready`. |
+| `Fleet::resume`, `runbook.rs`, `fixtures/make.py` and the audit's `faults.py` give waivers | As strict | They reconciled nothing before either. The first three waive whatever is named, so they cannot see a needless demand. `restoring.rs` and `needed.rs` have the exact lists. |
+| `backups.rs`, `restoring.rs` and `restores.py` stop the old cluster, or waive it and delete `old_nodes` | Stricter | The first and the last demand the refusal before they waive it; the audit only where the backup is of the cluster that it has just lost. |
+| `restored_folders.rs`: a drill starts, and calls nobody | Stricter | A listener must get no connection, even after a `resume` and a restart. |
+| `faults/inheriting.rs` deletes `data/*/map` when it goes back | As strict | It had failed. The manual gained that step, and the test follows the manual. So the procedure was mended, and not the code. |
+| `faults/inheriting.rs` spoils each ledger's stamp | Stricter | That is what a boot does. |
+| `examples/chat.rs` gives `--accept-repeats` | As strict | That edit now needs it (1210), which `refused_repeats.rs` demands. |
+| `examples/expiry.rs` waits for its agent to listen | As strict | The race was in the test's setting up. |
+| `exports.rs`, `overtaken_merges.rs`, `protocols/expiry.rs`, `emitted/requests.rs`, `edited_services.rs`, `calls/client/tests.rs` | As strict | Each follows a changed rule, is still exact, and keeps or gains a case on the other side of it. |
+| Four expected failures must now pass, in `edits.rs`, `secrets.rs` and `fold_records.rs` | Stricter | The one with a call also demands the quiet time. |
+| `secrets.rs` allows no workflow; `troubled_disks.rs`, `budget.rs`, `numbers.rs`, `in_flight.rs`, `runbook.rs` and the headers of `calls.rs` | Stricter | They gain cases or assertions. |
+| `same_bytes.rs` has five more kinds of step, and draws none more often | Stricter in kind | Its assertion and its floor are the same. Its seeds draw other programs, and each old kind is drawn 1 time in 11, where it was 1 in 4. |
+| The tests, the snapshot and the benchmark of `auction` sign their bids | As strict | The two pinned overloads keep the old text. The surveys run only the new one, so their seeds have other traffic. |
+| The load generator's checker takes `Refused` as declined | As strict | That decision is new, and off by default. A second call turns it into a charge, which the checker would see. |
+| `format.txt` | As strict | Its digests first changed under format 22. b0e4fe07 raises both formats. |
+| `.ci/run`, `verify/check`, `models/limit.rs` | Stricter | They run two more models, and one more fault. |
+| The scripts of fixed bugs leave `verify/bugs` | As its README asks | CI never ran them. The audit and `cargo test` now stand for them. |
+| `recutting.rs`, the simulator's heirs, the reference interpreter, and the fixtures of the agent's, the backup's, the disk's and the balancer's tests | As strict | They follow new signatures or rules. No assertion is lost. |
+
+None of the looser ones has been mended yet. After that reading, the tests of latency were made to count no time for a fetch (0918f71e). That was a wrong guess, and is undone: they had rightly found a needless checkpoint at a shard's first founding, from the fix of bug 1216.
