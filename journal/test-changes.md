@@ -1158,4 +1158,4 @@ A reader who wrote none of these changes read them, from 06d7732c to 0a09caf0, a
 | The scripts of fixed bugs leave `verify/bugs` | As its README asks | CI never ran them. The audit and `cargo test` now stand for them. |
 | `recutting.rs`, the simulator's heirs, the reference interpreter, and the fixtures of the agent's, the backup's, the disk's and the balancer's tests | As strict | They follow new signatures or rules. No assertion is lost. |
 
-None of the looser ones has been mended yet. After that reading, the tests of latency were made to count no time for a fetch (0918f71e). That was a wrong guess, and is undone: they had rightly found a needless checkpoint at a shard's first founding, from the fix of bug 1216.
+None of the looser ones has been mended yet. After that reading, the tests of latency were made to count no time for a fetch (0918f71e, ab24ce1a). That was a wrong guess, and is undone: they had rightly found a needless checkpoint at a shard's first founding, from the fix of bug 1216.

@@ -186,20 +186,6 @@ impl Store for Shared {
     }
 }
 
-/// A store that is never slow, for runs that count hops and syncs by their time. A fetch would take time too, and
-/// could split one batch into two syncs.
-pub struct NeverSlow(pub Box<dyn Store>);
-
-impl Store for NeverSlow {
-    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.get(key)
-    }
-
-    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.0.scan(from, to, visit)
-    }
-}
-
 impl HeirStore for Shared {
     fn uncount(&self, builder: &mut HeirBuilder, keys: &[&[u8]]) {
         keys.iter().for_each(|key| builder.uncount(self, key));

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use becalm_node::{
-    CallId, Config, Effect, Input, Layout, MILLISECOND, Micros, Node, NodeId, Partition, Position, Program, Recovered,
-    RequestId, Run, SECOND, Status, Time, Trace,
+    CallId, Config, Effect, Input, Layout, MILLISECOND, Micros, Node, NodeId, Partition, Position, Program, RequestId,
+    Run, SECOND, Status, Time, Trace,
 };
 
 use super::clock::Clock;
 use super::cpu::Cpu;
-use super::disk::{Disk, NeverSlow};
+use super::disk::Disk;
 use super::request_ids::RequestIds;
 use super::rollback::{Forgotten, Recording, Step};
 use super::{Event, Purpose, World};
@@ -215,10 +215,7 @@ impl World<'_> {
         machine.started_at = self.now.max(machine.paused_until);
         let now = machine.clock.read(self.now);
         machine.recording = is_recorded.then(|| Recording::begin(now, program, config.clone(), &machine.disk));
-        let disk = is_replica.then(|| machine.disk.recover()).map(|found| match profile.is_exact {
-            true => Recovered { store: Box::new(NeverSlow(found.store)), ..found },
-            false => found,
-        });
+        let disk = is_replica.then(|| machine.disk.recover());
         machine.node = Some(Node::start(Time(now), program, config, disk));
         self.perform_effects(id);
         self.wake(id, self.now);
