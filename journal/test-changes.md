@@ -1159,3 +1159,5 @@ A reader who wrote none of these changes read them, from 06d7732c to 0a09caf0, a
 | `recutting.rs`, the simulator's heirs, the reference interpreter, and the fixtures of the agent's, the backup's, the disk's and the balancer's tests | As strict | They follow new signatures or rules. No assertion is lost. |
 
 None of the looser ones has been mended yet. After that reading, the tests of latency were made to count no time for a fetch (0918f71e, ab24ce1a). That was a wrong guess, and is undone: they had rightly found a needless checkpoint at a shard's first founding, from the fix of bug 1216.
+
+**Looser, and read by nobody else:** the test of recuts on the oldest fixtures leaves out `recovered`, which fails by [bug 1503](bugs/1503-recovered-data-hangs-after-recuts.md).
