@@ -4,7 +4,7 @@
 
 **Seen** in the only run that finished, at d26e1ebf on a busy machine. `grow.py` split and merged the shards of `format-18/recovered.tar.xz`. After 180 s, seven workflows were still listed.
 A purchase that had made its call waited for a shard, and its key, `basket-322`, was listed as in doubt. A merge waited too. The checks of answers and charges were not reached.
-The same fixture passes without recuts, and the other fixtures pass with them.
+A second run, on a quiet machine, had made its recuts and not ended after three minutes. The same fixture passes without recuts, and the other fixtures pass with them.
 
 **Cause.** It is not known, and no fix has been tried.
 
