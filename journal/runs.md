@@ -5,10 +5,10 @@ These accounts were moved here from `docs/guarantees.md` and the audit's README,
 ## Old disks, audits and receipts in 0.5.0
 These ran on the product code of d26e1ebf, side by side on 32 cores, at loads of up to 170.
 
-- **`verify/check 60000 14`:** 91 of 92 runs had ended, and 84 held. `tls`, `courtesy`, `courtesy-fronts`, `fronts`, `hubs` and `stuck-payments` had timed findings, which were not traced.
+- **`verify/check 60000 14`:** 85 of 92 runs held. `tls`, `courtesy`, `courtesy-fronts`, `fronts`, `hubs` and `stuck-payments` had timed findings, which were not traced.
   `stale-survivors` is **broken**, with 40 wrong answers by its rules. Its scene demands that paid carts take adds after a recovery, which is bug 1381, and does not know 500 `lost`. It has yet to be rewritten.
 - **The 155 scripts of 901701b5:** 148 pass, and `key_without_a_limit…` shows. Four cannot tell, since `resume` now needs waivers, and pass when given those. One lacked the build of 0.1.0. In `deadlines_fire_late…` the leader changed, as it has in six runs of seven.
-- **The 103 of earlier fixes:** of those that had ended, 96 passed, 0 showed and 3 could not tell. Those were not traced.
+- **The 103 of earlier fixes:** 100 passed, none showed and 3 could not tell. Those were not traced.
 - **`verify/upgrade/standard`,** from 901701b5 at 1,000 requests a second: no violation in 175,219 attempts, through the upgrade, kills, pauses and unsaved refusals.
 - **`.ci/run` was not run in one piece.** Under nextest, with nodes built at opt-level 1, 2,618 of 2,619 tests passed. The other is [bug 1503](bugs/1503-recovered-data-hangs-after-recuts.md). The models and the audit passed, and the linters did shortly before.
   Three earlier runs of the suite, on earlier commits, had failures that were then mended.
