@@ -432,7 +432,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1500 | [A withdrawn signing key still let its holder in](1500-withdrawn-key-still-works.md) | Fixed |
 | 1501 | [Some tokens were judged against their RFCs](1501-tokens-against-the-rfcs.md) | Fixed |
 | 1502 | [HAProxy never looked a name up again](1502-balancer-never-looks-a-name-up-again.md) | Fixed |
-| 1503 | [Workflows of recovered data hang after a split and a merge](1503-recovered-data-hangs-after-recuts.md) | **Open** |
+| 1503 | [Workflows of recovered data hang after a split and a merge](1503-recovered-data-hangs-after-recuts.md) | A fault of the test |
 | 1520 | [Answers were still lent to calls that they were not written for](1520-answers-are-lent-past-an-edit.md) | Fixed |
 | 1521 | [A `later` answer declined a paid call at an old address](1521-later-answer-ends-a-call-at-the-old-address.md) | Fixed |
 | 1522 | [A bare key was sent with no record of its pair, or withheld despite one](1522-bare-key-is-sent-with-no-record.md) | Fixed |
