@@ -21,5 +21,12 @@ The leader chooses an erasure's states, and logs them. A replica [audits its key
 ## Cost
 See the design. A read or a fold of an erasable ordered value takes one more lookup.
 
-The first audit of older data also takes the keys that earlier edits had spared, with whatever they have gained since, and asks no consent. Independent testing of recoveries showed that (`recoveries/new_release_deletes_what_an_edit_spared`).
-Counting such states as audited would leave erased users' data in them for good, and only until the next new disk or restore, which cannot tell it from a forgotten erasure. So it is a step of the upgrade.
+## A bug in the fix
+The first audit of older data also took the keys that earlier edits had spared, with whatever they had gained since. Independent testing of recoveries showed that on data of 0.4.0, whose manual promised to keep them.
+
+An erasure now keeps the meaning that it had when it was made. New ones have a marker of a new kind, and only those are audited. The rule is in the deciding group, so it also holds for a new disk, a split and a restore. `reconcile erase` turns an old marker into a new one.
+The test is `a_key_that_an_earlier_release_spared_…`, which got `Expired` before.
+
+Counting old states as audited would have lasted only until the next new disk. Sparing each key that has facts would undo the fix for recoveries.
+
+If a shard is recovered from a replica that has lagged since before the upgrade, only `reconcile erase` brings back the old erasures that it missed, as in 0.4.0. Formats 22 and 23 wrote the old marker too, so their erasures no longer reach further states.

@@ -15,8 +15,10 @@ Their replicas cannot tell which group has the markers. So they copy from every 
 ## Test
 `protocols/audits_of_keys.rs`. With the fix taken out, its adds to sealed keys gave `Done`.
 
-## Still open
-The repeat of an add that was bought is told `sealed` if the survivor lacks it. The lost disks had the only copy of the sealed value.
+## A bug in the fix
+Independent testing of recoveries found that the repeat of an add that was bought was told `sealed`, if the survivor lacked it. The opposite is as wrong: the survivor may have a fact that the seal left out, whose repeat got 200.
+The lost disks had the only copy of the sealed value, so every merge into a seal with no note is now the runtime error `lost`. A workflow that meets it after a call, or with a hold and an effect, is listed for an operator like any other.
+The test is `a_fact_that_only_the_lost_seal_had_…`, which got `Sealed` before.
 
 ## Cost
-A read of such a key gets 500 `lost`, where it got a wrong `open`. The order is still in the checkout's stored answer.
+A read of such a key gets 500 `lost`, where it got a wrong `open`. So does a new add, for which `sealed` would be true. The order is still in the checkout's stored answer.

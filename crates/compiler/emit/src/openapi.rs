@@ -94,8 +94,9 @@ fn responses(program: &Program, request: &Request) -> Value {
     if has(|op| matches!(op, Op::Merge(_) | Op::Fold { .. } | Op::Commit { .. } | Op::Erase { .. })) {
         codes.entry(500).or_default().push("partly_done");
     }
-    let reads_a_note = |step: &&Step| matches!(step.op, Op::Read { .. }) && step.arm(&Outcome::Sealed).is_some();
-    if request.flow.all_steps().iter().any(reads_a_note) {
+    let needs_its_seal =
+        |step: &&Step| matches!(step.op, Op::Read { .. } | Op::Merge(_)) && step.arm(&Outcome::Sealed).is_some();
+    if request.flow.all_steps().iter().any(needs_its_seal) {
         codes.entry(500).or_default().push("lost");
     }
     let may_meet_what_is_gone = |step: &&Step| {

@@ -410,6 +410,10 @@ impl Quorum {
         let outcome = match self.stage {
             Stage::Check { waits_for_thaw: false } => Some(Outcome::FullKeys(vec![self.key.clone()])),
             _ if SealPayload::is_gone(payload) => Some(Outcome::Expired),
+            // The lost seal may have had facts that the key lacks, and have left out some that it has.
+            Stage::Merge { .. } | Stage::Check { .. } if payload == SealPayload::WITHOUT_NOTE => {
+                Some(Outcome::NoteLost(Facts::default()))
+            }
             Stage::Merge { .. } | Stage::Check { .. } if facts.covers(self.facts.view()) => Some(Outcome::Done),
             Stage::Merge { .. } | Stage::Check { .. } | Stage::Fence { .. } | Stage::Probe(_) => Some(Outcome::Sealed),
             _ => None,

@@ -1,4 +1,4 @@
-//! The *audit*: how a replica learns of the erasures and seals that its keys' deciding groups remember, and it does not.
+//! The *audit*: how a replica learns of the erasures, expiries and seals that its keys' deciding groups remember, and it does not.
 //!
 //! It owes one after a forced recovery, and when a state has become erasable. It copies those groups' markers as
 //! [verdicts](super::verdicts), and then sweeps its own keys. Until the copy is whole, it asks about each key before it
@@ -12,7 +12,7 @@ use crate::bytes::try_decode;
 use crate::caller::{Caller, Owner, RpcId, Work};
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::covered;
-use crate::storage::key::{Hashes, Key, Space, hash_of, hashes, is_tombstone, is_verdict, split};
+use crate::storage::key::{Hashes, Key, Space, hash_of, hashes, is_tombstone, split};
 use crate::storage::{Disk, Meta, Record, Sweep};
 use crate::stored::parts::Head;
 use crate::stored::record::SavedAudit;
@@ -325,7 +325,7 @@ impl Replica {
             run.tiers.pop();
             run.surveyed_to = disk.keys.hashes().start;
         }
-        verdicts.retain(|it| is_verdict(it) && disk.keys.owns(it) && !run.needless.contains(&it[..]));
+        verdicts.retain(|it| is_tombstone(it) && disk.keys.owns(it) && !run.needless.contains(&it[..]));
         for verdict in &verdicts {
             self.bury(disk, verdict, Source::Repair);
         }

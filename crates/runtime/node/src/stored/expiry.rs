@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::key::Space;
+use super::key::{Key, Space, assemble, hash_of};
 use crate::bytes::{encode, put, try_decode, undecodable};
 use crate::{Bytes, FencingToken, Micros, RoleId, SECOND, StepId, TableId};
 
@@ -74,8 +74,31 @@ pub enum Marker {
     /// The group has decided that the key goes, while it was frozen under this token. A majority of the key's replicas may
     /// not know that yet.
     Condemned(FencingToken),
-    /// Every answer at a role's key is gone, but for that of the request that erased it, whose name has this digest.
+    /// What [`Marker::Erased`] was up to format 23. It took the key only from the states that were erasable then, and others
+    /// may have acknowledged facts of it since. So no audit acts on it.
+    ErasedInNamedStates([u8; 8]),
+    /// A role's key is gone from every state that is or becomes erasable. So is every answer at it, but for that of the request
+    /// that erased it, whose name has this digest.
     Erased([u8; 8]),
+    /// A lattice's open key has expired. These are the hash and the name of its tombstone.
+    Expired([u8; 4], [u8; 8]),
+}
+
+impl Marker {
+    /// The digest of the answer that this spares, if it is an erasure.
+    pub fn eraser(self) -> Option<[u8; 8]> {
+        if let Marker::Erased(digest) | Marker::ErasedInNamedStates(digest) = self { Some(digest) } else { None }
+    }
+
+    /// The marker of the expiry that has left this tombstone.
+    pub fn of_tombstone(tombstone: &[u8]) -> Marker {
+        Marker::Expired(hash_of(tombstone).to_be_bytes(), *tombstone.last_chunk().expect("a tombstone has a name"))
+    }
+
+    pub fn tombstone(self) -> Option<Key> {
+        let Marker::Expired(hash, name) = self else { return None };
+        Some(assemble(Space::Lattice, u32::from_be_bytes(hash), 0, &name))
+    }
 }
 
 /// What is stored under [`Name::Value`](super::Name::Value) for an ordered state.

@@ -142,7 +142,7 @@ impl Keys {
     }
 }
 
-fn assemble(space: Space, hash: u32, table: TableId, name: &[u8]) -> Key {
+pub(super) fn assemble(space: Space, hash: u32, table: TableId, name: &[u8]) -> Key {
     let mut key = Key::new();
     key.push(space as u8);
     key.extend_from_slice(&hash.to_be_bytes());

@@ -227,7 +227,7 @@ pub enum Outcome {
     /// A key of the merge is gone, and nobody can tell whether it had the facts first; or the answer of a `once` is erased, and
     /// this attempt may have begun its workflow. No flow is given this.
     MaybeMerged,
-    /// The key that was read has these facts, and a seal with no note. A flow ends at this with a runtime error.
+    /// The key has a seal with no note, and these facts if it was read. A flow ends at this with a runtime error.
     NoteLost(Facts),
 }
 

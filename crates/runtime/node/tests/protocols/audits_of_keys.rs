@@ -87,7 +87,7 @@ fn a_key_whose_seal_was_forgotten_takes_no_new_fact() {
     for roles in [&scripts::ROLES, &EXPIRING, &AT_A_CONSTANT_KEY] {
         let cluster = &mut with_a_survivor_that_missed(roles, "sC", ":sealed a:committed");
         recover(cluster);
-        assert_eq!(["add old b", "add new b", "add old a"].map(|it| cluster.ask(it)), ["Sealed", "Sealed", "Done"]);
+        assert_eq!(["add old b", "add new b", "add old a"].map(|it| cluster.ask(it)), ["500"; 3]);
         assert_eq!(["read old", "run new 2 sC", "read other"].map(|it| cluster.ask(it)), ["500", ":Sealed", "open a"]);
         cluster.quiesce();
     }
@@ -111,7 +111,7 @@ fn a_commit_whose_fence_was_forgotten_still_ends_the_adds() {
     assert_eq!(cluster.ask("add k a"), "Done");
     cluster.stuck = None;
     cluster.wait(20 * SECOND);
-    assert_eq!(["add k b", "add k a"].map(|it| cluster.ask(it)), ["Sealed", "Done"]);
+    assert_eq!(["add k b", "add k a"].map(|it| cluster.ask(it)), ["500"; 2]);
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn no_key_is_served_until_its_deciding_group_has_answered_even_after_a_restart()
     assert_eq!(is_auditing(cluster), [true; 3]);
     cluster.cut_off.clear();
     cluster.wait(10 * SECOND);
-    assert_eq!((is_auditing(cluster), cluster.ask("add new b")), ([false; 3], "Sealed".into()));
+    assert_eq!((is_auditing(cluster), cluster.ask("add new b")), ([false; 3], "500".into()));
 }
 
 #[test]
@@ -139,7 +139,7 @@ fn verdicts_outlast_restarts_and_new_disks_and_need_no_leader() {
         cluster.start(node);
         cluster.wait(3 * SECOND);
     }
-    assert_eq!(["add new b", "add unused b"].map(|it| cluster.ask(it)), ["Sealed", "Done"]);
+    assert_eq!(["add new b", "add unused b"].map(|it| cluster.ask(it)), ["500", "Done"]);
 }
 
 #[test]
@@ -161,6 +161,59 @@ fn a_state_that_becomes_erasable_loses_the_keys_that_were_erased_before() {
     make_erasable(cluster, 0..GATE);
     cluster.wait(3 * SECOND);
     assert_eq!(["read used", "add unused a", "read other"].map(|it| cluster.ask(it)), ["Expired", "Expired", "open a"]);
+}
+
+/// Gives each erasure the marker that it had up to format 23.
+fn backdate_erasures(cluster: &mut Cluster) {
+    const GROUPS: u8 = 2;
+    const MARKER: [u8; 3] = [0, 0, 21];
+    const ERASED_IN_NAMED_STATES: u8 = 3;
+    cluster.quiesce();
+    FLOWS.into_iter().for_each(|node| cluster.input_once(node, Input::Checkpoint));
+    cluster.wait(SECOND);
+    for node in FLOWS {
+        let mut data = cluster.data(node);
+        let is_marker = |key: &[u8]| key[0] == GROUPS && key[5..].starts_with(&MARKER);
+        let erasures = data.store.iter_mut().filter(|(key, value)| is_marker(key) && value.len() == 9);
+        assert_ne!(erasures.map(|(_, value)| value[0] = ERASED_IN_NAMED_STATES).count(), 0);
+        cluster.restart_with(node, data);
+    }
+}
+
+#[test]
+fn a_key_that_an_earlier_release_spared_stays_through_a_start_a_new_disk_and_a_recovery() {
+    let cluster = &mut cluster_of(&SPARING);
+    assert_eq!(["run k 1 !", "add k a"].map(|it| cluster.ask(it)), ["Done"; 2]);
+    backdate_erasures(cluster);
+    make_erasable(cluster, 0..GATE);
+    cluster.wait(3 * SECOND);
+    assert_eq!(["add k b", "read k"].map(|it| cluster.ask(it)), ["Done", "open ab"]);
+    cluster.restart_with(SURVIVOR, Data::default());
+    cluster.wait(10 * SECOND);
+    recover(cluster);
+    assert_eq!(cluster.ask("read k"), "open ab");
+    cluster.reconcile(FLOWS[0], &[], Correction::Erase { role: 1, key: b"k"[..].into() });
+    assert_eq!(cluster.ask("read k"), "Expired");
+}
+
+#[test]
+fn a_forced_recovery_reopens_no_key_that_has_expired() {
+    let cluster = &mut cluster_of(&EXPIRING);
+    assert_eq!(cluster.ask("add old a"), "Done");
+    cluster.wait(SECOND);
+    cluster.cut_off.insert(SURVIVOR);
+    assert_eq!(cluster.ask("add new a"), "Done");
+    cluster.wait(crate::expiry::LATEST);
+    assert_eq!(["read old", "read new"].map(|it| cluster.ask(it)), ["Expired"; 2]);
+    recover(cluster);
+    assert_eq!(["read old", "add new b", "add unused a"].map(|it| cluster.ask(it)), ["Expired", "Expired", "Done"]);
+}
+
+#[test]
+fn a_fact_that_only_the_lost_seal_had_is_not_told_that_it_was_left_out() {
+    let cluster = &mut with_a_survivor_that_missed(&scripts::ROLES, "sC", ":sealed a:committed");
+    recover(cluster);
+    assert_eq!(cluster.ask("add new a"), "500");
 }
 
 #[test]

@@ -50,6 +50,11 @@ fn export(cluster: &mut Cluster, through: NodeId, table: TableId) -> Option<Rows
     export_while(cluster, through, table, |_| {})
 }
 
+/// The facts of a key that must have a seal with no note, which only an export shows.
+pub fn under_seal_without_note(cluster: &mut Cluster, key: &str) -> String {
+    export(cluster, SETS[0], 0).unwrap()[key].strip_prefix("no note ").unwrap().into()
+}
+
 fn rows<const N: usize>(rows: [(&str, &str); N]) -> Option<Rows> {
     Some(rows.map(|(key, value)| (key.into(), value.into())).into())
 }

@@ -455,7 +455,8 @@ fn a_marked_key_takes_no_new_fact_whether_it_was_open_or_held_by_a_workflow() {
             cluster.input(cluster.leader(FLOWS), Input::Abandon { workflow, abandonment });
         }
         resume(&mut cluster);
-        assert_eq!(cluster.ask("add k b"), "Sealed");
+        assert_eq!(cluster.ask("add k b"), "500");
+        assert!(!crate::exports::under_seal_without_note(&mut cluster, "k").contains('b'));
         assert!(cluster.workflows(cluster.leader(FLOWS)).is_empty());
     }
 }

@@ -39,7 +39,7 @@ impl Quorum {
             Stage::SealDecision { ref payload, .. } if majority(self.flagged) => {
                 env.notice("a key's shard has forgotten a fence, so the key keeps the facts that it has now");
                 if SealPayload::is_gone(payload) {
-                    return SubRequestStatus::Done(Outcome::Done);
+                    return SubRequestStatus::Done(Outcome::HoldLost);
                 }
                 self.stage = Stage::SealWithoutNote;
                 self.begin_round(env, correlation_id, u8::MAX);

@@ -1,6 +1,7 @@
 //! The one marker that ends every answer at a role's key, even those of identities that are yet to come.
 
 use super::idle_keys::decision_of;
+use crate::bytes::decode_if_any;
 use crate::leader::Context;
 use crate::leader::workflow::was_sealed;
 use crate::sim_hooks::{Bug, planted};
@@ -17,6 +18,13 @@ impl Context<'_> {
             self.put_marker(&Name::Erased(role, key).key(self.disk, 0), self.erasure_by(eraser));
         } else if !has_answered {
             self.put_marker(eraser, self.erasure_by(eraser));
+        }
+    }
+
+    /// Has an erasure of an earlier release reach every state that is or becomes erasable.
+    pub fn widen_erasure(&mut self, role: RoleId, key: &[u8]) {
+        if let Some(Marker::ErasedInNamedStates(eraser)) = self.erasure_of(role, key) {
+            self.put_marker(&Name::Erased(role, key).key(self.disk, 0), Marker::Erased(eraser));
         }
     }
 
@@ -39,8 +47,9 @@ impl Context<'_> {
     /// Whether a committed erasure covers this key of a state. The state may have become erasable only since.
     pub fn is_key_erased(&self, table: TableId, key: &[u8]) -> bool {
         let marker = |role| Name::marker_of(self.disk.keys, &Name::Erased(role, key).key(self.disk, 0));
-        self.env.eraser_of(table).is_some_and(|role| !self.disk.cache.get_uncached(&marker(role)).is_empty())
-            && !planted(Bug::ErasureSparesOrderedValues)
+        let stored =
+            self.env.eraser_of(table).and_then(|role| decode_if_any(&self.disk.cache.get_uncached(&marker(role))));
+        matches!(stored, Some(Marker::Erased(_))) && !planted(Bug::ErasureSparesOrderedValues)
     }
 
     pub(super) fn erasure_of(&self, role: RoleId, key: &[u8]) -> Option<Marker> {
@@ -50,14 +59,18 @@ impl Context<'_> {
     /// The outcome of a merge that found this key open, and then gone. An erasure waits for the lock of a seal or an expiry,
     /// so either has left its mark by then.
     pub fn judge_merge(&self, role: RoleId, table: TableId, key: Bytes, facts: &Facts, is_young: bool) -> Outcome {
-        let has_expired = self.marker(&decision_of(self, &(table, key.clone()))) == Some(Marker::Gone);
-        if has_expired || self.erasure_of(role, &key).is_none() {
+        if self.has_expired(table, &key) || self.erasure_of(role, &key).is_none() {
             Outcome::after_expiry(is_young)
         } else if was_sealed(self, self.disk.keys.partition(&key), table, &key) {
             self.judge_by_sealed_value(table, &key, facts.view())
         } else {
             Outcome::Done
         }
+    }
+
+    /// Whether this group has had a lattice's open key expire. Formats 22 and 23 marked that as `Gone`.
+    pub(super) fn has_expired(&self, table: TableId, key: &Bytes) -> bool {
+        matches!(self.marker(&decision_of(self, &(table, key.clone()))), Some(Marker::Gone | Marker::Expired(..)))
     }
 
     fn erasure_by(&self, name: &Key) -> Marker {
@@ -67,8 +80,9 @@ impl Context<'_> {
 
     /// Whether the answer with this name is gone, if its `once` is at this role.
     pub(super) fn is_erased_at(&self, role: RoleId, name: &Key) -> bool {
-        self.erasure_of(role, Name::request_of(name).key).is_some_and(|it| it != self.erasure_by(name))
-            && self.marker(name) != Some(self.erasure_by(name))
+        let spares_it = |marker: Marker| marker.eraser() == self.erasure_by(name).eraser();
+        self.erasure_of(role, Name::request_of(name).key).is_some_and(|it| !spares_it(it))
+            && !self.marker(name).is_some_and(spares_it)
     }
 
     /// Whether the answer with this name is gone. That outlasts an edit which takes the `erase` away.

@@ -4,8 +4,8 @@
 //! 2. It fences the key. The value that this reads has every acknowledged fact.
 //! 3. If that is the nominated value, no fact has come for a lifetime, and it commits a marker that *condemns* the key. Otherwise it
 //!    reopens the key.
-//! 4. It tells the replicas. Once a majority has the tombstone, it deletes the marker and lets go of the lock. In a state
-//!    that can be erased, a marker stays, which says that the key is gone.
+//! 4. It tells the replicas. Once a majority has the tombstone, it lets go of the lock. The marker then becomes a copy of
+//!    that tombstone, for the replicas that a forced recovery leaves without it.
 //!
 //! The marker is the only journal, and shares an entry with whatever else the group does. If the leader is lost before that, the key
 //! is an orphan, and is thawed. If it is lost after, the key stays frozen, and whoever would fence or thaw it takes step 4 first.
@@ -146,11 +146,12 @@ impl SchedulerState {
                 let work = Work::reopen(cx.env, fence.table, fence.key, fence.token, doubted_below);
                 cx.caller.begin(cx.env, Owner::Reopening, work);
             }
-            // An erasure may follow, and must not be taken for the cause of the key's end.
-            (Stage::Condemned, _) if cx.env.lifespans.is_erasable(fence.table) => {
-                cx.put_marker(&decision, Marker::Gone)
+            // The replicas have forgotten the fence, and keep the key.
+            (Stage::Condemned, Outcome::HoldLost) => cx.proposer.remove(Name::marker_of(cx.disk.keys, &decision)),
+            (Stage::Condemned, _) => {
+                let tombstone = cx.disk.keys.tombstone(&cx.disk.keys.lattice(fence.table, &fence.key));
+                cx.put_marker(&decision, Marker::of_tombstone(&tombstone))
             }
-            (Stage::Condemned, _) => cx.proposer.remove(Name::marker_of(cx.disk.keys, &decision)),
             // The key is sealed, gone or in doubt.
             _ => {}
         }

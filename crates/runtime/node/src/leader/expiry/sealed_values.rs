@@ -31,7 +31,7 @@ impl Context<'_> {
     }
 
     pub(super) fn lifetime_of_sealed_value(&self, table: TableId, key: &[u8]) -> Micros {
-        let erasures = self.env.lifetimes.erasures().filter(|_| self.is_key_erased(table, key));
+        let erasures = self.env.lifetimes.erasures().filter(|&(role, _)| self.erasure_of(role, key).is_some());
         let limits = erasures.map(|(_, within)| within / SHARES_OF_THE_TIME);
         limits.chain(self.env.lifespans.of(table).map(|it| it.shortest)).fold(KEPT_FOR, Micros::min)
     }

@@ -18,7 +18,11 @@ impl Context<'_> {
     pub fn answer_audit(&self, request: LeaderRequest) -> Outcome {
         match request {
             LeaderRequest::ListVerdicts { hashes, with_seals } => self.list_verdicts(hashes, with_seals),
-            LeaderRequest::AuditKey { table, key } if self.is_key_erased(table, &key) => Outcome::Expired,
+            LeaderRequest::AuditKey { table, key }
+                if self.is_key_erased(table, &key) || self.has_expired(table, &key) =>
+            {
+                Outcome::Expired
+            }
             LeaderRequest::AuditKey { table, key } => {
                 if was_sealed(self, self.disk.keys.partition(&key), table, &key) {
                     Outcome::Sealed
@@ -36,8 +40,8 @@ impl Context<'_> {
             Some((_, [Name::SEALED, ..])) => with_seals,
             Some((_, [Name::MARKER, ..])) => match decode(value) {
                 Marker::Erased(_) => true,
-                Marker::Sealed => with_seals,
-                Marker::Gone | Marker::Condemned(_) => false,
+                Marker::Sealed | Marker::Expired(..) => with_seals,
+                Marker::Gone | Marker::Condemned(_) | Marker::ErasedInNamedStates(_) => false,
             },
             _ => false,
         };
@@ -49,7 +53,10 @@ impl Context<'_> {
                 Some((table, [Name::SEALED, name @ ..])) => {
                     verdict_of_seal(self.disk, &self.disk.keys.lattice(table, try_decode(name)?))
                 }
-                _ => in_space(Space::Lattice, &key),
+                _ => {
+                    let marker: Marker = decode(&self.disk.cache.get_uncached(&key));
+                    marker.tombstone().unwrap_or_else(|| in_space(Space::Lattice, &key))
+                }
             };
             Some(Bytes::from(&verdict[..]))
         });

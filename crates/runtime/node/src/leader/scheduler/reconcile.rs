@@ -27,6 +27,7 @@ impl Context<'_> {
     /// let go of theirs, and each confirms its holds before it relies on them.
     pub fn erase_again(&mut self, role: RoleId, key: &Bytes) -> Finding {
         let marker = Name::Erased(role, key).key(self.disk, 0);
+        self.widen_erasure(role, key);
         if self.env.held.is_none() {
             return if self.marker(&marker).is_some() { Finding::AlreadyDone } else { Finding::NotHeld { units: 0 } };
         }
