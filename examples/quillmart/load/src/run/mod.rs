@@ -145,6 +145,7 @@ impl<'a> Run<'a> {
             surges: options.surges.clone(),
             patience: options.clients(),
             obedient: options.obedient,
+            lifetime: options.lifetime.map(|seconds| seconds * SECOND),
             measured: options.warm_up * SECOND..(options.warm_up + options.seconds) * SECOND,
             end: (options.warm_up + options.seconds + options.then_flash) * SECOND,
         };

@@ -116,16 +116,7 @@ impl Options {
     }
 
     pub(super) fn clients(&self) -> Patience {
-        let mut patience = if self.impatient || self.traffic == Traffic::SlowProvider {
-            Patience::IMPATIENT
-        } else {
-            Patience::STANDARD
-        };
-        // A write that is left unsettled until the run ends would have expired by then, with the only evidence of its outcome.
-        if self.lifetime.is_some() {
-            patience.most_tries = 200;
-        }
-        patience
+        if self.impatient || self.traffic == Traffic::SlowProvider { Patience::IMPATIENT } else { Patience::STANDARD }
     }
 
     pub(super) fn profile(&self) -> Profile {

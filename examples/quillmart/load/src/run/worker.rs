@@ -32,6 +32,8 @@ const SENDS_AT_ONCE: usize = 64;
 const DIRECT_SENDS: usize = 2 * SENDS_AT_ONCE;
 /// Sleeping for less costs more CPU than it is worth.
 const SHORTEST_SLEEP: Micros = 50;
+/// The tries of a request that only gathers evidence. No shopper has as many.
+const INQUIRY_TRIES: u8 = 200;
 
 #[derive(Clone)]
 pub struct Schedule {
@@ -40,6 +42,8 @@ pub struct Schedule {
     pub patience: Patience,
     /// Whether a refused client waits as long as it is told to.
     pub obedient: bool,
+    /// How long carts and answers live, if they can expire during the run.
+    pub lifetime: Option<Micros>,
     pub measured: Range<Micros>,
     pub end: Micros,
 }
@@ -356,7 +360,9 @@ impl<'a> Worker<'a> {
         }
         self.window.note(&event, &self.schedule.measured);
 
-        if ends && request.maybe_stored && !event.answer.is_final() {
+        let is_abandoned =
+            ends && request.maybe_stored && !event.answer.is_final() && request.most_tries != INQUIRY_TRIES;
+        if is_abandoned {
             self.leftovers.unsettled.push((cart, event.op.clone()));
         }
         if let Some(session) = session.filter(|_| ends) {
@@ -367,7 +373,20 @@ impl<'a> Worker<'a> {
         } else if request.pending == 0 {
             self.requests.remove(key);
         }
+        if is_abandoned {
+            self.inquire_before_expiry(&event);
+        }
         self.try_another_card(event, token);
+    }
+
+    /// By the run's end, the evidence of an abandoned write's outcome may have expired. So its cart is read in time, which
+    /// shows what the service did unasked. Only later is the write sent again.
+    fn inquire_before_expiry(&mut self, abandoned: &Event) {
+        let Some(lifetime) = self.schedule.lifetime else { return };
+        for (op, wait) in [(Op::View, lifetime / 4), (abandoned.op.clone(), lifetime / 2)] {
+            let key = self.admit(Wish { cart: abandoned.cart, op, token: None, session: None }, None, INQUIRY_TRIES);
+            self.delay(key, abandoned.answered + wait);
+        }
     }
 
     fn try_another_card(&mut self, event: Event, token: Option<Box<str>>) {
@@ -406,7 +425,15 @@ mod tests {
         let wire = Wire { shop, admin_token: String::new(), tag: 0 };
         let client = Client { gateways, http2: false, wire, clock, window: 1, patience: SECOND };
         let patience = Patience::IMPATIENT;
-        let schedule = Schedule { rate: 1.0, surges: Vec::new(), patience, obedient: false, measured: 0..0, end: 0 };
+        let schedule = Schedule {
+            rate: 1.0,
+            surges: Vec::new(),
+            patience,
+            obedient: false,
+            lifetime: None,
+            measured: 0..0,
+            end: 0,
+        };
         let first = Cart::first(Contents::Empty, 1, 0, 0);
         let shoppers = Shoppers::new(shop, Traffic::Standard.profile(), 0, Box::new(std::iter::empty()), first);
         let folder = tempfile::tempdir().unwrap();
