@@ -1,26 +1,37 @@
 """What docs/operations/backups.md promises of a restored cut, given all that clients have sent and got."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from math import inf
-from typing import Any
+from typing import Any, NamedTuple
 
 from history import STORED_NOTHING, lower, order_in
 
 Json = dict[str, Any]
 
 
-def broken_rules(attempts: list[Json], began: float, exported: list[Json], was_restored: bool = False) -> Iterator[str]:
+class Restore(NamedTuple):
+    """An earlier restore. It may have forgotten a line, which its cart did not take again if that was marked as sealed."""
+
+    backup_began: float
+    began: float
+    marked_carts: set[str]
+
+    def may_have_lost(self, add: Json) -> bool:
+        return add["key"] in self.marked_carts and bool(self.backup_began <= add["t1"] <= self.began)
+
+
+def broken_rules(
+    attempts: list[Json], began: float, exported: list[Json], restores: Iterable[Restore] = ()
+) -> Iterator[str]:
     """`exported` has the lines of an export of the carts, from a restore of the backup that `began` then."""
+    earlier = [restore for restore in restores if restore.began < began]
     sent: dict[tuple[str, str], float] = {}
     acknowledged: dict[tuple[str, str], float] = {}
     for add in (it for it in attempts if it["op"] == "add"):
         if add["status"] not in STORED_NOTHING:
             lower(sent, (add["key"], add["body"]["id"]), add["t0"])
-        if add["status"] == 200:
+        if add["status"] == 200 and not any(restore.may_have_lost(add) for restore in earlier):
             lower(acknowledged, (add["key"], add["body"]["id"]), add["t1"])
-        elif was_restored and add["t1"] < began and add["reply"].get("code") in ("cart_sealed", "lost"):
-            # An earlier restore forgot this line, and its cart was marked as sealed before the line was sent again.
-            acknowledged.pop((add["key"], add["body"]["id"]), None)
     kept = {(cart["key"], line["id"]) for cart in exported for line in cart["value"]["lines"]}
     lost = {line: time for line, time in acknowledged.items() if line not in kept}
     if strange := kept - sent.keys():

@@ -28,7 +28,7 @@ class Controls:
         self.share, self.released = multiprocessing.RawValue("d"), multiprocessing.RawValue("d")
         self.spans = multiprocessing.RawArray("d", 3)
         self.delay = multiprocessing.RawValue("d")  # Seconds that are added to every answer.
-        self.refuses_retries = multiprocessing.RawValue("d")  # This share of them get a 400 before their key is looked up.
+        self.refuses_retries = multiprocessing.RawValue("d")  # This share of them get a 400 or a 402 before their key is looked up.
         self.refusals_after_a_charge = multiprocessing.RawValue("i")
         self.keys_withheld = multiprocessing.RawValue("i")
         self.has_two_accounts = multiprocessing.RawValue("b")  # Whether each secret has keys of its own.
@@ -113,6 +113,8 @@ class Provider:
             door = door, secret
         if key in self.books and (share := self.controls.refuses_retries.value) and self.rng.random() < share:
             self.controls.refusals_after_a_charge.value += (self.books[key][1] or (0, {}))[1].get("status") == "succeeded"
+            if self.rng.random() < 1 / 3:
+                return 402, {"error": {"type": "card_error"}}
             return 400, {"error": {"type": "invalid_request_error", **self.rng.choice([{}, {"code": "resource_missing"}])}}
         self.meet(door, key, form)
         luck = self.rng.random()

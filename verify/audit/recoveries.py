@@ -132,13 +132,14 @@ class Recoveries(Backups):
         self.visit(work)
 
     def old_volume_after_recovery(self):
-        """The carts are recovered from a column that had missed some seals, and those carts take adds again. Then a lost volume
-        turns up, and must not undo them. What came before the recovery and what came after have a record each."""
+        """The carts are recovered from a column that had missed some seals and removals. Then a lost volume turns up,
+        and must bring back neither. What came before the recovery and what came after have a record each."""
         c, spare, (survivors, *lost) = self.cluster, self.cluster.spare, self.columns(["cart"])
-        lost, found, carts, lines = sum(lost, []), lost[0], [], []
+        lost, found, carts, trimmed, lines = sum(lost, []), lost[0], [], [], []
 
         async def before(shop, rng):
             carts.extend(await filled_carts(shop, rng, 20))
+            trimmed.extend(await filled_carts(shop, rng, 20))
             lines.extend({"id": f"a{n}", "sku": shop.staples[n], "qty": 1} for n in range(2))
             with c.change("the gateways killed", 5):
                 c.kill(c.gateways)
@@ -148,12 +149,25 @@ class Recoveries(Backups):
             shop.gateways = [spare]  # This visit is settled through it too.
             said = await buy(shop, rng, new_orders(shop, rng, carts))
             self.expect(said == {"confirmed": len(carts)}, f"carts are bought while a column is down: {said}")
+            said = outcomes([await shop.insist(rng, "remove", cart, {"id": "a0"}) for cart in trimmed])
+            self.expect(said == {200: len(trimmed)}, f"lines are removed while a column is down: {said}")
 
         async def after(shop, rng):
-            shop.carts += carts
+            # The checkouts' shard knows which carts were paid for, but this record does not. A charge would show in the ledger.
+            unrecorded = Client(shop.client.gateways, io.StringIO())
+
+            async def paid_carts_stay_closed():
+                rival = {"id": f"rival{next(self.numbers)}", "payment_method": "pm_good"}
+                for op, body, code in ("add", lines[1], "lost"), ("checkout", rival, "cart_sealed"), ("view", {}, "lost"):
+                    replies = [(await unrecorded.attempt(spare, op, cart, body))["reply"] for cart in carts]
+                    said = {reply.get("code") or reply.get("reason") for reply in replies}
+                    self.expect(said == {code}, f"each {op} of a cart whose seal was forgotten gets {code}: {said}")
+
+            shop.carts += trimmed
             for line in lines:
-                said = outcomes([await shop.insist(rng, "add", cart, line) for cart in carts])
-                self.expect(said == {200: len(carts)}, f"carts whose seals were forgotten take adds: {said}")
+                said = outcomes([await shop.insist(rng, "add", cart, line) for cart in trimmed])
+                self.expect(said == {200: len(trimmed)}, f"carts whose removals were forgotten take adds: {said}")
+            await paid_carts_stay_closed()
             for what, away, back in ("a volume from before the recovery", ".new", ".lost"), ("its right volume", ".lost", ".new"):
                 c.unsure.update(found)
                 await asyncio.to_thread(self.restart, what, found, lambda node: swap_volume(node, away, back))
@@ -161,10 +175,7 @@ class Recoveries(Backups):
                     await asyncio.sleep(10)
                     self.expect(not self.raised("becalm_ready", found) and not c.healthy(), "such a volume waits, and `status` fails")
             await asyncio.to_thread(self.heal, 0)
-            # The checkouts' shard knows that these carts were paid for, but this record does not. A charge would show in the ledger.
-            unrecorded = Client(shop.client.gateways, io.StringIO())
-            said = outcomes([await unrecorded.attempt(spare, "checkout", *checkout) for checkout in new_orders(shop, rng, carts).items()])
-            self.expect(said == {409: len(carts)}, f"carts whose seals were forgotten are not bought again: {said}")
+            await paid_carts_stay_closed()
 
         self.visit(before)
         with c.change("two cart columns lost, and a stale one recovered"):

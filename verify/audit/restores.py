@@ -23,7 +23,7 @@ from cells import Cells
 from client import ADMIN_TOKEN, NOT_FINAL, Client
 from cluster import ROLES, Cluster
 from commands import DECLINED, outcome
-from cuts import Json, broken_rules
+from cuts import Json, Restore, broken_rules
 from history import APART, order_in, read_lines
 from machines import OnMachines, address_of
 from provider import KEY, QUIET_SECONDS
@@ -53,6 +53,8 @@ def checkout(cart: str, id: str, card: str = "pm_good") -> Request:
 
 
 class Restores(Cells):
+    past_restores: tuple[Restore, ...] = ()
+
     def path(self, name: str) -> Path:
         return self.cluster.folder.with_name(name)
 
@@ -175,8 +177,7 @@ class Restores(Cells):
         file, carts = folder / "cluster.toml", folder / "carts.jsonl"
         self.operate("export", file, "contents", "--program", folder / "program", "--to", carts, "--wait=20")
         if carts.exists():
-            was_restored = backup.place.name.startswith("restored")
-            rules = broken_rules(self.attempts(), backup.began, read_lines(carts), was_restored)
+            rules = broken_rules(self.attempts(), backup.began, read_lines(carts), self.past_restores)
             self.cluster.troubles += [f"the backup {backup.id}: {rule}" for rule in rules]
 
     def write_sheet(self, path: Path, rows: Iterable[Iterable[object]]) -> Path:
@@ -285,6 +286,7 @@ class Restores(Cells):
                 c.shards = {role: c.find_shards(role) for role in ROLES}
                 self.end_workflows(folder, self.look_up)
                 by_hand, foundings = self.reconcile_sales(folder)
+                self.past_restores += (Restore(backup.began, since, {it["cart"] for it in self.charges()}),)
                 inherited = {(row["workflow"], row["partition"]) for row in c.workflows(tries=3)}
                 if backup.place.name == old.name:
                     self.expect(not c.command("resume", *foundings), "`resume` refuses while an old node answers")

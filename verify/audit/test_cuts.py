@@ -2,7 +2,7 @@
 
 import unittest
 
-from cuts import broken_rules
+from cuts import Restore, broken_rules
 
 ORDER = {"status": "confirmed", "charge_id": "pi_1"}
 
@@ -37,10 +37,13 @@ class Cuts(unittest.TestCase):
         self.assertIn("lacks 1 lines", rules())
         self.assertIn("lacks 1 orders", rules("early", order=None))
 
-    def test_only_an_earlier_restore_excuses_a_line_whose_repeat_found_its_cart_sealed(self):
-        attempts = [attempt("add", "marked", 0), attempt("add", "marked", 5, 409, {"code": "cart_sealed"})]
-        self.assertIn("lacks 1 lines", " ".join(broken_rules(attempts, 10, [])))
-        self.assertEqual(list(broken_rules(attempts, 10, [], was_restored=True)), [])
+    def test_an_earlier_restore_excuses_only_what_it_can_have_forgotten_of_a_marked_cart(self):
+        def after(*restore):
+            return " ".join(broken_rules([attempt("add", "marked", 2)], 10, [], [Restore(*restore)]))
+
+        self.assertEqual(after(1, 5, {"marked"}), "")
+        for restore in (1, 5, {"other"}), (4, 5, {"marked"}), (0, 1, {"marked"}), (1, 11, {"marked"}):
+            self.assertIn("lacks 1 lines", after(*restore))
 
     def test_a_refused_line_is_found(self):
         self.assertIn("only refused", rules("early", "refused"))
