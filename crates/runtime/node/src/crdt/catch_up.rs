@@ -213,7 +213,6 @@ impl Replica {
         let mut words = lifecycle.confirmation.iter_mut().flat_map(|it| it.words.iter_mut().flatten());
         let Some(word) = words.find(|word| word.number == number) else { return };
         self.merge_entries(disk, &pulled.entries, Source::CatchUp);
-        self.adopt_ages(disk, &pulled.entries, &pulled.ages);
         self.frozen.mute_all();
         (word.bucket, word.number) = (pulled.end, env.random());
         word.send_at = match pulled.entries.is_empty() {

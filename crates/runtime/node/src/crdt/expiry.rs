@@ -145,7 +145,8 @@ impl Replica {
         entries.map(|(key, _)| age(key).unwrap_or(0)).collect()
     }
 
-    /// Takes on a peer's age for each key that has just been merged, and is now the same as the peer's.
+    /// Takes on a peer's age for each key that has just been merged, and is now the same as the peer's. That age may be
+    /// early, so it is taken only if its stamp will show that it was adopted.
     pub(super) fn adopt_ages(&mut self, disk: &mut Disk, entries: &Entries, ages: &[u32]) {
         for ((key, value), &age) in entries.iter().zip(ages) {
             if age == 0 || lifetimes_at(&self.expiry.tables, key).is_none() || !disk.keys.owns(key) {
@@ -153,7 +154,10 @@ impl Replica {
             }
             self.large.write_back(&mut disk.cache, key);
             let (slot, theirs) = (&mut Slot::of(key), Stamp::of_age(Micros::from(age) * SECOND, disk.sure_time));
-            if *disk.cache.get_at(slot) == value[..] && disk.cache.stamp_at(slot).is_none_or(|own| theirs < own) {
+            if is_adopted(Some(theirs))
+                && *disk.cache.get_at(slot) == value[..]
+                && disk.cache.stamp_at(slot).is_none_or(|own| theirs < own)
+            {
                 covered("key's age adopted");
                 restamp(disk, &Key::from_slice(key), theirs);
             }

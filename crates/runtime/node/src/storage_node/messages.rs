@@ -38,6 +38,10 @@ impl StorageNode {
             }
             // A node sends packets to itself too.
             if replica_index != self.lifecycle.replica_index || planted(Bug::CallStartNotedLate) {
+                // Its facts must not age while no majority that it is part of can acknowledge or show them.
+                if !self.lifecycle.is_serving() {
+                    env.clocks.sure.forget_peer(replica_index);
+                }
                 env.clocks.handle_reading(
                     env.now,
                     replica_index,

@@ -259,3 +259,24 @@ fn a_gift_that_was_sent_with_no_check_keeps_its_hold() {
     assert_eq!([cluster.ask("read k"), cluster.ask("erase k")], ["open gift", "Done"]);
     assert_left_to_an_operator(cluster);
 }
+
+#[test]
+fn an_erased_sealed_value_goes_in_time_although_a_merge_has_set_its_groups_time_back() {
+    let cluster = &mut cluster_of(&ERASABLE);
+    cluster.recut_into(2, 2, 1);
+    let (key, behind) = (crate::partitions::key_in(cluster, 0), cluster.nodes_of(2).split_off(3));
+    behind.iter().for_each(|&node| cluster.kill(node));
+    cluster.wait(3 * LIFETIME);
+    behind.iter().for_each(|&node| cluster.start(node));
+    cluster.quiesce();
+    assert_eq!(cluster.ask(&format!("add {key} secret")), "Done");
+    assert_eq!(cluster.ask(&format!("seal {key}")), "sealed secret");
+    cluster.recut_into(2, 1, 1);
+    assert_eq!(cluster.ask(&format!("erase {key}")), "Done");
+    cluster.wait(LIFETIME / 4 * 3);
+    for node in cluster.nodes_of(2) {
+        cluster.input_once(node, Input::Checkpoint);
+        cluster.wait(SECOND);
+        assert!(!cluster.data(node).store.values().any(|value| value.windows(6).any(|word| word == b"secret")));
+    }
+}

@@ -141,7 +141,10 @@ fn ageing_of(cx: &Context, now: Micros, key: &[u8], value: &[u8]) -> Ageing {
             }
             Name::VALUE if is_copy_of_a_sealed_value(cx, key) => {
                 let lifetime = cx.lifetime_of_sealed_value(table, &Name::of_value(key, table)?);
-                return stamp_of_value(value).is_none_or(|it| it.age(now) >= lifetime).then_some(Ageing::Due);
+                match stamp_of_value(value).filter(|it| it.age(now) < lifetime) {
+                    None => return Some(Ageing::Due),
+                    stamp => (lifetime, stamp),
+                }
             }
             Name::VALUE if cx.is_key_erased(table, &Name::of_value(key, table)?) => return Some(Ageing::Due),
             Name::VALUE => {
