@@ -17,8 +17,6 @@ use crate::fleet::{Fleet, MACHINES, MAIL_KEY, printed};
 use crate::operations::wait_for;
 
 const QUILLMART: &str = include_str!("../../../../../examples/quillmart/quillmart.calm");
-const FIRST_QUILLMART: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../../compiler/emit-tests/tests/frozen/6791b508/quillmart.calm");
 
 /// A note on each line, coupons, refunds through a service that is declared before the first one, an index of each
 /// customer's orders, a rule, a higher limit, a new name, and an answer for a status that the provider was not known to give.
@@ -181,8 +179,24 @@ fn quillmart_is_edited_and_rolled_back_under_load_on_fronts_that_have_all_roles(
     edit_under_load("--nodes cart+checkout+stock=3 --groups 3 --fronts", NEW_ROLE);
 }
 
-/// Plans and starts the cluster afresh, with the compiler of the first release and its Quillmart.
-fn launch_with(compiler: &str, fleet: &Fleet, url: &str) {
+/// The paths of an earlier release's compiler and of its Quillmart, which `verify/upgrade/edit` gives.
+struct OldRelease {
+    compiler: String,
+    program: String,
+}
+
+impl OldRelease {
+    fn from_environment() -> Option<Self> {
+        let variable = |name| std::env::var(name).ok();
+        Some(OldRelease {
+            compiler: variable("BECALM_OLD_COMPILER")?,
+            program: variable("BECALM_OLD_PROGRAM").unwrap(),
+        })
+    }
+}
+
+/// Plans and starts the cluster afresh.
+fn launch_with(OldRelease { compiler, program }: &OldRelease, fleet: &Fleet, url: &str) {
     let run = |words: String| {
         let output = Command::new(compiler)
             .args(words.split(' '))
@@ -198,12 +212,12 @@ fn launch_with(compiler: &str, fleet: &Fleet, url: &str) {
         }
     }
     run(format!(
-        "cluster {FIRST_QUILLMART} --machines machines --nodes gateway=3 --memory 128MiB --first-port 16500 --http-port {} \
+        "cluster {program} --machines machines --nodes gateway=3 --memory 128MiB --first-port 16500 --http-port {} \
          --set payments_url={url} --set-file admin_token=token --set-env payments_key=KEY",
         fleet.client(1).0.port()
     ));
     run("certs .".into());
-    run(format!("build {FIRST_QUILLMART} --dir first"));
+    run(format!("build {program} --dir first"));
     for machine in MACHINES {
         let place = format!("--machine {} --dir m{machine}", fleet.address(machine));
         run(format!("prepare . {place}"));
@@ -236,10 +250,10 @@ fn fill(fleet: &Fleet) -> Vec<(String, Value)> {
 fn edit_under_load(nodes: &str, more: &[(&str, &str)]) {
     let ((url, ledger), is_over) = (provider(), AtomicBool::new(false));
     let fleet = &Fleet::plan_quillmart_with(&url, nodes);
-    // `verify/upgrade/edit` sets this. Roles could not share nodes in that release.
-    let old_release = std::env::var("BECALM_FIRST_RELEASE").ok().filter(|_| !nodes.contains('+'));
+    // Roles could not share nodes in the first release.
+    let old_release = OldRelease::from_environment().filter(|_| !nodes.contains('+'));
     match &old_release {
-        Some(compiler) => launch_with(compiler, fleet, &url),
+        Some(release) => launch_with(release, fleet, &url),
         None => fleet.launch(),
     }
     let early_orders = fill(fleet);
@@ -248,19 +262,22 @@ fn edit_under_load(nodes: &str, more: &[(&str, &str)]) {
         Some(fleet.client(1).exchange(stuck).unwrap_or_default()).filter(|it| !it.starts_with("HTTP/1.1 503"))
     });
     assert!(said.is_empty() || said.starts_with("HTTP/1.1 504"), "{said}");
-    if old_release.is_some() {
-        fleet.ok(&format!("build program.calm --dir built --keep {FIRST_QUILLMART} --accept-expiry"));
+    if let Some(OldRelease { program, .. }) = &old_release {
+        fleet.ok(&format!("build program.calm --dir built --keep {program} --accept-expiry"));
         MACHINES.into_iter().for_each(|machine| fleet.stop(machine));
         fleet.start_all();
         fleet.ok("status . --ready --wait 60");
-        // That version's call has another body, so no answer of today's is lent to it.
-        let key = wait_for(|| fleet.workflows().first()?["stuck_call"]["idempotency_key"].as_str().map(str::to_owned));
-        fleet.resolves(&format!(r#"resolve . {key} --status 402 --body {{"error":{{"type":"card_error"}}}}"#));
     }
+    let after_first_edit = || {
+        if old_release.is_some() {
+            resolve_the_call_of_an_old_release(fleet, stuck);
+        }
+    };
     let orders = std::thread::scope(|scope| {
         let (is_over, load) = (&is_over, EndsTheLoad(&is_over));
         let shoppers = Vec::from_iter((0..8).map(|shopper| scope.spawn(move || shop(fleet, shopper, is_over))));
-        let discounted = edit_twice_and_roll_back(fleet, edited(&edited(QUILLMART, FIRST), more), stuck);
+        let discounted =
+            edit_twice_and_roll_back(fleet, edited(&edited(QUILLMART, FIRST), more), stuck, after_first_edit);
         drop(load);
         Vec::from_iter(shoppers.into_iter().flat_map(|it| it.join().unwrap()).chain([discounted]).chain(early_orders))
     });
@@ -279,8 +296,23 @@ fn edit_under_load(nodes: &str, more: &[(&str, &str)]) {
     println!("{} orders of {sold} lines", orders.len());
 }
 
+/// That release's call has another body, so the edit's new answer must not have ended it.
+fn resolve_the_call_of_an_old_release(fleet: &Fleet, stuck: &str) {
+    fleet.client(1).assert_waits(stuck);
+    let key = wait_for(|| {
+        let mut calls = fleet.workflows().into_iter().map(|it| it["stuck_call"].clone());
+        calls.find(|it| it.to_string().contains("pm_unknown"))?["idempotency_key"].as_str().map(str::to_owned)
+    });
+    fleet.resolves(&format!(r#"resolve . {key} --status 402 --body {{"error":{{"type":"card_error"}}}}"#));
+}
+
 /// Gives the one cart that it has bought, with its order.
-fn edit_twice_and_roll_back(fleet: &Fleet, first: String, stuck: &str) -> (String, Value) {
+fn edit_twice_and_roll_back(
+    fleet: &Fleet,
+    first: String,
+    stuck: &str,
+    after_first_edit: impl FnOnce(),
+) -> (String, Value) {
     let client = fleet.client(1);
     let write = |text: &str| std::fs::write(fleet.path("edited"), text).unwrap();
     let succeeds = |(is_done, said): (bool, String)| assert!(is_done, "{said}");
@@ -296,6 +328,7 @@ fn edit_twice_and_roll_back(fleet: &Fleet, first: String, stuck: &str) -> (Strin
     fleet.stop(2);
     std::thread::sleep(Duration::from_secs(3));
     succeeds(roll(fleet, "upgrade . edited", ""));
+    after_first_edit();
     assert_eq!(client.ok(stuck)["reason"], "payment_declined");
     client.eventually("GET /listed/pen", json!(true));
     client.ok(r#"PUT /coupons/half {"percent": 50}"#);
