@@ -8,14 +8,18 @@ The code `/` arrived as `/api/coupons/`, and the client was given all coupons. T
 The test of an address allowed for a proxy that decodes `%2F`, but looked only for dots. Such a proxy also drops empty segments.
 
 ## Fix
-It is a runtime error if the path's escaped slashes leave more empty segments than they do without its parameters, in emitted code and in the interpreter. A logged call is left to an operator, as in bug 1121.
-To refuse every such segment would have been simpler, but an author may write one: RabbitMQ's default virtual host is `%2F`.
+It is a runtime error if a parameter adds a segment to the decoded path, or leaves one empty, in emitted code and in the interpreter. A logged call is left to an operator, as in bug 1121.
+The sender cannot tell such a proxy from an API that needs `a%2Fb`, so the author says which it is: the service's parameter names `/` in its alphabet, or 0 as its least length.
+What the author writes out is always sent. RabbitMQ's default virtual host is `%2F`.
 
-## What is left
-`a/b` is still sent as `a%2Fb`, which the reference promises and some APIs need. A proxy that decodes it reaches a deeper path, and the sender cannot tell such a proxy from such an API. So the script's second code still shows. An alphabet on the parameter rules it out.
+| Option | Why not |
+| --- | --- |
+| Refuse only a slash that leaves an empty segment | The first fix. `spring/customers` and the empty text still got through |
+| Have the checker demand an alphabet without `/` | It would reject most programs with such a call, and a computed text keeps to no alphabet |
+| Escape the slash twice | A service that is behind no such proxy would get another text |
 
 ## Test
-`a_parameters_slash_that_leaves_an_empty_segment_is_a_fault_in_both_forms`. Without the fix `/` got 200.
+`a_parameter_that_adds_a_segment_or_leaves_one_empty_is_a_fault_in_both_forms` and `a_services_parameter_may_have_the_slashes_or_the_empty_text_that_its_type_names`.
 
 ## Cost
-A parameter in a path can no longer be a whole URL, or begin or end a segment with a slash. Each call's path is scanned once more. Speed was not measured.
+A program that sends `a/b` or an empty text in a path must now declare that, and such a call that is in flight at the upgrade waits for an operator. Speed was not measured.

@@ -41,7 +41,7 @@ impl ExternalCall {
         let context = scope.context;
         let service = &context.program.services[id];
         scope.pass(&service.params, args)?;
-        let args = service.params.iter().filter_map(|&param| scope.get(param)).cloned().collect();
+        let args = Vec::from_iter(service.params.iter().filter_map(|&param| scope.get(param)).cloned());
         let url = scope.send(&service.url)?.text().to_owned();
         let mut headers = Vec::new();
         for (name, value) in &service.headers {
@@ -50,9 +50,15 @@ impl ExternalCall {
         let fields = scope.send(&service.body)?;
         let is_printable = headers.iter().all(|(_, value)| value.chars().all(|it| it == ' ' || it.is_ascii_graphic()));
         let length: usize = headers.iter().map(|(name, value)| format!("{name}: {value}\r\n").len()).sum();
-        let written = Scope::new(context).eval(&service.sample_address());
-        let has_new_gaps = gaps(&url) > written.map_or(0, |address| gaps(address.text()));
-        if url.len() > 8000 || has_dot_segment(&url) || has_new_gaps || length > 8000 || !is_printable {
+        let exceeds = |count: fn(&str) -> usize, allowed: Expr| {
+            let mut apart = Scope::new(context);
+            service.params.iter().zip(&args).for_each(|(&param, value)| apart.bind(param, value.clone()));
+            count(&url) > apart.eval(&allowed).map_or(0, |address| count(address.text()))
+        };
+        let leaves_its_path = has_dot_segment(&url)
+            || exceeds(escaped_slashes, service.address_with_allowed_slashes(context.program))
+            || exceeds(gaps, service.address_with_allowed_gaps(context.program));
+        if url.len() > 8000 || leaves_its_path || length > 8000 || !is_printable {
             return Err(Fault::BadAddress);
         }
         let (content_type, body) = match service.encoding {
@@ -108,19 +114,28 @@ fn read(context: Context, it: VarId, condition: Option<&Expr>, body: &[u8]) -> O
     Some((value, condition.map_or(Ok(true), |condition| scope.eval(condition).map(|it| it.bool()))))
 }
 
-/// Whether a server could take a segment of the path for `.` or `..`.
-fn has_dot_segment(url: &str) -> bool {
-    let path = url.split(['?', '#']).next().unwrap_or_default().to_ascii_uppercase();
-    let escapes = [("%2E", "."), ("%2F", "/"), ("%5C", "\\"), ("%3B", ";"), ("%3F", "?"), ("%23", "#")];
-    let path = escapes.iter().fold(path, |path, (escape, plain)| path.replace(escape, plain));
-    path.split(['/', '\\']).any(|segment| matches!(segment.split([';', '?', '#']).next(), Some("." | "..")))
+fn path(url: &str) -> String {
+    url.split(['?', '#']).next().unwrap_or_default().to_ascii_uppercase()
 }
 
-/// How many empty segments a server could find beside the escaped slashes of the path.
+/// The segments that a server could find behind a proxy that decodes the path.
+fn segments(url: &str) -> Vec<String> {
+    let escapes = [("%2E", "."), ("%2F", "/"), ("%5C", "\\"), ("%3B", ";"), ("%3F", "?"), ("%23", "#")];
+    let path = escapes.iter().fold(path(url), |path, (escape, plain)| path.replace(escape, plain));
+    path.split(['/', '\\']).map(|segment| segment.split([';', '?', '#']).next().unwrap_or_default().into()).collect()
+}
+
+fn has_dot_segment(url: &str) -> bool {
+    segments(url).iter().any(|segment| segment == "." || segment == "..")
+}
+
+fn escaped_slashes(url: &str) -> usize {
+    path(url).replace("%5C", "%2F").matches("%2F").count()
+}
+
+/// How many segments are empty, besides the one within `://`.
 fn gaps(url: &str) -> usize {
-    let path = url.split(['?', '#']).next().unwrap_or_default().to_ascii_uppercase().replace("%5C", "%2F");
-    let parts = path.split(['/', '\\']).filter(|it| it.contains("%2F")).flat_map(|segment| segment.split("%2F"));
-    parts.filter(|part| part.is_empty() || [";", "%3B", "%3F", "%23"].iter().any(|end| part.starts_with(end))).count()
+    segments(url).iter().filter(|segment| segment.is_empty()).skip(1).count()
 }
 
 fn form(record: &Value, ty: &Type) -> String {

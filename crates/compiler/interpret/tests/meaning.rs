@@ -207,14 +207,14 @@ fn a_client_cannot_steer_a_call_and_an_empty_response_can_settle_it() {
         request leave(user: Text) = POST "/leave"
         leave |> once user at User[user] ordered "one each" |> call forget(user) as _ |> reply {}"#,
     );
-    for (user, escaped) in [("a.b-c", "a.b-c"), ("a../x y&é", "a..%2Fx%20y%26%C3%A9"), ("...", "%2E%2E%2E")] {
+    for (user, escaped) in [("a.b-c", "a.b-c"), ("a..x y&é", "a..x%20y%26%C3%A9"), ("...", "%2E%2E%2E")] {
         let mut machine = Machine::new(context);
         assert_eq!(machine.ask(&format!(r#"POST /leave {{"user": "{user}"}}"#)), "waiting");
         let Next::Action { action: Action::Call(call), .. } = machine.events[0].next() else { panic!("no call") };
         assert_eq!(call.url, format!("http://a:80/users/{escaped}?why={escaped}"));
         assert!(call.outcome(context, 204, b"").is_some());
     }
-    for user in [".", "..", "../x y&é", &"é".repeat(1000)] {
+    for user in [".", "..", "../x y&é", "a/b", "", &"é".repeat(1000)] {
         assert!(Machine::new(context).ask(&format!(r#"POST /leave {{"user": "{user}"}}"#)).starts_with("422"));
     }
 }

@@ -2,15 +2,35 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Expr, ExprKind, Program, Service, SettingId, Type};
+use crate::{Expr, ExprKind, Program, Service, SettingId, TextRule, Type};
 
 impl Service {
     /// The address, with `x` in place of each part that a parameter has a say in. None of those is in the host.
     pub fn sample_address(&self) -> Expr {
+        self.address_without(|part| part.variables().next().is_some())
+    }
+
+    /// The address, with `x` in place of each part that has a parameter whose alphabet does not name `/`.
+    pub fn address_with_allowed_slashes(&self, program: &Program) -> Expr {
+        let has_slash = |&(first, last): &(u8, u8)| (first..=last).contains(&b'/');
+        self.address_with_only(program, |rule| rule.alphabet.iter().flatten().any(has_slash))
+    }
+
+    /// The address, with `x` in place of each part that has a parameter whose least length is not declared as 0.
+    pub fn address_with_allowed_gaps(&self, program: &Program) -> Expr {
+        self.address_with_only(program, |rule| rule.length.0 == 0)
+    }
+
+    fn address_with_only(&self, program: &Program, allows: impl Fn(&TextRule) -> bool) -> Expr {
+        let is_allowed = |param: usize| matches!(&program.variables[param].ty, Type::Text(Some(rule)) if allows(rule));
+        self.address_without(|part| part.variables().any(|it| self.params.contains(&it) && !is_allowed(it)))
+    }
+
+    fn address_without(&self, is_replaced: impl Fn(&Expr) -> bool) -> Expr {
         let parts = if let ExprKind::Format(parts) = &self.url.kind { parts } else { std::slice::from_ref(&self.url) };
-        let sample = |part: &Expr| match part.variables().next() {
-            Some(_) => Expr { kind: ExprKind::Text("x".into()), ty: Type::Text(None), span: part.span },
-            None => part.clone(),
+        let sample = |part: &Expr| match is_replaced(part) {
+            true => Expr { kind: ExprKind::Text("x".into()), ty: Type::Text(None), span: part.span },
+            false => part.clone(),
         };
         Expr { kind: ExprKind::Format(parts.iter().map(sample).collect()), ..self.url.clone() }
     }
