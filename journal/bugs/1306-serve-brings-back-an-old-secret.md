@@ -13,6 +13,11 @@ Nodes compare values, so renaming a setting changes nothing. `rollback` refuses 
 
 **Cost.** An edit that adds or changes a `bearer` secret can no longer be rolled back. During its second pass the old gateways give 503 on that route.
 
-**Still open.** Old binaries know nothing of the later version. If the edit declared nothing new, a gateway that is restarted on them takes the old secret.
+**Old binaries** know nothing of the later version, and at first took the old secret. So a gateway also leaves a guard for each version that its own follows, and one that names the request whose credential has changed.
+Any gateway closes a request whose credential has changed in a descendant of its version, unless the descendants lead back to that version. That costs a few short guards for each edit. The test is `binaries_that_know_nothing_of_an_edit_…`.
+
+**Still open.** If an edit has gone back to the very same text, and another forwards again, each version descends from the other, and old binaries take the old secret.
+To count each succession would not help: a gateway that restarts on an old build states just what a new edit would, so it would win, and close the others. Only a mark of each build's age could tell them apart, and a build by hand has no cluster to ask.
+`nor_do_they_if_the_edit_was_undone_and_then_made_again` is expected to fail.
 
 **Wrong guess.** That one guard could hold the credential, and each version replace it once. Then `up` could not undo such an edit, and a renamed setting would close its routes.

@@ -78,7 +78,7 @@ fn tokens(program: &Program, request: &Request) -> Vec<Term> {
         let aspect = format!("parameter `{}`", program.first_name_of_param(param));
         aspects.push((aspect, claim(request.claim_of(param)), None));
     }
-    let owners = [format!("request `{}`", program.first_name_of_request(request)), route_of(request)];
+    let owners = [Term::owner_of_request(program.first_name_of_request(request)), route_of(request)];
     let terms = owners.iter().flat_map(|owner| {
         aspects.iter().cloned().map(move |(aspect, promise, setting)| Term {
             guard: format!("{aspect} of {owner}"),

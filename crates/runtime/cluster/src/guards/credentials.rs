@@ -1,12 +1,14 @@
 //! Once a gateway has served an edit of a route's `bearer` secret, key set or audience, no gateway serves the former ones.
 //!
 //! Any edit may change those, and any restart their values, so no guard has them. A guard only says that one version of a build
-//! has been served in place of another.
+//! has been served in place of another. Binaries that know nothing of the later version go by the guards' names alone.
+
+use std::collections::BTreeSet;
 
 use becalm_node::Version;
 use serde::{Deserialize, Serialize};
 
-use super::{BuildTerms, Promise, Term};
+use super::{BuildTerms, Guards, Promise, Shortfall, Term, Terms};
 
 /// What a client must show for one request of one version.
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,22 +44,76 @@ impl BuildTerms {
     /// The further terms of a gateway that serves the version with this index.
     pub fn of_credentials(&self, served: usize, setting: impl Fn(&str) -> Option<String>) -> Vec<Term> {
         let of = |index: usize| self.credentials.iter().filter(move |it| it.version == self.versions[index].version);
-        let mut terms = Vec::new();
+        let term = |guard, subject: &str, promise| Term { guard, subject: subject.into(), promise, setting: None };
+        let (name, mut terms) = (format!("{:016x}", self.versions[served].version), Vec::new());
         for other in (0..self.versions.len()).filter(|&other| other != served) {
+            let (is_later, their_name) = (served < other, format!("{:016x}", self.versions[other].version));
+            terms.extend(is_later.then(|| term(successors_of(&their_name) + &name, "", Promise::Credential)));
             for (own, theirs) in of(served).flat_map(|own| of(other).map(move |theirs| (own, theirs))) {
                 let (later, earlier, promise) =
-                    if served < other { (own, theirs, Promise::Credential) } else { (theirs, own, Promise::Nothing) };
-                terms.extend(later.shuts_out(earlier, &setting).then(|| Term {
-                    guard: format!(
+                    if is_later { (own, theirs, Promise::Credential) } else { (theirs, own, Promise::Nothing) };
+                if later.shuts_out(earlier, &setting) {
+                    let pair = format!(
                         "credential of {} in {:016x} after {:016x}",
                         later.route, later.version, earlier.version
-                    ),
-                    subject: own.request.clone(),
-                    promise,
-                    setting: None,
-                }));
+                    );
+                    terms.push(term(pair, &own.request, promise));
+                    let outdated = format!("{}{name} {}", outdated_in(&their_name), theirs.first_name);
+                    terms.extend(is_later.then(|| term(outdated, &own.request, Promise::Credential)));
+                }
             }
         }
         terms
+    }
+}
+
+/// The start of the name of each guard that ends with a version which has been served after this one.
+fn successors_of(version: &str) -> String {
+    format!("successor of {version}: ")
+}
+
+/// The start of the name of each guard that ends with a later version, and the first name of a request whose credential that has changed.
+fn outdated_in(version: &str) -> String {
+    format!("outdated credential of {version}: ")
+}
+
+impl Guards {
+    /// The requests whose credentials have changed since the `served` version, unless later edits have led back to it.
+    pub(super) fn outdated_credentials(&self, served: &Terms) -> Vec<Shortfall> {
+        let (name, mut all) = (format!("{:016x}", served.version), Vec::new());
+        for version in self.descendants(&name) {
+            for (later, request) in self.names_after(&outdated_in(version)).filter_map(|rest| rest.split_once(' ')) {
+                let owner = Term::owner_of_request(request);
+                let term = served.all.iter().find(|term| term.guard.ends_with(&owner));
+                all.extend(term.filter(|_| !self.descendants(later).contains(&*name)).map(|term| {
+                    Shortfall {
+                        term: term.clone(),
+                        difference: format!(
+                            "version {later} has given request `{}` another `bearer` secret, keys or audience",
+                            term.subject
+                        ),
+                        cure:
+                            "Give this node the present binaries and cluster file; or roll this version out as an edit"
+                                .into(),
+                        is_up_to_the_build: false,
+                    }
+                }));
+            }
+        }
+        all
+    }
+
+    /// This version, and each to which a chain of edits has led from it.
+    fn descendants<'a>(&'a self, version: &'a str) -> BTreeSet<&'a str> {
+        let (mut seen, mut unvisited) = (BTreeSet::from([version]), vec![version]);
+        while let Some(version) = unvisited.pop() {
+            unvisited.extend(self.names_after(&successors_of(version)).filter(|&next| seen.insert(next)));
+        }
+        seen
+    }
+
+    /// The rest of each guard's name that begins with `start`.
+    fn names_after<'a>(&'a self, start: &str) -> impl Iterator<Item = &'a str> {
+        self.0.range(start.to_owned()..).map_while(move |(name, _)| name.strip_prefix(start))
     }
 }

@@ -124,6 +124,13 @@ impl Guards {
         terms.all.iter().filter_map(judge).collect()
     }
 
+    /// The same for a node that has stated these terms. They include the requests whose credentials are outdated.
+    pub fn shortfalls_of_node(&self, terms: &Terms, consents: &Consents) -> Vec<Shortfall> {
+        let (all, mut outdated) = (self.shortfalls(terms, consents), self.outdated_credentials(terms));
+        outdated.retain(|it| all.iter().all(|known| known.term.subject != it.term.subject));
+        [all, outdated].concat()
+    }
+
     /// A consent to the lifetimes of this version that no guard has taken.
     pub fn fresh_consent(&self, version: Version) -> String {
         consents::unused(&consents::name_of(version), self.0.values())

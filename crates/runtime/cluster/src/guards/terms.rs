@@ -64,6 +64,11 @@ impl Promise {
 }
 
 impl Term {
+    /// What the names of a request's guards end with.
+    pub fn owner_of_request(first_name: &str) -> String {
+        format!("request `{first_name}`")
+    }
+
     pub fn is_a_duration(&self) -> bool {
         matches!(self.promise, Promise::Seconds(..))
     }

@@ -163,7 +163,7 @@ impl Keeper {
         }
         state.save_at = error.map(|_| now + SAVE_AGAIN_AFTER);
 
-        let shortfalls = state.memory.guards.shortfalls(&self.terms, &self.consents);
+        let shortfalls = state.memory.guards.shortfalls_of_node(&self.terms, &self.consents);
         for line in Shortfall::lines(shortfalls.iter().filter(|it| !state.shortfalls.contains(it))) {
             tracing::warn!("keeps to what the cluster has promised: {line}");
         }

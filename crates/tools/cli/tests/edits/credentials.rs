@@ -16,16 +16,22 @@ shut |> reply {}
 signed |> reply {}
 "#;
 
-/// The requests that a gateway closes if it serves the old version: before any has served the edit, and afterwards.
-fn closed(edit: (&str, &str)) -> [Vec<String>; 2] {
+/// The newest text comes first.
+fn build(texts: &[&str]) -> BuildTerms {
     let mut build = BuildTerms::default();
-    for text in [&edited(PROGRAM, edit), PROGRAM] {
+    for text in texts {
         let program = &becalm_resolve::resolve(text).unwrap();
         let source =
             Source { name: "p", text, program, checked: &becalm_check::check(program).unwrap(), passes: Passes::ALL };
         build.versions.push(becalm_launch::terms::under(source, |_| None));
         build.credentials.extend(becalm_launch::terms::credentials(source));
     }
+    build
+}
+
+/// The requests that a gateway closes if it serves the old version: before any has served the edit, and afterwards.
+fn closed(edit: (&str, &str)) -> [Vec<String>; 2] {
+    let build = build(&[&edited(PROGRAM, edit), PROGRAM]);
     let [new, old] = [0, 1].map(|served| Terms {
         version: build.versions[served].version,
         all: build.of_credentials(served, |name| Some(name.replace("crew", "staff"))),
@@ -55,4 +61,41 @@ fn an_edit_that_shuts_nobody_out_can_be_undone() {
     for edit in [("bearer staff", "bearer crew"), ("bearer staff", ""), ("open |> reply {}", "open |> reply true")] {
         assert!(closed(edit).concat().is_empty(), "{edit:?}");
     }
+}
+
+/// Starts a gateway on each build in turn, and gives the requests that the last one closes.
+fn closed_after(builds: &[&[&str]]) -> Vec<String> {
+    let (mut memory, consents, mut closed) = (Memory::default(), Consents::default(), Vec::new());
+    for build in builds.iter().map(|texts| build(texts)) {
+        let mut terms = build.versions[0].clone();
+        terms.all.extend(build.of_credentials(0, |name| Some(name.replace("crew", "staff"))));
+        memory.state(&terms, &consents, Some(0));
+        closed = memory.guards.shortfalls_of_node(&terms, &consents);
+    }
+    closed.into_iter().map(|it| it.term.subject).collect()
+}
+
+#[test]
+fn binaries_that_know_nothing_of_an_edit_do_not_bring_back_the_older_secret() {
+    let (old, new) = (PROGRAM, &*edited(PROGRAM, ("\"/shut\" bearer staff", "\"/moved\" bearer boss")));
+    let (next, renamed) = (&*format!("{new} "), &*edited(PROGRAM, ("bearer staff", "bearer crew")));
+    assert_eq!(closed_after(&[&[old], &[new, old], &[old]]), ["shut"]);
+    assert_eq!(closed_after(&[&[old], &[new, old], &[next, new], &[old]]), ["shut"]);
+    assert_eq!(closed_after(&[&[old], &[renamed, old], &[new, renamed], &[old]]), ["shut"]);
+    assert!(closed_after(&[&[old], &[renamed, old], &[old]]).is_empty());
+    // An edit may go back, and a clean build may follow that.
+    assert!(closed_after(&[&[old], &[new, old], &[old, new]]).is_empty());
+    assert!(closed_after(&[&[old], &[new, old], &[next, new], &[old, next], &[old]]).is_empty());
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the older secret is back")]
+fn nor_do_they_if_the_edit_was_undone_and_then_made_again() {
+    let (old, new) = (PROGRAM, &*edited(PROGRAM, ("bearer staff", "bearer boss")));
+    assert_eq!(
+        closed_after(&[&[old], &[new, old], &[old, new], &[new, old], &[old]]),
+        ["shut"],
+        "the older secret is back"
+    );
 }
