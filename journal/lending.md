@@ -10,7 +10,7 @@ An answer that a workflow did not begin with ends its call only if:
    A parameter or a `?` field counts only where it is used. The first form counted them everywhere, which would have kept an answer from a stuck checkout because lines had gained a note.
 2. Every setting in the workflow's event has the leader's value.
 
-A setting that a `let` reads before the `once` is not in the event. If it reaches the address or a header, nothing is lent.
+A setting that a `let` reads before the `once` is not in the event. If it reaches any step after the `once`, nothing is lent. At first only the address and the headers counted.
 A `later` answer keeps the workflow's version, which covers all that follows the `once`. So it needs only the second test, and equal defaults.
 
 ## Options
@@ -22,6 +22,3 @@ A `later` answer keeps the workflow's version, which covers all that follows the
 | Compare only the settings of the address | A setting can also switch on the test that a looser answer relies on. |
 | Drop `later` answers whenever a setting has changed | A rolling restart with a new address would strand checkouts that began with those very answers. Hence the digest at the end of the event. |
 | Give a workflow with `later` answers a second version | A build without those answers could not run it. |
-
-## What is left
-A setting that a `let` before the `once` takes into a body, or into a later test, is compared by its default and not by its value.

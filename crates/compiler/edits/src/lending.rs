@@ -87,28 +87,35 @@ pub fn defaults<'a>(program: &'a Program, flow: &Flow) -> BTreeMap<&'a str, Opti
     settings.map(|it| (it.name.as_str(), it.default.as_deref())).collect()
 }
 
-/// Whether a setting reaches the service's address or headers through a `let` before a `once`. An event then has only
+/// Whether a setting reaches a workflow that calls the service through a `let` before its `once`. Its event then has only
 /// the variable, so no leader could tell that the setting has changed.
 pub fn hides_a_setting(program: &Program, service: &Service) -> bool {
     let (uses, mut hides) = (Uses::new(program), false);
-    let in_target = BTreeSet::from_iter(service.target().into_iter().flat_map(|it| it.variables()));
     for request in &program.requests {
         walk(&request.flow, &mut |call, approach| {
-            let Op::Call { service: called, args, .. } = &call.op else { return };
-            let is_called = program.services[*called].name == service.name;
-            let args = service.params.iter().zip(args).filter(|(param, _)| is_called && in_target.contains(param));
-            let (mut sources, mut is_at_gateway) = (BTreeSet::from_iter(args.flat_map(|it| it.1.variables())), false);
-            for (step, _) in approach.iter().rev() {
-                is_at_gateway |= matches!(step.op, Op::Once { .. });
-                if let Op::Let { name, value } | Op::Narrow { pattern: Pattern::Variant(_, Some(name)), value } =
-                    &step.op
-                    && sources.contains(name)
-                {
-                    sources.extend(value.variables());
-                    hides |= is_at_gateway && !uses.settings(&[value]).is_empty();
-                }
+            if matches!(call.op, Op::Call { service: called, .. } if program.services[called].name == service.name) {
+                hides |= passes_a_setting_on(&uses, &request.flow, approach);
             }
         });
     }
     hides
+}
+
+/// Whether anything after the `once` of this approach uses a variable that was computed from a setting before it.
+fn passes_a_setting_on(uses: &Uses, flow: &Flow, approach: &Approach) -> bool {
+    let (mut computed, mut steps, mut end) = (BTreeSet::new(), &flow.steps[..], &flow.end);
+    for (step, arm) in approach {
+        match &step.op {
+            Op::Once { .. } => break,
+            Op::Let { name, value } | Op::Narrow { pattern: Pattern::Variant(_, Some(name)), value }
+                if !uses.settings(&[value]).is_empty() || value.variables().any(|it| computed.contains(&it)) =>
+            {
+                computed.insert(*name);
+            }
+            _ => {}
+        }
+        let taken = arm.map(|index| &step.arms[index].flow);
+        (steps, end) = taken.map_or((&steps[1..], end), |flow| (&flow.steps[..], &flow.end));
+    }
+    becalm_ir::expressions(steps, end).iter().flat_map(|it| it.variables()).any(|it| computed.contains(&it))
 }

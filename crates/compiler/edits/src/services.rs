@@ -39,7 +39,7 @@ pub fn unsafe_answers(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
             if answer.is_later && kept_callers(old, new, after).iter().any(has_other_settings) {
                 let label = "it is `later`, so their workflows would take it for their own";
                 let error = Diagnostic::new("this new answer would end calls that it was not written for", answer.span, label)
-                    .explain("One of their settings has another default, or reaches the address from before the `once`. So a response may mean something else.")
+                    .explain("One of their settings has another default, or reaches them through a `let` before the `once`. So a response may mean something else.")
                     .hint("add it in an edit of its own, or leave `later` out");
                 errors.push(error);
             }

@@ -120,6 +120,15 @@ fn nothing_is_lent_to_a_call_whose_address_has_a_setting_that_its_event_lacks() 
 }
 
 #[test]
+fn nor_to_one_whose_body_or_later_test_has_such_a_setting() {
+    let with_let = TWO_CALLS.replace("pay |>", "pay |> let strict = is_strict |> let kind = \"{strict}\" |>");
+    let in_body =
+        with_let.replace("/{path}", "/v1").replace(r#""sale""#, "path").replace("charge(api)", "charge(kind)");
+    let in_test = with_let.replace("as payment", "as payment |> if strict => reply false");
+    assert_eq!([in_body, in_test, with_let].map(|old| is_lent(&old, ("", ""))), [false, false, true]);
+}
+
+#[test]
 fn a_later_answer_is_refused_if_it_would_end_calls_that_it_is_not_lent_to() {
     let later = TWO_CALLS.replace(ANSWER, &format!("{ANSWER} later {ADDED}"));
     let is_refused = |from: &str, to: &str| {
