@@ -3,6 +3,7 @@
 //!
 //! To search further, set `ANY_ORDER_SEEDS`.
 
+mod overflows;
 mod programs;
 #[path = "../support/mod.rs"]
 #[expect(dead_code, reason = "this test chooses every schedule itself")]
