@@ -105,10 +105,24 @@ mod tests {
             let all = by_program(&becalm_resolve::resolve(text).unwrap());
             Vec::from_iter(BTreeSet::from_iter(all.iter().map(|it| format!("{} at {}", it.name, it.role)))).join(", ")
         };
-        assert_eq!(
-            needed(include_str!("../../../../../examples/quillmart/quillmart.calm")),
-            "bar:checkout at Checkout, lower:units at Stock, sealed:contents at Checkout"
-        );
+        let hall = r#"
+role Party by party: Text, replicas 3
+role Desk by party: Text, replicas 3
+role Hall by show: Text, replicas 3
+state guests at Party: Set<Text> sealed with Int
+state seats at Hall: Bounded
+request open(show: Text, count: Int(1..9)) = POST "/shows/{show}"
+request book(party: Text, show: Text) = POST "/parties/{party}"
+open |> once count at Hall[show] |> merge count into seats[show] by count |> reply {}
+book
+  |> once show at Desk[party]
+  |> seal guests[party] as all ordered "a guest may be late" else sealed, busy, unavailable => reply false
+  |> take count(all) from seats[show] as taken ordered "one party gets the last"
+       else short, busy, unavailable => release all |> reply false
+  |> commit taken, all with 0
+  |> reply true
+"#;
+        assert_eq!(needed(hall), "bar:book at Desk, lower:seats at Hall, sealed:guests at Desk");
         let till = r#"
 role Till by order: Text, replicas 3
 service pay(order: Text) = POST "https://bank.example/" { json { order } retry for 1 day answer 200 made: {} }
