@@ -186,6 +186,11 @@ struct OldRelease {
 }
 
 impl OldRelease {
+    fn sends_another_body(&self) -> bool {
+        let form = QUILLMART.lines().find(|line| line.starts_with("  form {")).unwrap();
+        !std::fs::read_to_string(&self.program).unwrap().contains(form)
+    }
+
     fn from_environment() -> Option<Self> {
         let variable = |name| std::env::var(name).ok();
         Some(OldRelease {
@@ -269,7 +274,7 @@ fn edit_under_load(nodes: &str, more: &[(&str, &str)]) {
         fleet.ok("status . --ready --wait 60");
     }
     let after_first_edit = || {
-        if old_release.is_some() {
+        if old_release.as_ref().is_some_and(OldRelease::sends_another_body) {
             resolve_the_call_of_an_old_release(fleet, stuck);
         }
     };
