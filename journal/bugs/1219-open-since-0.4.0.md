@@ -1,6 +1,6 @@
 # 1219: bugs of 0.4.0 that outlasted the first fixes
 
-Independent testing found each of these at 901701b5, on real processes. `key_without_a_limit_can_never_be_read` is still open, and has a script in [verify/bugs](../../verify/bugs/README.md). The others have since been fixed, and have files of their own.
+Independent testing found each of these at 901701b5, on real processes. They have since been fixed, and have files of their own. The last was [1680](1680-large-key-cannot-be-returned.md).
 The causes and the proposed fixes are as the testers gave them.
 
 ## `backups/up_trusts_a_copy_put_back_after_a_crash`

@@ -1,6 +1,6 @@
 # 65. Anyone could make `poll`, `ledger` and `chat` answer 422 for ever
 
-**Part of this is still open:** in `reach`, a long list can be read only in pages.
+Since the fix of [bug 1680](1680-large-key-cannot-be-returned.md), `reach` can also give a long list in one reply.
 
 ## How it showed
 Requests that need no token added ballots to one poll, receipts to one room, or entries to one account. Every write was acknowledged, and after some thousands the reads of that key got 422.
@@ -23,8 +23,8 @@ The list can now be read in pages at any length, with the same ids and still wit
 the least and the greatest of each run. That is at most 4,160 entries, whichever ids strangers choose. Where the two ends differ, the client asks for the prefix that they share, so the pages are their own index.
 The language cannot cut a text, but it can find an id's next character by trying all 64. A page is filled only once it has been asked for. Each round of its rules sees one id, so none comes near its budget.
 
-**`GET /nodes/{node}/reaches` itself still gets 422 when the list does not fit in one reply**, as any reply does that is over the budget. It cannot both list every short set whole and stay bounded: an unmarked reply
-never takes back what it has shown, and every id is in some short set. To choose between the two forms would take a marked read, and the example is there to show what needs none. So the client chooses. `reach_lists_all_that_a_node_reaches_in_one_reply` is expected to fail.
+**`GET /nodes/{node}/reaches` itself still got 422 when the list does not fit in one reply**, as any reply does that is over the budget. It cannot both list every short set whole and stay bounded: an unmarked reply
+never takes back what it has shown, and every id is in some short set. To choose between the two forms would take a marked read, and the example is there to show what needs none. So the client chooses.
 
 Other ways that were tried or worked through:
 - Writing each id to the pages of all its prefixes, once a node was asked for any. That was built. For 25,000 random ids it is 1.6 million facts, and on a busy machine half of the ids were still missing after 280 s.

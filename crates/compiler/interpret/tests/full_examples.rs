@@ -155,11 +155,10 @@ fn with_a_long_list() -> (Machine, Vec<String>) {
     (graph, all)
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "422 out_of_range")]
 fn reach_lists_all_that_a_node_reaches_in_one_reply() {
-    read(&mut with_a_long_list().0, "GET /nodes/a/reaches");
+    let (mut graph, all) = with_a_long_list();
+    assert!(graph.ask("GET /nodes/a/reaches").contains(&json!(all).to_string()));
 }
 
 #[test]

@@ -51,6 +51,19 @@ pub(crate) fn afresh<T>(budget: usize, work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Raises the event's budget by enough to copy this value a few times, and to send it.
+pub fn raise_for<T: Value>(value: &T) {
+    let more = 2 * SENDING * value.size();
+    LEFT.set(LEFT.get() + more as i64);
+    WHOLE.set(WHOLE.get() + more);
+}
+
+/// The budget of the last run, with all that it was raised by.
+#[inline]
+pub(crate) fn whole() -> usize {
+    WHOLE.get()
+}
+
 /// `None` if it is overspent.
 pub fn left() -> Option<usize> {
     LEFT.get().try_into().ok()

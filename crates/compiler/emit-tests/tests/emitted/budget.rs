@@ -93,6 +93,16 @@ fn a_read_of_several_keys_faults_from_the_same_size_in_both_forms() {
 }
 
 #[test]
+fn a_request_that_only_reads_can_return_a_key_of_any_size() {
+    let mut twins = twins!(costs);
+    for number in 0..40 {
+        assert_eq!(twins.post("/jots", json!({ "note": format!("{number:60000}") })).status, 200);
+    }
+    assert_eq!(twins.post("/lists", json!({})).body["copies"].as_array().map(Vec::len), Some(40));
+    assert_eq!(twins.post("/files", json!({})).status, 422);
+}
+
+#[test]
 fn an_address_that_is_too_long_or_leaves_its_path_is_a_fault_in_both_forms() {
     let status = |word: &str| twins!(costs).post("/calls", json!({ "word": word })).status;
     let room = 8000 - "http://echo.test/?hello".len();
@@ -118,29 +128,48 @@ fn dots_that_a_parameter_makes_with_what_is_beside_it_are_a_fault_in_both_forms(
     }
     assert_eq!(status(["x/.", "/y", "0", "d"]), 422);
     assert_eq!(status(["a", "b", "f..", "d"]), 422);
-    assert_eq!(["a/b", "a..b/..c", "a\\b", "%2e%2e"].map(|d| status(["a", "b", "0", d])), [200; 4]);
-    for good in [["a", "b", "0", "d"], ["..", "", "e..", "..."], ["", "b", "0", ";.."]] {
+    assert_eq!(["a..b", "..c", "%2e%2e"].map(|d| status(["a", "b", "0", d])), [200; 3]);
+    for good in [["a", "b", "0", "d"], ["..", "b", "e..", "..."], ["", "b", "0", "d;.."]] {
         assert_eq!(status(good), 200, "{good:?}");
     }
 }
 
 #[test]
-fn a_parameters_slash_that_leaves_an_empty_segment_is_a_fault_in_both_forms() {
+fn a_parameter_that_adds_a_segment_or_leaves_one_empty_is_a_fault_in_both_forms() {
     // The address is `/queues/%2F/{name}?also={name}`.
     let status = |name: &str| twins!(costs).post("/queues", json!({ "name": name })).status;
-    for name in ["/", "\\", "//", "/a", "a/", "a//b", "a/\\b", "a/;b", "?/?", "a/#"] {
+    for name in ["/", "\\", "//", "/a", "a/", "a//b", "a/\\b", "a/;b", "?/?", "a/#", "a/b", "a\\b", "", ";a", "#a", "?"]
+    {
         assert_eq!(status(name), 422, "{name}");
     }
-    assert_eq!(["a", "a/b", "a/b/c", "%2F", "#a"].map(status), [200; 5]);
-    let status = twins!(costs).post("/erases", json!({"a": "a/", "b": "b", "c": "0", "d": "d"})).status;
-    assert_eq!(status, 200, "`a/.b` has no empty segment");
+    assert_eq!(["a", "%2F", "a#", "a;b"].map(status), [200; 4]);
+}
+
+#[test]
+fn a_services_parameter_may_have_the_slashes_or_the_empty_text_that_its_type_names() {
+    // The path is `/%2F/{a}/{any}/{deep}/`. Only `any` has a least length of 0, and only the alphabet of `deep` has `/`.
+    let status =
+        |[a, any, deep]: [&str; 3]| twins!(costs).post("/folders", json!({"a": a, "any": any, "deep": deep})).status;
+    for good in [["a", "b", "c"], ["a", "", "c"], ["a", "b", "c/d/e"], ["a", "", "c..d/..e"]] {
+        assert_eq!(status(good), 200, "{good:?}");
+    }
+    for bad in [["a/b", "b", "c/d"], ["", "", "c"], ["a", "b/c", "c"], ["a", "/", "c"]] {
+        assert_eq!(status(bad), 422, "{bad:?}");
+    }
+    for deep in
+        ["", "/", "\\", "/a", "a/", "a//b", "a/\\b", "a/;b", "?/?", "a/#", "../a", "a/..", "a\\.", "a/..;/b", "a/..#"]
+    {
+        assert_eq!([status(["a", "b", deep]), status(["a", "", deep])], [422; 2], "{deep}");
+    }
 }
 
 /// Releases before 0.5.0 logged such calls, and their journals must still be replayed.
 #[test]
 fn a_logged_call_with_dots_is_left_to_an_operator_and_a_harmless_one_is_sent_as_before() {
     let (Part::Gateway { route }, Part::Role { workflows, .. }) = (GATEWAY.part, ROLES[0].part) else { panic!() };
-    for (d, sent, is_left) in [("../x", "/..%2Fx;", true), ("/", "/%2F;", true), ("a/b", "/a%2Fb;", false)] {
+    for (d, sent, is_left) in
+        [("../x", "/..%2Fx;", true), ("/", "/%2F;", true), ("a/b", "/a%2Fb;", true), ("a b", "/a%20b;", false)]
+    {
         let (cx, body) = (Cx::new(Rc::from(["hello".to_owned()])), json!({"a": "a", "b": "b", "c": "0", "d": d}));
         let body = body.to_string();
         let request = Request { method: "POST", target: "/erases", authorization: None, body: Some(body.as_bytes()) };
