@@ -6,7 +6,6 @@
 mod overflows;
 mod programs;
 #[path = "../support/mod.rs"]
-#[expect(dead_code, reason = "this test chooses every schedule itself")]
 mod support;
 
 use std::collections::{BTreeMap, BTreeSet};
