@@ -26,7 +26,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K18 | A backup is not encrypted. It has all data, the cluster file and `hash_seed`, and may go to S3. Nor are data folders encrypted. | Left | Encryption is a feature. |
 | K19 | Certificates never expire and cannot be revoked. Every machine has all of the cluster's secrets, and by the manual so has each balancer. One machine that is taken over can export all data and give any command. | Left | Certificates that expire are a feature. |
 | K20 | Another user of a machine can swap binaries or keys through `--bin`, the cluster file's folder or a parent folder, if those are writable. Their owners are not checked. | Open | 1095 covers --bin, the cluster file and their folders. Folders further up are still trusted. Not attempted |
-| K21 | A client's parameter `../x` is sent to a service as `..%2Fx`, with the service's secret. A server that decodes before it splits the path runs the call on another path. | Fixed in part | 1121, 1524. `a%2Fb` is still sent. |
+| K21 | A client's parameter `../x` is sent to a service as `..%2Fx`, with the service's secret. A server that decodes before it splits the path runs the call on another path. | Fixed | 1121, 1524 |
 | K22 | Only the part of an address before its first parameter is compared. A setting after it, as in `/orders/{id}?account={account}`, can change without the secret being withheld. | No fault | The key goes to the host that it is for, and a workflow keeps its settings, so no retry changes its account. By reading. |
 | K23 | A proxy that runs as the nodes' user lets its clients read `/metrics` with no token. With `trust_network`, the token and all packets travel in the clear, unsigned. | Open | Not judged yet. |
 | K24 | Erased bytes outlast `within` on a replica that is away, in a held shard, in a workflow that has not ended, in `damaged` and `leftovers`, and in backups. They also do if a disk has no room for a copy of its store. | Fixed in part | 1382: `damaged`, `leftovers`, a held shard and a disk with no room are purged or fail `status`. A disk that is away cannot be erased (status fails as it is down); a workflow that has not ended, and backups, stay Open and unreported. |
@@ -34,7 +34,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K26 | The names in an operator's bars outlive their answers' lifetime, unless the key is erased. | Fixed | 1385 |
 | K27 | A step can say `full` untruly. A check reads a frozen key whose last place is taken by a fact that was never acknowledged, and the seal is then released. | Fixed | 1343. |
 | K28 | During an upgrade, a gateway that lacks the new binaries ignores a new field, and answers 200. The field is lost. Only the manual tells clients to wait. | No fault | No gateway serves the new version until all have its binaries, and one that has them gives 503 to the new field. Before that the field is unknown to the served program, which is promised to ignore it. |
-| K29 | The checker ignores a runtime error as a branch. So with no mark, `1 / count(xs)` answers 422 or 200 by timing. The brief asks that every order-sensitive case be marked. | Fixed | 1302, for divisions; overflow by huge numbers, negative amounts and the budget remain, and the reference says so |
+| K29 | The checker ignores a runtime error as a branch. So with no mark, `1 / count(xs)` answers 422 or 200 by timing. The brief asks that every order-sensitive case be marked. | Fixed | 1302, for divisions and amounts; overflow by huge numbers and the budget remain, and the reference says so |
 | K30 | A request can store its fact at one try, and be told `full` at the next. A merge into several keys can stop half way. Racing adds can pass a `limit` by one limit for each replica. | No fault | The first try's 504 said that it might be stored, and `full` speaks of its own attempt. A `limit` needs a mark, and its excess has the stated bound. |
 | K31 | With `ordered` on a setting, or `--accept-repeats` on an edit, a retry can store a second fact, or be refused after it has taken effect. | No fault | Each needs an explicit mark or option that names this very risk. |
 | K32 | While a leader is short of memory, a checkout can get the final answer `unavailable` before its 3 s, from a shard that is only slow. Up to 7 of 300 did. | No fault | By reading: `Window::failing_since` is reset by any answer, so a step is cut short only once the shard has answered none of this leader's live requests for 3 s, while one trial always gets its full time. The contract's `unavailable` says "out of reach" and names no time; nothing is taken. |
