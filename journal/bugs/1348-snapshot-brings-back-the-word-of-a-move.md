@@ -1,6 +1,6 @@
 # 1348: a snapshot brings back the operator's word for a move
 
-**Open.** It was found by independent testing of the fix for old disks. [Its test](../../verify/bugs/disks/snapshot_brings_back_the_word_of_a_move.py) is expected to fail.
+It was found by independent testing of the fix for old disks.
 
 **Promise.** A node with an old disk catches up before it votes or answers (P57). One disk goes back, and the operator's word was true when it was given.
 
@@ -10,6 +10,9 @@
 
 **How often.** In 2 of 2 runs. With the snapshot taken just before `prepare --moved`, the order had the add.
 
-**Direction.** Keep the word where no snapshot has it: let `prepare --moved` write the origin to the anchor, and the word to `/dev/shm`. A boot before the first start then leaves the replica unconfirmed.
+**Fix.** `prepare --moved` gives the anchor its new origin, and leaves the word in `/dev/shm` (`disk/adoption.rs`). The word names the anchor's contents, and is deleted before the node's first write, so a start that fails earlier does not use it up.
+If root gives it, it goes to the anchor's owner. An anchor with no origin is no longer a word, so neither is a snapshot from before origins.
 
-One fix was sketched, and never run: `--moved` would excuse no peer. By reading, that stalls the fixtures of recovered shards.
+**Test.** `a_snapshot_from_after_an_adoption_does_not_bring_that_word_back`, which failed before the fix.
+
+**Cost.** After a boot between `prepare --moved` and the start, or if the two have different `/dev/shm`, the replica is believed but unconfirmed. Beside a dead peer it then needs `trust-disk`. So does an anchor that an earlier release adopted.

@@ -11,10 +11,11 @@ The opener's half second was taken to end before any other node's second.
 
 ## Fix
 A node remembers the last cut that it closed by its own clock. `backup` asks every node after the close, and takes another cut if any names this one. That costs one request to each node.
+A node that died or restarted just then could not say so. So `backup` also asks every node before the cut, and takes another unless each that answered then answers afterwards, as the same process.
 
 ## What is left
-The node with the fast clock must still answer when it is asked. If it also dies or is cut off in that moment, nothing shows what it told its clients.
+A node with a fast clock that serves clients, but answers the command neither before nor after the cut.
 Refusing every cut while any gateway is silent would stop all backups beside a dead machine. A cut that needs no clock would have a gateway go on only once a majority of some shard has given up its points, and that has not been built.
 
 ## Test
-`a_gateway_whose_fast_clock_lets_an_answer_out_of_a_cut_says_so` shows the early answer, that the images still count, and that the gateway reports it. The command's own check has no test with a fast clock.
+`a_gateway_whose_fast_clock_lets_an_answer_out_of_a_cut_says_so` shows the early answer, that the images still count, and that the gateway reports it. `a_cut_counts_only_if_each_node_that_was_there_before_it_says_that_it_waited` has the command's check.

@@ -85,15 +85,6 @@ impl Storage {
         File::options().write(true).truncate(true).open(&self.anchor)?.sync_all()
     }
 
-    /// Makes the node believe its anchor at its next start, although that may be a copy. A missing one stays missing.
-    pub fn adopt_anchor(&self) -> io::Result<()> {
-        if !self.find()?.1 {
-            return Ok(());
-        }
-        let file = File::options().write(true).open(&self.anchor)?;
-        file.set_len(file.metadata()?.len().min(ANCHOR_BYTES))
-    }
-
     /// Whether the data folder exists, and whether the anchor does.
     fn find(&self) -> io::Result<(bool, bool)> {
         if absolute(&self.anchor)?.starts_with(absolute(&self.data)?) {

@@ -21,6 +21,7 @@ use crate::os;
 pub const LEASE: Micros = 20 * SECOND;
 /// The node's thread signs and sends each slice, so this bounds what a request can wait behind.
 const SLICE_BYTES: u64 = 512 << 10;
+static PROCESS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(crate::os::random);
 
 #[derive(Serialize, Deserialize)]
 pub struct Standing {
@@ -30,6 +31,9 @@ pub struct Standing {
     /// See [`Node::timed_out_cut`].
     #[serde(default)]
     pub timed_out: u64,
+    /// Tells this process from the node's others, whose `timed_out` it does not know.
+    #[serde(default)]
+    pub process: u64,
     /// The length of that point's manifest once its image is pinned, or else what went wrong.
     pub manifest_bytes: Option<Result<u64, String>>,
 }
@@ -105,6 +109,7 @@ impl Backup {
             outcome: node.cut_outcome().cloned(),
             point: self.0.as_ref().map(|kept| kept.point.clone()),
             timed_out: node.timed_out_cut(),
+            process: *PROCESS,
             manifest_bytes: self.0.as_ref().and_then(|kept| match &kept.stage {
                 Stage::Pinning(_) => None,
                 Stage::Pinned(reader) => Some(Ok(reader.manifest_bytes)),

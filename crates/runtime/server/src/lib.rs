@@ -44,7 +44,7 @@ use tracing_subscriber::prelude::*;
 
 use crate::args::Args;
 pub use crate::calls::{certificates::trusted_roots, content};
-pub use crate::disk::{WriteStamp, image};
+pub use crate::disk::{WriteStamp, adopt_anchor, image};
 use crate::driver::Driver;
 pub use crate::http::parse::is_a_host;
 use crate::setup::NodeSetup;

@@ -3,6 +3,7 @@
 //!
 //! An agent whose ledger is lost, or may have been reverted, may have forgotten what it promised. The map names each voter's
 //! ledger, so such an agent counts towards no majority until a later version names its new one.
+//! Before the first map there are no such names, so each agent says for itself whether it may have forgotten.
 //! All voters together are a quorum in any case.
 
 use std::collections::BTreeMap;
@@ -32,6 +33,8 @@ pub struct Motion {
 pub enum Vote {
     /// The acceptor as it is after the motion, and its ledger's number.
     Cast(String, Acceptor),
+    /// The same for the first map, from a ledger that may have forgotten a vote for that.
+    Doubtful(Acceptor),
     /// That version has been decided, and this is the agent's map.
     Decided(Map),
 }
@@ -84,6 +87,7 @@ impl Vote {
             Vote::Cast(ledger, acceptor) => {
                 Vote::Cast(listed_number(base, machine, &ledger).cloned().unwrap_or(ledger), acceptor)
             }
+            Vote::Doubtful(acceptor) => Vote::Cast(String::new(), acceptor),
             decided => decided,
         }
     }
@@ -120,15 +124,21 @@ fn count(Motion { base, ballot, .. }: &Motion, votes: impl Iterator<Item = (Stri
     let (mut ayes, mut last, mut outbid) = (BTreeMap::new(), None::<(Ballot, Map)>, None);
     let mut trustable = 0;
     for (machine, vote) in votes {
-        match vote {
+        let (acceptor, remembers, is_trustable) = match vote {
             Vote::Decided(map) => return Ok(Count::Decided(map)),
-            Vote::Cast(ledger, acceptor) if (acceptor.version, &acceptor.promised) == (base.version + 1, ballot) => {
-                trustable += usize::from(listed_number(base, &machine, &ledger).is_some());
-                let remembers = !is_founded || base.member(&machine).is_some_and(|it| it.ledger == Some(ledger));
-                ayes.insert(machine, remembers);
-                last = last.into_iter().chain(acceptor.accepted).max_by(|a, b| a.0.cmp(&b.0));
+            Vote::Doubtful(acceptor) => (acceptor, false, true),
+            Vote::Cast(_, acceptor) if !is_founded => (acceptor, true, true),
+            Vote::Cast(ledger, acceptor) => {
+                let listed = listed_number(base, &machine, &ledger);
+                (acceptor, listed == Some(&ledger), listed.is_some())
             }
-            Vote::Cast(_, acceptor) => outbid = outbid.max(Some(acceptor.promised.0)),
+        };
+        if (acceptor.version, &acceptor.promised) == (base.version + 1, ballot) {
+            trustable += usize::from(is_trustable);
+            ayes.insert(machine, remembers);
+            last = last.into_iter().chain(acceptor.accepted).max_by(|a, b| a.0.cmp(&b.0));
+        } else {
+            outbid = outbid.max(Some(acceptor.promised.0));
         }
         if ayes.len() == voters || 2 * ayes.values().filter(|&&remembers| remembers).count() > voters {
             return Ok(Count::Carried(last.map(|(_, map)| map)));
@@ -137,8 +147,8 @@ fn count(Motion { base, ballot, .. }: &Motion, votes: impl Iterator<Item = (Stri
     match outbid {
         Some(round) => Ok(Count::Outbid(round.max(ballot.0))),
         None if 2 * trustable > voters => bail!(
-            "the map cannot change until every agent answers, since too many have booted, and their disks may have been reverted. \
-             If none has been, run `becalm scale CLUSTER --trust-disks`"
+            "the map cannot change until every agent answers, since too many have booted or are new, and their disks may have been reverted. \
+             If none has forgotten an earlier change, run `becalm scale CLUSTER --trust-disks`"
         ),
         None if 2 * ayes.len() > voters => {
             let (forgetful, _) = ayes.iter().find(|(_, remembers)| !**remembers).expect("no majority remembers");

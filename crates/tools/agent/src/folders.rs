@@ -8,6 +8,7 @@
 //! NODE.kept-NONCE          data that has been set aside for an operator, and its anchor
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use becalm_cluster::{Generation, LOCK_FILE, Map, Node, Storage, nonce, write_durably};
 use becalm_node::NodeId;
+use becalm_server::image::Contents;
 
 use crate::heirs::Estate;
 use crate::leftovers::{History, Proof};
@@ -37,7 +39,7 @@ pub fn staged(dir: &Path, node: &Node) -> Storage {
 }
 
 /// The name and the generation of each node that has something staged.
-pub fn all_staged(dir: &Path) -> Vec<(String, Generation)> {
+pub fn all_staged(dir: &Path) -> BTreeSet<(String, Generation)> {
     let entries = ["data", "anchors"].into_iter().flat_map(|folder| dir.join(folder).read_dir()).flatten().flatten();
     let parse = |entry: fs::DirEntry| {
         let name = entry.file_name().into_string().ok()?;
@@ -97,10 +99,15 @@ pub fn withdraw_anchor(storage: &Storage) -> io::Result<()> {
 }
 
 fn withdrawn_anchor(storage: &Storage) -> PathBuf {
-    storage.anchor.with_extension("withdrawn")
+    storage.anchor.with_added_extension("withdrawn")
 }
 
-/// Deletes what is blank, or was staged in vain.
+/// Whether staged data has been finished, so that a node could start on it. Nothing can open a mere draft.
+pub fn is_whole(staged: &Storage) -> bool {
+    !matches!(Contents::of(&staged.data), Ok(Contents::Nothing | Contents::Draft))
+}
+
+/// Deletes what is blank or a draft, or is about to be written again from the same sources.
 pub fn delete(storage: &Storage) -> io::Result<()> {
     unless_missing(fs::remove_file(&storage.anchor))?;
     unless_missing(sync_parent(&storage.anchor))?;

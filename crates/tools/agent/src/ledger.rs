@@ -12,8 +12,9 @@ use becalm_node::NodeId;
 use becalm_server::WriteStamp;
 use serde::{Deserialize, Serialize};
 
-use crate::Setup;
 use crate::agreement::{Acceptor, unproven_successor};
+use crate::leftovers::History;
+use crate::{Setup, folders};
 
 /// The file that an agent keeps locked while it runs.
 pub const LOCK_FILE: &str = "agent.lock";
@@ -38,6 +39,8 @@ pub struct Entries {
     /// The identity of the lock file, which no copy has.
     origin: String,
     pub acceptor: Acceptor,
+    /// The number that the ledger had when it was known to lack no vote for the first map, which no earlier map can vouch for.
+    pub complete_as: Option<String>,
     /// For each replica that the map has placed here, the generation whose data has been made. It is never made twice, since
     /// data that is missing later may be on a volume that is not mounted.
     pub furnished: BTreeMap<NodeId, Generation>,
@@ -53,6 +56,7 @@ impl Ledger {
         let lock = File::options().write(true).create(true).truncate(false).mode(0o600).open(dir.join(LOCK_FILE))?;
         lock.try_lock().ok().with_context(|| format!("another agent is running in {}", dir.display()))?;
         let (path, file) = (dir.join("agent.ledger"), lock.metadata()?);
+        let mut is_the_first = false;
         let entries: Entries = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 // The agent would take this for what a move has left behind.
@@ -64,6 +68,10 @@ impl Ledger {
                 if let Some(node) = nodes().find(is_foreign).filter(|_| !hosts_all) {
                     bail!("{} has the data of `{}`, which is not on `{}`", dir.display(), node.name, machine.name);
                 }
+                // An agent notes the history in each folder. So data with no note shows that the disk is not new, and had no agent.
+                let histories = Vec::from_iter(nodes().map(|node| folders::history(&Storage::under(dir, &node.name))));
+                is_the_first = histories.iter().any(|it| matches!(it, Ok(History::Unknown)))
+                    && histories.iter().all(|it| matches!(it, Ok(History::Unknown | History::Blank)));
                 Entries { machine: machine.name.clone(), ..Entries::default() }
             }
             bytes => serde_json::from_slice(&bytes?)
@@ -81,7 +89,10 @@ impl Ledger {
         let is_proven = *hosts_all || last_write.as_ref().is_some_and(|it| it.is_last(entries.stamp));
         let mut ledger = Ledger { entries, path, last_write, _lock: lock };
         if ledger.origin != origin {
-            ledger.record(|entries| (entries.id, entries.origin) = (nonce(), origin))?;
+            ledger.record(|entries| {
+                (entries.id, entries.origin) = (nonce(), origin);
+                entries.complete_as = is_the_first.then(|| entries.id.clone());
+            })?;
         } else if !is_proven {
             let id = unproven_successor(&ledger.id, &nonce());
             // An agent must be able to start on a full disk. Its first vote then saves the number.
@@ -104,6 +115,10 @@ impl Ledger {
             self.entries = entries;
         }
         Ok(())
+    }
+
+    pub fn has_every_first_vote(&self) -> bool {
+        self.complete_as.as_ref() == Some(&self.id)
     }
 
     /// Whether the node was placed while this ledger was kept, so that it surely has had no data here.

@@ -1,4 +1,5 @@
-//! What becomes of a *leftover*: the data of a replica that has been retired, or placed on another machine.
+//! What becomes of a *leftover*: the data of a replica that has been retired, or placed on another machine, or its
+//! copy for a move that was called off.
 //!
 //! It is deleted only on proof that others have it: a majority of each shard that now has any of its keys is ready, under
 //! a founding that goes on with its history. Being ready is not enough, since a shard that was founded again may have begun
@@ -8,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use becalm_cluster::{Cluster, Map, Node, Standing};
+use becalm_cluster::{Cluster, Map, Node, Standing, Storage};
 use becalm_node::{Layout, NodeId};
 use becalm_operate::admin::Admin;
 
@@ -104,7 +105,14 @@ impl Agent {
     }
 
     /// Begins to judge the leftovers that have stopped for good, once any heirs that they have on this machine are ready.
-    pub(crate) fn tend_leftovers(self: &Arc<Self>, cluster: &Cluster, map: &Map, here: &Standings) {
+    /// `copies` were staged in vain, and are judged too.
+    pub(crate) fn tend_leftovers(
+        self: &Arc<Self>,
+        cluster: &Cluster,
+        map: &Map,
+        here: &Standings,
+        copies: Vec<(NodeId, Storage)>,
+    ) {
         let is_awaited = |id: &NodeId| {
             let node = &cluster.nodes[*id as usize];
             self.hosts(node) && !node.is_retired && !here.get(id).is_some_and(|it| it.is_ready)
@@ -114,11 +122,16 @@ impl Agent {
             let estate = map.recuts.iter().find_map(|recut| Estate::of_source(map, recut, id));
             !estate.is_some_and(|estate| estate.heirs.iter().any(is_awaited))
         });
-        if !due.is_empty() || folders::half_deleted(&self.setup.dir).is_some() {
+        if !due.is_empty() || !copies.is_empty() || folders::half_deleted(&self.setup.dir).is_some() {
             self.begin(Job::Deletion, move |agent| {
                 folders::finish_deleting(&agent.setup.dir).context("cannot delete old data")?;
-                let outcomes = Vec::from_iter(due.into_iter().map(|id| agent.dispose_of(id)));
+                let mut outcomes = Vec::from_iter(due.into_iter().map(|id| agent.dispose_of(id)));
                 agent.state().being_deleted = None;
+                outcomes.extend(copies.iter().map(|(id, copy)| {
+                    let cluster = agent.cluster();
+                    let fate = agent.judge(&cluster, *id, folders::history(copy)?);
+                    agent.carry_out(fate, &cluster.nodes[*id as usize], copy)
+                }));
                 // The end of a job wakes the tending, which would begin this one again at once.
                 if outcomes.iter().any(|outcome| matches!(outcome, Ok(false))) {
                     std::thread::sleep(crate::tending::BUSY_PAUSE);
@@ -138,15 +151,12 @@ impl Agent {
             return Ok(false);
         }
         let (shard, _) = layout.shard_and_index(id).expect("only a replica has data");
-        let successors = BTreeSet::from_iter(layout.groups_over(shard.tier, layout.span(shard)).map(|it| it.shard));
-        let successors = Vec::from_iter(successors.into_iter().flat_map(|shard| layout.replicas(shard)).copied());
         let history = match (folders::history(&storage)?, layout.last_founding(shard)) {
             // On one host a replica has only ever had one folder, which is therefore the one that voted.
             (History::Unknown, Some(founding)) if self.setup.hosts_all => History::Of(founding),
             (history, _) => history,
         };
-        let judge = |standings: &Standings| fate(&layout, id, history, standings);
-        let fate = judge(&self.ask_about(map, &successors, |standings| judge(standings) != Fate::Undecided));
+        let fate = self.judge(&cluster, id, history);
         // The replica may have been placed here again meanwhile. From now on that must wait.
         let mut state = self.state();
         if !self.leftovers(&state.cluster).contains(&id) {
@@ -154,15 +164,31 @@ impl Agent {
         }
         state.being_deleted = Some(id);
         drop(state);
+        self.carry_out(fate, node, &storage)
+    }
+
+    /// Asks the successors of a replica what is to become of its data.
+    fn judge(&self, cluster: &Cluster, id: NodeId, history: History) -> Fate {
+        let map = cluster.map.as_deref().expect("a leftover is of a change");
+        let layout = map.layout();
+        let (shard, _) = layout.shard_and_index(id).expect("only a replica has data");
+        let successors = BTreeSet::from_iter(layout.groups_over(shard.tier, layout.span(shard)).map(|it| it.shard));
+        let successors = Vec::from_iter(successors.into_iter().flat_map(|shard| layout.replicas(shard)).copied());
+        let judge = |standings: &Standings| fate(&layout, id, history, standings);
+        judge(&self.ask_about(map, &successors, |standings| judge(standings) != Fate::Undecided))
+    }
+
+    /// Returns whether the data has gone.
+    fn carry_out(&self, fate: Fate, node: &Node, storage: &Storage) -> Result<bool> {
         match fate {
             Fate::Undecided => return Ok(false),
             Fate::Superseded(proof) => {
-                let deleted = folders::delete_gently(&storage, &proof);
+                let deleted = folders::withdraw_anchor(storage).and_then(|()| folders::delete_gently(storage, &proof));
                 deleted.with_context(|| format!("cannot delete {}", storage.data.display()))?;
                 self.log(format_args!("deleted the data that `{}` left here", node.name));
             }
             Fate::Forsaken => {
-                let kept = folders::set_aside(&storage);
+                let kept = folders::set_aside(storage);
                 let kept = kept.with_context(|| format!("cannot rename {}", storage.data.display()))?;
                 self.log(format_args!(
                     "keeps the data that `{}` left here as {}, since nothing shows that any replica has it",

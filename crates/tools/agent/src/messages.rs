@@ -78,6 +78,9 @@ pub struct Report {
     pub hosts_all: bool,
     /// Whether the agent has accepted a next version, and has not heard what became of it.
     pub is_in_doubt: bool,
+    /// Whether the agent has no map, and its ledger has no vote.
+    #[serde(default)]
+    pub has_never_voted: bool,
     /// Whether nothing is left here of earlier changes, so that their ports and their space are free.
     pub is_tidy: bool,
     /// How many replicas the agent's map places on its machine.
@@ -138,4 +141,6 @@ pub struct Offer {
     pub manifest: String,
     /// Only the last image has this.
     pub incarnation: Option<Incarnation>,
+    /// The nonce of the founding under which the replica ran. Only the last image has this too.
+    pub founding: Option<u64>,
 }

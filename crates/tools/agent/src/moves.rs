@@ -89,7 +89,7 @@ impl Agent {
                     let fetched = self.agents.fetch(source, &Request::File { of, file }, file.bytes);
                     Ok(self.throttled(&file, fetched.map_err(|error| io::Error::other(format!("{error:#}")))?))
                 })?;
-                anyhow::Ok((manifest.position, offer.incarnation))
+                anyhow::Ok((manifest.position, offer))
             };
             if let Err(error) = fetch(Request::Image { of, extends_the_last: false }) {
                 // What was copied before the source got a new disk is of no use, and the receiver takes no image beside it.
@@ -110,7 +110,8 @@ impl Agent {
             if !is_fit || self.map().is_some_and(|map| !self.taken_among(Port::all_of(&map, to)).is_empty()) {
                 None
             } else {
-                let (position, incarnation) = fetch(Request::LastImage { of })?;
+                let (position, Offer { incarnation, founding, .. }) = fetch(Request::LastImage { of })?;
+                founding.into_iter().try_for_each(|founding| folders::note_history(&staged, founding))?;
                 receiver.install_for_a_move(&staged.anchor, incarnation.context("the source gave no incarnation")?)?;
                 Some(position)
             }
@@ -157,7 +158,7 @@ impl Agent {
         let (manifest, mut state) = (String::from_utf8(image.manifest().encode())?, self.state());
         self.leaver(&state, of)?;
         state.departures.insert(of, Departure { node, image, deadline: None, lock: None });
-        Ok(Offer { manifest, incarnation: None })
+        Ok(Offer { manifest, incarnation: None, founding: None })
     }
 
     pub(crate) fn offer_last_image(&self, of: Generation) -> Result<Offer> {
@@ -187,7 +188,7 @@ impl Agent {
             let stopped =
                 Departure { node: id, image, deadline: Some(Instant::now() + DESTINATION_TIMEOUT), lock: Some(lock) };
             *self.state().departures.get_mut(&of).context("the move was called off")? = stopped;
-            Ok(Offer { manifest, incarnation: Some(incarnation) })
+            Ok(Offer { manifest, incarnation: Some(incarnation), founding: standing.founding })
         };
         self.log(format_args!("stops `{}` for its move", node.name));
         stop().inspect_err(|_| _ = self.give_verdict(of, None))

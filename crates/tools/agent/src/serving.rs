@@ -93,6 +93,9 @@ impl Agent {
             return Ok(Vote::Decided(later.clone()));
         }
         state.ledger.record(|entries| entries.acceptor = entries.acceptor.after(motion))?;
+        if base.version == base.first.version && !state.ledger.has_every_first_vote() {
+            return Ok(Vote::Doubtful(state.ledger.acceptor.clone()));
+        }
         Ok(Vote::Cast(state.ledger.id.clone(), state.ledger.acceptor.clone()))
     }
 
@@ -117,6 +120,7 @@ impl Agent {
         let with_age = |it: &Progress| Progress { age: it.began.map_or(it.age, |at| at.elapsed()), ..it.clone() };
         Ok(Report {
             is_in_doubt: acceptor.accepted.is_some() && acceptor.version > stamp.version,
+            has_never_voted: cluster.map.is_none() && acceptor.version == 0,
             stamp,
             map,
             ledger: state.ledger.id.clone(),

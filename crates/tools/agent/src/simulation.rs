@@ -52,7 +52,7 @@ struct Host {
     timers: Timers,
     running: BTreeSet<(NodeId, Generation)>,
     folders: BTreeMap<NodeId, Folder>,
-    staged: BTreeMap<Generation, Folder>,
+    staged: BTreeMap<(NodeId, Generation), Folder>,
     kept: Vec<Folder>,
 }
 
@@ -88,9 +88,7 @@ fn no_key_is_lost_and_health_can_be_reached_whatever_befalls_the_machines() {
     }
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "a key is in no folder")]
 fn a_staged_copy_is_kept_if_two_disks_of_its_shard_are_lost() {
     World::new(803).suffer();
 }

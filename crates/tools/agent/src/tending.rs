@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use becalm_cluster::{Cluster, Generation, Map, Node, Order, Standing, Storage};
@@ -11,16 +11,17 @@ use becalm_operate::admin::Admin;
 use becalm_operate::machine::is_running;
 
 use crate::heirs::Estate;
-use crate::messages::Job;
+use crate::messages::{Job, Report, Request, Stamp};
 use crate::{Agent, NODE_TIMEOUT, State, folders, with_each};
 
 /// The time between two tendings while something is changing, and otherwise. A new map cuts either short.
 pub const BUSY_PAUSE: Duration = Duration::from_millis(100);
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
+const BUSY_AT_FIRST: Duration = Duration::from_secs(10);
 
 impl Agent {
     pub(crate) fn tend_for_ever(self: &Arc<Self>) {
-        let mut seen = 0;
+        let (mut seen, began) = (0, Instant::now());
         loop {
             let (cluster, mut pause) = (self.cluster(), IDLE_PAUSE);
             if let Some(map) = &cluster.map {
@@ -35,9 +36,27 @@ impl Agent {
             {
                 // The cluster's first change may be to give this machine up, and its folders must then name their histories.
                 with_each(&self.living_here(&cluster), |id| self.standing_of(&admin, &cluster.nodes[id as usize]));
+                // The agents of a new cluster start within moments of each other.
+                if !self.make_sure_of_no_first_vote(&cluster) && began.elapsed() < BUSY_AT_FIRST {
+                    pause = BUSY_PAUSE;
+                }
             }
             self.await_change(&mut seen, pause);
         }
+    }
+
+    /// Notes that the ledger has forgotten no vote for the first map, if no agent has cast one. Returns whether that is known.
+    fn make_sure_of_no_first_vote(&self, cluster: &Cluster) -> bool {
+        if !self.state().ledger.has_every_first_vote() {
+            let reports = self.agents.ask_all::<Report>(cluster.machines.clone(), &Request::Report(Stamp::default()));
+            if reports.filter(|(_, it)| it.as_ref().is_ok_and(|it| it.has_never_voted)).count()
+                == cluster.machines.len()
+            {
+                // If the disk is full, the next tending tries again.
+                _ = self.state().ledger.record(|entries| entries.complete_as = Some(entries.id.clone()));
+            }
+        }
+        self.state().ledger.has_every_first_vote()
     }
 
     fn tend(self: &Arc<Self>, cluster: &Cluster, map: &Map) -> Result<()> {
@@ -65,8 +84,9 @@ impl Agent {
         if standings.values().any(|standing| standing.map.0 + u64::from(standing.has_seen_a_later_map) > version) {
             self.agents.latest(cluster).iter().try_for_each(|map| self.learn(&mut self.state(), map))?;
         }
-        self.tend_leftovers(cluster, map, &standings);
-        furnished.and(self.delete_unneeded_staging(cluster, map))
+        let copies = self.sort_out_staging(cluster, map);
+        self.tend_leftovers(cluster, map, &standings, copies.as_ref().cloned().unwrap_or_default());
+        furnished.and(copies.map(drop))
     }
 
     pub(crate) fn storage(&self, node: &Node) -> Storage {
@@ -128,7 +148,10 @@ impl Agent {
                     missing = self.storage(node(id)).check();
                     continue;
                 }
-                Some(_) => folders::delete(&folders::staged(dir, node(id)))?,
+                Some(_) => match folders::staged(dir, node(id)) {
+                    staged if folders::is_whole(&staged) => drop(folders::set_aside(&staged)?),
+                    draft => folders::delete(&draft)?,
+                },
                 None if folders::staged(dir, node(id)).anchor.exists() => folders::promote(dir, &[node(id)])?,
                 None if state.ledger.has_seen_placed(node(id)) => folders::prepare(&self.storage(node(id)))?,
                 None if self.storage(node(id)).check().is_err() => {
@@ -192,12 +215,14 @@ impl Agent {
         Ok(standing)
     }
 
-    fn delete_unneeded_staging(&self, cluster: &Cluster, map: &Map) -> Result<()> {
+    /// Deletes the drafts that no change needs any more. Returns the whole copies of replicas that were staged in vain.
+    fn sort_out_staging(&self, cluster: &Cluster, map: &Map) -> Result<Vec<(NodeId, Storage)>> {
         // Only this thread begins jobs.
         let is_writing = |generation| {
             let is_for_it = |job: &Job| *job == Job::Arrival(generation) || matches!(job, Job::Heirs(_));
             self.state().jobs.keys().any(is_for_it)
         };
+        let mut copies = Vec::new();
         for (name, generation) in folders::all_staged(&self.setup.dir) {
             let planned = map.moves.iter().map(|it| &it.to).chain(map.recut.iter().flat_map(|open| &open.nodes));
             let mut needed = cluster.nodes.iter().filter(|node| !node.is_retired).chain(planned);
@@ -206,9 +231,15 @@ impl Agent {
                 && !needed.any(|it| (&it.name, it.generation) == (&name, generation))
                 && !is_writing(generation)
             {
-                folders::delete(&folders::staged(&self.setup.dir, &Node { name, generation, ..Node::default() }))?;
+                // An heir's sources are on this machine, and go only on proof.
+                let moved = cluster.node_id(&name).ok().filter(|_| generation != Generation::OF_AN_HEIR);
+                let staged = folders::staged(&self.setup.dir, &Node { name, generation, ..Node::default() });
+                match moved.filter(|_| folders::is_whole(&staged)) {
+                    Some(id) => copies.push((id, staged)),
+                    None => folders::delete(&staged)?,
+                }
             }
         }
-        Ok(())
+        Ok(copies)
     }
 }

@@ -3,7 +3,7 @@
 use crate::cluster::Existing;
 use crate::start::Which;
 use anyhow::{Context, Result};
-use becalm_cluster::{Storage, own_folder};
+use becalm_cluster::{Storage, own_folder, write_durably};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -39,9 +39,25 @@ pub struct Args {
     // tell such a copy from a backup. Turn it on once, after a move. See `journal/bugs/337-machine-from-a-snapshot.md`.
     #[arg(long, conflicts_with = "restored")]
     moved: bool,
+    /// Do nothing if this file exists, and make it otherwise. Keep it off the volumes, for a service that runs this at every start
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["restored", "moved"])]
+    once: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let Some(note) = &args.once else { return prepare(&args) };
+    if note.try_exists().with_context(|| format!("cannot look for {}", note.display()))? {
+        println!("{} says that this has been done, so nothing is made", note.display());
+        return Ok(());
+    }
+    // A spare has nothing to prepare, and its agent makes whatever it is given later.
+    if !args.is_for_an_idle_machine()? {
+        prepare(&args)?;
+    }
+    write_durably(note, b"", 0o600).with_context(|| format!("cannot write {}", note.display()))
+}
+
+fn prepare(args: &Args) -> Result<()> {
     let Folders { own, forerunners } = args.folders()?;
     if args.moved {
         own.iter().try_for_each(Storage::check)?;
@@ -57,7 +73,7 @@ pub fn run(args: Args) -> Result<()> {
     forerunners.iter().try_for_each(|storage| args.mark_anchor(storage))?;
     // An agent that finds another lock file knows that it may have forgotten promises.
     if let Some(lock) =
-        args.dir.map(|dir| dir.join(becalm_agent::LOCK_FILE)).filter(|lock| args.restored && lock.exists())
+        args.dir.as_ref().map(|dir| dir.join(becalm_agent::LOCK_FILE)).filter(|lock| args.restored && lock.exists())
     {
         std::fs::remove_file(lock)?;
     }
@@ -71,13 +87,19 @@ struct Folders {
 }
 
 impl Args {
+    fn is_for_an_idle_machine(&self) -> Result<bool> {
+        let Some((given, dir)) = self.cluster.clone().zip(self.dir.as_ref()) else { return Ok(false) };
+        Ok(self.which.node.is_none() && self.which.nodes(&Existing { given }.load_for(dir)?).is_err())
+    }
+
     fn mark_anchor(&self, storage: &Storage) -> Result<()> {
         let anchor = storage.anchor.display();
         if self.restored {
             storage.erase_anchor().with_context(|| format!("cannot erase the anchor {anchor}"))?;
             println!("{anchor} is erased");
         } else if self.moved {
-            storage.adopt_anchor().with_context(|| format!("cannot change the anchor {anchor}"))?;
+            becalm_server::adopt_anchor(&storage.anchor)
+                .with_context(|| format!("cannot change the anchor {anchor}"))?;
             println!("{anchor} will be believed at the node's next start");
         }
         Ok(())

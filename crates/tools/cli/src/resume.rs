@@ -3,7 +3,7 @@
 use crate::cluster::Existing;
 use crate::reconcile::{OpenTakes, needed};
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_operate::reconcile::Waivers;
+use becalm_operate::reconcile::{OLD_CLUSTER, Waivers};
 
 #[derive(clap::Args)]
 #[command(
@@ -37,6 +37,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     resumed.iter().for_each(|shard| println!("The shard of {} is resumed.", admin.names(&shard.replicas)));
     if resumed.iter().any(|shard| shard.is_drill) {
         println!("{}", becalm_launch::restored::DRILL);
+    }
+    if !resumed.is_empty() && !args.waive.iter().any(|name| name == OLD_CLUSTER) {
+        becalm_launch::replace_original(&cluster, &args.cluster.file()?.with_file_name(""))?;
     }
     println!("No shard is held.");
     Ok(())

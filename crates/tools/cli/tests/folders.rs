@@ -95,3 +95,22 @@ fn a_cluster_file_is_not_written_through_a_link() {
     assert!(becalm(home.path(), "cluster a.calm --machines machines --out planted.toml").contains("exists"));
     assert!(!home.path().join("target").exists());
 }
+
+#[test]
+fn a_unit_prepares_its_volume_at_its_first_start_and_never_a_bare_mount_point_after_that() {
+    let home = home();
+    assert_eq!(becalm(home.path(), "deploy systemd ."), "");
+    let units = home.path().join("deploy").read_dir().unwrap().map(|it| it.unwrap().path().join("becalm-r-1.service"));
+    let unit = units.flat_map(fs::read_to_string).next().unwrap().replace("\\\n", "").replace("/var/lib/", "");
+    let line = unit.lines().find(|line| line.starts_with("ExecStartPre=")).unwrap();
+    let command = Vec::from_iter(line.split_whitespace().skip(1)).join(" ");
+    let folders = unit.lines().find_map(|line| line.strip_prefix("StateDirectory=")).unwrap();
+    let has_data_after_a_start = || {
+        folders.split(' ').for_each(|folder| fs::create_dir_all(home.path().join(folder)).unwrap());
+        assert_eq!(becalm(home.path(), &command), "");
+        home.path().join("becalm/data/r-1").exists()
+    };
+    assert!(has_data_after_a_start());
+    fs::rename(home.path().join("becalm"), home.path().join("unmounted")).unwrap();
+    assert!(!has_data_after_a_start());
+}

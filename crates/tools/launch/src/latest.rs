@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files;
 
-const STAMP_FILE: &str = "stamp.json";
+pub const STAMP_FILE: &str = "stamp.json";
 const UNSTOPPED: &str = "is a copy of a cluster that had not been stopped";
 
 /// What the user says of a folder.
@@ -107,7 +107,7 @@ impl Witness {
     }
 }
 
-fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+pub fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
     let found = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         found => found.map_err(anyhow::Error::from).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),

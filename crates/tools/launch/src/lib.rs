@@ -24,6 +24,7 @@ mod sample;
 mod scaled;
 mod settings;
 mod stub;
+mod succession;
 pub mod terms;
 mod up;
 mod usable;
@@ -42,6 +43,7 @@ pub use latest::Provenance;
 pub use layout::Endpoints;
 pub use nodes::CLUSTER_FILE;
 pub use settings::{needed_when_carried, new_cluster_name};
+pub use succession::replace_original;
 pub use up::{Options, SERVED_FILE, up};
 pub use usable::{Values, usable};
 

@@ -27,6 +27,7 @@ use crate::nodes::{self, CLUSTER_FILE, LISTING_FILE, Launcher};
 use crate::past::{Backup, Past, Record};
 use crate::settings::{Settings, new_cluster_name, secret_file};
 use crate::stub::Placed;
+use crate::succession::Succession;
 use crate::usable::Values;
 use crate::{Cache, files, restored, sample, scaled, terms};
 
@@ -94,6 +95,10 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         restored::check_whole(dir, program)?;
         cluster.drill |= restored::begins_a_drill(dir, options)?;
     }
+    let succession = Succession::of(&cluster, dir, &Cache::open()?);
+    if said.is_none() {
+        succession.check()?;
+    }
     let private = options.sources.iter().filter(|it| restored::is_elsewhere(it.1)).map(|it| it.0.clone()).collect();
     let (mut settings, listen) =
         (Settings::new(program, &options.settings, &private, &past), options.listen.or(past.listen()));
@@ -139,12 +144,16 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     }
     let mut storages = placed.iter().filter(|node| node.keeps_data()).map(|node| Storage::under(dir, &node.name));
     match provenance {
-        Some(Provenance::Moved) => {
-            storages.chain(scaled::in_mid_switch(placed, dir)).try_for_each(|it| it.adopt_anchor())?
-        }
+        Some(Provenance::Moved) => storages
+            .chain(scaled::in_mid_switch(placed, dir))
+            .try_for_each(|it| becalm_server::adopt_anchor(&it.anchor))?,
         Some(Provenance::Restored) => storages.try_for_each(|it| it.prepare().and_then(|_| it.erase_anchor()))?,
         None => {}
     }
+    succession.enter(said.is_some())?;
+    succession.announce(&cluster)?;
+    // A restore may have been resumed during the build.
+    succession.check()?;
     witness.count(false)?;
     let backup = (!is_new).then(|| Backup::of(dir, program)).transpose()?;
     let key_sets = crate::key_sets::KeySets::new(program, &options.sources, dir)?;

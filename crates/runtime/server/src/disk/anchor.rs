@@ -5,8 +5,8 @@
 //! can carry a copy of the log's last write. Then one sync does for both: if a power cut keeps the anchor and loses
 //! that write, the copy puts it back. An older data folder still falls short of the anchor, as it should.
 //!
-//! After the two copies comes the file's [`Origin`]. `becalm prepare --moved` cuts that off, so a file that has none is
-//! believed on an operator's word, and is given one. Each anchor is also noted in a [`MemoryAnchor`].
+//! After the two copies comes the file's [`Origin`]. A file from before origins has none, and is given one.
+//! Each anchor is also noted in a [`MemoryAnchor`].
 
 use std::fs;
 use std::io;
@@ -16,10 +16,11 @@ use becalm_cluster::ANCHOR_BYTES;
 use becalm_node::{Anchor, Continuity, Incarnation, Position};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::adoption;
 use super::blocks::BlockFile;
 use super::files::{make_private, sync_parents};
 use super::log::Log;
-use super::memory_anchor::{MemoryAnchor, Progress, forget_originals};
+use super::memory_anchor::{MemoryAnchor, Progress, delete_word, forget_originals};
 use super::origin::Origin;
 use super::segment::{Patch, Segment};
 
@@ -37,6 +38,8 @@ pub struct AnchorFile {
     /// Up to this many writes, each fills the rest of its copy with zeros.
     clears_until: u64,
     memory: Option<MemoryAnchor>,
+    /// The origin under which an operator's word for this anchor is filed, until the first commit.
+    vouched_at: Option<Origin>,
     /// What was known of the anchor when the file was opened.
     pub continuity: Continuity,
 }
@@ -93,11 +96,13 @@ impl AnchorFile {
         let unwritten = here.filter(|_| origin.is_none() || is_copy);
         let writes = found.as_ref().map_or(0, |found| found.writes);
         let (file, continuity) = (BlockFile::open(path)?, Continuity::Unknown);
-        let mut anchors = AnchorFile { file, owner, writes, unwritten, clears_until: 0, memory: None, continuity };
+        let mut anchors =
+            AnchorFile { file, owner, writes, unwritten, clears_until: 0, memory: None, vouched_at: None, continuity };
         if let Some(here) = here {
             let warn = |error: &io::Error| tracing::warn!(%error, "cannot keep an anchor in /dev/shm, so each start will wait for the node's peers");
             anchors.memory = MemoryAnchor::open(path, former, &here).inspect_err(warn).ok();
-            anchors.compare_with_memory(former, found.as_mut(), tail.is_empty())?;
+            anchors.vouched_at = adoption::is_vouched(&here, &bytes).then_some(here);
+            anchors.compare_with_memory(former, found.as_mut())?;
         }
         make_private(path)?;
         if found.is_some() {
@@ -107,10 +112,10 @@ impl AnchorFile {
         Ok((anchors, found))
     }
 
-    fn compare_with_memory(&mut self, owner: u64, found: Option<&mut Found>, is_vouched: bool) -> io::Result<()> {
+    fn compare_with_memory(&mut self, owner: u64, found: Option<&mut Found>) -> io::Result<()> {
         let remembered = self.memory.as_ref().and_then(|memory| memory.progress);
         match (found, remembered) {
-            (Some(found), _) if is_vouched => {
+            (Some(found), _) if self.vouched_at.is_some() => {
                 self.continuity = Continuity::Vouched;
                 if let Some(memory) = &mut self.memory {
                     memory.forget().and_then(|()| forget_originals(owner, found.anchor))?;
@@ -149,6 +154,8 @@ impl AnchorFile {
     /// covers the anchor's file, and the anchor can carry a copy of the log's last write. Otherwise the log is synced
     /// first, and then the anchor. If the disk is full, this may be called again.
     pub fn commit(&mut self, log: &mut Log, anchor: Anchor) -> io::Result<()> {
+        self.vouched_at.iter().try_for_each(delete_word)?;
+        self.vouched_at = None;
         self.memory.iter_mut().try_for_each(|memory| memory.note_writing(anchor))?;
         self.commit_to_one_copy(log, anchor)?;
         // An idle node might not write the other copy for a long time.

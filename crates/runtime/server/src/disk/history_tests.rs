@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::tests::{options, scratch, snapshot};
 use super::writers::Changes;
-use super::{Disk, DiskEvent, Options};
+use super::{Disk, DiskEvent, Options, adopt_anchor};
 use crate::mailbox::{Mailbox, Report};
 
 /// A node's data folder and anchor.
@@ -280,7 +280,7 @@ fn a_copied_anchor_counts_as_blank_until_it_is_written_again_or_adopted() {
     assert!(machine.is_trusted());
     replace_anchor_by_a_copy(&machine);
     assert_eq!([(); 2].map(|()| machine.is_trusted()), [false; 2]);
-    machine.1.storage.adopt_anchor().unwrap();
+    adopt_anchor(&machine.1.storage.anchor).unwrap();
     assert!(machine.is_trusted());
 
     replace_anchor_by_a_copy(&machine);
@@ -308,9 +308,32 @@ fn a_disk_is_proven_only_as_this_machine_left_it_and_is_not_trusted_once_it_is_r
     data.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     fs::write(&machine.1.storage.anchor, anchor).unwrap();
     assert_eq!([(); 2].map(|()| machine.is_trusted()), [false; 2]);
-    machine.1.storage.adopt_anchor().unwrap();
+    adopt_anchor(&machine.1.storage.anchor).unwrap();
     assert_eq!(machine.run(|node| node.continuity), Continuity::Vouched);
     assert!(machine.is_trusted());
+}
+
+#[test]
+fn a_snapshot_from_after_an_adoption_does_not_bring_that_word_back() {
+    let mut machine = Machine::new(&crate::os::random().to_string());
+    machine.1.detects_copies = true;
+    machine.run(|node| _ = node.commit(3, 10));
+    replace_anchor_by_a_copy(&machine);
+    adopt_anchor(&machine.1.storage.anchor).unwrap();
+    let (data, anchor) = (snapshot(&machine.path("data")), fs::read(&machine.1.storage.anchor).unwrap());
+    assert_eq!(machine.run(|node| node.commit(1, 10).continuity), Continuity::Vouched);
+    let revert = || {
+        machine.logs().into_iter().for_each(|path| fs::remove_file(path).unwrap());
+        data.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        fs::write(&machine.1.storage.anchor, &anchor).unwrap();
+    };
+    revert();
+    assert!(!machine.is_trusted(), "the machine's memory knows better");
+
+    revert();
+    let origin = super::origin::Origin::of(&machine.1.storage.anchor).unwrap();
+    super::memory_anchor::delete(machine.1.identity.first_label().owner(), &origin);
+    assert_eq!(machine.run(|node| node.continuity), Continuity::Unknown, "after a boot it needs its peers");
 }
 
 #[test]
@@ -320,7 +343,7 @@ fn an_original_is_no_longer_proven_once_its_copy_has_been_adopted_on_the_same_ma
     original.run(|node| _ = node.commit(37, 10));
     let mut copy = std::process::Command::new("cp");
     assert!(copy.arg("-a").args([original.path("."), moved.path(".")]).status().unwrap().success());
-    moved.1.storage.adopt_anchor().unwrap();
+    adopt_anchor(&moved.1.storage.anchor).unwrap();
     moved.run(|node| _ = node.commit(1, 10));
     assert_eq!(original.run(|node| node.continuity), Continuity::Unknown);
 }

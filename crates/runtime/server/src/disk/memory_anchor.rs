@@ -8,7 +8,7 @@ use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ use crate::os;
 
 const FOLDER: &str = "/dev/shm";
 const PREFIX: &str = "becalm-anchor-";
+/// The owner under which an operator's word is filed. A write stamp has 0, and a node's is a hash.
+const OPERATOR: u64 = 1;
 /// The length of a [`Progress`], after which the file has the [`Origin`] of its anchor, and from `PATH_AT` on its path.
 const PROGRESS_BYTES: usize = 32;
 const PATH_AT: usize = 64;
@@ -85,6 +87,23 @@ impl MemoryAnchor {
 /// Deletes the memory anchor of this anchor's file, if it has one that is ours.
 pub fn delete(owner: u64, origin: &Origin) {
     _ = path_of(owner, origin).and_then(fs::remove_file);
+}
+
+/// Leaves a number for the next start of this anchor's node, which may run as another user than this process.
+pub fn leave_word(anchor: &Path, origin: &Origin, word: u64) -> io::Result<()> {
+    delete_word(origin)?;
+    let mut memory = MemoryAnchor::open(anchor, OPERATOR, origin)?;
+    memory.note_synced(Anchor { incarnation: Incarnation::NONE, position: Position(word) })?;
+    fchown(&memory.file, Some(anchor.metadata()?.uid()).filter(|_| os::user() == 0), None)
+}
+
+pub fn delete_word(origin: &Origin) -> io::Result<()> {
+    unless_missing(fs::remove_file(path_of(OPERATOR, origin)?)).map(drop)
+}
+
+pub fn read_word(origin: &Origin) -> Option<u64> {
+    let (_, bytes) = open_own(&path_of(OPERATOR, origin).ok()?, false).ok()?;
+    Some(decode(&bytes)?.synced.position.0)
 }
 
 /// Takes the proof from any original on this machine, of which a copy with this anchor is about to run.

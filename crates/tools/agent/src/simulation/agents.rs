@@ -7,7 +7,7 @@ use serde_json::json;
 use super::*;
 use crate::agreement::{self, Vote};
 use crate::heirs::Estate;
-use crate::leftovers::{Fate, History, fate};
+use crate::leftovers::{Fate, History, Standings, fate};
 use crate::messages::{Progress, Report, Space, Stamp};
 use crate::plan::turn::Turn;
 use crate::plan::{Fitness, Inspector, Port, Survey};
@@ -246,8 +246,7 @@ impl World {
                 self.host(name).running.insert((id, node.generation));
             }
         }
-        let is_needed = |generation| plan::all_nodes(&map).any(|it| !it.is_retired && it.generation == generation);
-        self.host(name).staged.retain(|&generation, _| generation > map.generation || is_needed(generation));
+        self.dispose_of_copies(name, &map);
         for open in map.moves.iter().filter(|open| open.verdict.is_none()) {
             let source = &map.nodes[open.node as usize].machine;
             if source == name && open.is_unwanted {
@@ -279,20 +278,20 @@ impl World {
             }
             Some(folder)
         };
-        let folder = inherit().or(host.staged.remove(&generation)).unwrap_or_default();
+        let folder = inherit().or(host.staged.remove(&(id, generation))).unwrap_or_default();
         host.kept.extend(host.folders.insert(id, Folder { generation, ..folder }));
         true
     }
 
     fn receive(&mut self, map: &Map, source: &str, open @ Move { node, to, .. }: &Move) -> Result<()> {
         self.learn(source, map)?;
-        if self.hosts[&to.machine].staged.contains_key(&to.generation) || !self.could_start(map, to) {
+        if self.hosts[&to.machine].staged.contains_key(&(*node, to.generation)) || !self.could_start(map, to) {
             return self.give_verdict(source, open, Verdict::CalledOff);
         }
         let have_room = !self.hosts[source].is_full && !self.hosts[&to.machine].is_full;
         ensure!(have_room && self.node(*node).machine == source && self.is_well(*node), "it cannot be copied");
         let copy = self.hosts[source].folders[node].clone();
-        self.host(&to.machine).staged.insert(to.generation, copy);
+        self.host(&to.machine).staged.insert((*node, to.generation), copy);
         ensure!(!self.is_lost(), "the request for the verdict is lost");
         self.give_verdict(source, open, Verdict::Moved)
     }
@@ -312,11 +311,30 @@ impl World {
         host.folders.keys().copied().filter(has_left).collect()
     }
 
+    fn standings(&self, map: &Map) -> Standings {
+        let reported = (0..map.nodes.len() as NodeId).filter(|&id| self.reach(&self.node(id).machine).is_ok());
+        reported.filter_map(|id| Some((id, self.standing(id)?))).collect()
+    }
+
+    fn dispose_of_copies(&mut self, name: &str, map: &Map) {
+        let is_needed = |generation| plan::all_nodes(map).any(|it| !it.is_retired && it.generation == generation);
+        for (key @ (id, generation), copy) in self.hosts[name].staged.clone() {
+            if generation <= map.generation && !is_needed(generation) {
+                let history = copy.founding.map_or(History::Blank, History::Of);
+                let (fate, host) = (fate(&map.layout(), id, history, &self.standings(map)), self.host(name));
+                match fate {
+                    Fate::Superseded(_) => _ = host.staged.remove(&key),
+                    Fate::Forsaken => host.kept.extend(host.staged.remove(&key)),
+                    Fate::Undecided => {}
+                }
+            }
+        }
+    }
+
     fn dispose_of_leftovers(&mut self, name: &str) {
         for id in self.leftovers(name) {
             let map = self.hosts[name].map.as_ref().unwrap();
-            let reported = (0..map.nodes.len() as NodeId).filter(|&id| self.reach(&self.node(id).machine).is_ok());
-            let standings = BTreeMap::from_iter(reported.filter_map(|id| Some((id, self.standing(id)?))));
+            let standings = self.standings(map);
             let mut heirs = map.recuts.iter().flat_map(|it| Estate::of_source(map, it, id)).flat_map(|it| it.heirs);
             if heirs.any(|it| {
                 self.node(it).machine == name

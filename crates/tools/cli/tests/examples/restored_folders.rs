@@ -9,7 +9,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::client::Client;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, up_command};
 use crate::fleet::printed;
 use crate::operations::wait_for;
 
@@ -46,6 +46,38 @@ impl Desk {
         assert!(output.status.success(), "becalm {words}: {}", printed(&output));
         printed(&output)
     }
+}
+
+#[test]
+fn an_original_that_returns_at_other_addresses_is_found_and_does_not_start_once_its_restore_is_resumed() {
+    let desk = Desk(tempfile::tempdir().unwrap());
+    let (program, old, new) = (desk.path("notes.calm"), desk.path("old"), desk.path("new"));
+    fs::write(&program, NOTES).unwrap();
+    let original = Cluster::up(&program, &old, &[]);
+    desk.ok("backup old --to place");
+    drop(original);
+    desk.ok("restore folder --from place --dir new");
+    let restore = Cluster::up(&program, &new, &[]);
+    let listed = desk.ok("reconcile list new");
+    let resume = listed.split_once("run: becalm ").unwrap().1.trim();
+
+    let elsewhere = format!("127.232.{}.{}", fastrand::u8(1..255), fastrand::u8(1..255));
+    let original = Cluster::up_with(&program, &old, &[], &["--host", &elsewhere]);
+    let refusal = Command::new(env!("CARGO_BIN_EXE_becalm")).args(resume.split(' ')).current_dir(&desk.0).output();
+    assert!(printed(&refusal.unwrap()).contains("still answers"));
+    drop((original, restore));
+
+    let restore = Cluster::up_with(&program, &new, &[], &["--quiet-seconds", "1"]);
+    desk.ok("reconcile calls new");
+    desk.ok(&format!("{resume} --waive bar:print"));
+    let is_refused = |dir| {
+        let output = up_command(&program, dir, &[]).env("CARGO", "/no/cargo").output().unwrap();
+        printed(&output).contains("has taken the place of this one")
+    };
+    assert!(is_refused(&old));
+    drop(restore);
+    drop(Cluster::up_with(&program, &old, &[], &["--moved"]));
+    assert!(is_refused(&new));
 }
 
 #[test]

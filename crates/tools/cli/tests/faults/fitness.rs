@@ -40,6 +40,39 @@ fn a_planner_that_cannot_save_the_map_holds_up_no_cancellation_and_can_be_remove
 }
 
 #[test]
+fn an_agent_that_has_lost_its_vote_for_the_first_map_helps_to_choose_no_other() {
+    with_carts(|fleet| {
+        stop(fleet, &[3]);
+        await_that(|| becalm(fleet.dir.path(), "scale . --replace-after 201").status().unwrap().success());
+        stop(fleet, &[1, 2]);
+        shell(fleet, "rm -rf cluster.map m2/*");
+        [2, 3].into_iter().for_each(|machine| fleet.start(machine, ""));
+        await_that(|| fleet.fails("scale . --replace-after 202").contains("--trust-disks"));
+        fleet.succeeds("scale . --trust-disks");
+    });
+}
+
+#[test]
+fn a_whole_copy_that_was_staged_in_vain_goes_only_if_its_shard_has_its_history() {
+    with_carts(|fleet| {
+        fleet.list(&[1, 2, 6], &[]);
+        fleet.start(6, "");
+        fleet.succeeds("scale . --machines machines");
+        let has = |name: &str| {
+            glob::glob(&format!("{}/m1/data/*.{name}-*", fleet.dir.path().display())).unwrap().next().is_some()
+        };
+        let map: becalm_cluster::Map =
+            serde_json::from_slice(&std::fs::read(fleet.dir.path().join("cluster.map")).unwrap()).unwrap();
+        for (edit, is_kept) in [(":", false), ("echo 1 > copy/founding", true)] {
+            let copy = "node=$(ls m1/data); mkdir -p copy/log; echo batch > copy/log/1; cp m1/data/$node/founding copy";
+            shell(fleet, &format!("{copy}; {edit}; mv copy m1/data/$node.staged-{}", map.generation.0));
+            await_that(|| !has("staged"));
+            assert_eq!(has("kept"), is_kept);
+        }
+    });
+}
+
+#[test]
 fn a_ledger_that_was_reverted_in_place_makes_no_majority_but_on_an_operators_word() {
     with_carts(|fleet| {
         fleet.succeeds("scale . --replace-after 200");

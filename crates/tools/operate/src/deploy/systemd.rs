@@ -20,10 +20,12 @@ pub fn files(cluster: &Cluster) -> Vec<File> {
             false => String::new(),
             true => format!(" \\\n    --data /var/lib/becalm/data/{name} --anchor /var/lib/becalm/anchors/{name}"),
         };
-        // `RequiresMountsFor` keeps this from running on a bare mount point.
+        // After the first start, a folder that is missing may be on a volume that is not mounted.
         let prepare = match node.keeps_data() {
             false => String::new(),
-            true => format!("ExecStartPre=/usr/local/lib/becalm/becalm prepare{storage}\n"),
+            true => format!(
+                "ExecStartPre=/usr/local/lib/becalm/becalm prepare --once /var/lib/becalm-prepared/{name}{storage}\n"
+            ),
         };
         let role = node.binary();
         let values = [
