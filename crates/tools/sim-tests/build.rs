@@ -33,6 +33,9 @@ const PROGRAMS: [(&str, &str); 22] = [
     ("stateless", "stateless.calm"),
 ];
 
+/// A program for one test, which those of all programs leave out.
+const MANY_STEPS: (&str, &str) = ("many_steps", "many_steps.calm");
+
 /// Copies of programs that may have changed since seeds were pinned on them.
 const PINNED: [(&str, &str); 12] = [
     ("pinned_auction", "pinned/auction.calm"),
@@ -165,7 +168,7 @@ const MISCOMPILED: [(&str, &str, Mistake); 5] = [
 
 fn main() {
     let mut code = String::new();
-    let listed = || PROGRAMS.into_iter().chain(PINNED);
+    let listed = || PROGRAMS.into_iter().chain(PINNED).chain([MANY_STEPS]);
     let correct = listed().map(|(name, _)| (name, name, Mistake::None));
     for (module, name, mistake) in correct.chain(MISCOMPILED) {
         let path = listed().find(|program| program.0 == name).expect("it is listed").1;

@@ -37,3 +37,13 @@ fn a_longer_lifetime_holds_through_its_rollout_and_its_rollback() {
     let options = Options { expire: Some(true), ..rolling_out() };
     assert_eq!(survey(&programs::answers_kept(), 0..60, &options, programs::cores()).failures, []);
 }
+
+#[test]
+fn workflows_whose_version_is_missing_can_be_ended_wherever_they_are() {
+    let options = Options { end_stranded: true, ..rolling_out() };
+    let summary = survey(&programs::shop(), 0..400, &options, programs::cores());
+    assert_eq!(summary.failures, []);
+    for path in ["abandoned for want of its version", "abandoned with its call pending"] {
+        assert!(summary.counts.keys().any(|name| name.ends_with(path)), "no seed has `{path}`:\n{summary}");
+    }
+}

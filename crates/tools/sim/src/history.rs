@@ -58,6 +58,8 @@ pub enum Entry<'s> {
     Founded(Shard),
     /// The workflow's seal has met a key in doubt, so it may repeat a request that was forgotten.
     MetDoubt(Run),
+    /// The operator has set about ending the workflow, since its leader lacks its version.
+    Stranded(Run),
     /// Every node says that nothing is in flight, so no finished workflow still holds anything.
     Quiescent,
     /// The liveness phase begins. From here until any targeted scenario, a majority of every shard is in good health.

@@ -64,6 +64,11 @@ impl Node {
         StoredValue::decode(&stored).phase.freezing_token()
     }
 
+    /// Tells the simulator whether this replica has all of its data, as far as its own disk shows.
+    pub fn has_its_data(&self) -> bool {
+        self.storage_node.as_ref().is_some_and(|it| it.has_its_data())
+    }
+
     /// Tells the simulator in which term the token was given under which this node has a key frozen.
     pub fn term_of_freeze(&self, table: TableId, key: &[u8]) -> Option<Term> {
         let token = self.token_of_freeze(table, key)?;

@@ -19,6 +19,7 @@ pub fn check(ledger: &Ledger, history: &History) -> Result<(), Violation> {
     let mut unclaimed: Vec<_> = ledger.calls.iter().collect();
     // Of the calls that an effect could belong to, the one that ends first has the least choice left.
     unclaimed.sort_by_key(|(span, ..)| span.ended);
+    let mut abandoned = Vec::from_iter(&ledger.abandoned_calls);
     let mut served = Vec::from_iter(history.iter().enumerate().filter(|(_, it)| matches!(it.1, Entry::Served { .. })));
     // A refusal that was not saved may go unheard, so it takes only what the effects have left.
     served.sort_by_key(|(_, it)| matches!(it.1, Entry::Served { is_saved: false, .. }));
@@ -31,6 +32,10 @@ pub fn check(ledger: &Ledger, history: &History) -> Result<(), Violation> {
         });
         let Some(owner) = owner else {
             if !is_saved {
+                continue;
+            }
+            if let Some(at) = abandoned.iter().position(|(began, made)| *began < moment && made == call) {
+                abandoned.remove(at);
                 continue;
             }
             let detail = format!("@{moment} the service acted on {call:?} under {key}, and no workflow knows");

@@ -20,6 +20,8 @@ pub const FOR_GOOD: &str = "what has expired never returns";
 pub struct Timeline {
     /// The true time of each moment.
     pub times: Vec<Micros>,
+    /// When any shard was founded.
+    pub foundings: Vec<Moment>,
     /// When anyone first began to seal each key, even a leader whose log was lost.
     first_fences: BTreeMap<(becalm_node::TableId, becalm_node::Bytes), Moment>,
     /// When each version was first served, by its number.
@@ -37,7 +39,13 @@ impl Timeline {
             _ => None,
         });
         let first_served = edits.chain([(0, 0)]).collect();
-        Timeline { first_served, times: history.iter().map(|it| it.0).collect(), first_fences: fences.collect() }
+        let foundings = (0..history.len()).filter(|&moment| matches!(history[moment].1, Entry::Founded(_))).collect();
+        Timeline {
+            foundings,
+            first_served,
+            times: history.iter().map(|it| it.0).collect(),
+            first_fences: fences.collect(),
+        }
     }
 }
 

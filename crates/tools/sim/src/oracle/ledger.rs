@@ -37,10 +37,14 @@ pub struct Ledger<'p> {
     pub contended: Vec<(Span, Vec<(StateKey, u64)>)>,
     /// Each call with the status and body that settled it.
     pub calls: Vec<(Span, Call, u16, Bytes)>,
+    /// The calls that an operator gave up, with when each began. Each may have taken effect once.
+    pub abandoned_calls: Vec<(Moment, Call)>,
     /// For each run and translated response, the service's own responses that mean the same.
     pub originals: BTreeMap<(Run, Bytes), Vec<Vec<u8>>>,
     /// Operations that found one of their keys gone. Which key is not said.
     pub expired: Vec<(Span, Vec<StateKey>)>,
+    /// The merges among those which could not tell whether they had stored their facts.
+    pub merges_in_doubt: Vec<(Span, Vec<StateKey>)>,
     /// The steps that have erased each key.
     pub erasures: BTreeMap<StateKey, Vec<Span>>,
     /// When the last fold began that each ordered value has had.

@@ -15,9 +15,11 @@ mod coverage;
 mod deadlines;
 mod expiry;
 mod folds;
+mod former_tags;
 mod lattices;
 mod ledger;
 pub mod overload;
+mod overtaken;
 mod replay;
 mod rules;
 mod runs;
@@ -95,10 +97,7 @@ impl<'s> Case<'s> {
             responses: calls::responses(history).into(),
         };
         let mut runs = runs::Runs::of(history, &scenario.fenced_at_once())?;
-        // A merge may first look for its facts as an earlier format stored them. The program sees nothing of that read.
-        let is_a_look =
-            |it: &runs::Performed| it.reads() && matches!(under_test.step(it.step).op, becalm_ir::Op::Merge(_));
-        runs.attempts.values_mut().for_each(|attempt| attempt.steps.retain(|it| !is_a_look(it)));
+        runs.attempts.values_mut().for_each(|attempt| former_tags::drop_looks(&judge, attempt));
         let mut replayed = replay::replay(&judge, &runs, counts)?;
         calls::check(&replayed.ledger, history)?;
         let derivable = rules::derivable(&judge, &replayed.ledger, |_, _, _| true)?;
@@ -156,6 +155,7 @@ impl<'s> Case<'s> {
         rules::check(judge, &replayed.ledger)?;
         counters::check(judge, &replayed.ledger)?;
         folds::check(judge, &replayed.ledger)?;
+        overtaken::check(judge, &replayed.ledger, counts)?;
         expiry::check(judge, &replayed.ledger)
     }
 

@@ -21,6 +21,8 @@ pub struct Runs<'h> {
     pub workflows: BTreeMap<Run, Workflow<'h>>,
     /// The workflows that may have had effects which a forced recovery forgot.
     pub in_doubt: BTreeSet<Run>,
+    /// When a shard that had been founded was first founded again.
+    pub first_recovery: Moment,
     pub settled: Vec<Moment>,
     pub liveness_requests: Range<Moment>,
     pub end: Moment,
@@ -52,6 +54,8 @@ pub struct Workflow<'h> {
     /// Whether the operator abandoned it, and the steps of the takes that the operator committed.
     pub is_abandoned: bool,
     pub committed_by_operator: Vec<StepId>,
+    /// Whether the operator ended it because its version was missing.
+    pub was_stranded: bool,
     /// The steps of its merges for which some key had room.
     pub granted: Vec<StepId>,
 }
@@ -139,11 +143,19 @@ impl<'h> Runs<'h> {
     /// A seal of a state that is `fenced_at_once` may be carried out though its intent is never committed.
     pub fn of(history: &'h History, fenced_at_once: &[TableId]) -> Result<Runs<'h>, Violation> {
         let (attempts, workflows, in_doubt, settled) = Default::default();
-        let mut runs =
-            Runs { attempts, workflows, in_doubt, settled, liveness_requests: NEVER..NEVER, end: history.len() };
+        let mut runs = Runs {
+            attempts,
+            workflows,
+            in_doubt,
+            first_recovery: NEVER,
+            settled,
+            liveness_requests: NEVER..NEVER,
+            end: history.len(),
+        };
         let mut performed = BTreeMap::<Run, Vec<(Process, Performed)>>::new();
         let mut second_ends = BTreeMap::<Run, Vec<SecondEnd>>::new();
         let mut last_found_sealed = BTreeMap::new();
+        let (mut founded_shards, mut stranded) = (BTreeSet::new(), BTreeSet::new());
         for (moment, (_, entry)) in history.iter().enumerate() {
             match entry {
                 Entry::Asked { attempt, http, release, .. } => {
@@ -196,8 +208,13 @@ impl<'h> Runs<'h> {
                 }
                 Entry::Founded(founded) => {
                     let is_there = |run: &&Run| matches!(run, Run::Workflow { shard, .. } if shard == founded);
-                    runs.in_doubt.extend(performed.keys().filter(is_there))
+                    let is_under_way = |run: &&Run| runs.workflows.get(run).is_none_or(|it| it.finished == NEVER);
+                    runs.in_doubt.extend(performed.keys().filter(is_there).filter(is_under_way));
+                    if !founded_shards.insert(founded) {
+                        runs.first_recovery = runs.first_recovery.min(moment);
+                    }
                 }
+                Entry::Stranded(run) => _ = stranded.insert(run),
                 Entry::MetDoubt(run) => _ = runs.in_doubt.insert(*run),
                 Entry::Quiescent => runs.settled.push(moment),
                 Entry::LivenessPhase => runs.liveness_requests.start = moment,
@@ -217,7 +234,10 @@ impl<'h> Runs<'h> {
                     _ = runs.attempts.entry(id).and_modify(|it| it.steps = all.into_iter().map(|(_, it)| it).collect())
                 }
                 _ if let Some(workflow) = runs.workflows.get_mut(&run) => {
-                    workflow.note_tries(&all, &second_ends, fenced_at_once)
+                    workflow.note_tries(&all, &second_ends, fenced_at_once);
+                    if stranded.contains(&run) && workflow.cancelled.is_some() {
+                        workflow.note_stranding();
+                    }
                 }
                 _ => {
                     let done = all.iter().find(|(_, it)| it.was_committed(fenced_at_once));
@@ -256,8 +276,15 @@ impl<'h> Workflow<'h> {
             cancelled: None,
             is_abandoned: false,
             committed_by_operator: Vec::new(),
+            was_stranded: false,
             granted: Vec::new(),
         }
+    }
+
+    /// A fold that was pending is sent again as void. If it had not happened, it is logged as an error, and is no step.
+    fn note_stranding(&mut self) {
+        self.was_stranded = true;
+        self.steps.pop_if(|it| matches!((it.op, it.outcome), (Op::Fold { .. }, Some(Outcome::RuntimeError))));
     }
 
     /// A flow is deterministic, so a leader that has had only logged outcomes must be at a logged step. One that has

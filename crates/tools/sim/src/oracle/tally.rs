@@ -99,6 +99,9 @@ impl Ledger<'_> {
         }
         match outcome {
             Some(Outcome::Sealed) => self.rejections.push((span, Rejection::Sealed, writes)),
+            Some(Outcome::MaybeMerged) => {
+                self.merges_in_doubt.push((span, writes.into_iter().map(|it| it.0).collect()))
+            }
             Some(Outcome::Full) => self.rejections.push((span, Rejection::Full, writes)),
             _ => {}
         }

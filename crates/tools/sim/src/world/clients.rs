@@ -1,15 +1,18 @@
 //! Clients. Each has one request, which it sends to any gateway or front, perhaps twice at once. It may hang
 //! up, and it retries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_node::{Input, MAX_BODY, MILLISECOND, Micros, NodeId, Reply, RequestId, SECOND};
+use becalm_node::{Input, MAX_BODY, MILLISECOND, Micros, NodeId, Op, Reply, RequestId, Run, SECOND, Trace};
 
 use super::machine::Local;
 use super::{Event, Purpose, World};
 use crate::Violation;
 use crate::history::{Entry, is_definite};
 use crate::scenario::Request;
+
+/// An attempt may run out of time with no fault, if its steps at a gateway times the network's latency come to more than this.
+const MOST_LATENCY: Micros = 160 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Clients<'s> {
@@ -19,6 +22,8 @@ pub struct Clients<'s> {
     pub attempts: RequestId,
     /// Clients that will try again when the isolated nodes are back.
     deferred: Vec<usize>,
+    /// Clients that will try again on a fast network, since their requests have too many steps for this one.
+    outpaced: Vec<usize>,
 }
 
 struct Client<'s> {
@@ -137,6 +142,10 @@ impl<'s> World<'s> {
             self.counts.add(format!("world: {what} that waited for an isolated replica"), 1);
             self.clients.all[client].in_flight -= 1;
             self.clients.deferred.push(client);
+        } else if !gives_up && !self.in_fault_phase && !self.is_network_fast && self.has_too_many_steps(attempt) {
+            self.counts.add("world: requests with too many steps for a slow network", 1);
+            self.clients.all[client].in_flight -= 1;
+            self.clients.outpaced.push(client);
         } else {
             self.conclude(client, satisfied);
         }
@@ -152,11 +161,32 @@ impl<'s> World<'s> {
         }
     }
 
+    /// Whether the attempt has begun more steps than fit in a gateway's time limit. A retry would begin again at the first.
+    fn has_too_many_steps(&self, attempt: RequestId) -> bool {
+        let entries = self.history.iter().rev().map(|(_, entry)| entry);
+        let since_asked = entries.take_while(|it| !matches!(it, Entry::Asked { attempt: id, .. } if *id == attempt));
+        let steps = since_asked.filter_map(|entry| match entry {
+            Entry::Traced(_, Trace::Began { op: Op::Once { .. }, .. }) => None,
+            Entry::Traced(_, Trace::Began { run, step, .. }) if *run == Run::Request(attempt) => Some(step),
+            _ => None,
+        });
+        BTreeSet::from_iter(steps).len() as Micros * self.latency() > MOST_LATENCY
+    }
+
     pub(super) fn resume_deferred_clients(&mut self) {
-        for client in std::mem::take(&mut self.clients.deferred) {
-            self.clients.all[client].in_flight += 1;
-            self.conclude(client, false);
-        }
+        std::mem::take(&mut self.clients.deferred).into_iter().for_each(|client| self.resume_client(client));
+    }
+
+    /// Returns whether there were any.
+    pub(super) fn resume_outpaced_clients(&mut self) -> bool {
+        let outpaced = std::mem::take(&mut self.clients.outpaced);
+        outpaced.iter().for_each(|&client| self.resume_client(client));
+        !outpaced.is_empty()
+    }
+
+    fn resume_client(&mut self, client: usize) {
+        self.clients.all[client].in_flight += 1;
+        self.conclude(client, false);
     }
 
     pub(super) fn break_connections(&mut self, node: NodeId) {

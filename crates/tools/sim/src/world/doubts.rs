@@ -148,7 +148,10 @@ impl World<'_> {
             machine(node).heard.get(&peer).is_some_and(|&(sent, _)| sent >= both_started + TIME_TO_MEET)
         };
         let was_in_a_majority = |node: NodeId| {
-            replicas.iter().filter(|&&peer| peer == node || has_met(node, peer)).count() > replicas.len() / 2
+            let met = replicas.iter().filter(|&&peer| peer == node || has_met(node, peer)).count();
+            // A replica that has rebooted is in none until its disk is confirmed.
+            let is_unconfirmed = machine(node).has_rebooted && self.status(node).is_some_and(|it| it.disk_unconfirmed);
+            met > replicas.len() / 2 && !is_unconfirmed
         };
         // A machine that is down already names the process that will follow, which will not be a survivor.
         let survives = |node: NodeId| !losers.contains(&node) && machine(node).is_up() && was_in_a_majority(node);

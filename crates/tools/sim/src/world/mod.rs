@@ -107,6 +107,10 @@ pub struct World<'s> {
     pub reuses_ids: bool,
     /// Whether leaders are put near the end of their numbers. See `numbers`.
     pub spends_numbers: bool,
+    /// Whether the operator ends the workflows whose version is missing, before it brings that back.
+    pub ends_stranded: bool,
+    /// Whether packets ignore the latency of the fault phase's profile.
+    is_network_fast: bool,
     /// Whether shards are split and merged. See `recuts`.
     pub has_recuts: bool,
     /// Whether backups are taken and restored. See `cuts`.
@@ -191,6 +195,8 @@ impl<'s> World<'s> {
             violation: None,
             reuses_ids: false,
             spends_numbers: false,
+            ends_stranded: false,
+            is_network_fast: false,
             history: History::new(),
             counts: Counts::default(),
             traffic: Traffic { nodes: scenario.machines as u64, ..Traffic::default() },

@@ -17,6 +17,11 @@ pub struct Barrier {
 }
 
 impl World<'_> {
+    /// The least time that a packet takes.
+    pub(super) fn latency(&self) -> Micros {
+        if self.is_network_fast { MILLISECOND / 10 } else { self.fault_phase.profile.latency }
+    }
+
     pub(super) fn send(&mut self, random: &mut Random, from: NodeId, to: NodeId, packet: Vec<u8>) {
         assert_ne!(from, to, "a node must not send to itself");
         self.traffic.packets += 1;
@@ -45,7 +50,7 @@ impl World<'_> {
                 leaves += random.span(5 * MILLISECOND, 20 * SECOND);
             }
         }
-        let at = leaves + profile.draw(random, profile.latency);
+        let at = leaves + profile.draw(random, self.latency());
         self.unaware.iter_mut().for_each(|it| it.packet_is_sent(from, to, at));
         self.schedule(at, Event::Packet { from, to, sent, bytes: packet });
     }

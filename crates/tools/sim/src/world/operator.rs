@@ -2,11 +2,14 @@
 
 use std::iter::successors;
 
-use becalm_node::{Abandonment, Input, LastingEffect, NodeId, Partition, Status, StuckCall, Time, WorkflowSummary};
+use becalm_node::{
+    Abandonment, Input, LastingEffect, NodeId, Partition, Status, StuckCall, Time, WaitsFor, WorkflowSummary,
+};
 
 use super::inject::Recovery;
 use super::{Purpose, World};
 use crate::Violation;
+use crate::history::Entry;
 use crate::random::Random;
 use crate::release::Build;
 
@@ -14,6 +17,9 @@ impl World<'_> {
     pub(super) fn operate(&mut self) -> Result<(), Violation> {
         for node in self.nodes() {
             let Some(status) = self.status(node) else { continue };
+            if self.ends_stranded && self.end_stranded(node) {
+                continue;
+            }
             for call in status.stuck_calls.iter().filter(|call| call.expired).cloned() {
                 self.resolve_by_hand(node, call)?;
             }
@@ -123,12 +129,30 @@ impl World<'_> {
 
     pub(super) fn cancel_some(&mut self, random: &mut Random, node: NodeId) {
         for listed in self.list(node).into_iter().filter(|_| random.chance(0.5)) {
-            // The reference cannot tell that a version is missing, so these are left until theirs is back.
-            let is_stranded = !listed.calls.is_empty() || matches!(listed.effects.last(), Some(LastingEffect::Fold(_)));
-            if listed.waits_for != becalm_node::WaitsFor::Program || !is_stranded {
-                self.end_workflow(node, listed);
-            }
+            self.end_workflow(node, listed);
         }
+    }
+
+    /// Ends the workflows whose version this leader lacks, or halts their calls so that it can do that after the quiet time.
+    /// Returns whether any of them can be ended. The others are sent the same commands, which must be refused.
+    fn end_stranded(&mut self, leader: NodeId) -> bool {
+        let lacks_a_version = self.machines[leader as usize].release.build != Build::Both;
+        let mut can_end_some = false;
+        for listed in self.list(leader).into_iter().filter(|it| lacks_a_version && it.waits_for == WaitsFor::Program) {
+            let (workflow, partition) = (listed.workflow, Some(listed.partition));
+            for run in self.runs_at(leader, workflow, partition) {
+                self.record(Entry::Stranded(run));
+                let pending = self.flows.calls.iter_mut().rfind(|it| it.run == run && listed.stuck_call.is_some());
+                pending.into_iter().for_each(|call| call.is_halted_by_hand = true);
+            }
+            self.note_decision(leader, workflow);
+            if let Some(StuckCall { idempotency_key, .. }) = listed.stuck_call.clone() {
+                self.handle_in(leader, partition, Input::HaltCall { workflow, idempotency_key });
+            }
+            can_end_some |= listed.may_be_cancelled || listed.may_be_abandoned || listed.stuck_call.is_some();
+            self.end_workflow(leader, listed);
+        }
+        can_end_some
     }
 
     /// A leader that lacks a version goes on when its shard is given a build that has it.

@@ -189,7 +189,14 @@ impl World<'_> {
         self.wait("requests finish", LIVENESS_TIMEOUT, |world| {
             let busy = world.clients.busy();
             (!busy.is_empty()).then(|| format!("requests {busy:?} have no answer"))
-        })
+        })?;
+        // The network is fast only while the requests finish that need that, and only after all others have.
+        if !self.is_network_fast && self.resume_outpaced_clients() {
+            self.is_network_fast = true;
+            self.finish_requests()?;
+            self.is_network_fast = false;
+        }
+        Ok(())
     }
 
     pub(super) fn converge(&mut self, promise: &'static str) -> Result<(), Violation> {

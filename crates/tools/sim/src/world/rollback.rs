@@ -54,6 +54,7 @@ pub enum Step {
     Found(Term, bool),
     Called(CallId, Option<becalm_node::CallResponse>),
     Resolve(u64, String, u16, Vec<u8>),
+    HaltCall(u64, String),
     Cancel(u64),
     Resume(u64),
     Abandon(u64, becalm_node::Abandonment),
@@ -165,6 +166,7 @@ impl Step {
             Input::Resolve { workflow, idempotency_key, status, body } => {
                 Step::Resolve(*workflow, idempotency_key.clone(), *status, body.clone())
             }
+            Input::HaltCall { workflow, idempotency_key } => Step::HaltCall(*workflow, idempotency_key.clone()),
             Input::Cancel { workflow } => Step::Cancel(*workflow),
             Input::Resume { founding } => Step::Resume(*founding),
             Input::Abandon { workflow, abandonment } => Step::Abandon(*workflow, abandonment.clone()),
@@ -208,6 +210,9 @@ impl Step {
             }
             Step::Resolve(workflow, idempotency_key, status, body) => {
                 node.handle_in(now, partition, Input::Resolve { workflow, idempotency_key, status, body })
+            }
+            Step::HaltCall(workflow, idempotency_key) => {
+                node.handle_in(now, partition, Input::HaltCall { workflow, idempotency_key })
             }
             Step::Cancel(workflow) => node.handle_in(now, partition, Input::Cancel { workflow }),
             Step::Resume(founding) => node.handle(now, Input::Resume { founding }),

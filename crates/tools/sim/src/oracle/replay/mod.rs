@@ -187,6 +187,13 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             "a workflow does only what its log accounts for",
             "some leader began {unexpected:?}"
         );
+        if workflow.was_stranded && workflow.is_abandoned {
+            self.counts.add("workflow: abandoned for want of its version", 1);
+            if let Some(&Performed { op: Op::Call { call, .. }, began, .. }) = workflow.unexpected_steps.first() {
+                self.counts.add("workflow: abandoned with its call pending", 1);
+                self.replayed.ledger.abandoned_calls.push((began, (**call).clone()));
+            }
+        }
         // An answer may be stored before the last step has ended, but not told.
         let told_at = self.told_at(workflow);
         require!(
@@ -235,11 +242,16 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         has_effects: bool,
         answer: Option<Answer>,
     ) -> Result<Answer, Violation> {
-        require!(answer.is_none(), "an answer is final", "it was cancelled after {answer:?}");
+        // A leader that lacks the version can log the last step's outcome, but cannot work out the answer.
+        require!(answer.is_none() || workflow.was_stranded, "an answer is final", "it was cancelled after {answer:?}");
         let call = workflow.steps.iter().find(|it| matches!(it.op, Op::Call { .. }));
-        require!(call.is_none(), "nothing is cancelled after a call", "it had done {call:?}");
+        let may_have_called = workflow.was_stranded && workflow.is_abandoned;
+        require!(call.is_none() || may_have_called, "nothing is cancelled after a call", "it had done {call:?}");
         let has_held = workflow.steps.iter().any(|it| matches!(it.op, Op::Seal { .. } | Op::Take { .. }));
         self.counts.add(if has_held { "workflow: cancelled after a seal or a take" } else { "workflow: cancelled" }, 1);
+        // The reference counts a call from when it comes to that. A leader that lacks the version never does.
+        let only_reads_or_holds = |it: &Performed| it.reads() || matches!(it.op, Op::Seal { .. } | Op::Take { .. });
+        let has_effects = has_effects && !(workflow.was_stranded && workflow.steps.iter().all(only_reads_or_holds));
         require!(workflow.is_abandoned || !has_effects, NEVER_REFUSED, "it was cancelled after {:?}", workflow.steps);
         if workflow.is_abandoned {
             let why = if has_effects { "while it waited" } else { "after a forced recovery" };
@@ -389,7 +401,12 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         let ir::Op::Once { role, .. } = self.judge.under_test.step(admission.step).op else { unreachable!() };
         let Some(erasures) = self.erasures.get(&(role, admission.key)) else { return Ok(false) };
         let mut of_others = erasures.iter().filter(|it| it.1.identity() != admission.identity()).map(|it| it.0);
-        if [Reply::gone(), becalm_node::Fault::Expired.reply()].contains(told) {
+        let is_its_own = |it: &Workflow| it.admission.identity() == admission.identity();
+        let has_had_a_workflow = self.runs.workflows.values().any(is_its_own);
+        // One 410 denies any effect, and the other does not. A group that has been recovered cannot tell which is true.
+        let may_have_had_one = has_had_a_workflow || self.runs.first_recovery < span.ended;
+        let denies_rightly = *told == becalm_node::Fault::Expired.reply() && !has_had_a_workflow;
+        if denies_rightly || *told == Reply::gone() && may_have_had_one {
             return Ok(of_others.any(|erasure| erasure.began < span.ended));
         }
         let Some(erased) = of_others.map(|it| it.ended).min().filter(|&ended| ended < span.began) else {

@@ -11,7 +11,6 @@ mod steps;
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{Op, Step};
 use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Shard};
 
 use super::traffic::{self, Names};
@@ -87,13 +86,6 @@ pub fn generate(under_test: &ProgramUnderTest, scenario: &Scenario, options: &Op
         theme(&mut builder)
     }
     Some(builder.fault_phase)
-}
-
-/// The most steps with a round trip that a request can take before any `once`.
-fn steps_at_a_gateway(steps: &[Step]) -> Micros {
-    let Some((step, rest)) = steps.split_first().filter(|it| !matches!(it.0.op, Op::Once { .. })) else { return 0 };
-    let after = step.arms.iter().map(|arm| &arm.flow.steps[..]).chain([rest]).map(steps_at_a_gateway).max();
-    Micros::from(!matches!(step.op, Op::Let { .. } | Op::Narrow { .. } | Op::If { .. })) + after.unwrap_or(0)
 }
 
 impl Builder<'_> {
@@ -304,10 +296,7 @@ impl Builder<'_> {
     fn interrupt_a_snapshot(&mut self) {
         self.requests(SECOND, SECOND, Some(20));
         self.fair_weather();
-        // Each attempt begins again at its first step, so all steps before a `once` must fit in a gateway's time limit.
-        let steps = self.scenario.variant.program.requests.iter().map(|it| steps_at_a_gateway(&it.flow.steps)).max();
-        let most = 160 * MILLISECOND / steps.unwrap_or(0).max(1);
-        let latency = self.random.between(20 * MILLISECOND, 40 * MILLISECOND).min(most);
+        let latency = self.random.between(20 * MILLISECOND, 40 * MILLISECOND);
         (self.fault_phase.profile.latency, self.fault_phase.profile.start_latency) = (latency, 0);
         let back = self.fault_phase.lasts + SECOND;
         self.fault_phase.lasts = back + 4 * SECOND;
@@ -393,13 +382,4 @@ impl Builder<'_> {
     fn add(&mut self, at: Micros, lasts: Micros, kind: FaultKind) {
         self.fault_phase.faults.push(Fault { number: 0, at, lasts, kind, trigger: None });
     }
-}
-
-#[test]
-fn the_steps_at_a_gateway_are_those_of_its_longest_way_up_to_a_once() {
-    let text = r#"role R by k: Int, replicas 3  state s at R: Flag  request go(k: Int) = POST "/{k}"
-        go |> merge true into s[k]
-           |> if k > 0 => read s[k] as a |> read s[k] as b |> reply {}
-           |> once k at R[k] |> read s[k] as c |> read s[k] as d |> read s[k] as e |> reply {}"#;
-    assert_eq!(steps_at_a_gateway(&becalm_resolve::resolve(text).unwrap().requests[0].flow.steps), 3);
 }
