@@ -295,7 +295,7 @@ fn every_disk_can_be_lost_in_turn() {
 }
 
 #[test]
-fn data_ahead_of_its_anchor_is_anchored_before_it_is_vouched_for() {
+pub fn data_ahead_of_its_anchor_is_anchored_before_it_is_vouched_for() {
     let mut cluster = Cluster::new();
     let stale = cluster.anchors[&SETS[0]];
     cluster.ask_checked("add k a");

@@ -50,6 +50,13 @@ fn no_leader_moves_while_every_replica_is_short_of_cpu() {
 }
 
 #[test]
+fn a_peer_that_is_only_busy_relieves_a_starved_replica() {
+    for percentages in [[80, 30, 30], [80, 39, 39]] {
+        assert_eq!(after_waiting(&mut spread(), 6, percentages)[0], 0, "{percentages:?}");
+    }
+}
+
+#[test]
 fn one_replica_is_not_left_with_the_groups_of_two_that_are_starved() {
     let mut cluster = spread();
     assert_eq!(after_waiting(&mut cluster, 6, [5, 80, 5])[1], 0);

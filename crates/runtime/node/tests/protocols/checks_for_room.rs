@@ -52,13 +52,13 @@ fn answers_beside_scattered_facts(replicas: &[NodeId]) -> Vec<String> {
 }
 
 #[test]
-fn a_key_that_is_full_only_when_all_replicas_facts_are_put_together_takes_no_new_fact() {
+pub fn a_key_that_is_full_only_when_all_replicas_facts_are_put_together_takes_no_new_fact() {
     assert_eq!(answers_beside_scattered_facts(&SETS), ["Full"; 18]);
     assert_eq!(answers_beside_scattered_facts(&FIVE), ["Full"; 30]);
 }
 
 #[test]
-fn a_check_that_trusted_the_greatest_count_would_let_facts_into_such_a_key() {
+pub fn a_check_that_trusted_the_greatest_count_would_let_facts_into_such_a_key() {
     let answers = with_planted(Bug::CheckTrustsTheGreatestCount, || answers_beside_scattered_facts(&SETS));
     assert_eq!(answers[..12], ["Done"; 12]);
 }
@@ -104,7 +104,7 @@ fn a_merge_into_several_keys_brings_no_fact_to_a_full_key_that_is_frozen() {
 }
 
 #[test]
-fn a_merge_into_several_keys_is_not_told_full_for_a_fact_that_no_read_shows() {
+pub fn a_merge_into_several_keys_is_not_told_full_for_a_fact_that_no_read_shows() {
     let mut cluster = Cluster::new();
     assert_eq!(cluster.ask("add k a,b"), "Done");
     separate_the_replicas(&mut cluster);

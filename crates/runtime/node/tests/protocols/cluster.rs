@@ -4,6 +4,7 @@
 #[path = "cluster/data.rs"]
 mod data;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -19,6 +20,11 @@ pub const FLOWS: [NodeId; 3] = [3, 4, 5];
 pub const QUIET_TIME: Micros = SECOND;
 pub const UNITS: [NodeId; 3] = [6, 7, 8];
 pub const GATE: NodeId = 9;
+
+thread_local! {
+    /// Whether `send_checked` leaves the check for room in after all. Each test has a thread of its own.
+    pub static SENDS_WHOLE_ADDS: Cell<bool> = const { Cell::new(false) };
+}
 
 pub type Tamper = Box<dyn FnMut(&mut Vec<u8>)>;
 
@@ -363,6 +369,9 @@ impl Cluster {
     /// merges that have filled its key, or reach fewer replicas than a check needs.
     #[cfg(feature = "sim")]
     pub fn send_checked(&mut self, target: &str) -> RequestId {
+        if SENDS_WHOLE_ADDS.get() {
+            return self.send(target);
+        }
         sim_hooks::with_planted(sim_hooks::Bug::NoCheckForRoom, || self.send(target))
     }
 

@@ -43,7 +43,7 @@ static ROOMY_SETS: Program = Program { schema: &ROOMY, ..ROLES[0] };
 static ROOMY_GATEWAY: Program = Program { schema: &ROOMY, ..GATEWAY };
 
 #[test]
-fn a_late_copy_of_a_merge_that_was_told_full_is_refused_under_a_raised_limit() {
+pub fn a_late_copy_of_a_merge_that_was_told_full_is_refused_under_a_raised_limit() {
     let mut cluster = Cluster::new();
     assert_eq!(cluster.ask("add k a,b,c"), "Done");
     cluster.disconnect(&[GATE], &SETS);

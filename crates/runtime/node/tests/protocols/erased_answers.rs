@@ -71,6 +71,17 @@ fn only_an_attempt_from_before_the_erasure_gets_the_answer() {
     }
 }
 
+/// So a leader that has stayed cannot give 410 to a caller that joins after the erasure, though it knows the first caller.
+#[test]
+fn the_attempt_that_made_a_call_may_come_again_through_a_follower_as_if_it_were_another() {
+    let (mut cluster, first) = with_a_call_in_flight("run k 1 ?");
+    assert_eq!(cluster.ask("run k 2 !"), "secret");
+    cluster.cut_from_gateway.insert(cluster.leader(FLOWS));
+    cluster.wait(6 * SECOND);
+    cluster.answer_calls();
+    assert_eq!([cluster.answer(first), cluster.ask("run k 1 ?")], ["504", "410"]);
+}
+
 #[test]
 fn the_attempt_that_made_a_call_is_not_told_that_it_stored_nothing_by_a_new_leader() {
     let (mut cluster, first) = with_a_call_in_flight("run k 1 ?");

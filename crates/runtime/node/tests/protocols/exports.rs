@@ -117,7 +117,7 @@ fn an_export_slows_down_while_its_shard_cannot_keep_up_and_still_ends() {
 }
 
 #[test]
-fn with_any_replica_down_an_export_has_what_each_of_the_others_missed() {
+pub fn with_any_replica_down_an_export_has_what_each_of_the_others_missed() {
     for down in SETS {
         let mut cluster = Cluster::new();
         isolate_replicas(&mut cluster);
@@ -155,7 +155,7 @@ fn a_replica_that_is_catching_up_on_a_new_disk_does_not_make_a_majority() {
 
 /// The listing of the old incarnation arrives before anything has shown the exporting node that there is a new one.
 #[test]
-fn a_listing_of_an_incarnation_that_has_ended_does_not_count() {
+pub fn a_listing_of_an_incarnation_that_has_ended_does_not_count() {
     let mut cluster = Cluster::new();
     cluster.cut_off.insert(UNITS[0]);
     let (old, old_data) = (cluster.swap(SETS[0], None), cluster.data(SETS[0]));
@@ -184,7 +184,7 @@ fn a_listing_of_an_incarnation_that_has_ended_does_not_count() {
 }
 
 #[test]
-fn a_fact_that_a_power_cut_could_still_take_is_not_exported() {
+pub fn a_fact_that_a_power_cut_could_still_take_is_not_exported() {
     let mut cluster = Cluster::new();
     cluster.hung_logs.extend(SETS.map(|node| (node, Default::default())));
     cluster.send_checked("add k a");
@@ -193,7 +193,7 @@ fn a_fact_that_a_power_cut_could_still_take_is_not_exported() {
 }
 
 #[test]
-fn a_large_value_is_exported_with_the_facts_that_are_not_yet_in_its_bytes() {
+pub fn a_large_value_is_exported_with_the_facts_that_are_not_yet_in_its_bytes() {
     let mut cluster = Cluster::tuned(|it| (it.log_bytes, it.chunk_bytes) = (1 << 20, 1 << 20));
     let long = "x".repeat(20_000);
     assert_eq!([&long, "a"].map(|item| cluster.ask_checked(&format!("add k {item}"))), ["Done"; 2]);

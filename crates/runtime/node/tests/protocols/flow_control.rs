@@ -18,7 +18,7 @@ fn with_a_frozen_key() -> Cluster {
 }
 
 #[test]
-fn a_frozen_key_is_read_at_once_and_acknowledges_what_it_holds() {
+pub fn a_frozen_key_is_read_at_once_and_acknowledges_what_it_holds() {
     let mut cluster = with_a_frozen_key();
     let began = cluster.now;
     assert_eq!([cluster.ask("read k"), cluster.ask_checked("add k a")], ["open a", "Done"]);
@@ -199,7 +199,7 @@ fn workflows_that_wait_hold_no_credits() {
 }
 
 #[test]
-fn a_full_key_says_so_while_a_replica_is_away() {
+pub fn a_full_key_says_so_while_a_replica_is_away() {
     for away in SETS {
         let mut cluster = Cluster::new();
         cluster.ask_checked("add k a,b,c");

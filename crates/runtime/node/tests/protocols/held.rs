@@ -50,7 +50,7 @@ fn an_add_that_checks_for_room_at_a_held_key_is_acknowledged_only_if_the_key_has
 }
 
 #[test]
-fn a_held_key_shows_and_acknowledges_what_it_has_and_nothing_else() {
+pub fn a_held_key_shows_and_acknowledges_what_it_has_and_nothing_else() {
     let mut cluster = stocked(1);
     assert_eq!(cluster.ask_checked("add k a"), "Done");
     let buy = hold(&mut cluster);
@@ -112,7 +112,7 @@ fn ask_after_a_catch_up([loser, _, holder]: [NodeId; 3]) -> [String; 5] {
 }
 
 #[test]
-fn a_fact_that_a_frozen_replica_got_by_catching_up_is_neither_shown_nor_acknowledged() {
+pub fn a_fact_that_a_frozen_replica_got_by_catching_up_is_neither_shown_nor_acknowledged() {
     ROTATIONS.into_iter().for_each(|it| assert_eq!(ask_after_a_catch_up(it), ["503", "504", "503", "504", "sealed a"]));
 }
 
@@ -157,7 +157,7 @@ fn ask_as_the_commit_arrives([first, second, third]: [NodeId; 3], request: &str)
 }
 
 #[test]
-fn a_key_is_never_open_once_anyone_was_told_that_it_is_sealed() {
+pub fn a_key_is_never_open_once_anyone_was_told_that_it_is_sealed() {
     for replicas in ROTATIONS {
         assert_eq!(ask_as_the_commit_arrives(replicas, "read k"), ["sealed a"; 2]);
         assert_eq!(ask_as_the_commit_arrives(replicas, "add k b"), ["Sealed", "sealed a"]);

@@ -160,7 +160,7 @@ fn a_fence_of_a_round_that_is_over_gets_no_answer() {
 }
 
 #[test]
-fn a_replica_that_is_catching_up_takes_no_fact_that_its_last_incarnation_refused() {
+pub fn a_replica_that_is_catching_up_takes_no_fact_that_its_last_incarnation_refused() {
     let mut cluster = Cluster::new();
     let [new, first, second] = SETS;
     let keys = Vec::from_iter((0..50).map(|n| format!("k{n}"))).join(",");

@@ -166,7 +166,7 @@ fn a_merge_leaves_out_a_replica_that_has_not_answered_its_check() {
 }
 
 #[test]
-fn a_gateway_with_a_coordinator_is_told_full_while_a_replica_is_away() {
+pub fn a_gateway_with_a_coordinator_is_told_full_while_a_replica_is_away() {
     for away in SETS {
         let mut cluster = with_a_full_key();
         cluster.coordinators = true;
@@ -179,7 +179,7 @@ fn a_gateway_with_a_coordinator_is_told_full_while_a_replica_is_away() {
 }
 
 #[test]
-fn a_gateway_with_a_coordinator_is_told_full_while_its_link_to_a_replica_is_cut() {
+pub fn a_gateway_with_a_coordinator_is_told_full_while_its_link_to_a_replica_is_cut() {
     for cut in SETS {
         let mut cluster = with_a_full_key();
         cluster.coordinators = true;
@@ -195,7 +195,7 @@ fn a_gateway_with_a_coordinator_is_told_full_while_its_link_to_a_replica_is_cut(
 }
 
 #[test]
-fn a_gateway_is_told_full_while_a_replica_catches_up() {
+pub fn a_gateway_is_told_full_while_a_replica_catches_up() {
     for [loser, slow, _] in ROTATIONS {
         let mut cluster = with_a_full_key();
         let incarnation = cluster.anchors[&loser].incarnation;
@@ -250,12 +250,12 @@ fn write_back_late(request: &str) {
 }
 
 #[test]
-fn a_late_read_repair_does_not_bring_back_a_fact_that_only_a_lost_disk_had() {
+pub fn a_late_read_repair_does_not_bring_back_a_fact_that_only_a_lost_disk_had() {
     write_back_late("ship k 1");
 }
 
 #[test]
-fn a_fences_late_write_back_does_not_bring_back_a_fact_that_only_a_lost_disk_had() {
+pub fn a_fences_late_write_back_does_not_bring_back_a_fact_that_only_a_lost_disk_had() {
     write_back_late("buy k 1");
 }
 
@@ -291,7 +291,7 @@ fn a_merge_that_was_forced_on_the_word_of_a_lost_disk_starts_again_and_is_full()
 }
 
 #[test]
-fn a_read_starts_again_when_a_replica_that_it_has_read_loses_its_disk() {
+pub fn a_read_starts_again_when_a_replica_that_it_has_read_loses_its_disk() {
     let [loser, second, third] = SETS;
     let mut cluster = Cluster::new();
     store_at_one_replica(&mut cluster, loser);
@@ -324,7 +324,7 @@ fn an_add_that_loses_the_race_for_the_last_place_is_told_full_as_a_replica_goes_
 }
 
 #[test]
-fn a_gateway_is_told_full_at_once_when_the_silent_replica_is_known_to_be_full_too() {
+pub fn a_gateway_is_told_full_at_once_when_the_silent_replica_is_known_to_be_full_too() {
     for silent in SETS {
         let mut cluster = with_a_full_key();
         cluster.cut_off.insert(silent);
@@ -348,7 +348,7 @@ fn an_inherited_merge_is_full_without_a_replica_that_is_known_to_be_full_too() {
 }
 
 #[test]
-fn peers_vouch_for_a_replica_again_once_its_disk_has_been_replaced() {
+pub fn peers_vouch_for_a_replica_again_once_its_disk_has_been_replaced() {
     let mut cluster = with_a_full_key();
     cluster.restart_with(SETS[0], Data::default());
     cluster.quiesce();

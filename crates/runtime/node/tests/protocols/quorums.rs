@@ -31,7 +31,7 @@ pub fn lose_the_disk(cluster: &mut Cluster, node: NodeId) {
 }
 
 #[test]
-fn a_read_writes_back_only_when_the_replies_differ() {
+pub fn a_read_writes_back_only_when_the_replies_differ() {
     let mut cluster = Cluster::new();
     separate_the_replicas(&mut cluster);
     assert_eq!(cluster.ask("add k a"), "Done");
@@ -58,7 +58,7 @@ fn a_fact_that_one_replica_had_room_for_is_pushed_past_the_limit_of_the_others()
 }
 
 #[test]
-fn an_acknowledgement_stops_counting_when_its_replica_loses_its_disk() {
+pub fn an_acknowledgement_stops_counting_when_its_replica_loses_its_disk() {
     for [loser, second, third] in ROTATIONS {
         let mut cluster = Cluster::new();
         cluster.ask_checked("add j a");
@@ -98,7 +98,7 @@ fn a_late_acknowledgement_from_a_disk_that_has_been_lost_does_not_count() {
 
 /// The simulator's schedules reach this in too few seeds to rely on.
 #[test]
-fn a_replica_that_is_fenced_while_it_catches_up_still_gets_back_what_it_had_acknowledged() {
+pub fn a_replica_that_is_fenced_while_it_catches_up_still_gets_back_what_it_had_acknowledged() {
     for [loser, holder, absent] in ROTATIONS {
         let mut cluster = stocked(1);
         separate_the_replicas(&mut cluster);
@@ -136,7 +136,7 @@ fn a_replica_that_missed_a_release_is_unfrozen_by_the_first_request_that_needs_i
 }
 
 #[test]
-fn a_sealed_value_has_what_any_majority_has() {
+pub fn a_sealed_value_has_what_any_majority_has() {
     for absent in SETS {
         let mut cluster = crate::stocked(1);
         separate_the_replicas(&mut cluster);
@@ -146,7 +146,7 @@ fn a_sealed_value_has_what_any_majority_has() {
 }
 
 #[test]
-fn a_seal_drops_a_fact_that_only_one_replica_had_and_that_the_sealed_value_missed() {
+pub fn a_seal_drops_a_fact_that_only_one_replica_had_and_that_the_sealed_value_missed() {
     let mut cluster = crate::stocked(1);
     cluster.ask_checked("add k a");
     separate_the_replicas(&mut cluster);

@@ -99,7 +99,7 @@ pub fn assert_all_have(cluster: &mut Cluster, key: &str, facts: &str) {
 }
 
 #[test]
-fn a_restart_at_any_step_of_the_vetting_keeps_nothing_that_no_peer_has() {
+pub fn a_restart_at_any_step_of_the_vetting_keeps_nothing_that_no_peer_has() {
     for (packets, keeps_anchor) in (0..60).flat_map(|packets| [(packets, true), (packets, false)]) {
         let replica = SETS[packets % 3];
         // Half of the runs have values that are indexed, and a checkpoint after every change.
@@ -126,7 +126,7 @@ fn a_restart_at_any_step_of_the_vetting_keeps_nothing_that_no_peer_has() {
 }
 
 #[test]
-fn a_second_lost_disk_at_any_step_of_the_vetting_loses_nothing_that_the_volume_has() {
+pub fn a_second_lost_disk_at_any_step_of_the_vetting_loses_nothing_that_the_volume_has() {
     for (packets, [replica, holder, lacker]) in (0..60).flat_map(|packets| ROTATIONS.map(|it| (packets, it))) {
         let [holder, lacker] = if packets % 2 == 0 { [holder, lacker] } else { [lacker, holder] };
         let mut cluster = Cluster::new();
@@ -177,7 +177,7 @@ fn a_forced_recovery_keeps_all_that_a_volume_which_was_not_vetted_yet_has_acknow
 }
 
 #[test]
-fn two_volumes_that_come_back_together_do_not_vouch_for_each_other() {
+pub fn two_volumes_that_come_back_together_do_not_vouch_for_each_other() {
     let roles = [vec![0, 1, 2, 10, 11], FLOWS.into(), UNITS.into()];
     let mut cluster = Cluster::with_shards(1, roles.map(|shard| vec![shard]).into());
     let replicas = [SETS[0], SETS[1]];
@@ -191,7 +191,7 @@ fn two_volumes_that_come_back_together_do_not_vouch_for_each_other() {
 }
 
 #[test]
-fn a_key_that_is_frozen_on_the_volume_gives_up_its_facts_too() {
+pub fn a_key_that_is_frozen_on_the_volume_gives_up_its_facts_too() {
     let replica = SETS[0];
     let mut cluster = stocked(0);
     assert_eq!(cluster.ask("add k a"), "Done");
@@ -210,7 +210,7 @@ fn a_key_that_is_frozen_on_the_volume_gives_up_its_facts_too() {
 }
 
 #[test]
-fn a_key_that_was_sealed_meanwhile_has_exactly_its_sealed_value() {
+pub fn a_key_that_was_sealed_meanwhile_has_exactly_its_sealed_value() {
     let replica = SETS[0];
     let mut cluster = stocked(1);
     store_only_at(&mut cluster, &[replica], &["add k x"]);
@@ -222,7 +222,7 @@ fn a_key_that_was_sealed_meanwhile_has_exactly_its_sealed_value() {
 }
 
 #[test]
-fn nothing_follows_from_a_fact_that_is_given_up_and_the_rules_go_on() {
+pub fn nothing_follows_from_a_fact_that_is_given_up_and_the_rules_go_on() {
     for keeps_its_memory in [false, true] {
         let replica = SETS[0];
         let mut cluster = Cluster::new();

@@ -146,7 +146,7 @@ fn a_reservation_that_was_refused_is_never_promoted() {
 }
 
 #[test]
-fn a_reservation_that_was_refused_lets_no_other_merge_in() {
+pub fn a_reservation_that_was_refused_lets_no_other_merge_in() {
     let mut cluster = with_a_refused_reservation(SETS[0]);
     cluster.cut_links.clear();
     assert_all_have(&mut cluster, "k", "open abc");
@@ -154,7 +154,7 @@ fn a_reservation_that_was_refused_lets_no_other_merge_in() {
 }
 
 #[test]
-fn an_add_is_told_full_although_a_replica_that_waits_for_its_reservation_cannot_hear_its_peers() {
+pub fn an_add_is_told_full_although_a_replica_that_waits_for_its_reservation_cannot_hear_its_peers() {
     for holder in SETS {
         let mut cluster = with_a_refused_reservation(holder);
         cluster.cut_links.retain(|&(from, to)| from != GATE && to != GATE);

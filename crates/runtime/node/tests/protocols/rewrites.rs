@@ -115,7 +115,7 @@ fn a_key_is_not_thawed_while_a_workflow_holds_it_in_memory_or_suspended() {
 /// One replica acknowledges an add because it missed the fence. If another, which missed the commit, were thawed, it would
 /// give the second acknowledgement.
 #[test]
-fn a_replica_that_missed_the_commit_of_a_seal_is_not_thawed() {
+pub fn a_replica_that_missed_the_commit_of_a_seal_is_not_thawed() {
     let mut cluster = optimised(|_| {});
     let [informed, missed_fence, missed_commit] = SETS;
     cluster.disconnect(&SETS, &SETS);

@@ -20,7 +20,7 @@ fn roll_back(before_it_starts: impl FnOnce(&mut Cluster)) -> Cluster {
 }
 
 #[test]
-fn a_long_start_does_not_use_up_the_wait_for_a_peer_that_knows_better() {
+pub fn a_long_start_does_not_use_up_the_wait_for_a_peer_that_knows_better() {
     let mut cluster = roll_back(|cluster| {
         cluster.start_takes = 5 * SECOND;
         cluster.start(GATE);
@@ -35,7 +35,7 @@ fn a_long_start_does_not_use_up_the_wait_for_a_peer_that_knows_better() {
 }
 
 #[test]
-fn the_gateway_that_was_acknowledged_is_observer_enough() {
+pub fn the_gateway_that_was_acknowledged_is_observer_enough() {
     let mut cluster = roll_back(|cluster| cluster.kill(SETS[1]));
     cluster.wait(SECOND);
     assert_eq!(cluster.ask("read k"), "503");
@@ -46,7 +46,7 @@ fn the_gateway_that_was_acknowledged_is_observer_enough() {
 
 /// The workflow's leader has seen nothing of the replica's past, so the replica itself must act on the gateway's word.
 #[test]
-fn what_a_gateway_remembers_keeps_a_workflow_from_sealing_without_it() {
+pub fn what_a_gateway_remembers_keeps_a_workflow_from_sealing_without_it() {
     let mut cluster = roll_back(|cluster| cluster.kill(SETS[1]));
     cluster.wait(SECOND);
     assert_eq!([cluster.ask("increment u 1"), cluster.ask("read k")], ["Done", "503"]);
@@ -78,7 +78,7 @@ fn a_gateway_is_the_only_observer_when_a_whole_shard_goes_back() {
 }
 
 #[test]
-fn an_observer_keeps_its_evidence_while_the_replica_writes_past_it() {
+pub fn an_observer_keeps_its_evidence_while_the_replica_writes_past_it() {
     let cluster = roll_back(|cluster| {
         cluster.start(GATE);
         cluster.cut_from_gateway.insert(SETS[1]);
@@ -109,14 +109,14 @@ fn roll_back_with_memory() -> Cluster {
 }
 
 #[test]
-fn a_vm_image_that_includes_memory_is_exposed_too() {
+pub fn a_vm_image_that_includes_memory_is_exposed_too() {
     let mut cluster = roll_back_with_memory();
     cluster.cut_off = [SETS[1]].into();
     assert_eq!(cluster.ask("read k"), "503");
 }
 
 #[test]
-fn even_if_it_writes_past_what_was_seen_before_it_hears_of_that() {
+pub fn even_if_it_writes_past_what_was_seen_before_it_hears_of_that() {
     let mut cluster = roll_back_with_memory();
     cluster.start(GATE);
     cluster.cut_off.clear();
@@ -126,7 +126,7 @@ fn even_if_it_writes_past_what_was_seen_before_it_hears_of_that() {
 }
 
 #[test]
-fn a_heartbeat_from_the_peer_that_knows_less_does_not_end_the_wait_for_the_other() {
+pub fn a_heartbeat_from_the_peer_that_knows_less_does_not_end_the_wait_for_the_other() {
     let mut cluster = roll_back(|cluster| {
         cluster.start(GATE);
         cluster.cut_from_gateway.insert(SETS[1]);
@@ -166,7 +166,7 @@ fn roll_back_unasked(before_it_starts: impl FnOnce(&mut Cluster)) -> Cluster {
 }
 
 #[test]
-fn a_replica_asks_a_gateway_that_has_no_reason_to_speak_to_it() {
+pub fn a_replica_asks_a_gateway_that_has_no_reason_to_speak_to_it() {
     let mut cluster = roll_back_unasked(|_| {});
     cluster.wait(SECOND);
     assert_eq!([cluster.ask("increment u 1"), cluster.ask("buy k 1")], ["Done", "Unavailable"]);
@@ -193,7 +193,7 @@ fn a_replica_asks_the_leader_of_another_shard_whose_workflow_it_acknowledged() {
 
 /// Finding a way around dead hubs takes 0.6 s. A connection is reset meanwhile, which does not prove the witness dead.
 #[test]
-fn a_replica_waits_for_a_witness_to_which_the_way_must_first_be_found() {
+pub fn a_replica_waits_for_a_witness_to_which_the_way_must_first_be_found() {
     let mut cluster = roll_back_unasked(|cluster| _ = cluster.cut_from_gateway.insert(SETS[0]));
     cluster.input(SETS[0], Input::Disconnected { peer: GATE });
     cluster.wait(620 * MILLISECOND);
@@ -205,7 +205,7 @@ fn a_replica_waits_for_a_witness_to_which_the_way_must_first_be_found() {
 
 /// As when the first attempt to connect to it is lost.
 #[test]
-fn a_replica_waits_as_long_for_a_peer_as_for_any_other_witness() {
+pub fn a_replica_waits_as_long_for_a_peer_as_for_any_other_witness() {
     let mut cluster = roll_back(|cluster| {
         cluster.start(GATE);
         cluster.cut_off.insert(SETS[1]);
@@ -227,7 +227,7 @@ fn a_restarted_replica_counts_within_a_second_although_a_peer_is_silent() {
 }
 
 #[test]
-fn a_witness_that_was_cut_off_at_the_start_is_asked_again() {
+pub fn a_witness_that_was_cut_off_at_the_start_is_asked_again() {
     let mut cluster = roll_back_unasked(|cluster| _ = cluster.cut_from_gateway.insert(SETS[0]));
     cluster.wait(60 * SECOND);
     cluster.cut_from_gateway.clear();
@@ -237,7 +237,7 @@ fn a_witness_that_was_cut_off_at_the_start_is_asked_again() {
 
 /// Each start logs a batch, and so comes nearer to the position that the witness saw.
 #[test]
-fn starts_and_pauses_that_cut_a_probation_short_do_not_wear_the_evidence_away() {
+pub fn starts_and_pauses_that_cut_a_probation_short_do_not_wear_the_evidence_away() {
     let mut cluster = roll_back_unasked(|cluster| _ = cluster.cut_from_gateway.insert(SETS[0]));
     for _ in 0..10 {
         cluster.wait(20 * MILLISECOND);
@@ -287,7 +287,7 @@ fn a_replica_that_waits_is_a_witness_too() {
 }
 
 #[test]
-fn a_probation_that_ended_in_a_new_incarnation_is_not_resumed() {
+pub fn a_probation_that_ended_in_a_new_incarnation_is_not_resumed() {
     let mut cluster = roll_back(|_| {});
     cluster.quiesce();
     assert_eq!(cluster.ask("add k b"), "Done");

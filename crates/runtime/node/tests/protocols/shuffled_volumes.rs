@@ -102,7 +102,7 @@ impl Schedule {
 }
 
 #[test]
-fn no_change_of_a_minority_of_volumes_loses_an_add_or_brings_one_that_was_refused() {
+pub fn no_change_of_a_minority_of_volumes_loses_an_add_or_brings_one_that_was_refused() {
     for seed in (0..60).chain(WHOLE_ADDS..WHOLE_ADDS + 60) {
         let mut schedule = Schedule::new(if seed % 2 == 0 { &[0, 1, 2] } else { &[0, 1, 2, 10, 11] }, 4, seed);
         ('a'..='z').chain('A'..='Z').chain('α'..='ω').for_each(|fact| schedule.step(fact));

@@ -150,7 +150,7 @@ fn a_volume_that_has_been_vetted_and_has_served_again_is_kept_whole() {
 }
 
 #[test]
-fn a_frozen_key_does_not_acknowledge_a_fact_that_it_was_handed() {
+pub fn a_frozen_key_does_not_acknowledge_a_fact_that_it_was_handed() {
     let [replica, holder, _] = SETS;
     let mut cluster = stocked(1);
     assert_eq!(cluster.ask_checked("add k a"), "Done");
@@ -189,7 +189,7 @@ fn a_late_handing_does_not_make_a_blank_disk_vouch_for_an_old_volume() {
 }
 
 #[test]
-fn a_disk_that_is_replaced_during_the_handing_does_not_vouch_for_what_it_missed() {
+pub fn a_disk_that_is_replaced_during_the_handing_does_not_vouch_for_what_it_missed() {
     let five @ [holder, replica, lackers @ .., replaced] = [0, 1, 2, 10, 11];
     let keys = Vec::from_iter((0..20).map(|key| format!("k{key}")));
     for packets in 0..100 {
