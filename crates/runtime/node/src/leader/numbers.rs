@@ -68,3 +68,10 @@ impl Numbers {
         self.last += NUMBER_STEP * count.min(left.saturating_sub(short_by));
     }
 }
+
+#[test]
+fn only_a_term_whose_numbers_all_fit_in_a_fencing_token_has_any() {
+    let last = (1 << 27) - 2;
+    assert!(Numbers::start_of(Term(last + 1)) < u64::MAX / 2);
+    assert_eq!([1, last, last + 1, u64::MAX].map(|term| Numbers::exist_for(Term(term))), [true, true, false, false]);
+}

@@ -113,3 +113,15 @@ impl<'a> RaftEntry<'a> {
         }
     }
 }
+
+/// A vote that lost its `commit_term` could stall an election during a change of members.
+#[test]
+fn a_message_of_each_kind_crosses_the_wire_whole() {
+    for msg_type in KINDS {
+        let mut sent = Message { msg_type, to: 1, from: 2, term: 3, log_term: 4, index: 5, ..Default::default() };
+        (sent.commit, sent.commit_term, sent.reject, sent.reject_hint) = (6, 7, true, 8);
+        sent.context = ::raft::CAMPAIGN_TRANSFER.into();
+        let bytes = crate::bytes::encode(&RaftMessage::of(&sent).unwrap());
+        assert_eq!(postcard::from_bytes::<RaftMessage>(&bytes).unwrap().to_raft(2), Some(sent));
+    }
+}

@@ -242,13 +242,15 @@ fn data_that_no_anchor_speaks_for_does_not_inherit_the_label_of_data_that_was_mo
 #[test]
 fn a_quiet_log_is_replaced_in_time_so_that_rot_in_it_costs_nothing() {
     let mut machine = Machine::new("a");
-    machine.run(|node| _ = node.commit(3, 10));
-    let rotten = machine.logs();
     machine.1.renew_log_every = Duration::ZERO;
-    machine.run(|node| {
+    let rotten = machine.run(|node| {
         node.wait_for(DiskEvent::LogIsOld);
+        // These go to the file that is being written, which no checkpoint frees by itself.
+        node.commit(3, 10);
+        let rotten = machine.logs();
         assert!(matches!(node.disk.handle_event(DiskEvent::LogIsOld), becalm_node::Input::Checkpoint));
         node.commit(1, 10).checkpoint().commit(1, 10);
+        rotten
     });
     rotten.iter().filter(|path| path.exists()).for_each(|path| fs::write(path, [0xff; 100]).unwrap());
     assert!(machine.is_trusted());

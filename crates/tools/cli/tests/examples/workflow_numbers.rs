@@ -7,9 +7,9 @@ use crate::operations::wait_for;
 
 const DESKS: usize = 48;
 
-#[test]
-fn a_number_that_two_shards_have_is_cancelled_only_with_its_partition_and_a_node_of_its_shard() {
-    // A number includes the term, so there are enough shards for two of them to be in the same one.
+/// A cluster in which a workflow waits at each desk, and two of those that have one number in different shards. A number
+/// includes the term, which no test can choose, so there are none if every shard happens to be in another.
+fn fleet_with_twins() -> Option<(Fleet, Value, Value)> {
     let fleet = Fleet::plan_with("--nodes desk=18");
     fleet.launch();
     std::thread::scope(|scope| {
@@ -20,7 +20,13 @@ fn a_number_that_two_shards_have_is_cancelled_only_with_its_partition_and_a_node
     });
     let all = wait_for(|| Some(fleet.workflows()).filter(|all| all.len() == DESKS));
     let twin = |one: &Value| all.iter().find(|it| it["workflow"] == one["workflow"] && it["node"] != one["node"]);
-    let (meant, other) = all.iter().find_map(|it| Some((it, twin(it)?))).expect("two shards share a number");
+    let (one, other) = all.iter().find_map(|it| Some((it, twin(it)?)))?;
+    Some((fleet, one.clone(), other.clone()))
+}
+
+#[test]
+fn a_number_that_two_shards_have_is_cancelled_only_with_its_partition_and_a_node_of_its_shard() {
+    let (fleet, meant, other) = &(0..10).find_map(|_| fleet_with_twins()).expect("two shards share a number");
     let at = |row: &Value| format!("cancel . {} {}", row["node"].as_str().unwrap(), meant["workflow"]);
     let partition = format!("--partition {}", meant["partition"]);
 

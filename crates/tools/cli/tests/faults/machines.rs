@@ -78,6 +78,10 @@ fn a_spare_replaces_a_dead_machine_which_is_kept_out_when_it_returns() {
         // Until its agent has the new map, that starts again each node that its peers have sent away.
         let have_all_ended = |log: String| log.matches("has ended").count() == log.matches("started `").count();
         await_that(|| fleet.folders(1) == 0 && have_all_ended(fleet.log(1)));
+        await_map(&fleet.dir.path().join("m1/machine.map"), |map| map.members[0].duty == Duty::Gone);
+        let starts = fleet.log(1).matches("started `").count();
+        std::thread::sleep(Duration::from_secs(5));
+        assert_eq!(fleet.log(1).matches("started `").count(), starts, "the agent has the map:\n{}", fleet.log(1));
         // The spare's replicas now have to serve.
         fleet.cut_power(3);
     });

@@ -29,6 +29,10 @@ fn turn(number: usize) -> Turn {
     (number % TURNS).checked_sub(1).map_or(Turn::Survey, |number| ROUND[number % ROUND.len()])
 }
 
+fn turn_after(last: usize, can_be_taken: impl Fn(Turn) -> bool) -> Option<usize> {
+    (last + 1..=last + TURNS).find(|&number| can_be_taken(turn(number)))
+}
+
 impl Scheduler {
     fn is_due(&self, turn: Turn) -> bool {
         match turn {
@@ -49,7 +53,7 @@ impl Scheduler {
     /// The number of the next turn that can be taken now.
     fn next_turn(&self, now: Time) -> Option<usize> {
         let can_be_taken = |turn| self.is_due(turn) && (turn == AT_A_DEADLINE || self.paging.paid_at <= now + BURST);
-        (self.paging.turn + 1..=self.paging.turn + TURNS).find(|&number| can_be_taken(turn(number)))
+        turn_after(self.paging.turn, can_be_taken)
     }
 
     /// The first look needs no time to be left in the iteration, since the run queue may take all of every one.
@@ -113,4 +117,10 @@ impl Scheduler {
             }
         }
     }
+}
+
+#[test]
+fn the_survey_has_its_turns_although_reminders_are_always_due() {
+    let taken = std::iter::successors(Some(1), |&last| turn_after(last, |_| true));
+    assert_eq!(taken.take(130).filter(|&number| turn(number) == Turn::Survey).count(), 10);
 }

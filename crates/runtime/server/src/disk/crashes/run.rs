@@ -121,13 +121,15 @@ impl Scenario {
         let outcome = std::thread::scope(|scope| {
             let node = std::thread::Builder::new().name("node".into()).spawn_scoped(scope, || {
                 sender.send(Trap::set(TRAPPED)).unwrap();
+                // This thread owns the sender, so a panic in setting the trap ends the wait for it.
+                drop(sender);
                 let outcome = catch_unwind(AssertUnwindSafe(|| self.run(&root, &mailbox, &world, work)));
                 // Any trapped call then lets a compaction that is still held go on.
                 lock(&world).holds_compaction = false;
                 _ = Path::new("/").exists();
                 outcome
             });
-            let trap = trap.recv_timeout(TIMEOUT).expect("the trap is set");
+            let trap = trap.recv().expect("the trap is set");
             while let Some(call) = trap.next() {
                 let mut world = lock(&world);
                 for mut call in world.due(call) {
