@@ -50,6 +50,8 @@ pub struct Transfer {
     /// transfer ends if this changes.
     applied: u64,
     pub send_at: Time,
+    /// Whether the copy has been so far behind the leader's writes that a chunk had no room for new keys.
+    has_lagged: bool,
     /// How often the leader has answered with the first keys again, because it no longer had the log for the copy.
     pub restarts: u64,
 }
@@ -83,7 +85,8 @@ impl Group {
         }
         let (leader, term, applied) = (snapshot_offer.from, snapshot_offer.term, self.applied());
         let (request, copied) = (env.random(), Copied::default());
-        let new = Transfer { request, leader, term, copied, applied, send_at: Time::MIN, restarts: 0 };
+        let new =
+            Transfer { request, leader, term, copied, applied, send_at: Time::MIN, has_lagged: false, restarts: 0 };
         let transfer = self.transfer.get_or_insert(new);
         if term > transfer.term {
             (transfer.leader, transfer.term) = (leader, term);
@@ -106,7 +109,7 @@ impl Group {
         _ = self.raft.step(message);
     }
 
-    pub(super) fn drive_transfer(&mut self, env: &mut Env) {
+    pub(super) fn drive_transfer(&mut self, env: &mut Env, disk: &Disk) {
         let (applied, whole_below) = (self.applied(), (!self.has_log()).then_some(self.undo.whole_below));
         // A leader needs no snapshot, and may have to give one before it can apply anything.
         let is_leader = self.raft.raft.state == raft::StateRole::Leader;
@@ -117,10 +120,13 @@ impl Group {
                 self.id.index,
                 GroupMessage::Fetch { request: transfer.request, copied: transfer.copied, whole_below },
             );
-            env.outbox.send_durably(
-                env.replicas(self.id.shard)[Incarnation(transfer.leader).replica_index()],
-                &wire::Message::from(fetch),
-            );
+            let leader = env.replicas(self.id.shard)[Incarnation(transfer.leader).replica_index()];
+            // A fetch promises nothing, and waits for a sync only to spare the disk. At one chunk for each slow sync, a
+            // copy that lags would never gain on the writes.
+            match transfer.has_lagged && !disk.is_overloaded() {
+                true => env.outbox.send(leader, &wire::Message::from(fetch)),
+                false => env.outbox.send_durably(leader, &wire::Message::from(fetch)),
+            }
         }
     }
 
@@ -241,7 +247,8 @@ impl Group {
         disk.log(&Record::Group(self.id.index, GroupRecord::Fetched(fetched)));
         let (request, term, send_at) = (request.wrapping_add(1), chunk.term, env.now + PAUSE);
         let restarts = transfer.restarts + u64::from(chunk.first < transfer.copied.end);
-        *transfer = Transfer { request, leader, term, copied: chunk.copied, applied, send_at, restarts };
+        let has_lagged = transfer.has_lagged || chunk.copied.end == chunk.first;
+        *transfer = Transfer { request, leader, term, copied: chunk.copied, applied, send_at, has_lagged, restarts };
         match chunk.snapshot_meta {
             None => covered("snapshot came in several chunks"),
             Some(snapshot_meta) => {
