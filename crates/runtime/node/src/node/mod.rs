@@ -91,7 +91,9 @@ impl Node {
     /// Advances the clock, and after a long pause renews the node's randomness, RPC ids and boot id. The node may have
     /// been restored from a VM image, and be about to use numbers that the original has used for other things. Only the
     /// time tells the two apart.
-    fn set_time(&mut self, now: Time) {
+    fn set_time(&mut self, host_time: Time) {
+        self.env.clocks.standstill.handle_host_time(host_time);
+        let now = self.time_at(host_time);
         if now > std::mem::replace(&mut self.env.now, now) + PAUSE_THRESHOLD {
             self.env.reseed();
             self.caller.renumber(&mut self.env);
@@ -99,6 +101,11 @@ impl Node {
                 storage_node.wake_from_absence(&mut self.env);
             }
         }
+    }
+
+    /// The node's time, which is ahead of its host's if that clock has ever stopped.
+    fn time_at(&self, host_time: Time) -> Time {
+        host_time + self.env.clocks.standstill.offset()
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
@@ -205,7 +212,7 @@ impl Node {
             return;
         }
         self.isolation.fire_timers(&mut self.env, &mut self.caller);
-        self.env.outbox.fire_timers(now);
+        self.env.outbox.fire_timers(self.env.now);
         self.exports.forget_unwanted(&mut self.env, &mut self.caller);
         loop {
             self.caller.fire_timers(&mut self.env);
@@ -279,7 +286,7 @@ impl Node {
     /// An earlier incarnation of this replica's whose data the host may delete, if it has set that aside. Peers that are
     /// a majority of the shard have, at this moment, all that it acknowledged.
     pub fn dispensable_incarnation(&self, now: Time) -> Option<Incarnation> {
-        self.storage_node.as_ref()?.dispensable_incarnation(now)
+        self.storage_node.as_ref()?.dispensable_incarnation(self.time_at(now))
     }
 
     /// The time by the clocks of this node's shard, which one wrong clock cannot set back.
@@ -299,6 +306,11 @@ impl Node {
 
     /// When [`Node::flush`] is next due. The time may be in the past, or `Time::MAX`.
     pub fn next_timer(&self) -> Time {
+        let due = self.next_timer_by_own_time();
+        if due == Time::MAX { due } else { Time(due.0.saturating_sub(self.env.clocks.standstill.offset())) }
+    }
+
+    fn next_timer_by_own_time(&self) -> Time {
         if self.disk_failed {
             return self.cuts.next_timer();
         }

@@ -38,7 +38,10 @@ impl Node {
         !self.disk_failed
             && !self.is_draining
             && self.storage_node.as_ref().is_none_or(|storage_node| storage_node.is_ready())
-            && self.gateway.as_ref().is_none_or(|gateway| gateway.ready() && !self.isolation.is_cut_off(now))
+            && self
+                .gateway
+                .as_ref()
+                .is_none_or(|gateway| gateway.ready() && !self.isolation.is_cut_off(self.time_at(now)))
     }
 
     /// Makes a replica find out anew which nodes it can reach. [`Status::unheard`] has those that have not answered yet.
@@ -78,6 +81,7 @@ impl Node {
         status.remembers = self.rollback_detector.remembered().collect();
         status.counters.push(("statuses".into(), self.statuses.replace(self.statuses.get() + 1)));
         status.ready = self.is_ready(now);
+        let now = self.time_at(now);
         let is_out_of_reach = |&shard: &Shard| self.caller.peers.is_out_of_reach(&self.env, now, shard);
         status.unreachable_shards = self.env.config.layout.shards().filter(is_out_of_reach).count() as u64;
         self.storage_node.iter().for_each(|storage_node| storage_node.describe(now, &self.env, &mut status));

@@ -194,9 +194,7 @@ fn increment(cluster: &mut Cluster, numbers: Range<u32>) {
     numbers.for_each(|n| assert_eq!(cluster.ask(&format!("increment u {n}")), "Done"))
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the replica waits for its clock")]
 fn a_replica_whose_clock_has_stopped_catches_up() {
     for is_stopped in [false, true] {
         let (mut cluster, [_, new, _]) = (Cluster::new(), UNITS);
@@ -211,5 +209,6 @@ fn a_replica_whose_clock_has_stopped_catches_up() {
         }
         let why = if is_stopped { "the replica waits for its clock" } else { "the control has failed" };
         assert!(cluster.status(new).ready, "{why}");
+        assert_eq!(cluster.status(new).clock_is_slow, is_stopped);
     }
 }
