@@ -6,13 +6,12 @@ use clap::builder::RangedU64ValueParser;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// Let all roles that keep the same number of replicas share their nodes. It cannot change later [default for `up`, and for machines with `cores=N`, unless --nodes or --fronts names a role]
+    /// Let all roles that keep the same number of replicas share their nodes, and so fail together. It cannot change later
+    // Storage nodes then take a third less CPU (`journal/tiers.md`). It is off because a role's requests must outlive a crash
+    // or an overload of another role (`journal/bugs/1722-default-layout-shares-faults.md`). Turn it on where CPU matters more.
     #[arg(long, overrides_with = "separate")]
     combine: bool,
-    /// Give each role nodes and a program of its own. It cannot change later [default for machines without `cores=N`]
-    // Roles then share no core, memory or disk, and each can be sized by itself. It is off in `up` because storage nodes
-    // then take half as much CPU again. Turn it on where one role must outlive the loss of another's nodes. The figures
-    // are in `journal/tiers.md`.
+    /// Give each role nodes and a program of its own. It cannot change later [default]
     #[arg(long)]
     separate: bool,
     /// The Raft groups of each shard, from 1 to 8, whose leaders are spread over its nodes. It cannot change later

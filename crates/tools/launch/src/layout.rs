@@ -115,12 +115,10 @@ fn usual_gateways(replicas: usize, cores: usize) -> usize {
 fn tiers(program: &Program, options: &Options, before: Option<&Cluster>) -> Result<Vec<Tier>> {
     let roles: Vec<_> = program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
     let sized = Vec::from_iter(options.nodes.iter().map(|(name, _)| name.as_str()));
-    let Some(before) = before else {
-        let usual = Placement::unless_given(&sized, options.fronts.as_ref());
-        return Ok(options.placement.unwrap_or(usual).tiers(&roles, &sized)?);
-    };
+    let placement = options.placement.unwrap_or_default();
+    let Some(before) = before else { return Ok(placement.tiers(&roles, &sized)?) };
     let roles = before.founding_roles(&roles).to_vec();
-    let asked = options.placement.unwrap_or(Placement::Separate).tiers(&roles, &sized)?;
+    let asked = placement.tiers(&roles, &sized)?;
     let had = Tier::all(&roles, before.nodes.iter().map(|node| node.role.as_str()))?;
     if let Some(tier) = asked.iter().find(|tier| !had.iter().any(|it| it.includes(&tier.name))) {
         bail!("this folder has the data of a cluster in which `{}` do not share nodes: use another --dir", tier.name);

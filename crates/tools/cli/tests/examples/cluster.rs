@@ -24,8 +24,6 @@ pub fn up_command(program: &Path, dir: &Path, settings: &[String]) -> Command {
     command.env("BECALM_CACHE", Path::new(env!("CARGO_TARGET_TMPDIR")).join("cache"));
     command.arg("up").arg(program).arg("--dir").arg(dir);
     command.args(["--listen", "127.0.0.1:0", "--nodes", "Gateway=2", "--memory", "128MiB"]);
-    // Most tests name a role's own nodes. A later `--combine` overrides this.
-    command.args((!dir.join("cluster.toml").exists()).then_some("--separate"));
     give_settings(&mut command, settings);
     command
 }

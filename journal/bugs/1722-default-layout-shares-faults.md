@@ -1,0 +1,19 @@
+# 1722. Under the default layout, adds went down with checkout and stock
+
+## How it showed
+The review of known faults listed it, as K64 and K106. The contract says that adds go on whatever has become of the checkout and stock services. Under `up`, and on machines with `cores=N`, to kill those was to kill the carts.
+So did a panic in their Raft groups, and they shared the carts' memory and disk.
+
+## Cause
+[Shared nodes](../tiers.md) had been made the default for their speed, and the promise had been narrowed to fit.
+
+## Fix
+Each role of a new cluster has its own nodes, unless `--combine` or `--nodes ROLE+ROLE` is given. A folder or a cluster file keeps the placement that it has.
+To contain more panics would not have done: a process that is killed, or runs out of memory, takes all of its roles.
+
+## Test
+`by_default_a_roles_merges_outlive_every_node_of_the_other_roles` and the test after it, in `cli/tests/examples/tiers.rs`.
+
+## Cost
+A new cluster with no option takes about a quarter more CPU for each request, by [the earlier runs](../tiers.md#what-it-gains-by-itself). That was not measured again.
+Its nodes are named `cart-1` and so on, where they were `cart-checkout-stock-1`.
