@@ -26,5 +26,6 @@ A caller that joins such a workflow before its answer now gets 504, and its next
 An attempt that reached the new leader only after the answer still got 410. Now its gateway says 504 if a leader had acknowledged the request, or the term has changed since it was sent. The test is `an_attempt_that_reaches_a_new_leader_…`, which got 410 without that.
 Doubting every request that was sent twice would have given 504 for ever on a disk that is slower than the resends.
 
-## Still open
-An attempt can still get 410 if the leader stays, and all of its replies are lost until the workflow has ended and its answer is erased.
+An attempt still got 410 if the leader stayed, and all of its replies were lost until the workflow had ended and its answer was erased. A later copy of a `once` now has another round than the first, which its answer echoes.
+Only an answer to the first copy is 410, and any other is 504. On a slow disk the first answer still comes first. The test is `an_attempt_whose_replies_are_all_lost_…`, which got 410 before.
+In a program with an `erase`, a request that is resent before any acknowledgement may be sent its answer twice.

@@ -29,3 +29,16 @@ A new process took its oldest table's age for that of its last purge. Ordinary m
 
 ## Cost
 More roles rewrite their stores four to eight times in each `within`. An erasing role sweeps twice as often. A split that waits copies for up to a sixth of the time. Damaged data is not kept for inspection.
+
+## Workflows that have not ended
+A journal has its request and all that it has read, and cannot be replayed without those. So the bytes stay, and nothing said so.
+In a program with an `erase`, each leader now goes round its lasting workflows sixteen times in each `within`, one every 2 ms at most. It replays each, and asks the deciding groups about the erasable keys that it has seen. `status` names one that has had an erased key for half of `within`.
+`a_workflow_that_has_erased_bytes_is_named_until_it_ends` found none named before. Naming every old workflow would have failed `status` for any long wait.
+
+A new leader counts that time afresh. With its version missing, only a workflow's own key is checked.
+
+`erased_bytes_leave_every_file_after_a_split_…` adds a split, a merge, an export and a restore to the search of every file.
+
+## Still open
+No node knows what a place of backups still has, and deleting a backup for an erasure could delete the only one. `erased_bytes_leave_a_place_of_backups_…` is expected to fail.
+A drill cannot know of erasures that came after its backup.

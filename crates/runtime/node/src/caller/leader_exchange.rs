@@ -24,6 +24,8 @@ pub struct LeaderExchange {
     follower: Option<NodeId>,
     /// Whether a leader has acknowledged the request, or may have had it before the term changed.
     may_have_begun: bool,
+    is_once: bool,
+    was_sent: bool,
 }
 
 impl LeaderExchange {
@@ -38,6 +40,8 @@ impl LeaderExchange {
             is_new_read: may_forward && matches!(request, LeaderRequest::Perform { op: Op::LeaderRead { .. }, .. }),
             follower: None,
             may_have_begun: false,
+            is_once: matches!(request, LeaderRequest::Perform { op: Op::Once { .. }, .. }),
+            was_sent: false,
         }
     }
 
@@ -66,6 +70,10 @@ impl LeaderExchange {
         self.unanswered_attempts = if is_news || live.is_some() { 1 } else { self.unanswered_attempts + 1 };
         self.may_have_begun |= ![Term::default(), peers.term(self.group)].contains(&self.term);
         self.term = peers.term(self.group);
+        // The round tells an answer to the first copy from one to a later copy, before which the first may have run.
+        let is_later_copy = std::mem::replace(&mut self.was_sent, true) && self.is_once && !self.may_have_begun;
+        let round = u32::from(is_later_copy && env.lifetimes.erasures().next().is_some());
+        let correlation_id = CorrelationId { round, ..correlation_id };
         if let Some(follower) = self.follower.take().filter(|_| !is_news) {
             peers.lagged(env, follower);
         }
@@ -108,8 +116,8 @@ impl LeaderExchange {
     }
 
     /// A 410 says that this attempt stored nothing. But it may have begun the very workflow whose answer has been erased.
-    pub fn handle_outcome(&self, env: &Env, outcome: Outcome) -> SubRequestStatus {
-        let is_doubtful = self.may_have_begun
+    pub fn handle_outcome(&self, env: &Env, round: u32, outcome: Outcome) -> SubRequestStatus {
+        let is_doubtful = (self.may_have_begun || round > 0)
             && matches!(&outcome, Outcome::Answer(reply @ Reply { status: 410, .. }) if *reply == Reply::gone())
             && env.lifetimes.erasures().next().is_some();
         SubRequestStatus::Done(if is_doubtful { Outcome::MaybeMerged } else { outcome })

@@ -304,7 +304,7 @@ impl Replica {
                 run.cleared.insert(disk.keys.name_digest(&key), ());
                 self.waiters.wake(&key);
                 match outcome {
-                    Outcome::Expired => self.impose(disk, &key, Fate::Erased),
+                    Outcome::Expired | Outcome::Late => self.impose(disk, &key, Fate::Erased),
                     Outcome::Sealed if self.audit.saved.owes_seals => self.impose(disk, &key, Fate::Sealed),
                     _ => {}
                 }

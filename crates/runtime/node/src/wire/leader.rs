@@ -56,9 +56,9 @@ pub enum LeaderRequest {
     /// Asks the group that decides on a key's end what became of a merge that found the key open, and then gone. The merge
     /// `is_young` if it had begun less than a lifetime before. Gives `Done`, `Sealed`, `Expired` or `MaybeMerged`.
     JudgeMerge { role: RoleId, table: TableId, key: Bytes, facts: crate::Facts, is_young: bool },
-    /// Asks what the group has decided of a lattice's key. Gives `Expired` if it is erased, or else `Sealed` or `Done`.
+    /// Asks what the group has decided of a key. Gives `Expired` if it is erased, `Late` if its lifetime has passed, or else `Sealed` or `Done`.
     AuditKey { table: TableId, key: Bytes },
-    /// Asks for the verdicts of the first of these hashes: those of erased keys, and perhaps those of sealed ones. Gives them,
+    /// Asks for the verdicts of the first of these hashes: those of erased keys, and perhaps of sealed and expired ones. Gives them,
     /// and the hash at which they end, encoded as its one value.
     ListVerdicts { hashes: Range<u64>, with_seals: bool },
 }

@@ -275,3 +275,45 @@ fn an_ordered_state_that_becomes_erasable_loses_the_keys_that_were_erased_before
     deploy(cluster, &TAKING);
     assert_eq!(["hear erased", "hear other"].map(|it| cluster.ask(it)), ["Expired", "word"]);
 }
+
+#[test]
+fn a_workflow_that_has_erased_bytes_is_named_until_it_ends() {
+    const WITHIN: Micros = 80 * SECOND;
+    static HASTY: Schema = Schema {
+        lifetimes: &[
+            Lifetime { seconds: |_| WITHIN / SECOND, ..lifetime(Expiring::ErasedBytes(1)) },
+            Lifetime { seconds: |_| 20, ..lifetime(Expiring::IdleKeys(0)) },
+        ],
+        ..*scripts::GATEWAY.schema
+    };
+    /// The event ends in `!`, or in the key to read before a call.
+    fn erase_or_call(cx: Cx, event: &[u8]) -> Flow {
+        let key = Bytes::from(event.rsplit(|&it| it == b' ').next().unwrap());
+        if *key == *b"!" {
+            return erase(cx, event);
+        }
+        Box::pin(async move {
+            cx.perform(9, Op::Read { table: 0, keys: vec![key], may_give_up: false }).await;
+            let Part::Role { workflows: [(.., follow)], .. } = scripts::ROLES[1].part else { unreachable!() };
+            follow(cx, b"run k 1 c").await
+        })
+    }
+    static ROLES: [Program; 3] = [
+        Program { schema: &HASTY, ..scripts::ROLES[0] },
+        Program { schema: &HASTY, ..role(1, &[(0, 1, erase_or_call)]) },
+        Program { schema: &HASTY, ..scripts::ROLES[2] },
+    ];
+    let cluster = &mut cluster_of(&ROLES);
+    let named_after = |cluster: &mut Cluster, span| {
+        cluster.wait(span);
+        FLOWS.iter().flat_map(|&node| cluster.status(node).overdue_copies).filter(|it| it.contains("workflow")).count()
+    };
+    cluster.stuck = Some("");
+    assert_eq!(["add read a", "add idle a"].map(|it| cluster.ask(it)), ["Done"; 2]);
+    assert_eq!(["run own 1 unused", "run a 1 read", "run b 1 idle"].map(|it| cluster.ask(it)), ["504"; 3]);
+    assert_eq!(["run own 2 !", "run read 2 !"].map(|it| cluster.ask(it)), ["Done"; 2]);
+    assert_eq!([WITHIN / 4, WITHIN / 2, 3 * WITHIN].map(|span| named_after(cluster, span)), [0, 2, 2]);
+    assert_eq!(cluster.ask("read idle"), "Expired");
+    cluster.stuck = None;
+    assert_eq!(named_after(cluster, WITHIN), 0);
+}

@@ -156,3 +156,15 @@ fn after_a_merge_only_a_repeat_is_told_410_by_an_erased_key() {
         assert_eq!(["first", "new"].map(|it| cluster.ask(it)), ["410", "500"]);
     }
 }
+
+#[test]
+fn an_attempt_whose_replies_are_all_lost_until_its_answer_is_erased_is_not_told_that_it_stored_nothing() {
+    let (mut cluster, _) = with_a_call_in_flight("run k 1 ?!");
+    cluster.disconnect(&FLOWS, &[GATE]);
+    let attempt = cluster.send("run k 2 ?");
+    cluster.run_until(|it| it.hanging.len() == 2);
+    cluster.answer_calls();
+    cluster.wait(300 * MILLISECOND);
+    cluster.cut_links.clear();
+    assert_eq!([cluster.answer(attempt), cluster.ask("run k 2 ?")], ["504", "410"]);
+}

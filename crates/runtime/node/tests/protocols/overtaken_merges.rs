@@ -280,3 +280,33 @@ fn an_erased_sealed_value_goes_in_time_although_a_merge_has_set_its_groups_time_
         assert!(!cluster.data(node).store.values().any(|value| value.windows(6).any(|word| word == b"secret")));
     }
 }
+
+#[test]
+fn a_merge_that_was_read_is_not_told_expired_if_a_recovery_has_forgotten_the_erasure() {
+    let cluster = &mut cluster_of(&ERASABLE);
+    cluster.cut_off.insert(UNITS[2]);
+    cluster.wait(2 * SECOND);
+    merge_unheard(cluster, "give k", &FLOWS);
+    assert_eq!(["read k", "erase k"].map(|it| cluster.ask(it)), ["open gift", "Done"]);
+    UNITS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+    cluster.cut_off.clear();
+    cluster.found(UNITS[2]);
+    cluster.cut_links.clear();
+    cluster.wait(10 * SECOND);
+    assert_eq!(cluster.ask("give k"), "504");
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).errored.len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "a merge that was stored is told that it was not")]
+fn nor_is_one_whose_gateways_clock_stands_still_for_a_lifetime() {
+    let cluster = &mut cluster_of(&EXPIRING);
+    cluster.fast.insert(GATE, 3 * LIFETIME);
+    let add = merge_unheard(cluster, "add k a", &[GATE]);
+    cluster.pause(GATE, |cluster| {
+        cluster.wait(3 * LIFETIME);
+        cluster.fast.clear();
+        cluster.cut_links.clear();
+    });
+    assert_ne!(cluster.answer(add), "Expired", "a merge that was stored is told that it was not");
+}

@@ -473,3 +473,64 @@ fn a_request_is_paid_for_in_one_way_when_every_disk_that_knew_of_it_is_lost() {
     assert_eq!(cluster.ask("pay k 1"), "500");
     assert_paid_once(&cluster);
 }
+
+/// The nodes of other shards, which might have exposed it, were cut off too.
+#[test]
+#[should_panic(expected = "a cancelled workflow has paid")]
+fn a_replica_that_ran_on_while_it_was_replaced_unseen_does_not_pass_for_intact() {
+    let mut cluster = running(&TWO_WAYS);
+    assert_eq!(cluster.ask("order j 1"), "504");
+    let workflow = only_workflow(&mut cluster).workflow;
+    cluster.cut_off.extend(SETS.into_iter().chain(UNITS));
+    let (replaced, data) = (cluster.swap(FLOWS[2], None), cluster.data(FLOWS[2]));
+    cluster.restart_with(FLOWS[2], Data::default());
+    cluster.wait(10 * SECOND);
+    cluster.end(cluster.leader(FLOWS), workflow);
+    assert_eq!(cluster.ask("order j 1"), "409");
+
+    FLOWS.into_iter().for_each(|node| cluster.kill(node));
+    cluster.wait(SECOND);
+    cluster.start(GATE);
+    cluster.swap(FLOWS[2], replaced);
+    cluster.put_data(FLOWS[2], data);
+    FLOWS[..2].iter().for_each(|&node| _ = mount(&mut cluster, node, Volume::default()));
+    cluster.cut_off.clear();
+    cluster.found(FLOWS[2]);
+    assert_eq!(cluster.ask("add j a"), "Done");
+    cluster.wait(70 * SECOND);
+    assert!(payments(&cluster).is_empty(), "a cancelled workflow has paid");
+}
+
+/// Pays with a replica cut off, and then recovers from that one.
+fn with_a_forgotten_payment() -> Cluster {
+    let mut cluster = running(&TWO_WAYS);
+    cluster.cut_off.insert(FLOWS[2]);
+    assert_eq!((cluster.ask("order k 1"), payments(&cluster).len()), ("Done".into(), 1));
+    recover_and_hold(&mut cluster, &[FLOWS]);
+    cluster
+}
+
+/// The operator has refunded the payment, which no node hears of, and has not barred its request.
+#[test]
+#[should_panic(expected = "a refunded order is confirmed")]
+fn the_repeat_of_a_refunded_request_is_not_confirmed_although_it_has_no_bar() {
+    let mut cluster = with_a_forgotten_payment();
+    resume(&mut cluster);
+    assert_ne!(cluster.ask("order k 1"), "Done", "a refunded order is confirmed");
+}
+
+#[test]
+#[should_panic(expected = "it is not held")]
+fn a_shard_that_was_recovered_under_format_18_is_held() {
+    const HELD: [u8; 2] = [0, 66];
+    let mut cluster = with_a_forgotten_payment();
+    FLOWS.into_iter().for_each(|node| cluster.input_once(node, Input::Checkpoint));
+    cluster.wait(SECOND);
+    for node in FLOWS {
+        let mut data = cluster.data(node);
+        data.store.remove(&HELD[..]).unwrap();
+        cluster.restart_with(node, data);
+    }
+    cluster.wait(3 * SECOND);
+    assert!(cluster.status(cluster.leader(FLOWS)).held.is_some(), "it is not held");
+}

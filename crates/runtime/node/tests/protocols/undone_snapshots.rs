@@ -451,3 +451,25 @@ fn a_member_with_no_log_fetches_a_large_partition_in_bounded_memory() {
     let (few, many) = (most_cached(300), most_cached(3000));
     assert!(many < 2 * few, "the cache grows with the partition, from {few} to {many} bytes");
 }
+
+#[test]
+#[should_panic(expected = "the only copy of a counter is overwritten")]
+fn a_partial_copy_is_not_lost_to_an_older_log() {
+    let recover = |has_backup: bool| {
+        let mut cluster = Cluster::new();
+        let backup = if has_backup { cluster.data(UNITS[2]) } else { Data::default() };
+        increment::<40>(&mut cluster);
+        cluster.restart_with(FOUNDER, Data::default());
+        cluster.run_until(|cluster| !cluster.status(FOUNDER).data_missing);
+        cluster.history.clear();
+        cluster.run_until(|cluster| cluster.packets(&UNITS[..1], &[FOUNDER]).len() >= 32);
+        cluster.restart_with(UNITS[0], Data::default());
+        cluster.restart_with(UNITS[2], backup);
+        cluster.run_until(|cluster| UNITS.iter().any(|&node| cluster.status(node).needs_founding));
+        cluster.found(UNITS.into_iter().find(|&node| cluster.status(node).needs_founding).unwrap());
+        cluster.wait(5 * SECOND);
+        counts(&mut cluster).contains(&"Units([40])".into())
+    };
+    assert!(recover(false));
+    assert!(recover(true), "the only copy of a counter is overwritten");
+}

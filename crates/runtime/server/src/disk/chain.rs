@@ -58,6 +58,8 @@ pub struct Chain {
     pub kept: Vec<Segment>,
     /// The segments after the checkpoint's that do not start with a good record.
     pub empty: Vec<Segment>,
+    /// The first segment that has a record and cannot be reached, and all after it.
+    pub severed: Vec<Segment>,
     /// The last position that the chain reaches.
     pub end: Mark,
     /// Where the good records end in the file of `end`, if that is there.
@@ -66,8 +68,7 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// Follows the chain from `checkpoint`. A power cut can tear only the newest segment, so a later one that has a
-    /// record and cannot be reached proves damage, or a mixture of two histories.
+    /// Follows the chain from `checkpoint`, as far as it goes.
     pub fn follow(folder: &Path, checkpoint: Mark) -> io::Result<Chain> {
         create_folder(folder)?;
         let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
@@ -75,16 +76,17 @@ impl Chain {
         kept.sort();
         let rest = kept.split_off(kept.partition_point(|segment| segment.first < checkpoint.segment.first));
 
-        let mut chain = Chain { kept, empty: Vec::new(), end: checkpoint, end_offset: None, checkpoint };
-        for segment in rest {
+        let mut chain =
+            Chain { kept, empty: Vec::new(), severed: Vec::new(), end: checkpoint, end_offset: None, checkpoint };
+        for (at, &segment) in rest.iter().enumerate() {
             let (records, offset) = segment.survey(folder)?;
             if segment != checkpoint.segment {
                 if records == 0 {
                     chain.empty.push(segment);
                     continue;
                 } else if segment.first <= checkpoint.position || !chain.goes_on_with(segment) {
-                    let path = segment.path(folder);
-                    return Err(damage(format!("{} does not follow the store and the log before it", path.display())));
+                    chain.severed = rest[at..].to_vec();
+                    break;
                 }
             }
             let position = Position(segment.first.0 + records - 1).max(checkpoint.position);
@@ -92,6 +94,12 @@ impl Chain {
             chain.kept.push(segment);
         }
         Ok(chain)
+    }
+
+    /// A power cut can tear only the newest segment, so one that is severed proves damage, or a mixture of two histories.
+    pub fn check_whole(&self, folder: &Path) -> io::Result<()> {
+        let Some(path) = self.severed.first().map(|segment| segment.path(folder)) else { return Ok(()) };
+        Err(damage(format!("{} does not follow the store and the log before it", path.display())))
     }
 
     /// The segment that holds a position, if that is on the chain.

@@ -179,8 +179,11 @@ fn harm_to_an_older_log_file_sets_the_later_ones_aside() {
     for (harm, victim) in harms.into_iter().flat_map(|harm| [(harm, 0), (harm, 1)]) {
         let machine = Machine::new("a");
         machine.run(|node| _ = node.commit(1, 2000).checkpoint().commit(8, 2000));
+        let later = Vec::from_iter(machine.logs()[victim + 1..].iter().map(|log| fs::read(log).unwrap()));
         harm(&machine.logs()[victim]);
-        machine.assert_sets_aside();
+        assert!(!machine.is_trusted(), "the data is trusted");
+        let kept = snapshot(&machine.path("data/leftovers"));
+        assert!(!later.is_empty() && later.iter().all(|log| kept.values().any(|it| it == log)));
     }
 }
 

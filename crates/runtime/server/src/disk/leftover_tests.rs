@@ -115,3 +115,18 @@ fn data_is_kept_when_an_earlier_disk_with_a_longer_log_is_copied_over_it_with_it
     present.run(|node| _ = node.commit(2, 10).checkpoint().commit(2, 10));
     assert_keeps(&present, &["store/tables", "log"], || copy(&earlier.path(""), &present.path("")));
 }
+
+/// A forced recovery may need this replica's data.
+#[test]
+fn damage_in_an_older_log_file_leaves_the_store_and_the_log_before_it_in_use() {
+    let machine = Machine::new("a");
+    machine.run(|node| _ = node.commit(1, 2000).checkpoint().commit(12, 2000));
+    let (victim, later) = (machine.logs()[1].clone(), machine.logs().split_off(2));
+    let wanted = Vec::from_iter(later.iter().map(|path| fs::read(path).unwrap()).filter(|it| !it.is_empty()));
+    let first_log = machine.logs()[0].clone();
+    flip(&victim, 100);
+    assert!(!machine.is_trusted() && !machine.is_trusted());
+    assert!(first_log.exists() && !snapshot(&machine.path("data/store/tables")).is_empty());
+    let kept = snapshot(&machine.path("data/leftovers"));
+    assert!(!wanted.is_empty() && wanted.iter().all(|bytes| kept.values().any(|it| it == bytes)));
+}

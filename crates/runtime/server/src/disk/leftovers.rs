@@ -7,6 +7,9 @@
 //!
 //! The anchor may have come from the backup too. So it does not count beside what no crash leaves: a table that is ahead
 //! of the log, or a log file of another history.
+//!
+//! If damage has severed the log before the anchor's position, the store and the log up to there stay in use, since a forced
+//! recovery may need them. The anchor then shows the node its loss, as it does with an old backup.
 
 use std::fs;
 use std::io;
@@ -38,18 +41,24 @@ impl Leftovers {
     /// Deletes the store's leftovers if the anchor vouches for `chain`, and leaves the log's for its recovery to destroy.
     /// Otherwise it keeps both.
     pub fn settle(&self, chain: &mut Chain, anchor: Option<&Found>) -> io::Result<()> {
+        let log = self.data.join("log");
         let unlisted = paths_in(&self.data.join("store").join(UNLISTED))?;
+        let has_later_tables = unlisted.iter().any(|file| may_be_ahead(file, chain.end.position));
+        let has_gap = chain.severed.first().is_some_and(|it| it.first > chain.end.position + 1);
+        if !has_gap || has_later_tables || anchor.is_none_or(|found| found.anchor.position <= chain.end.position) {
+            chain.check_whole(&log)?;
+        }
         let strays = chain.take_strays();
         if anchor.is_some_and(|found| chain.segment_at(found.anchor.position) == Some(found.patch.segment))
             && strays.is_empty()
-            && !unlisted.iter().any(|file| may_be_ahead(file, chain.end.position))
+            && !has_later_tables
         {
             return unlisted.iter().try_for_each(fs::remove_file);
         }
         // These go first, since a start that found them without the strays would delete them.
         self.keep(&unlisted)?;
-        let log = self.data.join("log");
-        let mut files = Vec::from_iter(strays.iter().map(|segment| segment.path(&log)));
+        let mut files =
+            Vec::from_iter(strays.into_iter().chain(chain.severed.drain(..)).map(|segment| segment.path(&log)));
         for segment in std::mem::take(&mut chain.empty) {
             match is_blank(&fs::read(segment.path(&log))?) {
                 true => chain.empty.push(segment),

@@ -69,7 +69,8 @@ impl Log {
 
     /// Makes a chain of batches durable, and destroys all beyond it.
     pub fn resume(folder: &Path, chain: Chain, segment_bytes: u64) -> io::Result<Log> {
-        let Chain { kept, empty, end, end_offset, checkpoint } = chain;
+        chain.check_whole(folder)?;
+        let Chain { kept, empty, end, end_offset, checkpoint, .. } = chain;
         empty.iter().try_for_each(|segment| fs::remove_file(segment.path(folder)))?;
         if let Some(offset) = end_offset {
             let file = end.segment.open(folder)?;

@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 
 use crate::client::Client;
+use crate::cluster::Cluster;
 use crate::fleet::{Fleet, MACHINES, printed};
 use crate::live_edits::{edited, roll};
 use crate::operations::wait_for;
+use crate::restored_folders::Desk;
 use crate::service::Service;
 
 /// As `FORGET` says.
@@ -231,4 +233,58 @@ fn erased_bytes_leave_every_file_after_a_new_disk_a_backup_and_a_forced_recovery
     fleet.ok("status . --ready --wait 60");
     fs::remove_dir(kept).unwrap();
     fleet.await_health();
+}
+
+/// A cluster under `becalm up`, in the folder `live`, with a pad for each of these words.
+fn up_with_pads(words: &[&str]) -> (Desk, Cluster) {
+    let desk = Desk(tempfile::tempdir().unwrap());
+    fs::write(desk.path("notes.calm"), erasing_program("10 years")).unwrap();
+    let live = Cluster::up(&desk.path("notes.calm"), &desk.path("live"), &[]);
+    words.iter().for_each(|word| write_pad(Client(live.address), word));
+    (desk, live)
+}
+
+#[test]
+fn erased_bytes_leave_every_file_after_a_split_a_merge_an_export_and_a_restore() {
+    let words = ["split", "heir", "merged", "exported", "saved", "kept"];
+    let (desk, live) = up_with_pads(&words);
+    let erase = |word: &str| _ = Client(live.address).ok(&format!("DELETE /pads/{word}"));
+    let assert_only_one_stays = |folder: &str| {
+        let deadline = Instant::now() + 10 * WITHIN;
+        let files = |word: &str| files_with(&format!("{word}-text"), &desk.path(folder));
+        while let Some(file) = words[..5].iter().find_map(|word| files(word).pop()) {
+            assert!(Instant::now() < deadline, "erased bytes are still in {file:?}");
+            std::thread::sleep(Duration::from_millis(500));
+        }
+        wait_for(|| files("kept").pop());
+    };
+    erase("split");
+    desk.ok("scale live --shards 2");
+    ["heir", "merged"].into_iter().for_each(erase);
+    desk.ok("scale live --shards 1");
+    erase("exported");
+    desk.ok("export live notes --to notes.jsonl");
+    let export = fs::read_to_string(desk.path("notes.jsonl")).unwrap();
+    assert_eq!(words.map(|word| export.contains(word)), [false, false, false, false, true, true]);
+    erase("saved");
+    desk.ok("backup live --to place");
+    assert_only_one_stays("live");
+    drop(live);
+
+    desk.ok("restore folder --from place --dir copy");
+    let _copy = Cluster::up(&desk.path("copy/program"), &desk.path("copy"), &[]);
+    desk.ok(desk.ok("reconcile list copy").split_once("run: becalm ").unwrap().1.trim());
+    assert_only_one_stays("copy");
+}
+
+#[test]
+#[should_panic(expected = "erased bytes stay in a backup")]
+fn erased_bytes_leave_a_place_of_backups_or_status_names_it() {
+    let (desk, live) = up_with_pads(&["saved"]);
+    desk.ok("backup live --to place");
+    Client(live.address).ok("DELETE /pads/saved");
+    std::thread::sleep(WITHIN);
+    desk.ok("backup live --to place");
+    let is_named = desk.ok("status live --ready --wait 60").contains("/place");
+    assert!(is_named || files_with("saved-text", &desk.path("place")).is_empty(), "erased bytes stay in a backup");
 }

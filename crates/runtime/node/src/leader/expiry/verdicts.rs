@@ -18,11 +18,8 @@ impl Context<'_> {
     pub fn answer_audit(&self, request: LeaderRequest) -> Outcome {
         match request {
             LeaderRequest::ListVerdicts { hashes, with_seals } => self.list_verdicts(hashes, with_seals),
-            LeaderRequest::AuditKey { table, key }
-                if self.is_key_erased(table, &key) || self.has_expired(table, &key) =>
-            {
-                Outcome::Expired
-            }
+            LeaderRequest::AuditKey { table, key } if self.is_key_erased(table, &key) => Outcome::Expired,
+            LeaderRequest::AuditKey { table, key } if self.has_expired(table, &key) => Outcome::Late,
             LeaderRequest::AuditKey { table, key } => {
                 if was_sealed(self, self.disk.keys.partition(&key), table, &key) {
                     Outcome::Sealed

@@ -41,6 +41,7 @@ impl Scheduler {
         let stuck_calls =
             troubled.into_values().filter(|it| it.waits_for == WaitsFor::Call).filter_map(|it| it.stuck_call);
         status.stuck_calls.extend(stuck_calls);
+        self.erased_copies.describe(env, now, status);
         status.full |= self.is_full(env);
         status.awaiting_version.truncate(MAX_REPORTED);
         status.errored.truncate(MAX_REPORTED);
