@@ -72,7 +72,7 @@ impl fmt::Display for NoStatus {
 }
 
 pub struct Admin<'a> {
-    pub(crate) cluster: &'a Cluster,
+    pub cluster: &'a Cluster,
     key: Key,
     ports: AdminPorts<'a>,
 }

@@ -3,21 +3,54 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use becalm_cluster::guards::{Consents, Memory};
 use becalm_ir::{Op, Program, RoleId, StateKind};
 use becalm_operate::admin::Admin;
 use becalm_operate::reconcile::{Needed, Reconciliation};
 
 use super::corrections::onces;
+use crate::load::Loaded;
 use crate::rollout::Running;
+use crate::versions;
 
 /// Those of each version that a node serves, and of each node's newest, which the forgotten time may have had too.
 pub fn by_cluster(admin: &Admin) -> Result<Vec<Needed>> {
     let (running, mut all) = (Running::even_while_moving(admin)?, BTreeMap::new());
     let newest = running.nodes.iter().filter_map(|(_, it)| it.carries.first().copied());
     for version in BTreeSet::from_iter(newest.chain(running.served())) {
-        all.extend(by_program(&running.load(version)?.program).into_iter().map(|it| (it.reconciliation, it)));
+        let loaded = running.load(version)?;
+        let is_forgotten = admin.cluster.restore.is_some() && is_ahead_of_the_data(&running, version, &loaded);
+        let needed = by_program(&loaded.program).into_iter().chain(is_forgotten.then(|| upgrade_to(version)));
+        all.extend(needed.map(|it| (it.reconciliation, it)));
     }
     Ok(all.into_values().collect())
+}
+
+/// Whether a version that no node serves stores or promises something that the cluster's data knows nothing of.
+fn is_ahead_of_the_data(running: &Running, version: u64, loaded: &Loaded) -> bool {
+    let (mut memory, clauses, settings) =
+        (Memory::default(), versions::clauses(loaded), &running.admin.cluster.settings);
+    let terms = becalm_launch::terms::under(loaded.to_emit(), |name| settings.get(name).cloned());
+    memory.guards = running.guards();
+    memory.state(&terms, &Consents::given(None), None);
+    let is_known = memory.guards == running.guards() && running.nodes.iter().any(|(_, it)| it.clauses.covers(&clauses));
+    !is_known && !running.served().contains(&version)
+}
+
+fn upgrade_to(version: u64) -> Needed {
+    let advice = format!(
+        "Serve version {version:016x} again, with `becalm upgrade`, since the backup lacks some of its states, lifetimes or tokens. \
+         Then repeat the requests and the counts since the backup"
+    );
+    let (role, other_workflows) = Default::default();
+    Needed {
+        reconciliation: None,
+        role,
+        name: "later-version".into(),
+        advice,
+        is_for_open_takes: false,
+        other_workflows,
+    }
 }
 
 fn by_program(program: &Program) -> Vec<Needed> {
@@ -27,6 +60,7 @@ fn by_program(program: &Program) -> Vec<Needed> {
         let mut need = |reconciliation, role: RoleId, name: String, advice: String, is_for_open_takes| {
             let other_workflows = versions.iter().filter(|it| it.0 != request.name).map(|it| it.1).collect();
             let role = program.roles[role].name.clone();
+            let reconciliation = Some(reconciliation);
             all.push(Needed { reconciliation, role, name, advice, is_for_open_takes, other_workflows })
         };
         let onces = onces(&request.flow);

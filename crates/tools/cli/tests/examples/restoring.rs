@@ -232,6 +232,30 @@ fn a_restore_is_resumed_only_once_the_old_cluster_has_stopped_and_all_is_reconci
     terminal.run(&format!("{resume} --waive sealed:contents && becalm status . --wait 60"));
 }
 
+#[test]
+fn a_restore_is_not_resumed_without_an_edit_since_the_backup_that_stores_or_promises_more() {
+    for edit in ["s/after 30 days/after 1 year/", "$ a state spares at Stock: Bounded"] {
+        let fleet = Fleet::plan_quillmart_with(&provider(Ledger::default()), "--nodes gateway=3 --combine");
+        fleet.launch();
+        let terminal = Terminal::open(&fleet, "new");
+        terminal.run("becalm backup $CLUSTER --to $PLACE");
+        [1, 2, 3].into_iter().for_each(|machine| fleet.stop(machine));
+        terminal.run(&format!(
+            "mkdir old edited && cp ../program.calm old/quillmart.calm && sed '{edit}' old/* > edited/quillmart.calm
+             becalm build edited --keep old --dir built && ln -sfn $PWD/built/bin ../bin"
+        ));
+        restore_on_three_machines(&fleet, &terminal);
+        let resume = terminal.run("becalm reconcile list .").split_once("run: ").unwrap().1.trim().to_owned()
+            + " --waive bar:checkout,sealed:contents,lower:units";
+        assert!(terminal.run(&format!("! {resume}")).contains("--waive later-version"));
+        terminal.run(
+            r#"becalm upgrade . edited --restart 'becalm stop --dir machine-$BECALM_ADDRESS &&
+               becalm start "$BECALM_CLUSTER" --machine $BECALM_ADDRESS --bin "$BECALM_BIN" --dir machine-$BECALM_ADDRESS'"#,
+        );
+        terminal.run(&format!("{resume} && becalm status . --wait 60"));
+    }
+}
+
 fn restore_on_three_machines(fleet: &Fleet, terminal: &Terminal) {
     let ([plan, on_each_machine, finish], network) = (blocks("Restoring on machines"), fleet.client(1).0.ip());
     terminal.run(&format!("printf '{network}%s\\n' 0 1 2 > machines\n{plan}\ncp ../token . && ln -s ../bin bin"));

@@ -18,7 +18,8 @@ const MOST_SECONDS_AWAITED: u64 = 5;
 
 /// A reconciliation that the program needs wherever a shard of this role is held.
 pub struct Needed {
-    pub reconciliation: Reconciliation,
+    /// Without one, no receipt shows that it is done, and it is needed wherever any shard is held.
+    pub reconciliation: Option<Reconciliation>,
     pub role: String,
     /// The name by which it is waived.
     pub name: String,
@@ -93,7 +94,8 @@ impl Admin<'_> {
             |it: &&Needed| !it.is_for_open_takes || takers.iter().any(|taker| !it.other_workflows.contains(taker));
         let is_undone = |it: &&Needed| {
             let has_role = |shard: &HeldShard| self.cluster.nodes[shard.replicas[0] as usize].has_role(&it.role);
-            lists.iter().any(|(shard, list)| has_role(shard) && !list.done.contains(&it.reconciliation))
+            let lacks = |receipt| lists.iter().any(|(shard, list)| has_role(shard) && !list.done.contains(&receipt));
+            it.reconciliation.is_none_or(lacks)
         };
         let undone = needed.iter().filter(applies).filter(is_undone).map(|Needed { name, advice, .. }| Omission {
             name: name.clone(),
