@@ -554,3 +554,160 @@ After a boot of all, one damaged or exposed replica stops its shard until `trust
 - DISK and WIRE are still 22, although both formats changed. Mixed nodes were not run.
 - Anchors from releases that wrote no origin count as vouched for. Not run.
 - A power cut just after `init`, `force-recover` or `restore finish` seems to need `trust-disk`. Not run.
+
+### The core, and a record of every promise, at 6d93ae45
+These runs were of 6d93ae45, on real processes.
+
+#### Finds
+Each script showed its bug twice, and passed once with `--control`.
+
+| Script | Promises | What happens | Cause |
+| --- | --- | --- | --- |
+| `rebooted_replica_adopts_an_early_age` | P110, P112, P295 | Three of five machines lose power for 50 s. An add gets 504, and after the boot 200. Its key lasts 40 s, but gets 410 within 9 s (29 of 29, and 40 of 40). | `take_confirming` adopts a peer's age. `is_adopted` knows such an age only by a negative stamp, which a rebooted disk does not have. |
+| `fact_ages_on_a_replica_that_does_not_count` | The same | Two of three machines lose power, and one boots 50 s before the other. The key gets 410 within 12 s of its add's first 200 (40 of 40, twice). | An unconfirmed replica stamps a fact when it pulls it, although nobody can read or acknowledge it yet. |
+| `merge_keeps_an_erased_seal` | P150 | One of two shards was once paused for 120 s. Keys are sealed, the shards are merged, and the keys are erased `within 16 seconds`. Over 48 s later, 20 and 16 of 40 are in the stores, and `status` passes. | The heir has the least elapsed time. For the copy of a sealed value, the group's `ageing_of` gives a stamp in the future the age 0. |
+| `one_slow_failure_starves_a_call` | P50, P292 | Beside 1,000 calls that hang, a call whose one 503 took 1.5 s is not retried in 120 s (49 and 45 of 50). | `urgency_in_background` ranks any attempt of over a second with those that hang. |
+
+The first two are gaps in the fix of bug 1383, and the last in that of 1423.
+
+#### What held
+Five records of Quillmart had 708,470 attempts. They met 104 faults: kills, pauses, cuts, 22 power cuts with a boot, 18 blank, old or reverted disks, and a provider that was slow or gave refusals that it did not save.
+A boot was made by deleting the memory anchors. There were 60 runs of `scale`, 2 upgrades, 1 rollback and 8 backups. One record had wrong clocks, and one had five replicas.
+
+| Promises | Cases judged |
+| --- | --- |
+| P1 (a majority), P6 | 7,043 and 6,661 writes with no majority |
+| P2, P3, P5, P7, P8, P33, P34, P212, P214, P218, P219 | 187,329 reads |
+| P9, P75 | 186 answers of 413, and 140 lines for full carts |
+| P11 to P15, P20, P27, P96, P220 to P223 | 26,085 orders and charges |
+| P21; P22 | 31,594 calls; 8,039 checkouts that were answered more than once |
+| P23, P42 | 60,270 requests, and 37 checks |
+| P24, P32, P40, P225 | 22,570 rejections |
+| P25, P227; P29, P30 | 172,035 prices; 188,709 sales, and 740 final counts |
+| P31; P35 | 1,069 and 15,145 reads |
+| P36, P38; P43, from 2 s into a fault | 35,228 requests; 641 checkouts |
+| P41; P44, P103, P228 | 580,586 attempts; 702,022 answers |
+| P53 | 989 logs |
+| P55, P117, P120, P125, P128 | 96,676 requests |
+| P115; P127, P133 | 17,430 exported keys; 20,301 keys in 4 drills |
+
+The checker flagged three answers. Each was `unavailable` for a new checkout of a sealed cart, while three replicas of a shard of carts were paused. The contract allows that, so the rule is too strict.
+It caught all 32 planted lies that had a place in one record.
+
+- `ledger`, in its text of 0.4.0, had 12,018 attempts with long pauses, boots and 18 runs of `scale`. All 60 accounts were exact (P72, P78, P269).
+- A program with deadlines, lifetimes and erasure had 216,168 attempts in three records. One zone's clocks ran at 0.3 to 20 times the rate, were set a day back or a year on, and leapt by an hour. Two records also had 54 runs of `scale`, with splits, merges and moves, and 11 blank, old or reverted disks.
+  None of 1,852 late waits was early, and all 1,079 timely payments counted (P154). None of 2,048 open keys, 958 sealed keys, 223 ordered values and 899 answers went early (P110 to P112). Those ages count from the first attempt.
+  With only a slow clock, no wait was seen open over 6.2 s after its deadline (P156).
+
+| Fix | On real processes |
+| --- | --- |
+| 1500, 1501 | Held. Keys were withdrawn at fronts across a split, a new machine, an upgrade and a rollback. Seven kinds of bad token got 401. Only HMAC was tried. |
+| 1502, 1384, 1420, 1422, 1424, 1425 | Their first scripts pass. That of 1420 now needs `--waive lower:units`. |
+| 1383, 1423 | Broken, as above. |
+| 1345, 1346, 1428; 6d0fd76c, be7114cc, ecac71f3, 8e733b7b, d26e1ebf | Only within the records, which had clocks that leapt an hour, boots of five replicas, long pauses and reverted disks. Two disks were never reverted together. |
+| 1347, 1385, 1421, 1426, 1427, 1429, 1432; the other commits since 80a50893 | Not tried. Their code was read. |
+| 1430, 1431 | Not tried. Only their entries were read. |
+
+#### Leads
+- An old disk also adopts ages with a stamp that is not negative. So may a blank one that has waited for its second peer.
+- Purges, and the ages that `status` reports for them, go by the node's own clock. A slow one may keep erased bytes unreported.
+- A group's sweep begins at a random place after each election, and its report of lateness begins again. Frequent elections may keep erased answers unreported.
+- With a key set that had no keys, fronts that were restarted did not serve again until it had one. They are replicas too.
+- Four runs of `scale` took 27 to 42 s beside wrong clocks. Most took under 10 s.
+- No record here judged P4, P10, P16 to P18, P26, P37, P39, P45 to P49, overload, TLS or forced recovery. Nor was lateness judged under faults.
+
+### Clients, edits and the checker, at 6d93ae45
+#### Finds
+Each script failed twice, and passed once with `--control`. The first six run real clusters.
+
+| Script | What was seen | Promise | Cause |
+| --- | --- | --- | --- |
+| `rollback_opens_a_route_that_was_split_off` | An upgrade split a route with a token off an open one. After `rollback`, a client with no token read a private file. | P160 | Guards and `shuts_out` compare routes by their spelling, and not by overlap. |
+| `next_build_forgets_a_rolled_back_field` | After a rollback, the next upgrade moved a path. In its first pass the old version ran a waiting repeat, and 105 read as 205. | P124, P303 | A gateway's `readers` are only the served version and the newest. |
+| `rollback_passes_for_a_consent` | After a rollback, one edit closed a route and the next put it back. 105 read as 205. | P124 | `bygone` puts the rolled-back version before its predecessor, and `hazards_since` takes their difference for a consent. |
+| `repeat_counts_twice_through_a_flag` | An edit moved a `Flag` that a rule counts, and needed no consent. A repeat counted twice. | P124 | `follow_rules` hands a flag's digest of 0 on to the increment. |
+| `claim_keeps_a_repeat_from_its_answer` | With a renewed token, the repeats of two paid requests got 504 and 422. | P22, P101 | `fork` takes neither a wait nor a runtime error for a way out. |
+| `edit_made_again_closes_its_route` | An edit of a `bearer` secret was undone and made again. After the first pass every gateway gave 503, and after a rollback too. | P125 | The guard of bug 1306 outlasts the edit that undid it. |
+| `safe_edits_with_an_option_need_consent` | An unused `Option` field in a list's records needs consent. So does `cents + (tip ?? 0)`. | edits.md | `given` digests a list by its whole item, and `simplified` lacks `x + 0`. |
+| `sim_fails_a_first_erase_and_merges_with_limits` | `becalm sim` fails an edit that adds a lifetime and an `erase`, and a request with nine merges under a `limit`. | `sim`'s own message | The oracle allows the old version no `Expired`. The second is probably because `steps_at_a_gateway` leaves out the check for room. |
+
+#### What held
+- **Edits and rollbacks, with tokens, expiry, erasure and deadlines.** Five runs each had five upgrades and two rollbacks under load. There were 10,782 users, of whom 1,751 were erased.
+  One machine's clock was true, two days ahead, three days behind, twice as fast or five times as fast. Nothing expired early or came back, each user was charged once, and the stock and a new rule's count were exact.
+- **`run` and a cluster** agreed on 10,000 requests, with extreme values of 16 types and odd JSON. No node panicked.
+- **A nested `?` field, after a rollback.** Reads, `in`, `close`, `seal` and a rule were right for 40 keys.
+
+| Fix | On a real cluster | Result |
+| --- | --- | --- |
+| 1300 | One refusal; otherwise `check` | Two safe edits need consent. |
+| 1301, 1304, 1306, 1309 | Yes | See the finds. |
+| 1302 | No: `check` | Nine divisions that tell what has arrived were rejected. |
+| 1303 | No: `check` | Three of three edits needed consent. |
+| 1305 | Yes | `null` held. A body of white space gets 400, which is known. |
+| 1310 | Yes | Held, in one case. |
+| 1311 | No: `sim` | Four of five programs passed 119 runs each. |
+| 1520, 1521 | Yes, for a changed setting | A `later` answer ended the call at the new address. Neither it nor a plain one ended that at the old address. |
+| 1524 | Yes, behind nginx | Of 2,210 addresses, 1,049 got 422 and none reached the parent path. `run` agreed on all. |
+| 1527 | Yes, with no flood | The manual's HAProxy served 3,957 of 3,957 adds through an upgrade and a rollback. |
+| 1307, 1308 | No | The code was read. |
+| 1312, 1525, 1526 | No | Not tried. |
+
+#### Leads
+- The checker accepts an unmarked setting in a wait or a divisor before `once` (P264), and an edit of its default. It also accepts a division by a racy read before a merge into that state (P263). None was run.
+- An overflow's large literal passes if it comes through `let some(big) = …` or a setting's default.
+- `check --against` says "has another token" of an edit that removes a route's `bearer` secret.
+- A claim can become a client's parameter if it is renamed without `was`.
+- By the code, an edit that needed `--accept-repeats` can be rolled back, and out again, with no consent.
+- A parameter `;` arrives behind nginx as `/api/coupons/;`. A server that cuts at `;` would see the parent path.
+- With one machine's clock twenty times as fast, rollouts stopped because its healthy peers were listed as lagging. No answer was wrong. That was one run, and `faketime` may be the cause.
+
+### The operator's tools, at 6d93ae45
+All runs used real processes, with agents, on loopback, with `--trust-network`. The provider and S3 were mocks. Quiet times were 1 or 20 s.
+The scripts belong in verify/bugs/operators. The drivers there imported `scaling/_fleet.py`, which is gone. `_orders.py`, `_recounts.py` and `_site.py` are mended, and now force recoveries too. `_pairs.py` is new.
+
+#### Finds
+Each showed in 2 runs of 2, and its control passed once.
+
+| Script | What happens | Cause |
+| --- | --- | --- |
+| `spare_brings_back_a_revoked_token` | A token and a setting are changed by a rolling restart. A spare is later called up with its old files. It accepts the revoked token, refuses the valid one, and serves the old setting. `status` succeeds. | `difference` in plan/fitness.rs compares no setting. No step for changing one names spares. |
+| `restore_cannot_recount_a_later_counter` | An edit since the backup added a counter. Step 6's restock gets 503, yet `lower` and `resume` succeed. The restock counts after the next upgrade, and 20 units of 10 are sold. | `with_map` in replan.rs serves the backup's version. No step or command asks for the later edit. An upgrade while held avoids it. |
+| `restore_forgets_a_longer_lifetime` | An edit since the backup lengthened a lifetime, and added a token. After a restore with its binaries, 40 of 40 keys expire, and the route is open. | The same. The manual says which version is served, but also that nothing expires early. |
+| `removed_gateway_serves_without_the_token` | A machine with a full disk is removed, and left on. After an edit adds a `bearer` secret, a stranger reads 40 of 40 new notes there. | `check` in peers/directory.rs admits a retired gateway, which `upgrade` skips. It also needs what is left of 1306. The manual says to turn the machine off. |
+
+#### What held
+No `resume` in the three drivers had a waiver.
+
+- **`_orders.py`:** 9 histories of Quillmart, with 113,517 requests, 15,386 charges, 7 restores and 16 forced recoveries, and no violation. Four had node kills: the usual order, and seeds 31 to 33.
+  The checker now accepts 500 `lost` for a paid cart whose requests may be forgotten, as the manual says. Clients are away while a shard is held.
+- **`_recounts.py`, restores:** 17 recounts of `seats` and 6 of `ledger` were exact, also after a recut and repeats. One more round stopped: see the leads.
+- **`_recounts.py --recover`:** 14 of `seats` and 6 of `ledger` were exact. The survivor lagged, and often only some shards were held.
+- **`_pairs.py`:** 3 orders, with 888 keys, 6 restores, 6 forced recoveries and 3 spares, among edits, rollbacks, moves, splits and merges.
+  No key went early or came back, no deadline ended wrongly, and no stranger got past a signed token. These recoveries had nothing to forget.
+
+| Fix | On real processes | Result |
+| --- | --- | --- |
+| 1560, 1562 | Yes, once each | A backup that was paused at its manifest kept its order. A late manifest stayed unlisted. |
+| 1561 | Yes | 25 rounds of backup, `--keep` and `--verify` passed, with 191 listings whose XML stopped short. |
+| 1563 | Yes | The machine was removed. See the last find. |
+| 1564 | Yes, once | A ledger that was reverted in place made no majority. |
+| 1565 | In part | 6 backups passed beside a gateway with a fast clock. None needed another cut, so the check was not reached. |
+| 1566 | Yes, 3 races | `upgrade` stopped twice, and `scale` refused once. |
+| 1567 | No | Its plan of gateways was only read. |
+| 1568 | In part | A spare replaced a machine during a move, and the replicas stayed apart. The two did not compete for one machine. |
+| 1466, 1467 | Yes | The recounts of `seats`, of which 14 had scarce seats. |
+| 1469 | Yes | 8 quiet times of 20 s took at least 23 s, across a killed leader, recuts, a move and an edit. |
+| 1470 | In part | Quillmart's calls were listed with their addresses and bodies. No long body was tried. |
+| 1471 | Yes | Two attempts wrote 36 keys each, and named the 4 frozen ones. |
+| 1472 | Yes, once | The printed build restored two edits and a rollback. |
+| 1473 | No | The command was only read. |
+
+#### Leads
+- Once, `lower` still said `too_many_held` after one pass of abandoning. A barred booking had folded, and held its take. The cause is unknown, and 8 more rounds did not repeat it. The driver now makes up to three passes.
+- By reading: a barred booking's fold is made (1467), and step 14 releases its take. If its seats were counted as unsold, a later cancellation should add them again.
+- By reading: a spare also keeps an old key set, service address and `quiet_seconds`. A restore brings back the settings of the backup's cluster file.
+- By reading: a removed machine's gateway should also go on if only its agent is dead. `check_clocks` does not ask a retired gateway.
+- By reading: step 9 of backups.md repeats `reconcile abandon`, which may release takes that the recount's last resort says to commit.
+- Not run: TLS, hubs, five replicas, `up`, large data, and partitions during the steps.
+
+The fix of 1468 was not tried.

@@ -2,7 +2,7 @@
 
     _orders.py                    upgrade split backup spare rollback merge restore
     _orders.py SEED [MORE]        those in a random order, among MORE other steps
-    _orders.py STEP STEP ...      just these. In `split+backup`, the second begins while the first runs
+    _orders.py STEP STEP ...      just these, or `recover`. In `split+backup`, the second begins while the first runs
     --kills                       also kills a node every few seconds, which its agent starts again
 
 The history is checked after each restore, and at the end. What was answered after a restored backup began may be forgotten,
@@ -23,8 +23,8 @@ import time
 import urllib.parse
 
 from _site import Site
+from recoveries._fleet import PORT, bug, main, need, ok, say, until
 from rig import Provider
-from scaling._fleet import PORT, bug, main, need, ok, say, until
 
 USUAL = ["upgrade", "split", "backup", "spare", "rollback", "merge", "restore"]
 OTHERS = [*USUAL, "grow", "shrink", "export"]
@@ -70,15 +70,17 @@ class Event:
 
 
 class Shop(Site):
+    edition = staticmethod(edition)
+
     def __init__(self, fleet, seed):
         super().__init__(fleet)
         self.chance, self.history, self.wrong = random.Random(seed), collections.defaultdict(list), []
         self.newest, self.served, self.shards, self.numbers = 1, 1, 1, itertools.count()
         self.is_open, self.is_rush, self.clients, self.barred = False, False, [], set()
-        self.provider = Provider()
+        self.provider, self.marked = Provider(), set()
         self.provider.respond = self.charge
         options = *LAYOUTS[seed % len(LAYOUTS)].split(), "--set", f"payments_url=http://127.0.0.1:{PORT + 90}"
-        fleet.found(edition(1), options=options, secrets=["admin_token", "payments_key"])
+        fleet.found(edition(1), options=options, secrets=["admin_token", "payments_key"], before=self.hurry)
         for sku, cents in PRICES.items():
             need(self.ask("PUT", f"/items/{sku}", {"price_cents": cents, "version": 0})[0] == 200, "no price")
 
@@ -139,7 +141,7 @@ class Shop(Site):
     def upgrade(self):
         if self.served == self.newest or self.chance.random() < 0.5:
             self.newest += 1
-        self.roll("upgrade", self.write(f"v{self.newest}/pads.calm", edition(self.newest)))
+        self.roll("upgrade", self.write(f"v{self.newest}/pads.calm", self.edition(self.newest)))
         self.way_back, self.served = self.served, self.newest
         self.f.bin = max(self.f.op.glob("builds/*/built"), key=lambda it: it.stat().st_mtime).with_name("bin")
 
@@ -213,7 +215,7 @@ class Shop(Site):
                 elif it.kind == "checkout" and it.answer["status"] == "confirmed":
                     self.expect("sealed" in line, "an export lacks an order", it, line)
 
-    def end_workflows(self):
+    def answer_calls(self):
         calls = list(csv.DictReader(io.StringIO(self.reconcile("calls"))))
         paid, rows = {it["description"]: key for key, it in self.provider.charges.items()}, []
         for call in calls:
@@ -221,22 +223,79 @@ class Shop(Site):
             status, body = (200, {"id": key[:8], "status": "succeeded"}) if key else DECLINED
             rows.append([call["idempotency_key"], status, json.dumps(body)])
         self.reconcile("answers", self.sheet("calls.csv", ["idempotency_key", "status", "body"], rows))
-        say(len(calls), "calls.", self.reconcile("abandon").strip())
+        return len(calls)
+
+    def end_workflows(self):
+        say(self.answer_calls(), "calls.", self.reconcile("abandon").strip())
+
+    def forget_since(self, began):
+        for it in itertools.chain(*self.history.values()):
+            it.may_be_forgotten |= it.done > began
+
+    def bar_and_mark(self, **options):
+        payments = [it["description"].split("/") for it in list(self.provider.charges.values())]
+        said = self.reconcile("bar", "checkout", self.sheet("paid.csv", ["cart", "id"], payments), **options)
+        for row in said.splitlines()[1:]:
+            if "confirmed" not in row and row.split("\t")[2] != "unchanged":
+                self.barred.add("/".join(payments[int(row.split("\t")[0]) - 2]))
+        self.reconcile("sealed", "contents", "paid.csv")
+        for cart, _ in payments:
+            if any(it.may_be_forgotten or it.status in UNKNOWN for it in self.history[cart]):
+                self.marked.add(cart)
+
+    def end_by_the_records(self, commits):
+        """Steps 9 and 14 of recovery.md."""
+        paid, listed = {it["description"] for it in list(self.provider.charges.values())}, self.workflows()
+        for it in (it for it in listed if it["waits_for"] == "operator" and not it.get("units")):
+            name = "/".join(bytes.fromhex(it[part].removeprefix("0x"))[:-1].decode() for part in ("key", "identity"))
+            say("left to the operator:", name, name in paid, it["in_words"])
+            has_seal = "holds a seal" in str(it["in_words"]) and it["effects_digest"]
+            more = ["--mark-sealed" if name in paid else "--reopen"] * bool(has_seal)
+            self.abandon(it, *more, verdict="--commit" if commits and name in paid else "--release")
+        return listed
+
+    def recover(self):
+        """ "When two replicas are lost", for some of the roles. The third replica has been down for a moment."""
+        f, zone, self.is_rush = self.f, self.chance.randrange(3), True
+        time.sleep(1)
+        began = time.time() - 1
+        f.kill(*(m for m in self.serving if m % 3 == zone))
+        time.sleep(2)
+        f.kill(*(others := [m for m in self.serving if m % 3 != zone]))
+        self.close()
+        self.is_rush = False
+        self.forget_since(began)
+        self.lose_disks(others)
+        for _ in range(4):
+            self.reconcile("takes")
+            self.answer_calls()
+            self.bar_and_mark(must=False)
+            time.sleep(2)
+            is_over = all(it["waits_for"] != "operator" for it in self.end_by_the_records(commits=True))
+            if is_over and "becalm resume" in self.reconcile("list", must=False):
+                break
+        resume, seen = self.recount("units", "sku", unsold := self.unsold())
+        need("too_many_held" not in self.lowered and "\tchanged" not in self.lowered, self.lowered)
+        for sku in (sku for sku in PRICES if unsold[sku] > seen[sku]):
+            self.ask("POST", f"/items/{sku}/restocks", {"id": f"n{next(self.numbers)}", "qty": unsold[sku] - seen[sku]})
+        f.must(*resume)
+        for _ in range(8):
+            time.sleep(3)
+            self.answer_calls()
+            if not self.end_by_the_records(commits="not_held" in self.lowered) and f.status()[0] == 0:
+                break
+        self.audit()
+        self.open()
 
     def restore(self):
         place, began, self.served, self.shards = self.backed_up
         self.f.kill(*self.f.machines)
         self.close()
         self.lose_all()
-        for it in itertools.chain(*self.history.values()):
-            it.may_be_forgotten |= it.done > began
+        self.forget_since(began)
         super().restore(place, range(1, self.chance.choice((4, 4, 5))))
         self.end_workflows()
-        payments = [it["description"].split("/") for it in self.provider.charges.values()]
-        for row in self.reconcile("bar", "checkout", self.sheet("paid.csv", ["cart", "id"], payments)).splitlines()[1:]:
-            if "confirmed" not in row:
-                self.barred.add("/".join(payments[int(row.split("\t")[0]) - 2]))
-        self.reconcile("sealed", "contents", "paid.csv")
+        self.bar_and_mark()
         resume, _ = self.recount("units", "sku", self.unsold())
         need("too_many_held" not in self.lowered, self.lowered)
         self.f.must(*resume)
@@ -276,16 +335,15 @@ class Shop(Site):
         for it in (it for it in events if it.kind == "checkout"):
             status, answer = answers[f"{cart}/{it.request[2]['id']}"] = self.ask(*it.request, patience=20)
             if it.may_be_forgotten or it.status in UNKNOWN:
-                self.expect(
-                    status in (200, 409) or status == 500 and self.restores, "a checkout never ends", it, answer
-                )
+                self.expect(status in (200, 409) or status == 500 and self.marked, "a checkout never ends", it, answer)
                 it.status, it.answer, it.done, it.may_be_forgotten = status, answer, time.time(), False
             self.expect((status, answer) == (it.status, it.answer), "a repeat has another answer", it, answer)
         status, now = self.ask("GET", f"/carts/{cart}", patience=20)
-        if status != 200:
-            return self.expect(False, "a cart cannot be read", cart, now) or answers
+        # A marked key has a seal with no note.
+        is_lost = status == 500 and now["code"] == "lost" and cart in self.marked
+        self.expect(status == 200 or is_lost, "a cart cannot be read", cart, now)
         views = [it for it in events if it.kind == "view" and it.status == 200]
-        for view in [*views, Event("view", (), time.time(), answer=now)]:
+        for view in views + [Event("view", (), time.time(), answer=now)] * (status == 200):
             lines = {line["id"]: line for line in view.answer["lines"]}
             for it in (it for it in events if it.done < view.sent and not it.may_be_forgotten):
                 self.expect(it.status in (200, 409, *UNKNOWN) or it.kind == "checkout", "a strange status", it)

@@ -1,8 +1,9 @@
-"""`_recounts.py ledger|seats ROUNDS [--scarce] [--sold-only] [OPTIONS OF becalm cluster]`
+"""`_recounts.py ledger|seats ROUNDS [--scarce] [--sold-only] [--recover] [OPTIONS OF becalm cluster]`
 
 Each round backs the example up under load, lets every request end, loses the cluster, and restores and recounts it by the manual.
 Each counter must then have its true count, also after every request that succeeded has been sent again, and after a split or a merge.
-With --sold-only, step 6 lists only the counters that were taken from, and half of the accounts only receive."""
+With --sold-only, step 6 lists only the counters that were taken from, and half of the accounts only receive.
+With --recover, some shards are forced to recover from a replica that was killed under load, and nothing is restored."""
 
 import base64
 import collections
@@ -17,9 +18,10 @@ import threading
 import time
 
 from _site import Site
-from scaling._fleet import bug, main, ok, say, until
+from recoveries._fleet import bug, main, ok, say, until
 
-SCARCE, SOLD_ONLY = "--scarce" in sys.argv, "--sold-only" in sys.argv
+FLAGS = "--scarce", "--sold-only", "--recover"
+SCARCE, SOLD_ONLY, RECOVER = (flag in sys.argv for flag in FLAGS)
 NUMBERS, SECRET = itertools.count(), b"k" * 32
 Done = collections.namedtuple("Done", "at once identity request token")
 
@@ -36,7 +38,7 @@ def token(user):
 
 class Example(Site):
     keys = [f"k{n}" for n in range(8)]
-    tried = collections.defaultdict(list)
+    tried, chance = collections.defaultdict(list), random.Random()
 
     def do(self, once, identity, *request, token="the-admin_token"):
         status, answer = self.ask(*request, token=token)
@@ -89,6 +91,7 @@ class Seats(Example):
 
 def one_round(site, n):
     f, is_open, site.done = site.f, True, []
+    site.tried.clear()
     for key in site.keys:
         site.add(key, 150 if SCARCE else 50_000)
 
@@ -100,36 +103,46 @@ def one_round(site, n):
     for it in clients:
         it.start()
     time.sleep(0.5)
-    began, place = time.time(), f.root / f"place{n}"
-    f.must("backup", "cluster.toml", "--to", place)
+    place = f.root / f"place{n}"
+    survivor = random.choice(site.serving)
+    f.kill(survivor) if RECOVER else f.must("backup", "cluster.toml", "--to", place)
     time.sleep(1)
     is_open = False
     for it in clients:
         it.join()
     time.sleep(2)
     truth = {key: site.units(key) for key in site.keys}
-    site.lose_all()
-    site.restore(place)
+    if RECOVER:
+        f.kill(*(others := set(site.serving) - {survivor}))
+        site.lose_disks(others, by_shard=True)
+    else:
+        site.lose_all()
+        site.restore(place)
     site.reconcile("calls")
-    say(len(site.workflows()), "in flight.", site.reconcile("abandon").strip())
+    say(len(site.workflows()), "in flight.", "" if RECOVER else site.reconcile("abandon").strip())
     for once, columns in site.columns.items():
-        if rows := [it.identity for it in site.done if it.once == once and it.at > began - 60]:
-            said = site.reconcile("bar", once, site.sheet("bars.csv", columns, rows), must=False)
-            say(once, dict(collections.Counter(row.split("\t")[2] for row in said.splitlines()[1:])))
+        # Those that were refused are barred too. A file with no lines takes the place of a waiver.
+        said = site.reconcile("bar", once, site.sheet("bars.csv", columns, site.tried[once]))
+        say(once, dict(collections.Counter(row.split("\t")[2] for row in said.splitlines()[1:])))
     before = site.workflows()
+    for _ in range(4 * RECOVER):
+        site.reconcile("takes")
+        named = site.reconcile("list", must=False)
+        for it in (it for it in site.workflows() if f"Workflow {it['workflow']} at {it['node']}" in named):
+            site.abandon(it)
+        time.sleep(1)
     listed = site.keys[: 4 if SOLD_ONLY else None]
     resume, seen = site.recount(site.state, site.column, {key: truth[key] for key in listed})
-    if "too_many_held" in site.lowered:
-        for once, columns in site.columns.items():
-            site.reconcile("bar", once, site.sheet("bars.csv", columns, site.tried[once]))
-        for it in (it for it in site.workflows() if it["takes"]):
-            site.abandon(it)
-        time.sleep(3)
-        site.reconcile("lower", site.state, "counts.csv")
+    for _ in range(3):
+        if "too_many_held" in site.lowered:
+            for it in (it for it in site.workflows() if it["takes"]):
+                site.abandon(it)
+            time.sleep(3)
+            site.lowered = site.reconcile("lower", site.state, "counts.csv", must=False)
     f.must(*resume)
     for _ in range(8):
         time.sleep(4)
-        said, left = site.reconcile("abandon").strip(), site.workflows()
+        said, left = "" if RECOVER else site.reconcile("abandon").strip(), site.workflows()
         say(said, dict(collections.Counter(it["waits_for"] for it in left)))
         # A barred reservation would wait for its ten minutes.
         for it in (it for it in left if it["waits_for"] in ("operator", "data")):
@@ -160,13 +173,13 @@ def found(fleet, name, options=()):
         options = (*options, "--set-env", "holder_keys=HOLDER_KEYS")
         os.environ["HOLDER_KEYS"] = json.dumps({"keys": [{"kty": "oct", "alg": "HS256", "k": encoded(SECRET)}]})
     program = pathlib.Path(f"examples/{name}/{name}.calm").read_text()
-    fleet.found(program, options=("--nodes", "gateway=3", *options), secrets=site.secrets)
+    fleet.found(program, options=("--nodes", "gateway=3", *options), secrets=site.secrets, before=site.hurry)
     site.done = []
     return site
 
 
 def case(fleet):
-    name, rounds, *options = (word for word in sys.argv[1:] if word not in ("--scarce", "--sold-only"))
+    name, rounds, *options = (word for word in sys.argv[1:] if word not in FLAGS)
     site = found(fleet, name, options)
     for n in range(int(rounds)):
         one_round(site, n)

@@ -9,7 +9,7 @@ import shutil
 import subprocess
 import time
 
-from scaling._fleet import BECALM, FIRST_PORT, HTTP_PORT, NET, Fleet, last, need, say
+from recoveries._fleet import BECALM, FIRST_PORT, HTTP_PORT, NET, Fleet, last, need, say
 
 RESTART = f"""set -e
 cd "../m${{BECALM_ADDRESS##*.}}"
@@ -28,6 +28,12 @@ class Site:
         (self.f.op / name).parent.mkdir(exist_ok=True)
         (self.f.op / name).write_text(text)
         return name
+
+    def hurry(self, m, seconds=1):
+        """Shortens the quiet time of a cluster that is being founded."""
+        for file in (self.f.op / "cluster.toml", self.f.home(m) / "cluster.toml"):
+            if "quiet_seconds" not in (text := file.read_text()):
+                file.write_text(f"quiet_seconds = {seconds}\n{text}")
 
     def sheet(self, name, columns, rows):
         out = io.StringIO()
@@ -93,6 +99,29 @@ class Site:
             f.start(m)
         f.must("restore", "finish", "cluster.toml", "--wait", 90)
 
+    def lose_disks(self, others, by_shard=False):
+        """Steps 1 to 4 of recovery.md, for some roles or shards of these machines, which are down."""
+        f = self.f
+
+        def part(file):
+            role, number = re.match(r"([a-z-]+)(\d+)", file.name).groups()
+            return role, by_shard and (int(number) - 1) // 3
+
+        files = [it for m in others for kind in ("data", "anchors") for it in f.dir(m).glob(f"{kind}/*")]
+        parts = sorted({part(it) for it in files})
+        say("lost:", lost := self.chance.sample(parts, self.chance.randint(1, len(parts))))
+        for it in (it for it in files if part(it) in lost):
+            shutil.rmtree(it) if it.is_dir() else it.unlink()
+        for m in others:
+            f.prepare(m)
+        for m in set(self.serving) - set(f.agents):
+            f.start(m)
+        for _ in range(12):
+            for node in set(re.findall(r"of which (\S+) has the most", f.status()[1])):
+                say(last(f.run("force-recover", "cluster.toml", node, "--accept-loss")[1])[:100])
+            if f.ready(5):
+                break
+
     def set_up(self, m):
         self.f.set_up(m)
         if (self.f.op / "cluster.map").exists():
@@ -113,10 +142,11 @@ class Site:
     def workflows(self):
         return [json.loads(line) for line in self.output("workflows", "cluster.toml", "--json").splitlines()]
 
-    def abandon(self, it):
+    def abandon(self, it, *more, verdict="--release"):
         """Step 14 of recovery.md: its takes are released."""
         words = ["--abandon", it["effects_digest"]] if it.get("effects_digest") else []
-        words += [word for n in range(len(it.get("takes", [])) * bool(words)) for word in ("--release", n + 1)]
-        self.output(
+        words += [word for n in range(len(it.get("takes", [])) * bool(words)) for word in (verdict, n + 1)]
+        words += more
+        return self.output(
             "cancel", "cluster.toml", it["node"], it["workflow"], "--partition", it["partition"], *words, must=False
         )

@@ -1,0 +1,19 @@
+# 1802. A restore was resumed without the edits since its backup
+
+## How it showed
+Independent testing of restores followed the manual, with the binaries that the cluster had run.
+
+- An edit had added a counter. Its restock got 503, `lower` found nothing to do, and that counted as the recount. After the next upgrade the restock's repeat counted, and 20 units of 10 were sold.
+- An edit had raised a lifetime from 60 s to a year, and given a route a token. All 40 keys expired, and a stranger could read.
+
+## Cause
+A restore serves the backup's version, and nothing asked for the later one.
+
+## Fix
+`resume` of a restore needs one more step, or its waiver: to serve the newest version that the nodes carry, if the data lacks its clauses, or it would raise a guard. A version that was rolled back before the backup has left both, so it needs nothing.
+
+## Test
+`a_restore_is_not_resumed_without_an_edit_…`, in `examples/restoring.rs`. Before the fix, its first `resume` succeeded.
+
+## Cost
+One more step after such a restore. Nothing can tell of an edit that the binaries do not carry, or of a later value of a setting, so the manual asks for those.
