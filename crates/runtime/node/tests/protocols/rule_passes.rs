@@ -9,6 +9,8 @@ use crate::deltas::{GATEWAY_WITHOUT_A_LIMIT, WATCHED_SETS};
 
 thread_local! {
     static ROUNDS: Cell<usize> = const { Cell::new(0) };
+    /// Whether the rule puts all that it derives under the one key `b`, and so derives each fact many times.
+    static HAS_ONE_TARGET: Cell<bool> = const { Cell::new(false) };
 }
 
 const BUDGET: usize = 1 << 20;
@@ -46,7 +48,8 @@ fn pair(_: &Settings, _: &[u8], facts: &Facts, slice: RuleSlice) -> (Vec<Derived
         pairs.partition(|pair| *pair == [b"acostly"; 2] && slice.budget <= RULE_BUDGET);
     let write = |pairs: &[[&[u8]; 2]]| {
         let marked = Vec::from_iter(pairs.iter().map(|pair| [b"x", pair[1]].concat()));
-        Derived { table: 0, key: pairs[0][0].into(), facts: Facts::of(marked.iter().map(|path| (&path[..], &b""[..]))) }
+        let key = if HAS_ONE_TARGET.get() { b"b" } else { pairs[0][0] };
+        Derived { table: 0, key: key.into(), facts: Facts::of(marked.iter().map(|path| (&path[..], &b""[..]))) }
     };
     let errors = run.extract_if(.., |pair| *pair == [b"azero"; 2]).count() as u64;
     let cost = run.len() * 1024 + skipped.len() * slice.budget;
@@ -98,6 +101,28 @@ fn a_slice_waits_until_the_last_is_saved() {
     add_elements(&mut cluster);
     cluster.wait(SECOND);
     assert_eq!(ROUNDS.get(), SLICE * SETS.len());
+}
+
+#[test]
+fn a_slice_does_not_wait_to_save_what_an_earlier_one_has_saved() {
+    HAS_ONE_TARGET.set(true);
+    let mut cluster = paired(small);
+    let merges = |cluster: &Cluster| cluster.figure(SETS[0], "merges") + cluster.figure(SETS[0], "duplicate_merges");
+    add_elements(&mut cluster);
+    cluster.quiesce();
+    assert_eq!(cluster.ask("read b").matches('x').count(), ELEMENTS);
+    let slices = (ELEMENTS * ELEMENTS / SLICE) as u64;
+    assert!(merges(&cluster) < slices, "{} merges for {slices} slices", merges(&cluster));
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the rule is stalled")]
+fn a_round_that_is_over_the_budget_is_run_in_the_end() {
+    let mut cluster = paired(small);
+    assert_eq!(cluster.ask("add k acostly"), "Done");
+    cluster.wait(60 * SECOND);
+    assert_eq!(cluster.ask("read acostly"), "open xacostly", "the rule is stalled");
 }
 
 #[test]

@@ -301,7 +301,9 @@ impl RuleEvaluator {
         let (table, name) = split(Space::Lattice, &job.key).expect("only lattice keys are listed");
         let (mut cause, mut consequences, mut effort) = (Facts::default(), Vec::new(), Effort::default());
         while let Some((index, mut run)) = job.runs.pop_front() {
+            self.run_bytes -= run.bytes();
             let derived = run.advance(env, self.rules[index].0, name, &mut effort);
+            self.run_bytes += run.bytes();
             if !derived.is_empty() && !std::mem::replace(&mut run.has_saved_its_facts, true) {
                 cause.merge(run.facts());
             }

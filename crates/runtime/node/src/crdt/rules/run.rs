@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use super::delta::Delta;
+use super::delta::{Delta, ENTRY_BYTES};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::{Derived, Facts, Micros, RULE_BUDGET, Rule, RuleInput, RuleSlice};
+use crate::{Bytes, Derived, Facts, Micros, RULE_BUDGET, Rule, RuleInput, RuleSlice};
 
 /// Roughly the memory that a write takes beside its key and its facts, while it is being sent to each replica.
 const WRITE_BYTES: usize = 512;
@@ -34,6 +34,9 @@ pub struct Run {
     /// Facts whose consequences are all saved already. Any of those may be left out, so the two evaluations need not
     /// keep exactly in step.
     before: Evaluation,
+    /// What earlier slices have derived. A join can derive one fact in every slice, and each would wait for it to be saved.
+    earlier: BTreeMap<Bytes, Facts>,
+    earlier_bytes: usize,
     /// Whether the run is on the whole of all the rule's inputs.
     pub is_whole: bool,
     /// Whether the facts have been saved on a majority, or are about to be.
@@ -84,7 +87,7 @@ impl Run {
     fn new(facts: Facts, before: Facts, is_whole: bool) -> Run {
         let [now, before] =
             [facts, before].map(|facts| Evaluation { facts, next: Some(Vec::new()), is_over_budget: false, errors: 0 });
-        Run { now, before, is_whole, has_saved_its_facts: false }
+        Run { now, before, earlier: BTreeMap::new(), earlier_bytes: 0, is_whole, has_saved_its_facts: false }
     }
 
     /// Runs the next slice, and returns what is new in it.
@@ -94,7 +97,7 @@ impl Run {
         let mut consequences = self.now.advance(env, rule, key, effort);
         report_errors(env, rule, std::mem::take(&mut self.now.errors));
         consequences.retain_mut(|derived| {
-            if let Some(known) = known.get(&derived.key) {
+            for known in [&known, &self.earlier].into_iter().filter_map(|it| it.get(&derived.key)) {
                 derived.facts = derived.facts.view().minus(known.view());
             }
             !derived.facts.is_empty()
@@ -103,7 +106,23 @@ impl Run {
             self.now.next = None;
             consequences.clear();
         }
+        if !self.is_finished() {
+            self.remember(&consequences);
+        }
         consequences
+    }
+
+    /// Keeps consequences until they take twice as much as the run's input, which a recursive rule derives again.
+    fn remember(&mut self, consequences: &[Derived]) {
+        let room = 2 * (self.facts().view().bytes().len() + ENTRY_BYTES);
+        for Derived { key, facts, .. } in consequences {
+            let entry_bytes = if self.earlier.contains_key(key) { 0 } else { key.len() + ENTRY_BYTES };
+            let bytes = entry_bytes + facts.view().bytes().len();
+            if self.earlier_bytes + bytes <= room {
+                self.earlier.entry(key.clone()).or_default().merge(facts);
+                self.earlier_bytes += bytes;
+            }
+        }
     }
 
     pub fn facts(&self) -> &Facts {
@@ -120,7 +139,7 @@ impl Run {
     }
 
     pub fn bytes(&self) -> usize {
-        self.now.facts.view().bytes().len() + self.before.facts.view().bytes().len()
+        self.now.facts.view().bytes().len() + self.before.facts.view().bytes().len() + self.earlier_bytes
     }
 }
 
