@@ -8,12 +8,15 @@ So did a panic in their Raft groups, and they shared the carts' memory and disk.
 [Shared nodes](../tiers.md) had been made the default for their speed, and the promise had been narrowed to fit.
 
 ## Fix
-Each role of a new cluster has its own nodes, unless `--combine` or `--nodes ROLE+ROLE` is given. A folder or a cluster file keeps the placement that it has.
+Each role of a new cluster of `up` has its own nodes, unless `--combine` or `--nodes ROLE+ROLE` is given. A folder keeps the placement that it has.
 To contain more panics would not have done: a process that is killed, or runs out of memory, takes all of its roles.
 
+## What is left
+Machines with `cores=N` still share their nodes unless `--separate` is given, since cells and routing by key were built and measured on that layout.
+
 ## Test
-`by_default_a_roles_merges_outlive_every_node_of_the_other_roles` and the test after it, in `cli/tests/examples/tiers.rs`.
+`by_default_a_roles_merges_outlive_every_node_of_the_other_roles`, in `cli/tests/examples/tiers.rs`.
 
 ## Cost
-A new cluster with no option takes about a quarter more CPU for each request, by [the earlier runs](../tiers.md#what-it-gains-by-itself). That was not measured again.
+A new cluster of `up` with no option takes about a quarter more CPU for each request, by [the earlier runs](../tiers.md#what-it-gains-by-itself). That was not measured again.
 Its nodes are named `cart-1` and so on, where they were `cart-checkout-stock-1`.

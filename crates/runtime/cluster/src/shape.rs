@@ -3,17 +3,24 @@
 use std::convert::Infallible;
 use std::str::FromStr;
 
-use crate::{Error, Tier};
+use crate::{Error, GATEWAY, HUB, Tier};
 
 /// Whether the roles of a new cluster share their nodes, apart from those that are asked for as `ROLE+ROLE`.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Placement {
     Combined,
-    #[default]
     Separate,
 }
 
 impl Placement {
+    /// What machines with `cores=N` get if neither is asked for. `sized` are the names that were given a number of nodes.
+    /// Whoever sizes a role, or makes fronts of it, means that role's own nodes.
+    pub fn unless_given(sized: &[&str], fronts: Option<&Fronts>) -> Placement {
+        let is_role = |name: &&str| ![GATEWAY, HUB].iter().any(|other| name.eq_ignore_ascii_case(other));
+        let names_a_role = sized.iter().any(is_role) || matches!(fronts, Some(Fronts::Of(_)));
+        if names_a_role { Placement::Separate } else { Placement::Combined }
+    }
+
     /// `roles` are the program's, each with its number of replicas.
     pub fn tiers(self, roles: &[(&str, usize)], sized: &[&str]) -> Result<Vec<Tier>, Error> {
         let fewest = if self == Placement::Combined { Tier::fewest(roles) } else { Vec::new() };
@@ -89,16 +96,17 @@ mod tests {
     use super::*;
 
     /// The number of tiers and of groups that a new cluster has.
-    fn chosen(placement: Placement, sized: &[&str]) -> (usize, usize) {
+    fn chosen(sized: &[&str], fronts: Option<Fronts>) -> (usize, usize) {
+        let placement = Placement::unless_given(sized, fronts.as_ref());
         let tiers = placement.tiers(&[("Desk", 3), ("Ledger", 3), ("Index", 3)], sized).unwrap();
         (tiers.len(), default_groups(&tiers))
     }
 
     #[test]
-    fn roles_share_their_nodes_only_if_that_is_asked_for() {
-        assert_eq!(chosen(Placement::default(), &["Gateway", "hub"]), (3, 1));
-        assert_eq!(chosen(Placement::default(), &["ledger"]), (3, 1));
-        assert_eq!(chosen(Placement::default(), &["desk+ledger"]), (2, 3));
-        assert_eq!(chosen(Placement::Combined, &[]), (1, 3));
+    fn roles_share_their_nodes_unless_an_option_names_one() {
+        assert_eq!(chosen(&["Gateway", "hub"], Some(Fronts::All)), (1, 3));
+        assert_eq!(chosen(&["ledger"], None), (3, 1));
+        assert_eq!(chosen(&[], Some(Fronts::Of(vec!["desk".into()]))), (3, 1));
+        assert_eq!(chosen(&["desk+ledger"], None), (2, 3));
     }
 }

@@ -4,7 +4,7 @@ use crate::load::{Source, load, load_leniently};
 use crate::up::count;
 use crate::{https, settings, shape};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use becalm_cluster::{Cluster, Secrets, SettingValue, Size, default_groups};
+use becalm_cluster::{Cluster, Placement, Secrets, SettingValue, Size, default_groups};
 use becalm_ir::Program;
 use becalm_launch::{CLUSTER_FILE, Values};
 use becalm_operate::place::{Ports, parse_machines, place};
@@ -175,7 +175,11 @@ pub fn run(args: Args) -> Result<()> {
     };
     let roles: Vec<_> = loaded.program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
     let sized = Vec::from_iter(args.nodes.iter().map(|(name, _)| name.as_str()));
-    let tiers = args.shape.placement().unwrap_or_default().tiers(&roles, &sized)?;
+    let usual = match cluster.machines.iter().any(|machine| machine.cores.is_some()) {
+        true => Placement::unless_given(&sized, args.shape.fronts.as_ref()),
+        false => Placement::Separate,
+    };
+    let tiers = args.shape.placement().unwrap_or(usual).tiers(&roles, &sized)?;
     cluster.groups.get_or_insert(default_groups(&tiers));
     place(&mut cluster, &roles, &tiers, &args.nodes, args.shape.fronts.as_ref(), args.ports.chosen())?;
     Secrets::create(&secrets).with_context(|| format!("cannot write {}", secrets.display()))?;

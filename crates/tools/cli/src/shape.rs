@@ -6,12 +6,12 @@ use clap::builder::RangedU64ValueParser;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// Let all roles that keep the same number of replicas share their nodes, and so fail together. It cannot change later
-    // Storage nodes then take a third less CPU (`journal/tiers.md`). It is off because a role's requests must outlive a crash
+    /// Let all roles that keep the same number of replicas share their nodes, and so fail together. It cannot change later [default for machines with `cores=N`, unless --nodes or --fronts names a role]
+    // Storage nodes then take a third less CPU (`journal/tiers.md`). It is off in `up` because a role's requests must outlive a crash
     // or an overload of another role (`journal/bugs/1722-default-layout-shares-faults.md`). Turn it on where CPU matters more.
     #[arg(long, overrides_with = "separate")]
     combine: bool,
-    /// Give each role nodes and a program of its own. It cannot change later [default]
+    /// Give each role nodes and a program of its own. It cannot change later [default for `up`, and for machines without `cores=N`]
     #[arg(long)]
     separate: bool,
     /// The Raft groups of each shard, from 1 to 8, whose leaders are spread over its nodes. It cannot change later

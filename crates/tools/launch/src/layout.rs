@@ -115,7 +115,7 @@ fn usual_gateways(replicas: usize, cores: usize) -> usize {
 fn tiers(program: &Program, options: &Options, before: Option<&Cluster>) -> Result<Vec<Tier>> {
     let roles: Vec<_> = program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
     let sized = Vec::from_iter(options.nodes.iter().map(|(name, _)| name.as_str()));
-    let placement = options.placement.unwrap_or_default();
+    let placement = options.placement.unwrap_or(Placement::Separate);
     let Some(before) = before else { return Ok(placement.tiers(&roles, &sized)?) };
     let roles = before.founding_roles(&roles).to_vec();
     let asked = placement.tiers(&roles, &sized)?;

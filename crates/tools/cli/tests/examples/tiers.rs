@@ -92,16 +92,6 @@ fn by_default_a_roles_merges_outlive_every_node_of_the_other_roles() {
 }
 
 #[test]
-fn machines_that_are_sized_by_their_cores_keep_roles_apart_too() {
-    let folder = tempdir().unwrap();
-    write_program(folder.path(), PROGRAM);
-    let machines = "127.0.0.1 a cores=8\n127.0.0.2 b cores=8\n127.0.0.3 c cores=8\n";
-    fs::write(folder.path().join("machines"), machines).unwrap();
-    let places = becalm(folder.path(), "cluster . --machines machines");
-    assert_eq!(["notes", "desk", "tickets"].map(|role| places.matches(&format!("\t{role}\t")).count()), [6; 3]);
-}
-
-#[test]
 fn a_new_cluster_file_keeps_roles_apart_or_has_one_tier_with_a_leader_on_each_node() {
     let folder = tempdir().unwrap();
     write_program(folder.path(), PROGRAM);
