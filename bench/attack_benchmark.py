@@ -212,12 +212,12 @@ async def recover(buyers, warm_up):
 if __name__ == "__main__":
     parser = arguments(__doc__, "attacks")
     parser.add_argument("parts", nargs="*", metavar="PART", help="default: all; A+B makes two attacks at once")
-    parser.add_argument("--rate", type=int, default=80_000, help="of the standard traffic (default: 80000)")
+    parser.add_argument("--rate", type=int, default=90_000, help="of the standard traffic (default: 90000)")
     parser.add_argument("--force", type=float, default=1, help="multiplies an attack's rate, or the number stuck")
     parser.add_argument("--memory", type=int, default=1024, metavar="MIB", help="each node's budget (default: 1024)")
-    parser.add_argument("--carts", type=int, default=100_000)
-    parser.add_argument("--warm-up", type=int, default=5, metavar="SECONDS")
-    parser.add_argument("--seconds", type=int, default=10)
+    parser.add_argument("--carts", type=int, default=1_000_000)
+    parser.add_argument("--warm-up", type=int, default=30, metavar="SECONDS")
+    parser.add_argument("--seconds", type=int, default=60)
     args = parser.parse_args()
     if unknown := [it for it in args.parts if it not in OUTAGES and not set(it.split("+")) <= set(ATTACKS)]:
         parser.error(f"no such part: {', '.join(unknown)}")
