@@ -33,8 +33,14 @@ const PROGRAMS: [(&str, &str); 22] = [
     ("stateless", "stateless.calm"),
 ];
 
-/// A program for one test, which those of all programs leave out.
-const MANY_STEPS: (&str, &str) = ("many_steps", "many_steps.calm");
+/// Correct programs that the simulator once failed. The tests of all programs leave them out.
+const FALSE_ALARMS: [(&str, &str); 3] =
+    [("many_steps", "many_steps.calm"), ("many_checks", "many_checks.calm"), ("first_erase", "first_erase.calm")];
+
+/// What the edit of `first_erase.calm` puts in the place of its state's `= 0`.
+const FIRST_ERASE: &str = r#"= 0 expires after 100 years at Desk ordered "never in practice"
+    request forget(user: Text) = DELETE "/users/{user}"
+    forget |> once user at Desk[user] for 1 day |> erase Desk[user] within 1 day ordered "a visit may race" |> reply {}"#;
 
 /// Copies of programs that may have changed since seeds were pinned on them.
 const PINNED: [(&str, &str); 12] = [
@@ -168,7 +174,7 @@ const MISCOMPILED: [(&str, &str, Mistake); 5] = [
 
 fn main() {
     let mut code = String::new();
-    let listed = || PROGRAMS.into_iter().chain(PINNED).chain([MANY_STEPS]);
+    let listed = || PROGRAMS.into_iter().chain(PINNED).chain(FALSE_ALARMS);
     let correct = listed().map(|(name, _)| (name, name, Mistake::None));
     for (module, name, mistake) in correct.chain(MISCOMPILED) {
         let path = listed().find(|program| program.0 == name).expect("it is listed").1;
@@ -181,6 +187,10 @@ fn main() {
                 emit(&mut code, &format!("edited_shop_{number}"), name, &edited, &mistake)
             });
             under_test += &format!(".with_edits(&[{}])", Vec::from_iter(edits).join(", "));
+        }
+        if module == "first_erase" {
+            let edited = emit(&mut code, "edited_first_erase", name, &replace(text, "= 0", FIRST_ERASE), &mistake);
+            under_test += &format!(".followed_by(&[{edited}])");
         }
         if module == "expiring" {
             let kept = emit(&mut code, "answers_kept", name, &text.replace("] for 1 hour", "]"), &mistake);

@@ -47,3 +47,10 @@ fn workflows_whose_version_is_missing_can_be_ended_wherever_they_are() {
         assert!(summary.counts.keys().any(|name| name.ends_with(path)), "no seed has `{path}`:\n{summary}");
     }
 }
+
+#[test]
+fn a_key_that_an_edit_has_erased_is_gone_for_the_version_before_it_too() {
+    let summary = survey(&programs::first_erase(), 0..600, &rolling_out(), programs::cores());
+    assert_eq!(summary.failures, []);
+    assert!(summary.counts.contains_key("step: met a key that only another version ends"), "{summary}");
+}

@@ -1,8 +1,9 @@
 //! Clients. Each has one request, which it sends to any gateway or front, perhaps twice at once. It may hang
 //! up, and it retries.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use becalm_ir::{State, StateKind};
 use becalm_node::{Input, MAX_BODY, MILLISECOND, Micros, NodeId, Op, Reply, RequestId, Run, SECOND, Trace};
 
 use super::machine::Local;
@@ -11,7 +12,7 @@ use crate::Violation;
 use crate::history::{Entry, is_definite};
 use crate::scenario::Request;
 
-/// An attempt may run out of time with no fault, if its steps at a gateway times the network's latency come to more than this.
+/// An attempt may run out of time with no fault, if its round trips before any `once` times the network's latency come to more than this.
 const MOST_LATENCY: Micros = 160 * MILLISECOND;
 
 #[derive(Default)]
@@ -165,12 +166,22 @@ impl<'s> World<'s> {
     fn has_too_many_steps(&self, attempt: RequestId) -> bool {
         let entries = self.history.iter().rev().map(|(_, entry)| entry);
         let since_asked = entries.take_while(|it| !matches!(it, Entry::Asked { attempt: id, .. } if *id == attempt));
+        let program = &self.scenario.variant.program;
+        let is_checked = |state: &State| {
+            state.expiry.idle.is_some() || matches!(state.kind, StateKind::Lattice { limit: Some(_), .. })
+        };
+        let rounds = |op: &Op| match *op {
+            Op::Once { .. } => 0,
+            Op::Merge { table, .. } if program.states.iter().any(|it| it.table == table && is_checked(it)) => 2,
+            _ => 1,
+        };
         let steps = since_asked.filter_map(|entry| match entry {
-            Entry::Traced(_, Trace::Began { op: Op::Once { .. }, .. }) => None,
-            Entry::Traced(_, Trace::Began { run, step, .. }) if *run == Run::Request(attempt) => Some(step),
+            Entry::Traced(_, Trace::Began { run, step, op }) if *run == Run::Request(attempt) => {
+                Some((step, rounds(op)))
+            }
             _ => None,
         });
-        BTreeSet::from_iter(steps).len() as Micros * self.latency() > MOST_LATENCY
+        BTreeMap::from_iter(steps).values().sum::<Micros>() * self.latency() > MOST_LATENCY
     }
 
     pub(super) fn resume_deferred_clients(&mut self) {

@@ -383,7 +383,17 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
             Some(reference::Outcome::Answered { name, .. }) => name.clone(),
             _ => variant_name(outcome).to_owned(),
         };
-        let resumed = translated.map_or(Resumed::Impossible, |outcome| event.resume(outcome));
+        let mut resumed = translated.map_or(Resumed::Impossible, |outcome| event.resume(outcome));
+        // Another version may have ended a key that this one would keep for ever. The ledger judges whether it could.
+        let has_a_key = performed.op.table().is_some() && !self.judge.variant.edits.is_empty();
+        if resumed == Resumed::Impossible && *outcome == Outcome::Expired && has_a_key {
+            match action {
+                Action::Merge { facts, .. } if facts.len() > 1 => event.fail_in_doubt(),
+                _ => event.fail(Fault::Expired),
+            }
+            self.counts.add("step: met a key that only another version ends", 1);
+            resumed = Resumed::Moved;
+        }
         require!(resumed != Resumed::Impossible, "an outcome is one that its step can have", "{performed:?}");
         let calm = *outcome != Outcome::Unavailable || !self.runs.liveness_requests.contains(&performed.began);
         require!(calm, "a majority is enough", "{performed:?}");
