@@ -60,6 +60,8 @@ pub enum Entry<'s> {
     MetDoubt(Run),
     /// The operator has set about ending the workflow, since its leader lacks its version.
     Stranded(Run),
+    /// Some clock is set, or runs at a wrong rate, from now until this time.
+    ClockUpset(Micros),
     /// Every node says that nothing is in flight, so no finished workflow still holds anything.
     Quiescent,
     /// The liveness phase begins. From here until any targeted scenario, a majority of every shard is in good health.

@@ -1,6 +1,7 @@
 //! Whether keys expire as the single program lets them: never early, never under a hold, and for good.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use becalm_ir::StateKind;
 use becalm_node::{Expiring, Micros, Op, Outcome, Trace};
@@ -22,6 +23,8 @@ pub struct Timeline {
     pub times: Vec<Micros>,
     /// When any shard was founded.
     pub foundings: Vec<Moment>,
+    /// The times during which some clock was set, or ran at a wrong rate.
+    pub upset_clocks: Vec<Range<Micros>>,
     /// When anyone first began to seal each key, even a leader whose log was lost.
     first_fences: BTreeMap<(becalm_node::TableId, becalm_node::Bytes), Moment>,
     /// When each version was first served, by its number.
@@ -39,9 +42,14 @@ impl Timeline {
             _ => None,
         });
         let first_served = edits.chain([(0, 0)]).collect();
+        let upset_clocks = history.iter().filter_map(|(time, entry)| match entry {
+            Entry::ClockUpset(until) => Some(*time..*until),
+            _ => None,
+        });
         let foundings = (0..history.len()).filter(|&moment| matches!(history[moment].1, Entry::Founded(_))).collect();
         Timeline {
             foundings,
+            upset_clocks: upset_clocks.collect(),
             first_served,
             times: history.iter().map(|it| it.0).collect(),
             first_fences: fences.collect(),

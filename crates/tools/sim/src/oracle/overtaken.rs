@@ -36,6 +36,11 @@ fn reason_for_doubt(judge: &Judge, ledger: &Ledger, merge: Span, key: &StateKey)
     if has_lasted(merge.began, lifetime) {
         return Some("had lasted a lifetime");
     }
+    // The greatest age by any of a shard's clocks counts, and a peer's reading takes a while to arrive.
+    let [began, ended] = [merge.began, merge.ended].map(|moment| judge.timeline.times[moment]);
+    if judge.timeline.upset_clocks.iter().any(|upset| upset.start <= ended && began <= upset.end + SECOND) {
+        return Some("was timed by a wrong clock");
+    }
     let was_founded = judge.timeline.foundings.iter().any(|moment| (merge.began..merge.ended).contains(moment));
     if was_founded && matches!(merge.run, Some(Run::Workflow { .. })) {
         return Some("had lost its age in a forced recovery");

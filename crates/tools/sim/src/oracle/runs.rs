@@ -223,6 +223,7 @@ impl<'h> Runs<'h> {
                 | Entry::Traced(_, Trace::DeadlineSet { .. })
                 | Entry::Served { .. }
                 | Entry::FirstServed(_)
+                | Entry::ClockUpset(_)
                 | Entry::Remark(_) => {}
             }
         }

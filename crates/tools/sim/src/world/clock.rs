@@ -4,6 +4,7 @@ use becalm_node::{MILLISECOND, Micros, NodeId, SECOND};
 
 use super::World;
 use super::machine::Machine;
+use crate::history::Entry;
 use crate::random::Random;
 use crate::scenario::ClockError;
 
@@ -97,6 +98,7 @@ impl World<'_> {
         };
         let machine = &mut self.machines[node as usize];
         (machine.clock, machine.wrong_clock, machine.clock_wrong_until) = (wrong, Some(wrong), Micros::MAX);
+        self.record(Entry::ClockUpset(until));
         self.wake(node, now);
         name
     }

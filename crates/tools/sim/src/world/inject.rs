@@ -12,6 +12,7 @@ use super::network::Barrier;
 use super::replacement::Replacement;
 use super::{Event, Purpose, World};
 use crate::Violation;
+use crate::history::Entry;
 use crate::random::Random;
 use crate::release::Build;
 use crate::scenario::{Damage, FaultKind, StepKind, Treatment, Trigger, Victim};
@@ -146,6 +147,7 @@ impl World<'_> {
                 machine.clock = machine.clock.ahead(*by);
                 machine.clock_wrong_until = Micros::MAX;
                 machine.clock_jumped += by;
+                self.record(Entry::ClockUpset(self.now));
                 self.wake(node, self.now);
                 "fault: clock jump"
             }
