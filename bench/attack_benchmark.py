@@ -16,7 +16,6 @@ stuck      1,100 checkouts a second to which the provider answers 500; then a le
 silent     the same with 10,000 in all, to which it does not answer
 
 A part passes if the shoppers keep their limits, no answer is wrong, and every node stays within its memory budget.
-The defaults are for a quick look. A full-length run is --warm-up 30 --seconds 60 --carts 1000000.
 """
 
 import asyncio
