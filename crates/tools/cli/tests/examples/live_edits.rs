@@ -270,6 +270,9 @@ fn edit_under_load(nodes: &str, more: &[(&str, &str)]) {
     if let Some(OldRelease { program, .. }) = &old_release {
         fleet.ok(&format!("build program.calm --dir built --keep {program} --accept-expiry"));
         MACHINES.into_iter().for_each(|machine| fleet.stop(machine));
+        // The first release could not set this, and `resolve` would wait five minutes.
+        let cluster = std::fs::read_to_string(fleet.path("cluster.toml")).unwrap();
+        std::fs::write(fleet.path("cluster.toml"), format!("quiet_seconds = 1\n{cluster}")).unwrap();
         fleet.start_all();
         fleet.ok("status . --ready --wait 60");
     }
