@@ -11,6 +11,9 @@ pub struct Deployed {
     pub name: String,
     /// The versions in the node's build, the newest first. `GET /program/VERSION` gives the text of each.
     pub carries: Vec<Version>,
+    /// See [`crate::guards::BuildTerms::history`]. The same request gives their texts.
+    #[serde(default)]
+    pub history: Vec<Version>,
     pub serves: Version,
     /// Those of the node's data folder, if it has one. `--check` gives those of the newest version.
     pub clauses: Clauses,

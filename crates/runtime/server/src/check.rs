@@ -23,6 +23,7 @@ impl NodeSetup {
             name: self.program.schema.name.into(),
             serves: carries[self.served],
             carries,
+            history: self.terms.history.iter().map(|(version, _)| *version).collect(),
             clauses: self.cluster_identity.carried.versions[0].clauses.clone(),
             consent: self.terms.consent.clone(),
             identity: self.cluster_identity.digest(),

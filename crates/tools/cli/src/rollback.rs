@@ -35,7 +35,7 @@ pub fn run(rollout: Args) -> Result<()> {
         );
     }
     notes.iter().for_each(|note| println!("- {note}"));
-    let build = rollout.build(&versions, consent.clone())?;
+    let build = rollout.build(&versions, &running.history()?, consent.clone())?;
     println!("Having every node serve version {previous:016x}");
     rollout.pass(&admin, &cluster, &build, previous)?;
     println!("Every node serves version {previous:016x}.");

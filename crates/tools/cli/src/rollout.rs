@@ -75,10 +75,16 @@ impl<'a> Running<'a> {
         self.guards().shortfalls(&terms, &Consents::given(consent))
     }
 
-    /// Fetches a version that some node carries.
+    /// Fetches the versions that have served, and of which the nodes have only the texts, the latest first.
+    pub fn history(&self) -> Result<Vec<Loaded>> {
+        let mut seen = BTreeSet::new();
+        self.nodes.iter().flat_map(|(_, it)| &it.history).filter(|&&it| seen.insert(it)).map(|&it| self.load(it)).collect()
+    }
+
+    /// Fetches a version that some node has named.
     pub fn load(&self, version: u64) -> Result<Loaded> {
         let (node, deployed) =
-            self.nodes.iter().find(|(_, it)| it.carries.contains(&version)).expect("a node named it");
+            self.nodes.iter().find(|(_, it)| it.carries.contains(&version) || it.history.contains(&version)).expect("a node named it");
         let path = PathBuf::from(format!("{version:016x}/{}.calm", deployed.name));
         let loaded = Source { path, text: self.admin.source(node, version)? }.load_quietly();
         loaded.with_context(|| format!("this release of Becalm cannot compile version {version:016x}"))
@@ -150,12 +156,15 @@ impl Args {
         Ok(builds)
     }
 
-    /// Gives the binaries that carry these versions, the newest first. They are built only once.
-    pub fn build(&self, versions: &[Loaded], consent: Option<String>) -> Result<Build> {
+    /// Gives the binaries that carry these versions, the newest first. They keep the texts of the others in the `history`,
+    /// and are built only once.
+    pub fn build(&self, versions: &[Loaded], history: &[Loaded], consent: Option<String>) -> Result<Build> {
+        let mut seen = BTreeSet::from_iter(versions.iter().map(version_of));
+        let history = Vec::from_iter(history.iter().filter(|it| seen.insert(version_of(it))));
         let dir = self.builds()?.join(format!("{:016x}", version_of(&versions[0])));
-        let listing: String = versions.iter().map(|it| format!("{:016x}\n", version_of(it))).collect();
+        let listing: String = versions.iter().chain(history.iter().copied()).map(|it| format!("{:016x}\n", version_of(it))).collect();
         let (listing, record) =
-            (format!("{}\n{listing}{consent:?}\n", becalm_operate::Release::this()), dir.join("built"));
+            (format!("{}\n{listing}{} carried\n{consent:?}\n", becalm_operate::Release::this(), versions.len()), dir.join("built"));
         if fs::read_to_string(&record).ok().as_ref() != Some(&listing) {
             println!("Building in {}", dir.display());
             becalm_cluster::own_folder(&dir)?;
@@ -163,6 +172,7 @@ impl Args {
             becalm_launch::build(
                 versions[0].to_emit(),
                 &Vec::from_iter(versions[1..].iter().map(Loaded::to_emit)),
+                &Vec::from_iter(history.iter().map(|it| it.to_emit())),
                 consent.clone(),
                 &dir,
             )?;

@@ -9,7 +9,7 @@ use becalm_cluster::{Cluster, Deployed};
 use becalm_edits::Terms;
 use becalm_operate::admin::{Admin, TIMEOUT};
 
-use crate::load::{Loaded, load_sparing};
+use crate::load::{Loaded, Source, load_sparing};
 use crate::rollout::{self, Running, check_settings};
 use crate::versions::{self, Bygone, Fate, REMEMBERED, version_of};
 
@@ -42,7 +42,7 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
     let mut shortfalls = running.shortfalls(&cluster, &edited, consent.clone());
     // The nodes' own environment may accept a setting, and without that they lose nothing by it.
     shortfalls.retain(|it| it.is_up_to_the_build || !it.term.is_a_duration());
-    let versions = match (begun, old) {
+    let (versions, history) = match (begun, old) {
         (Some(deployed), None) if deployed.carries[0] != new && deployed.consent == consent => {
             println!("The nodes serve version {new:016x} already.");
             return Ok(());
@@ -51,7 +51,7 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
             // Its consents were given when it was built, but a build by hand may only have meant to carry the old version.
             let given = Terms { accepts_repeats: true, accepts_expiry: true, ..terms };
             old.iter().try_for_each(|&old| versions::allow_edit(&running.load(old)?, &edited, given))?;
-            deployed.carries.iter().map(|&it| running.load(it)).collect::<Result<_>>()?
+            (deployed.carries.iter().map(|&it| running.load(it)).collect::<Result<_>>()?, running.history()?)
         }
         (None, old) => plan(&running, &rollout.builds()?, edited, old.expect("another version is served"), terms)?,
     };
@@ -59,7 +59,7 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
     check_new_roles(&cluster, &versions[0])?;
     becalm_launch::terms::refuse(&shortfalls)?;
     old.iter().try_for_each(|&old| rollout.note_way_back(old))?;
-    let build = rollout.build(&versions, consent)?;
+    let build = rollout.build(&versions, &history, consent)?;
     if let Some(old) = old.filter(|_| !running.served().contains(&new)) {
         println!("Giving every node version {new:016x}, while {old:016x} is served");
         rollout.pass(&admin, &cluster, &build, old)?;
@@ -98,10 +98,13 @@ fn choose_consent(
 }
 
 /// Judges the edit, and gives the versions to build: the edited one, the `old` one that is served, and earlier ones.
-fn plan(running: &Running, builds: &Path, edited: Loaded, old: u64, terms: Terms) -> Result<Vec<Loaded>> {
+/// With them come all that have served before.
+fn plan(running: &Running, builds: &Path, edited: Loaded, old: u64, terms: Terms) -> Result<(Vec<Loaded>, Vec<Loaded>)> {
     let served = running.load(old)?;
     let changes = becalm_edits::changes(&served.to_emit().edition(), &edited.to_emit().edition());
     let bygone = versions::with_the_forgotten(builds, &served, bygone(running, &served)?)?;
+    let sources = bygone.iter().filter(|it| it.fate != Fate::Built).map(|it| &it.version.source);
+    let history = sources.filter_map(|it| Source { path: it.path.clone(), text: it.text.clone() }.load_quietly()).collect();
     let mut versions = versions::choose(&edited, vec![served], bygone, workflows_in_flight(running.admin)?, terms)?;
     versions.insert(0, edited);
     let own = versions::clauses(&versions[0]);
@@ -114,10 +117,10 @@ fn plan(running: &Running, builds: &Path, edited: Loaded, old: u64, terms: Terms
         );
     }
     changes.iter().for_each(|change| println!("- {change}"));
-    Ok(versions)
+    Ok((versions, history))
 }
 
-/// The other versions that the nodes carry.
+/// The other versions that the nodes carry, and then those of their history.
 fn bygone(running: &Running, served: &Loaded) -> Result<Vec<Bygone>> {
     let mut seen = BTreeSet::from([version_of(served)]);
     let others = running.nodes.iter().flat_map(|(_, it)| &it.carries).filter(|&&it| seen.insert(it));
@@ -132,7 +135,9 @@ fn bygone(running: &Running, served: &Loaded) -> Result<Vec<Bygone>> {
         };
         Ok(Bygone { version, fate, is_recent: age + 1 < REMEMBERED, has_its_settings: true })
     };
-    others.enumerate().map(describe).collect()
+    let mut all = others.enumerate().map(describe).collect::<Result<Vec<_>>>()?;
+    all.extend(running.history()?.into_iter().filter(|it| seen.insert(version_of(it))).map(Bygone::uncarried));
+    Ok(all)
 }
 
 fn workflows_in_flight(admin: &Admin) -> Result<BTreeSet<u64>> {

@@ -48,11 +48,12 @@ pub use up::{Options, SERVED_FILE, up};
 pub use usable::{Values, usable};
 
 /// Emits and compiles a program into `dir`, and gives the binary of each role, the gateway's, and then the one for all roles.
-/// See [`BuildTerms::consent`].
-pub fn build(source: Source, earlier: &[Source], consent: Option<String>, dir: &Path) -> Result<Vec<PathBuf>> {
+/// See [`BuildTerms::history`] and [`BuildTerms::consent`].
+pub fn build(source: Source, earlier: &[Source], history: &[Source], consent: Option<String>, dir: &Path) -> Result<Vec<PathBuf>> {
     let versions = [&source].into_iter().chain(earlier).map(|&version| terms::terms_of(version)).collect();
     let credentials = [&source].into_iter().chain(earlier).flat_map(|&version| terms::credentials(version)).collect();
-    let terms = serde_json::to_string_pretty(&BuildTerms { versions, credentials, consent })?;
+    let history = history.iter().map(|&version| (becalm_emit::version(version), version.text.into())).collect();
+    let terms = serde_json::to_string_pretty(&BuildTerms { versions, credentials, consent, history })?;
     let becalm_emit::Package { files, mains, all_roles } = becalm_emit::package(source, earlier, terms);
     let roles = source.program.roles.iter().map(|role| role.name.as_str()).chain([becalm_cluster::GATEWAY]);
     let binaries = roles.map(becalm_cluster::binary_name).zip(mains);

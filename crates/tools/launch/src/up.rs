@@ -123,7 +123,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let consent = keep_promises(*served, &settings, dir, options)?;
 
     eprintln!("Building {}", source.name);
-    let binaries = crate::build(source, earlier, consent, dir)?;
+    let binaries = crate::build(source, earlier, &[], consent, dir)?;
     addresses.release();
     let group = Group::new()?;
     let stubs = stubs.iter().map(|it| it.start(&group, &options.folder, dir)).collect::<Result<_>>()?;

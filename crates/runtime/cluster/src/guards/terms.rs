@@ -14,6 +14,8 @@ pub struct BuildTerms {
     pub credentials: Vec<super::Credential>,
     /// What `--accept-expiry` has given the newest version.
     pub consent: Option<String>,
+    /// The versions that have served and that it does not carry, with their texts, the latest first. Edits are judged against them.
+    pub history: Vec<(Version, String)>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

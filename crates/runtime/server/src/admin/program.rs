@@ -1,7 +1,7 @@
 //! Tells an operator which versions of the program a node has, and gives their texts.
 
 use becalm_cluster::Deployed;
-use becalm_node::Schema;
+use becalm_node::Version;
 
 use crate::disk::Disk;
 use crate::guards::Keeper;
@@ -9,19 +9,20 @@ use crate::http::Response;
 use crate::setup::NodeSetup;
 
 pub struct Versions {
-    schemas: Vec<&'static Schema>,
+    texts: Vec<(Version, String)>,
     build: Deployed,
 }
 
 impl Versions {
     pub fn of(setup: &NodeSetup) -> Versions {
-        Versions { schemas: setup.program.versions().map(|it| it.schema).collect(), build: setup.build() }
+        let carried = setup.program.versions().map(|it| (it.schema.version, it.schema.edition.source.into()));
+        Versions { texts: carried.chain(setup.terms.history.iter().cloned()).collect(), build: setup.build() }
     }
 
     /// `rest` is what follows `/program` in the request's target.
     pub fn answer(&self, rest: &str, disk: Option<&Disk>, keeper: &Keeper) -> Response<'static> {
-        let body = match self.schemas.iter().find(|it| rest == format!("/{:016x}", it.version)) {
-            Some(schema) => serde_json::to_vec(schema.edition.source),
+        let body = match self.texts.iter().find(|(version, _)| rest == format!("/{version:016x}")) {
+            Some((_, text)) => serde_json::to_vec(text),
             None if rest.is_empty() => serde_json::to_vec(&Deployed {
                 clauses: disk.map(|disk| disk.clauses().0).unwrap_or_default(),
                 guards: keeper.guards(),

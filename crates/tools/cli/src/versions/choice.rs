@@ -19,6 +19,13 @@ pub struct Bygone {
     pub has_its_settings: bool,
 }
 
+impl Bygone {
+    /// One that has served, and that the nodes carry no more.
+    pub fn uncarried(version: Loaded) -> Bygone {
+        Bygone { version, fate: Fate::Replaced, is_recent: false, has_its_settings: false }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Fate {
     /// It came after the version that is served now.

@@ -95,12 +95,7 @@ pub fn with_the_forgotten(dir: &Path, served: &Loaded, mut bygone: Vec<Bygone>) 
     // Other clusters may be upgraded from the same folder.
     let forgotten =
         sources.served.into_iter().filter_map(Source::load_quietly).filter(|it| stored.covers(&clauses(it)));
-    bygone.extend(forgotten.map(|version| Bygone {
-        version,
-        fate: Fate::Replaced,
-        is_recent: false,
-        has_its_settings: false,
-    }));
+    bygone.extend(forgotten.map(Bygone::uncarried));
     Ok(bygone)
 }
 
