@@ -26,13 +26,31 @@ pub struct Row {
 /// Spreadsheets use semicolons or tabs in many countries. A file of one column fits all three, and is read by the last.
 const SEPARATORS: [char; 3] = ['\t', ';', ','];
 
-/// A file that only names its columns has no rows. One that does not even do that is refused.
+/// Refuses a file with no rows, which is what an export of the wrong period or account gives.
 pub fn read(program: &Program, path: &Path, columns: &[Column]) -> Result<Vec<Row>> {
+    let rows = read_even_if_empty(program, path, columns)?;
+    ensure!(
+        !rows.is_empty(),
+        "nothing was changed, because {} has no line but the one that names its columns. If there is truly nothing to \
+         list, give `becalm resume` the `--waive` that `becalm reconcile list` names",
+        path.display()
+    );
+    Ok(rows)
+}
+
+/// A file that only names its columns has no rows. One that does not even do that is refused.
+pub fn read_even_if_empty(program: &Program, path: &Path, columns: &[Column]) -> Result<Vec<Row>> {
     let text = becalm_cluster::read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
     parse(program, &text, columns).with_context(|| format!("nothing was changed, because of {}", path.display()))
 }
 
 fn parse(program: &Program, text: &str, columns: &[Column]) -> Result<Vec<Row>> {
+    // Exports for Excel may name their separator in a first line.
+    let text = text
+        .strip_prefix("sep=")
+        .and_then(|it| it.strip_prefix(SEPARATORS))
+        .filter(|it| it.starts_with('\n'))
+        .unwrap_or(text);
     let fit = |&separator: &char| {
         let header = records::split(text, separator).next()?.ok()?;
         Some((columns.iter().filter(|it| places_of(&header, &it.name).next().is_some()).count(), header.cells.len()))
@@ -247,12 +265,14 @@ mod tests {
             "Unsold ,note,KEY\n 3,,tea\n0,x,\"a,b\",\n",
         ];
         saved.into_iter().for_each(|text| assert_eq!(read(text).unwrap(), clean, "{text:?}"));
+        assert_eq!(read("sep=;\r\nkey;unsold\r\ntea;3\r\n").unwrap(), [(3, "tea".into(), 3)]);
     }
 
     #[test]
     fn a_file_that_could_be_misread_is_refused_with_its_cause() {
         let cases = [
             ("tea,3\n", "no column `key`"),
+            ("key,unsold\n", "no line but"),
             ("key;unsold\ntea;1.000\n", "line 2 has \"1.000\""),
             ("key,unsold\n\n\ntea,1,000\n", "line 4 has more cells"),
             ("key,unsold\ntea,-1\n", "line 2 has \"-1\" for `unsold`"),

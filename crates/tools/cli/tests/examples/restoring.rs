@@ -187,8 +187,8 @@ fn the_quiet_time_is_waited_for_although_no_call_was_in_flight_at_the_cut() {
     [1, 2, 3].into_iter().for_each(|machine| fleet.stop(machine));
     restore_on_three_machines(&fleet, &terminal);
     assert!(terminal.run("! becalm reconcile calls . --wait 1").contains("the quiet time is not over"));
-    terminal.run("echo cart,id > none.csv");
-    assert!(terminal.run("! becalm reconcile bar . checkout none.csv").contains("does not count yet"));
+    terminal.run("printf 'cart,id\\nc,k' > one.csv");
+    assert!(terminal.run("! becalm reconcile bar . checkout one.csv").contains("does not count yet"));
     assert!(terminal.run("becalm reconcile list .").contains("--waive bar:checkout"));
 }
 
@@ -208,14 +208,16 @@ fn a_restore_is_resumed_only_once_the_old_cluster_has_stopped_and_all_is_reconci
     fleet.launch();
     let terminal = Terminal::open(&fleet, "new");
     terminal.run("becalm backup $CLUSTER --to $PLACE && echo cart,id,sku,seen,unsold > none.csv && : > empty.csv");
+    terminal.run("(cat none.csv; echo c,k,pen,0,0) > one.csv");
     restore_on_three_machines(&fleet, &terminal);
     let resume = terminal.run("becalm reconcile list .").split_once("run: ").unwrap().1.trim().to_owned();
     let lacks = || {
         let refusal = terminal.run(&format!("! {resume}"));
         Vec::from_iter(refusal.split('`').filter_map(|it| it.strip_prefix("--waive "))).join(" ")
     };
-    let reconcile = |words: &str| _ = terminal.run(&format!("becalm reconcile {words} none.csv"));
+    let reconcile = |words: &str| _ = terminal.run(&format!("becalm reconcile {words} one.csv"));
     terminal.run("! becalm reconcile bar . checkout empty.csv");
+    assert!(terminal.run("! becalm reconcile bar . checkout none.csv").contains("no line but"));
     assert_eq!(lacks(), "old-cluster bar:checkout sealed:contents lower:units");
     ["bar . checkout", "sealed . contents", "lower . units"].into_iter().for_each(reconcile);
     assert_eq!(lacks(), "old-cluster");
