@@ -56,7 +56,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let source = |loaded| args.optimise.apply(loaded);
     let accepts_expiry = args.consent.terms().accepts_expiry;
     let consent = accepts_expiry.then(|| Guards::default().fresh_consent(becalm_emit::version(loaded.to_emit())));
-    let binaries = becalm_launch::build(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &[], consent, &dir)?;
+    let binaries =
+        becalm_launch::build(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &[], consent, &dir)?;
     eprintln!("The emitted Rust is in {}", dir.join("rust").display());
     eprintln!("This is {}", versions::describe(&loaded));
     earlier.iter().for_each(|version| eprintln!("It also carries {}", versions::describe(version)));

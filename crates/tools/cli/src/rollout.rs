@@ -78,13 +78,21 @@ impl<'a> Running<'a> {
     /// Fetches the versions that have served, and of which the nodes have only the texts, the latest first.
     pub fn history(&self) -> Result<Vec<Loaded>> {
         let mut seen = BTreeSet::new();
-        self.nodes.iter().flat_map(|(_, it)| &it.history).filter(|&&it| seen.insert(it)).map(|&it| self.load(it)).collect()
+        self.nodes
+            .iter()
+            .flat_map(|(_, it)| &it.history)
+            .filter(|&&it| seen.insert(it))
+            .map(|&it| self.load(it))
+            .collect()
     }
 
     /// Fetches a version that some node has named.
     pub fn load(&self, version: u64) -> Result<Loaded> {
-        let (node, deployed) =
-            self.nodes.iter().find(|(_, it)| it.carries.contains(&version) || it.history.contains(&version)).expect("a node named it");
+        let (node, deployed) = self
+            .nodes
+            .iter()
+            .find(|(_, it)| it.carries.contains(&version) || it.history.contains(&version))
+            .expect("a node named it");
         let path = PathBuf::from(format!("{version:016x}/{}.calm", deployed.name));
         let loaded = Source { path, text: self.admin.source(node, version)? }.load_quietly();
         loaded.with_context(|| format!("this release of Becalm cannot compile version {version:016x}"))
@@ -162,9 +170,12 @@ impl Args {
         let mut seen = BTreeSet::from_iter(versions.iter().map(version_of));
         let history = Vec::from_iter(history.iter().filter(|it| seen.insert(version_of(it))));
         let dir = self.builds()?.join(format!("{:016x}", version_of(&versions[0])));
-        let listing: String = versions.iter().chain(history.iter().copied()).map(|it| format!("{:016x}\n", version_of(it))).collect();
-        let (listing, record) =
-            (format!("{}\n{listing}{} carried\n{consent:?}\n", becalm_operate::Release::this(), versions.len()), dir.join("built"));
+        let listing: String =
+            versions.iter().chain(history.iter().copied()).map(|it| format!("{:016x}\n", version_of(it))).collect();
+        let (listing, record) = (
+            format!("{}\n{listing}{} carried\n{consent:?}\n", becalm_operate::Release::this(), versions.len()),
+            dir.join("built"),
+        );
         if fs::read_to_string(&record).ok().as_ref() != Some(&listing) {
             println!("Building in {}", dir.display());
             becalm_cluster::own_folder(&dir)?;

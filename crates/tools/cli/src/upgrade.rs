@@ -99,12 +99,19 @@ fn choose_consent(
 
 /// Judges the edit, and gives the versions to build: the edited one, the `old` one that is served, and earlier ones.
 /// With them come all that have served before.
-fn plan(running: &Running, builds: &Path, edited: Loaded, old: u64, terms: Terms) -> Result<(Vec<Loaded>, Vec<Loaded>)> {
+fn plan(
+    running: &Running,
+    builds: &Path,
+    edited: Loaded,
+    old: u64,
+    terms: Terms,
+) -> Result<(Vec<Loaded>, Vec<Loaded>)> {
     let served = running.load(old)?;
     let changes = becalm_edits::changes(&served.to_emit().edition(), &edited.to_emit().edition());
     let bygone = versions::with_the_forgotten(builds, &served, bygone(running, &served)?)?;
     let sources = bygone.iter().filter(|it| it.fate != Fate::Built).map(|it| &it.version.source);
-    let history = sources.filter_map(|it| Source { path: it.path.clone(), text: it.text.clone() }.load_quietly()).collect();
+    let history =
+        sources.filter_map(|it| Source { path: it.path.clone(), text: it.text.clone() }.load_quietly()).collect();
     let mut versions = versions::choose(&edited, vec![served], bygone, workflows_in_flight(running.admin)?, terms)?;
     versions.insert(0, edited);
     let own = versions::clauses(&versions[0]);

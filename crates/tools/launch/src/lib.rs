@@ -49,7 +49,13 @@ pub use usable::{Values, usable};
 
 /// Emits and compiles a program into `dir`, and gives the binary of each role, the gateway's, and then the one for all roles.
 /// See [`BuildTerms::history`] and [`BuildTerms::consent`].
-pub fn build(source: Source, earlier: &[Source], history: &[Source], consent: Option<String>, dir: &Path) -> Result<Vec<PathBuf>> {
+pub fn build(
+    source: Source,
+    earlier: &[Source],
+    history: &[Source],
+    consent: Option<String>,
+    dir: &Path,
+) -> Result<Vec<PathBuf>> {
     let versions = [&source].into_iter().chain(earlier).map(|&version| terms::terms_of(version)).collect();
     let credentials = [&source].into_iter().chain(earlier).flat_map(|&version| terms::credentials(version)).collect();
     let history = history.iter().map(|&version| (becalm_emit::version(version), version.text.into())).collect();

@@ -61,6 +61,7 @@ pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path, terms: Terms) ->
     let last = stored
         .as_ref()
         .and_then(|stored| noted.or_else(|| sources.built.iter().filter_map(load).find(|it| stored.is_of(it))));
+    served.iter().rev().for_each(|named| sources.add(&present.source, Some(&named.source)));
     sources.add(&present.source, last.as_ref().map(|it| &it.source));
     served.extend(last);
 

@@ -173,6 +173,29 @@ fn an_upgrade_judges_a_request_that_no_node_carries_any_more() {
     assert_eq!(follows(FUND, &(first + "\n")), Some(1));
 }
 
+/// Builds a version without `pledge` in the first folder, and then in the second one that has it back, changed.
+fn is_put_back_by_hand(folders: [&Folder; 2]) -> bool {
+    let (first, changed) = (FUND.to_owned() + PLEDGE, FUND.to_owned() + &PLEDGE.replace("by id", "by id + 1"));
+    let build = |folder: &Folder, text: &str, kept: &str| {
+        fs::write(folder.path("kept.calm"), kept).unwrap();
+        earlier(&loaded(text), &[folder.path("kept.calm")], folder.0.path(), Terms::default()).is_ok()
+    };
+    assert!(build(folders[0], FUND, &first));
+    build(folders[1], &changed, FUND)
+}
+
+#[test]
+fn a_build_by_hand_judges_each_version_that_was_kept_in_its_folder() {
+    assert!(!is_put_back_by_hand([&Folder::new(); 2]));
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the edit is accepted")]
+fn so_does_a_build_by_hand_in_a_new_folder() {
+    assert!(!is_put_back_by_hand([&Folder::new(), &Folder::new()]), "the edit is accepted");
+}
+
 #[test]
 fn a_merge_or_a_path_that_is_put_back_changed_needs_consent() {
     let (without_merge, elsewhere) =

@@ -384,6 +384,24 @@ fn an_operator_can_resolve_a_call_with_a_response_that_fits_a_later_answer() {
     assert_eq!(everywhere(&fleet, checkout)["reason"], "payment_declined");
 }
 
+#[test]
+fn an_upgrade_from_another_folder_judges_a_version_that_no_node_carries_any_more() {
+    let fleet = &Fleet::plan();
+    let program = std::fs::read_to_string(fleet.path("program.calm")).unwrap();
+    let tip = r#"request tip(desk: Text, id: Int) = POST "/tips"  tip |> merge 1 into tickets[desk] by id |> reply {}"#;
+    let endings = [tip, "// 2", "// 3", "// 4", "// 5", &tip.replace("by id", "by id + 1")];
+    for (ending, number) in endings.into_iter().zip(1..) {
+        std::fs::write(fleet.path(&format!("edit{number}")), format!("{program}{ending}")).unwrap();
+    }
+    fleet.ok("build edit4 --dir built --carry edit3 --carry edit2 --carry edit1");
+    std::os::unix::fs::symlink("built/bin", fleet.path("bin")).unwrap();
+    fleet.launch();
+    let (is_done, said) = roll(fleet, "upgrade . edit5 --dir one", "");
+    assert!(is_done, "{said}");
+    let (is_done, said) = roll(fleet, "upgrade . edit6 --dir another", "");
+    assert!(!is_done && said.contains("--accept-repeats"), "{said}");
+}
+
 const ROOMS: &str = r#"
     role Room by room: Text, replicas 3
     state said at Room: Map<Text, { words: Set<{ n: Int, text: Text }> }>
