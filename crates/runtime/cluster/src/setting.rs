@@ -142,7 +142,7 @@ impl SettingValue {
                 if text.contains('\0') {
                     return Err(format!("is in {path}, which has a zero byte: save it as UTF-8"));
                 }
-                Ok(if is_verbatim { text } else { text.trim_end_matches(['\r', '\n']).into() })
+                Ok(if is_verbatim { text } else { without_stray_blanks(&text).into() })
             }
             SettingValue::Env { env } => std::env::var(env).map_err(|error| match error {
                 VarError::NotPresent => format!("is in the environment variable {env}, which is not set"),
@@ -152,8 +152,27 @@ impl SettingValue {
     }
 }
 
+/// Cuts off the blank lines at the end, and the blanks after a number or a truth value. Those after any other text may be meant.
+fn without_stray_blanks(text: &str) -> &str {
+    let value = text.trim_ascii_end();
+    if value.parse::<i64>().is_ok() || value.parse::<bool>().is_ok() {
+        return value;
+    }
+    text[value.len()..].find(['\r', '\n']).map_or(text, |blanks| &text[..value.len() + blanks])
+}
+
 impl fmt::Debug for SettingValue {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("(hidden)")
+    }
+}
+
+#[test]
+fn stray_blanks_at_the_end_of_a_file_are_no_part_of_its_setting() {
+    for (saved, value) in [("Hi there\n  \n", "Hi there"), ("Dear \r\n", "Dear "), ("12 \n", "12"), ("true\t", "true")]
+    {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, saved).unwrap();
+        assert_eq!(SettingValue::File { file: file.path().into() }.read().unwrap(), value);
     }
 }
