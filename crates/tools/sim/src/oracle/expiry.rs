@@ -28,7 +28,7 @@ pub struct Timeline {
     /// When anyone first began to seal each key, even a leader whose log was lost.
     first_fences: BTreeMap<(becalm_node::TableId, becalm_node::Bytes), Moment>,
     /// When each version was first served, by its number.
-    first_served: BTreeMap<usize, Moment>,
+    pub first_served: BTreeMap<usize, Moment>,
 }
 
 impl Timeline {

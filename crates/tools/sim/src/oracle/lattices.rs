@@ -14,7 +14,10 @@ use crate::history::Moment;
 pub fn check(judge: &Judge, ledger: &Ledger, derivable: &Derivable) -> Result<(), Violation> {
     for state_key in ledger.lattices.keys() {
         let key = Key::new(judge, ledger, derivable, state_key);
-        let verdict = key.reads().and_then(|()| key.seals()).and_then(|()| key.stays_full());
+        let verdict = key
+            .reads()
+            .and_then(|()| key.seals())
+            .and_then(|()| key.stays_full(|moment| judge.limit_at(state_key.0, moment)));
         verdict.map_err(|violation| violation.at(judge.name(state_key)))?;
     }
     Ok(())
@@ -169,8 +172,8 @@ impl<'l> Key<'l> {
     }
 
     /// Merges that race may pass the limit. But each path must have come with some merge that fitted beside all that was
-    /// known when it began.
-    fn stays_full(&self) -> Result<(), Violation> {
+    /// known when it began, under a limit that had been served by the time that the path was known.
+    fn stays_full(&self, limit_at: impl Fn(Moment) -> usize) -> Result<(), Violation> {
         if self.limit == usize::MAX {
             return Ok(());
         }
@@ -178,17 +181,22 @@ impl<'l> Key<'l> {
         for (span, path) in self.known.iter().flat_map(|(span, facts)| facts.0.keys().map(move |path| (span, path))) {
             known_from.entry(path).and_modify(|from: &mut Moment| *from = span.ended.min(*from)).or_insert(span.ended);
         }
-        let fits = |write: &&Write| {
+        let room_for = |write: &Write| {
             let others = known_from
                 .iter()
                 .filter(|(path, from)| **from < write.span.began && !write.facts.0.contains_key(**path));
-            others.count() + write.facts.0.len() <= self.limit
+            others.count() + write.facts.0.len()
         };
-        let admitted = self.log.writes.iter().filter(fits);
-        let sources = admitted.map(|write| &write.facts).chain(self.derivable.iter().map(|(_, facts)| facts));
-        let justified = BTreeSet::from_iter(sources.flat_map(|facts| facts.0.keys()));
+        let merged = self.log.writes.iter().map(|write| (room_for(write), &write.facts));
+        let mut least_room = BTreeMap::new();
+        for (room, facts) in merged.chain(self.derivable.iter().map(|(_, facts)| (0, facts))) {
+            for path in facts.0.keys() {
+                least_room.entry(path).and_modify(|least: &mut usize| *least = room.min(*least)).or_insert(room);
+            }
+        }
         let intruder =
-            known_from.keys().find(|path| !justified.contains(**path)).map(|path| path.escape_ascii().to_string());
+            known_from.iter().find(|(path, from)| least_room.get(*path).is_none_or(|&room| room > limit_at(**from)));
+        let intruder = intruder.map(|(path, _)| path.escape_ascii().to_string());
         require!(intruder.is_none(), "a full key takes no new fact", "{intruder:?} got in, of {:?}", self.log.writes);
         Ok(())
     }

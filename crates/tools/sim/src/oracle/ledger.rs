@@ -49,6 +49,8 @@ pub struct Ledger<'p> {
     pub erasures: BTreeMap<StateKey, Vec<Span>>,
     /// When the last fold began that each ordered value has had.
     pub last_folds: BTreeMap<StateKey, Moment>,
+    /// A ledger for each state that an edit has retired, with the ids of the last version that has it.
+    pub retired: BTreeMap<becalm_node::TableId, Ledger<'p>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

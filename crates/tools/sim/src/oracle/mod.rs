@@ -152,6 +152,7 @@ impl<'s> Case<'s> {
         bounds::check_outcomes(judge, &replayed.ledger)?;
         lattices::attribute_rejections(judge, &mut replayed.ledger, derivable)?;
         lattices::check(judge, &replayed.ledger, derivable)?;
+        versions::check_retired(judge, &mut replayed.ledger, counts)?;
         rules::check(judge, &replayed.ledger)?;
         counters::check(judge, &replayed.ledger)?;
         folds::check(judge, &replayed.ledger)?;

@@ -21,8 +21,9 @@ pub struct Tally<'h> {
 
 impl Ledger<'_> {
     pub fn enter(&mut self, judge: &Judge, Tally { span, op, outcome, refused, ending }: Tally) {
-        if op.table().is_some_and(|table| judge.is_retired(table)) {
-            return;
+        if let Some(table) = op.table().filter(|&table| judge.is_retired(table)) {
+            let tally = Tally { span, op, outcome, refused, ending };
+            return self.retired.entry(table).or_default().enter(&judge.newest_with(table).0, tally);
         }
         let state_key = |table: &TableId, key: &Bytes| (judge.state(*table), key.clone());
         let fate = match outcome {

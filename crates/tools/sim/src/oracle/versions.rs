@@ -1,18 +1,22 @@
 //! Judging a history in which several versions of the program ran.
 //!
 //! Each run is replayed in its own version. Stored bytes are decoded only in the newest version, whose types have every field,
-//! and an older one must then have seen that value less what it does not know. A retired state is left out of the ledger.
+//! and an older one must then have seen that value less what it does not know. A retired state has a ledger of its own.
 
 use std::collections::BTreeSet;
 
 use becalm_interpret::{Context, Event, Routed, Value};
-use becalm_ir::{Op, Program, Segment, StateId, Type, VarId};
+use becalm_ir::{Op, Program, Segment, StateId, StateKind, Type, VarId};
 use becalm_node::TableId;
 
-use super::Judge;
+use super::ledger::Ledger;
+use super::rules::Derivable;
 use super::wire::Wire;
+use super::{Judge, bounds, lattices};
+use crate::history::Moment;
 use crate::release::Release;
 use crate::under_test::state_of;
+use crate::{Counts, Violation};
 
 impl<'s> Judge<'s> {
     pub fn under(&self, context: Context<'s>) -> Judge<'s> {
@@ -30,12 +34,39 @@ impl<'s> Judge<'s> {
         (self.under(version.context(Release::FIRST)), state)
     }
 
+    /// The state's limit in the latest version that had been served by this moment.
+    pub fn limit_at(&self, state: StateId, moment: Moment) -> usize {
+        let latest =
+            self.timeline.first_served.iter().rfind(|(_, from)| **from <= moment).map_or(0, |(&number, _)| number);
+        let table = self.context.program.states[state].table;
+        let declared =
+            self.variant.versions().skip(latest).find_map(|it| Some(&it.program.states[state_of(&it.program, table)?]));
+        match &declared.unwrap_or(&self.context.program.states[state]).kind {
+            StateKind::Lattice { limit: Some(limit), .. } => limit.facts,
+            _ => usize::MAX,
+        }
+    }
+
     /// What this version sees, in the type `ty`, of what the newest would `decode` from a state.
     pub fn view(&self, state: StateId, ty: &Type, decode: impl Fn(&Judge, StateId) -> Option<Value>) -> Option<Value> {
         let (newest, state) = self.newest_with(self.wire.0.states[state].table);
         let value = decode(&newest, state)?;
         if std::ptr::eq(newest.wire.0, self.wire.0) { Some(value) } else { narrowed(&value, ty, self.wire.0) }
     }
+}
+
+/// Judges each retired lattice by the last version that has it, unless a rule merges into it.
+pub fn check_retired(judge: &Judge, ledger: &mut Ledger, counts: &mut Counts) -> Result<(), Violation> {
+    for (&table, ledger) in &mut ledger.retired {
+        let ((judge, state), derivable) = (judge.newest_with(table), Derivable::default());
+        if judge.context.program.rules.iter().all(|rule| rule.merge.state != state) {
+            counts.add("oracle: a key of a retired state was judged", ledger.lattices.len() as u64);
+            bounds::check_outcomes(&judge, ledger)?;
+            lattices::attribute_rejections(&judge, ledger, &derivable)?;
+            lattices::check(&judge, ledger, &derivable)?;
+        }
+    }
+    Ok(())
 }
 
 /// What the update of an event that is at a `fold` sees of a value.
