@@ -41,3 +41,5 @@ These concern values that format 20 or 21 stored with colliding tags.
 - In a `Max` whose payload has `?` fields of its own, an old value still beats one from a workflow or a rule that is equal up to that field.
 
 And in any data, two identities that differ only in which of the two records has the field, with the same bytes in it, are taken for one. Other bytes for either would make its repeats pay twice.
+
+Each of the three has a test in `emitted/former_tags.rs` that is expected to fail.

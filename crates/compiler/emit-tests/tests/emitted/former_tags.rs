@@ -2,7 +2,7 @@
 
 use becalm_data::Value;
 use becalm_interpret::HttpRequest;
-use becalm_node::{Bytes, Facts};
+use becalm_node::{Bytes, Facts, Op};
 use serde_json::{Value as Json, json};
 
 use crate::twins;
@@ -52,4 +52,39 @@ fn a_maximum_with_the_former_tag_gives_way_to_greater_values_alone() {
         send(&mut twins, "POST", "/put", json!({ "payment": payment, "version": version }));
         assert_eq!(send(&mut twins, "GET", "/get", json!({})), json!([best]));
     }
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the lesser value stays")]
+fn such_a_maximum_gives_way_to_a_workflows_greater_value() {
+    let mut twins = twins!(former_tags);
+    let stored = Facts::one(&[], &[&with_short_tag(1)[..], &5.to_bytes()].concat());
+    twins.emitted.facts.insert(place(&twins, "latest", 0), stored);
+    let payment = json!({ "method": { "card": { "last4": 1 } }, "note": "n" });
+    send(&mut twins, "POST", "/put-once", json!({ "payment": payment, "version": 7 }));
+    assert_eq!(send(&mut twins, "GET", "/get", json!({})), json!([7]), "the lesser value stays");
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the field is hidden")]
+fn a_field_with_the_former_tag_is_shown() {
+    let mut twins = twins!(former_tags);
+    twins.emitted.facts.insert(place(&twins, "basket", 0), Facts::one(&with_short_tag(1), &[]));
+    assert_eq!(send(&mut twins, "GET", "/list", json!({}))[0]["note"], "n", "the field is hidden");
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "they count as one")]
+fn identities_differ_if_another_record_has_their_field() {
+    let identity = |payment: Json| {
+        let mut twins = twins!(former_tags);
+        send(&mut twins, "POST", "/put-once", json!({ "payment": payment, "version": 1 }));
+        let (_, Op::Once { identity, .. }) = &twins.emitted.performed[0] else { panic!("a `once` comes first") };
+        identity.clone()
+    };
+    let inner = identity(json!({ "method": { "card": { "last4": 1, "holder": "n" } } }));
+    assert_ne!(inner, identity(json!({ "method": { "card": { "last4": 1 } }, "payer": "n" })), "they count as one");
 }
