@@ -21,6 +21,8 @@ mod service;
 mod shared;
 mod types;
 
+use std::collections::BTreeSet;
+
 use becalm_check::Checked;
 use becalm_ir::{Op, Program, RoleId};
 use becalm_plan::{Plan, Uses};
@@ -83,7 +85,9 @@ pub struct Package {
 pub fn package(source: Source, earlier: &[Source], terms: String) -> Package {
     let plan = source.plan();
     let yielded = yielded_versions(source, earlier);
-    let mut emitter = Emitter { yielded, ..Emitter::new(source, &plan) };
+    let fieldless =
+        BTreeSet::from_iter([&source].into_iter().chain(earlier).flat_map(|it| fieldless_requests(it.program)));
+    let mut emitter = Emitter { yielded, fieldless: fieldless.clone(), ..Emitter::new(source, &plan) };
     emitter.earlier = (1..=earlier.len()).map(|age| format_ident!("earlier_{age}")).collect();
     emitter.earlier_roles = earlier.iter().map(|it| it.program.roles.len()).collect();
     let ((parts, shared), names) = (emitter.modules(), emitter.earlier.clone());
@@ -94,7 +98,8 @@ pub fn package(source: Source, earlier: &[Source], terms: String) -> Package {
         let newer_services = emitter.answers_lent_to(source);
         files.push((
             format!("src/{name}.rs"),
-            Emitter { newer_services, yielded, ..Emitter::new(source, &source.plan()) }.library(),
+            Emitter { newer_services, yielded, fieldless: fieldless.clone(), ..Emitter::new(source, &source.plan()) }
+                .library(),
         ));
     }
     let documents: Vec<_> = ["openapi.json".to_owned()]
@@ -126,6 +131,11 @@ pub fn package(source: Source, earlier: &[Source], terms: String) -> Package {
         files.push((path.clone(), emitter.printer.file(quote!(#items #main))));
     }
     Package { files, mains, all_roles }
+}
+
+fn fieldless_requests(program: &Program) -> impl Iterator<Item = String> {
+    let fieldless = program.requests.iter().filter(|request| parameters(request).1.is_empty());
+    fieldless.map(|request| program.first_name_of_request(request).into())
 }
 
 /// The versions of workflows that one of the `next` programs in the build has too, with variants that this one would misread.
@@ -205,6 +215,8 @@ struct Emitter<'a> {
     newer_services: Vec<service::Lent<'a>>,
     /// The versions of workflows that this program leaves to another in the build.
     yielded: Vec<u64>,
+    /// The first names of the requests that have no fields in some version of the build.
+    fieldless: BTreeSet<String>,
 }
 
 impl<'a> Emitter<'a> {
@@ -227,6 +239,7 @@ impl<'a> Emitter<'a> {
             earlier_roles,
             newer_services,
             yielded: Vec::new(),
+            fieldless: BTreeSet::new(),
         }
     }
 

@@ -134,13 +134,15 @@ impl Emitter<'_> {
         let (method, bearer) = (request.method.name(), option(request.bearer.map(|id| self.constants.setting(id))));
         let durable = any_operation(&body.operations, &|it| matches!(it.action, Action::Once { .. }));
         let args = params.iter().map(|_| quote!(input.given(&cx)));
-        let name = &request.name;
+        let (name, takes_any_body) =
+            (&request.name, self.fieldless.contains(self.program.first_name_of_request(request)));
         let route = quote! {
             Route {
                 name: #name,
                 method: #method,
                 path: &[#(#path),*],
                 fields: &[#(#fields),*],
+                takes_any_body: #takes_any_body,
                 bearer: #bearer,
                 token: #token,
                 durable: #durable,

@@ -22,6 +22,8 @@ pub struct Route {
     pub path: &'static [Segment],
     /// The parameters that the path does not name: of the query for `GET` and `DELETE`, and otherwise of the body.
     pub fields: Fields,
+    /// Whether the request has no fields in another version of the build, and so takes any body there.
+    pub takes_any_body: bool,
     /// The index of the setting that holds the token.
     pub bearer: Option<usize>,
     pub token: Option<&'static SignedToken>,
@@ -159,9 +161,20 @@ impl Route {
         match self.method {
             "GET" | "DELETE" => self.fields.iter().try_for_each(|(name, shape)| parse_query(shape, name, query, out)),
             _ if self.fields.is_empty() => Ok(()),
-            // Clients that sent no body, or `null`, go on doing so when the route gains its first `Option` field.
-            _ if body.is_empty() || body.trim_ascii() == b"null" => transcode(&Shape::Record(self.fields), b"{}", out),
+            _ if self.ignores(body) => transcode(&Shape::Record(self.fields), b"{}", out),
             _ => transcode(&Shape::Record(self.fields), body, out),
+        }
+    }
+
+    /// Clients go on sending a body that was ignored, when their route gains its first `Option` field. One that may give a
+    /// field in some other form is still refused.
+    fn ignores(&self, body: &[u8]) -> bool {
+        let gives_no_field =
+            |text: &str| !text.contains('\0') && self.fields.iter().all(|(name, _)| !text.contains(name));
+        match body.trim_ascii() {
+            [b'{', ..] => false,
+            b"null" => true,
+            _ => body.is_empty() || self.takes_any_body && str::from_utf8(body).is_ok_and(gives_no_field),
         }
     }
 }

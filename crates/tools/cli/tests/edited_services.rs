@@ -189,3 +189,16 @@ fn saying_that_an_answer_counts_changes_no_workflows_version() {
         assert_eq!(becalm_emit::workflow_versions(old.program), becalm_emit::workflow_versions(new.program));
     });
 }
+
+#[test]
+fn only_a_route_that_had_no_fields_takes_any_body_after_an_edit() {
+    let till = TILL.replace("Till[id]", r#"Till[id] ordered "the first counts""#);
+    let takes_any_body = |fields: [&str; 2]| {
+        with_texts(fields.map(|it| till.replace("pay(id: Text", &format!("pay(id: Text{it}"))), |old, new| {
+            let files = becalm_emit::package(new, &[old], String::new()).files;
+            files.iter().any(|(path, code)| path == "src/gateway.rs" && code.contains("takes_any_body: true"))
+        })
+    };
+    assert!(takes_any_body(["", ", note: Option<Text>"]));
+    assert!(!takes_any_body([", tip: Option<Int>", ", tip: Option<Int>, note: Option<Text>"]));
+}
