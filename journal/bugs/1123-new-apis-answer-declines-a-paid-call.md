@@ -20,3 +20,5 @@ To lend only `later` answers would break the manual's cure, and one of those can
 
 ## Cost
 A stuck call at an old address, or of a version that goes on differently, must be resolved by an operator, or ended by a `later` answer in the old text.
+
+**With the fix taken out,** so that every answer is lent, both tests fail.

@@ -15,3 +15,5 @@ It is read back with no ranges, which also mends the journals that exist. Nothin
 
 ## Cost
 None is known.
+
+**With the fix taken out,** so that the ranges are read back, the test fails.

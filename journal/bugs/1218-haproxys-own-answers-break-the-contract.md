@@ -13,4 +13,5 @@ HAProxy's 503 and 504 have had `no-store` since the fix of [1201](1201-haproxy-s
 **Fix, of the 408.** A new configuration closes a silent connection. A file that exists is its operator's, so the changelog has the line. The test is `a_silent_connection_is_closed_…`.
 
 **Still open: the 400.** `http-error status 400` and `errorfile 400 FILE` were both tried. HAProxy 2.6 ignores them for a request that it cannot parse, and sends its own page.
+Its source shows why: `h1_send_error` sends the built-in text, and asks of the configuration only whether that status's file is empty. To pass such bytes on to a gateway over TCP would take them past the operator's rules.
 It could only close the connection, which a client would take for "unknown" and send again for ever. The page is true, so it stays, and [its test](../../verify/bugs/clients/haproxys_own_answers_break_the_contract.py) is expected to fail.

@@ -15,7 +15,7 @@ Any growing sum can overflow, so to reject that would reject `until a + b >= 10`
 **Cost.** Such a program must test its divisor, or mark its read.
 
 **Amounts.** An amount that a moving value lets through must be known not to be negative, or be declared so. The range is believed, since to demand a guard of `qty: Int(1..999)` would reject sound programs.
-The test is `a_negative_amount_may_not_tell_what_has_arrived`, and `any_order` now leaves out the guard of one amount in four.
+The test is `a_negative_amount_may_not_tell_what_has_arrived`, which fails with the fix taken out. `any_order` now leaves out the guard of one amount in four.
 
 **Still open.** An overflow that needs a huge parameter or stored number; a number that the program has stored outside its declared range; and the budget.
 No check can remove the first or the last and keep the language: two counters can always overflow their sum, and any loop over a key with no `limit` can pass any finite budget.

@@ -9,7 +9,7 @@
 **Fix.** A gateway that serves such an edit leaves a guard which says only that: this version has been served in place of that one, on this route. A gateway that serves the older one then gives 503 there.
 Nodes compare values, so renaming a setting changes nothing. `rollback` refuses by the same comparison.
 
-**Test.** `cli/tests/edits/credentials.rs`. It uses the new guards, so it could not be run before the fix.
+**Test.** `cli/tests/edits/credentials.rs`.
 
 **Cost.** An edit that adds or changes a `bearer` secret can no longer be rolled back. During its second pass the old gateways give 503 on that route.
 
@@ -21,3 +21,5 @@ To count each succession would not help: a gateway that restarts on an old build
 `nor_do_they_if_the_edit_was_undone_and_then_made_again` is expected to fail.
 
 **Wrong guess.** That one guard could hold the credential, and each version replace it once. Then `up` could not undo such an edit, and a renamed setting would close its routes.
+
+**With the fix taken out,** so that no gateway leaves such a guard, `no_gateway_goes_back_…` and `binaries_that_know_nothing_…` fail.

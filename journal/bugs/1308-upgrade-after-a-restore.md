@@ -8,6 +8,6 @@
 
 **Fix.** `upgrade` keeps a build only if that was made to follow the served version, and even then judges the edit. `rollback` leaves a cluster on an older version that it serves, and prefers the build that was made for the noted one.
 
-**Test.** `a_build_is_kept_only_for_the_edit_that_it_was_judged_for` and `a_rollback_goes_to_no_version_that_was_not_served`. They test functions that the fix brought, so only the scripts were seen to fail.
+**Test.** `a_build_is_kept_only_for_the_edit_that_it_was_judged_for` and `a_rollback_goes_to_no_version_that_was_not_served`. With the fix taken out, both fail.
 
 **Cost.** One more build after such a restore.

@@ -10,6 +10,6 @@
 
 To reject the division was dropped: the reference promises that an error drops just that fact, and programs may rely on it.
 
-**Test.** `a_runtime_error_is_counted_and_stalls_nothing`. It uses the new counter, so only the script was seen to fail.
+**Test.** `a_runtime_error_is_counted_and_stalls_nothing`. It fails if nothing is counted.
 
 **Cost.** The count begins again at each start of a node.

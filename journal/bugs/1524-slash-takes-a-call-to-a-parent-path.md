@@ -19,7 +19,8 @@ What the author writes out is always sent. RabbitMQ's default virtual host is `%
 | Escape the slash twice | A service that is behind no such proxy would get another text |
 
 ## Test
-`a_parameter_that_adds_a_segment_or_leaves_one_empty_is_a_fault_in_both_forms` and `a_services_parameter_may_have_the_slashes_or_the_empty_text_that_its_type_names`.
+`a_parameter_that_adds_a_segment_or_leaves_one_empty_is_a_fault_in_both_forms` and `a_services_parameter_may_have_the_slashes_or_the_empty_text_that_its_type_names`. With the fix taken out, both fail.
+Behind a real nginx, both of the script's codes now get 422.
 
 ## Cost
 A program that sends `a/b` or an empty text in a path must now declare that, and such a call that is in flight at the upgrade waits for an operator. Speed was not measured.

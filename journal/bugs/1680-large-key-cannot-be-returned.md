@@ -15,6 +15,6 @@ A request that stores or logs anything gets no more, since the budget is what bo
 | Reject a reply with such a key | It would reject the manual's programs, and a rule's target can have no limit |
 | A larger budget for all | It only moves the bound, and lets each costly request take longer |
 
-**Test.** `a_request_that_only_reads_can_return_a_key_of_any_size`, and `reach_lists_all_that_a_node_reaches_in_one_reply`, which was expected to fail.
+**Test.** `a_request_that_only_reads_can_return_a_key_of_any_size`, and `reach_lists_all_that_a_node_reaches_in_one_reply`, which was expected to fail. The first fails with the fix taken out. On real processes, the script's read now gets all 41 comments.
 
 **Cost.** Such a read goes through its value once more, and a stranger who has grown a key can ask for as long an answer. Quillmart has no such read. Speed was not measured. The gateway's memory still bounds what can be read.
