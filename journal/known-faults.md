@@ -153,7 +153,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K175 | It failed in one run of six. Old: `reconcile answers` succeeds in one pass. New: it is repeated whenever it says that a lead has moved, or `too_early`. The command's word is taken. | Fixed | The retries are out (1469). |
 | K176 | After seed 85187 failed, each step of `reconcile` got more tries. Old: 1. New: 5. Only its author had checked that. | Fixed | The retries are out (1469). |
 | K177 | Old: an export works while the cluster is held, and one pass of the steps is enough. New: the export follows `resume`, and the steps are repeated. The manual was changed to match. | Open in part | One pass of each step is enough again. The test still exports after `resume`, since a workflow in mid-step keeps its key frozen until then. |
-| K200 | The oracle for edits takes the shortest lifetime and the first limit of any version, and skips retired states. A node that deletes data by an old, shorter lifetime passes. | Fixed | 1312, for lifetimes. Limits and retired states are judged as before, and the exchange of guards is not simulated. |
+| K200 | The oracle for edits takes the shortest lifetime and the first limit of any version, and skips retired states. A node that deletes data by an old, shorter lifetime passes. | Fixed | 1312. A `full` is still judged by the first limit, retired counters, ordered values and rules' targets are not judged, and the exchange of guards is not simulated. |
 | K225 | The simulator has no moves and no exports, and never loses the map. The agents' Paxos is hand-written. The model of a merge has only one order of replicas. | Open | In part: the agreement and planning are simulated, with a MODEL of moves; the node simulator still has no moves |
 | K244 | The checker's rules are not proved. Random programs do not explore the edge of what it accepts. | Fixed | interpret/tests/any_order; it fails with the holes of 1204 and 1302 put back |
 
