@@ -19,3 +19,10 @@ A cancellation had folded, and had yet to return its seats. The lost cluster fin
 One stored key for each recounted counter, and one round trip for each increment of a workflow from before a recovery. An operator must end each workflow that is stopped.
 
 **The tests, with the fix taken out.** The first fails if a recounted counter confirms every increment.
+
+## A request that was forgotten whole
+One that only adds, such as a cancellation or a deposit, added again at its client's repeat, and `resume` did not ask for its bars. It now does, for every `once` that adds to a counter which is taken from.
+The tests are `each_call_take_seal_and_erasure_needs_its_reconciliation_…` and the two of `restored_counts.rs`. A procedure that left those bars out needs them now, or their waiver.
+
+No node can do more. Such a request has left nothing on any disk, so its repeat is the same input as a new request, which must take effect.
+That leaves an increment with no `once` that the operator does not send again before the count, and a request that only takes and is not barred. The latter takes only units that the count found unsold.

@@ -26,3 +26,7 @@ These were reasoned, and not built:
 ## Cost
 One more command and one more column. A counter to which requests keep adding is refused until they are stopped.
 An increment that was stored and never acknowledged is in `seen`, and is taken away if the count leaves it out. So is one whose number makes an old file's `seen` true again, if that file is run after a newer one.
+
+## An old file
+That last case is now fixed (K46). A counter remembers whether it has been lowered since `reconcile counters` showed it, and then takes no other line that would lower it. The test is `an_older_count_takes_away_no_restock_…`.
+It costs one stored key for each lowered counter. An old file that is run after a later `counters` which showed the same units is the very same input as a new count.

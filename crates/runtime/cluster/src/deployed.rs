@@ -1,5 +1,7 @@
 //! What a node answers to `GET /program`, and prints for `--check`.
 
+use std::collections::BTreeMap;
+
 use becalm_node::Version;
 use serde::{Deserialize, Serialize};
 
@@ -24,4 +26,7 @@ pub struct Deployed {
     /// A digest of all but the program that peers must have in common, such as the release and `hash_seed`.
     #[serde(default)]
     pub identity: u64,
+    /// A keyed digest of each setting of the version that is served, by its name.
+    #[serde(default)]
+    pub settings: BTreeMap<String, String>,
 }

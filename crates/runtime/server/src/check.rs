@@ -27,6 +27,7 @@ impl NodeSetup {
             clauses: self.cluster_identity.carried.versions[0].clauses.clone(),
             consent: self.terms.consent.clone(),
             identity: self.cluster_identity.digest(),
+            settings: self.setting_digests(),
             ..Deployed::default()
         }
     }

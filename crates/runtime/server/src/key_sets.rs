@@ -35,6 +35,7 @@ pub fn follow(setup: &'static NodeSetup, mailbox: Mailbox) -> std::io::Result<()
         let mut reported = 0;
         loop {
             let values = Vec::from_iter(sets.iter_mut().filter_map(|set| Some((set.index, set.new_value()?))));
+            values.iter().for_each(|(index, value)| setup.note_reread(schema.settings[*index].name, value));
             let unusable = sets.iter().filter(|set| set.is_unusable).count() as u64;
             if std::mem::replace(&mut reported, unusable) != unusable || !values.is_empty() {
                 mailbox.post(Report::KeySets { values, unusable });

@@ -32,6 +32,7 @@ mod os;
 mod pairings;
 mod peers;
 mod prefault;
+mod setting_digests;
 mod setup;
 mod sync_interval;
 mod token_bucket;

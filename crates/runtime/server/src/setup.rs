@@ -34,6 +34,7 @@ pub struct NodeSetup {
     pub cluster_identity: ClusterIdentity,
     pub layout: Arc<Layout>,
     settings: Vec<Vec<String>>,
+    pub reread: crate::setting_digests::Reread,
     /// Which of [`Program::versions`] gateways and fronts serve.
     pub served: usize,
 }
@@ -135,6 +136,7 @@ impl NodeSetup {
             cluster_identity,
             layout,
             settings,
+            reread: Arc::default(),
             served,
         })
     }
@@ -201,6 +203,16 @@ impl NodeSetup {
         let (shard, _) = self.layout.shard_and_index(self.id)?;
         let lifetimes = becalm_node::Lifetimes::new(self.program, None, &self.settings);
         lifetimes.erased_within(|role| self.layout.hosts(shard, role)).map(std::time::Duration::from_micros)
+    }
+
+    /// Copies `hash_seed` into a data folder that has been opened, since that is of no use without it. Only an operator reads this.
+    pub fn keep_seed_in(&self, data: &Path) {
+        let (path, line) = (data.join("hash_seed"), format!("hash_seed = {}\n", self.secrets.hash_seed));
+        if !std::fs::read(&path).is_ok_and(|it| it == line.as_bytes())
+            && let Err(error) = becalm_cluster::write_durably(&path, line.as_bytes(), 0o600)
+        {
+            tracing::warn!(%error, "cannot keep a copy of `hash_seed` in the data folder");
+        }
     }
 
     /// The value of a setting of the version that is served.

@@ -21,10 +21,21 @@ pub fn show(program: Option<&Program>, of: Of, hex: &str) -> Value {
 
 /// Appends the encoding of a key or an identity of this type.
 pub fn encode(program: &Program, ty: &Type, value: &Typed, out: &mut Vec<u8>) {
+    write(program, Tags::OfIdentity, ty, value, out);
+}
+
+/// The bytes that an `Ordered` state of this type stores.
+pub fn encode_value(program: &Program, ty: &Type, value: &Typed) -> Vec<u8> {
+    let mut out = Vec::new();
+    write(program, Tags::OfValue, ty, value, &mut out);
+    out
+}
+
+fn write(program: &Program, tags: Tags, ty: &Type, value: &Typed, out: &mut Vec<u8>) {
     let mut items = |items: &mut dyn Iterator<Item = Vec<(&Type, &Typed)>>| {
         for parts in items {
             out.push(1);
-            parts.into_iter().for_each(|(ty, part)| encode(program, ty, part, out));
+            parts.into_iter().for_each(|(ty, part)| write(program, tags, ty, part, out));
         }
         out.push(0);
     };
@@ -37,11 +48,11 @@ pub fn encode(program: &Program, ty: &Type, value: &Typed, out: &mut Vec<u8>) {
             let (ordinary, nesting) = (fields.len() - program.marked_members(ty), nesting(program, ty, value));
             for (index, ((_, ty), field)) in fields.iter().zip(value.fields()).enumerate() {
                 match (index.checked_sub(ordinary), ty, field) {
-                    (None, ..) => encode(program, ty, field, out),
+                    (None, ..) => write(program, tags, ty, field, out),
                     (Some(index), Type::Option(ty), Typed::Variant(_, Some(field))) => {
                         let mut plain = Vec::new();
-                        encode(program, ty, field, &mut plain);
-                        nesting.put(index as u8, &plain, Tags::OfIdentity, out);
+                        write(program, tags, ty, field, &mut plain);
+                        nesting.put(index as u8, &plain, tags, out);
                     }
                     _ => {}
                 }
@@ -49,12 +60,12 @@ pub fn encode(program: &Program, ty: &Type, value: &Typed, out: &mut Vec<u8>) {
         }
         (Type::Option(inner), Typed::Variant(_, payload)) => {
             payload.is_some().encode(out);
-            payload.iter().for_each(|payload| encode(program, inner, payload, out));
+            payload.iter().for_each(|payload| write(program, tags, inner, payload, out));
         }
         (Type::Enum(id), Typed::Variant(index, payload)) => {
             (*index as i64).encode(out);
             let payload = program.enums[*id].variants[*index].1.iter().zip(payload);
-            payload.for_each(|(ty, payload)| encode(program, ty, payload, out));
+            payload.for_each(|(ty, payload)| write(program, tags, ty, payload, out));
         }
         (Type::Bool, _) => value.bool().encode(out),
         (Type::Int(_), _) => value.int().encode(out),

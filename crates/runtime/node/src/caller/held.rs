@@ -74,6 +74,9 @@ impl Correction {
         };
         match self {
             Correction::Lower { table, key, .. } | Correction::Show { table, key } => of_counter(*table, key),
+            Correction::Set { table, key, .. } => {
+                (env.table(*table)?.kind == TableKind::Ordered).then(|| env.group_of(*table, key))
+            }
             Correction::LookFor(take) => of_counter(take.table, &take.key),
             Correction::MarkSealed { role, home, table, .. } => env.table(*table).and(of_workflow(*role, home)),
             Correction::Bar { role, key, .. } => of_workflow(*role, key),

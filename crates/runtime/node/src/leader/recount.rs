@@ -1,4 +1,4 @@
-//! An operator's recount of a held group's counters.
+//! An operator's recount of a held group's counters, and correction of its ordered values.
 //!
 //! A count is true of one moment, and increments go on while a shard is held. So each line says how many units the counter
 //! had before it was counted, and is refused if that has changed. A counter whose last line was refused may have units
@@ -11,6 +11,7 @@ use super::Context;
 use super::counters::{counter, put_counter};
 use crate::consensus::{Counter, Name};
 use crate::sim_hooks::covered;
+use crate::stored::{Expiring, OrderedValue};
 use crate::{Bytes, Finding, Increment, Outcome, Partition, TableId};
 
 pub(super) struct Recount {
@@ -61,8 +62,36 @@ pub(super) fn confirm_increment(cx: &Context, table: TableId, increment: &Increm
     }
 }
 
+/// Replaces an ordered value while its shard is held by this `founding`, and so takes no new fold.
+pub(super) fn set(cx: &mut Context, founding: Option<u64>, (table, key): (TableId, &Bytes), value: Bytes) -> Finding {
+    if founding.is_none() || founding != cx.env.held {
+        return Finding::NotHeld { units: 0 };
+    }
+    let stored = Name::Value(key).key(cx.disk, table);
+    if cx.proposer.get(cx.disk, &stored).is_empty() && cx.marker(&stored).is_some() || cx.is_key_erased(table, key) {
+        return Finding::Gone;
+    }
+    let value = OrderedValue { value, stamp: cx.fresh_stamp(Expiring::IdleKeys(table)) };
+    cx.proposer.put_encoded(stored, value.encode());
+    Finding::Done
+}
+
+/// Gives a counter's units for a new count.
+pub(super) fn show(cx: &mut Context, table: TableId, key: &Bytes) -> u64 {
+    let mark = cx.env.held.map(|founding| lowered_since_shown(key, founding).key(cx.disk, table));
+    if let Some(mark) = mark.filter(|mark| cx.proposer.read_once(cx.disk, mark) == Some(1u64)) {
+        cx.proposer.put(mark, &0u64);
+    }
+    units(cx, table, key)
+}
+
+/// Has 1 if the counter has been lowered since it was last shown. No line has these numbers.
+fn lowered_since_shown(key: &Bytes, founding: u64) -> Name<'_> {
+    Name::Lowered { key, founding, seen: u64::MAX, to: u64::MAX }
+}
+
 /// A counter's units, among which are those that takes hold.
-pub(super) fn units(cx: &mut Context, table: TableId, key: &Bytes) -> u64 {
+fn units(cx: &mut Context, table: TableId, key: &Bytes) -> u64 {
     shown(counter(cx, table, key).1.units)
 }
 
@@ -74,7 +103,10 @@ fn carry_out(cx: &mut Context, founding: u64, (table, key): (TableId, &Bytes), s
     if left == Some(to) {
         return Finding::NotLowered { units };
     }
-    if units != left.unwrap_or(seen) {
+    // A count from before the last lowering is out of date, even if increments have made its `seen` true again.
+    let mark = lowered_since_shown(key, founding).key(cx.disk, table);
+    let is_outdated = left.is_none() && units > to && cx.proposer.read_once(cx.disk, &mark) == Some(1u64);
+    if units != left.unwrap_or(seen) || is_outdated {
         covered("counter changed since it was counted");
         return Finding::Changed { units };
     }
@@ -86,6 +118,7 @@ fn carry_out(cx: &mut Context, founding: u64, (table, key): (TableId, &Bytes), s
         return Finding::NotLowered { units };
     }
     covered("counter lowered");
+    cx.proposer.put(mark, &1u64);
     put_counter(cx, stored, Counter { units: found.held.max(to.into()), ..found });
     if held > to { Finding::TooManyHeld { held } } else { Finding::Lowered { from: units } }
 }

@@ -26,12 +26,14 @@ pub enum Correction {
     Bar { role: RoleId, step: StepId, key: Bytes, identity: Bytes },
     /// Changes nothing, and asks whether a held shard has forgotten this take.
     LookFor(OpenTake),
-    /// Changes nothing, and asks for a counter's units.
+    /// Asks for a counter's units, before a count.
     Show { table: TableId, key: Bytes },
     /// Asks for the checklist of the held shard that has this replica, after any change to it.
     Checklist { replica: NodeId, change: Option<ChecklistChange> },
     /// Erases a key of a role whose shard is held, as the program's `erase` would.
     Erase { role: RoleId, key: Bytes },
+    /// Replaces an ordered value of a held shard.
+    Set { table: TableId, key: Bytes, value: Bytes },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -99,4 +101,6 @@ pub enum Finding {
     },
     /// There is none unless the shard is held by the founding that was named.
     Checklist(Option<Checklist>),
+    /// The key has expired or been erased, and nothing was changed.
+    Gone,
 }

@@ -110,6 +110,24 @@ fn a_gateway_whose_fast_clock_lets_an_answer_out_of_a_cut_says_so() {
     assert_eq!(with(&mut cluster, GATE, |node| node.timed_out_cut()), Some(cut.number));
 }
 
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "an answer has left a cut that counts")]
+fn no_answer_leaves_a_cut_through_a_fast_gateway_that_cannot_be_asked() {
+    let mut cluster = Cluster::new();
+    open(&mut cluster);
+    cluster.cut_off.extend(FLOWS);
+    let late = cluster.send("add k late");
+    cluster.wait(100 * MILLISECOND);
+    cluster.cut_off.insert(GATE);
+    cluster.fast.insert(GATE, SECOND);
+    cluster.flush(GATE);
+    let has_left = cluster.answer_so_far(late).as_deref() == Some("Done");
+    cluster.cut_off.retain(|&node| node == GATE);
+    let counts = close(&mut cluster).is_ok_and(|cut| left_out(&mut cluster, &cut).is_ok());
+    assert!(!(has_left && counts), "an answer has left a cut that counts");
+}
+
 #[test]
 fn an_answer_from_after_a_cut_waits_until_every_shard_has_its_points() {
     let mut cluster = Cluster::new();

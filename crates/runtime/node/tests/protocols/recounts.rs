@@ -32,6 +32,17 @@ fn units_that_are_added_between_a_count_and_its_line_are_kept() {
 }
 
 #[test]
+fn an_older_count_takes_away_no_restock_although_that_has_made_its_units_true_again() {
+    let mut cluster = stocked(3);
+    recover_and_hold(&mut cluster, &[UNITS]);
+    assert_eq!((seen(&mut cluster), cluster.ask("increment u a")), (3, "Done".into()));
+    assert_eq!((seen(&mut cluster), lower(&mut cluster, 4, 2)), (4, Finding::Lowered { from: 4 }));
+    assert_eq!(cluster.ask("increment u b"), "Done");
+    assert_eq!(lower(&mut cluster, 3, 1), Finding::Changed { units: 3 });
+    assert_eq!((seen(&mut cluster), lower(&mut cluster, 3, 1)), (3, Finding::Lowered { from: 3 }));
+}
+
+#[test]
 fn a_line_that_found_too_few_units_is_refused_once_more_have_been_added() {
     let mut cluster = stocked(1);
     recover_and_hold(&mut cluster, &[UNITS]);

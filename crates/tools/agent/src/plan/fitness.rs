@@ -120,6 +120,8 @@ fn difference(build: &Deployed, running: &Deployed) -> Option<String> {
     } else if build.identity != running.identity {
         "has another release of Becalm, or another file of secrets".into()
     } else {
-        return None;
+        let differs = |(name, own): &(&String, &String)| running.settings.get(*name).is_some_and(|it| it != *own);
+        let (name, _) = build.settings.iter().find(differs)?;
+        format!("has another value of the setting `{name}`, or another `peer_key`")
     })
 }

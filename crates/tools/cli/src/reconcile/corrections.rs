@@ -6,7 +6,7 @@ use crate::terminal::printable;
 use anyhow::{Context, Result, bail, ensure};
 use becalm_interpret::{Scope, Value};
 use becalm_ir::{Expr, ExprKind, Flow, Op, Program, RoleId, State, StateId, StateKind, Step, Type};
-use becalm_operate::key::encode;
+use becalm_operate::key::{encode, encode_value};
 use becalm_operate::reconcile::{Correction, Reconciliation};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::num::NonZeroUsize;
@@ -114,6 +114,27 @@ pub fn counters(loaded: &Loaded, name: &str, file: &Path) -> Result<(String, Vec
         line(program, &columns, row, Correction::Show { table: state.table, key })
     };
     Ok((columns[0].name.clone(), rows.iter().filter(|row| shown.insert(&row.values[0])).map(show).collect()))
+}
+
+/// A line for each key of an `Ordered` state, which gives it the value in the column of the state's name.
+pub fn values(Loaded { program, .. }: &Loaded, name: &str, file: &Path) -> Result<Vec<Line>> {
+    let (_, state) = state(program, "`Ordered` state", name, |_, it| matches!(it.kind, StateKind::Ordered { .. }))?;
+    let StateKind::Ordered { ty, .. } = &state.kind else { unreachable!("no other kind fits") };
+    let columns = [key_column(program, state.role), Column { name: name.into(), ty: ty.clone() }];
+    let (rows, mut first) = (sheet::read(program, file, &columns)?, HashMap::new());
+    let mut lines = Vec::new();
+    for row in &rows {
+        let first: &Row = first.entry(&row.values[0]).or_insert(row);
+        let (one, other) = (first.line, row.line);
+        ensure!(
+            first.values == row.values,
+            "nothing was changed, because lines {one} and {other} give one key two values"
+        );
+        let key = bytes(program, &columns[0].ty, &row.values[0]).into();
+        let value = encode_value(program, ty, &row.values[1]).into();
+        lines.push(line(program, &columns, row, Correction::Set { table: state.table, key, value }));
+    }
+    Ok(lines)
 }
 
 fn counter_state<'p>(program: &'p Program, name: &str) -> Result<&'p State> {

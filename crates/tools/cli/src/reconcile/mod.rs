@@ -72,6 +72,8 @@ enum Command {
     Sealed(Bulk),
     /// Erase keys again whose erasures may have been forgotten. NAME is the role of the `erase`, and the column is its key
     Erase(Bulk),
+    /// Correct `Ordered` values of a held shard. NAME is the state, and the columns are its key and NAME
+    Set(Bulk),
     /// Print the file for `lower`, to be filled in with your count. NAME is the state, and the column is its key
     Counters(Bulk),
     /// Lower counters of a held shard. NAME is the state, and the columns are its key, `seen` and `unsold`
@@ -120,6 +122,7 @@ pub fn run(args: Args) -> Result<()> {
         }
         Command::Sealed(bulk) => correct(&bulk, OpenTakes::default(), corrections::marks),
         Command::Erase(bulk) => correct(&bulk, OpenTakes::default(), corrections::erasures),
+        Command::Set(bulk) => set(&bulk),
         Command::Counters(bulk) => counters(&bulk),
         Command::Lower { bulk, takes } => correct(&bulk, takes, corrections::counts),
     }
@@ -180,6 +183,25 @@ fn counters(bulk: &Bulk) -> Result<()> {
     let mut out = csv::Writer::from_writer(std::io::stdout().lock());
     rows.iter().try_for_each(|row| out.write_record(row))?;
     Ok(out.flush()?)
+}
+
+/// Replaces `Ordered` values, and prints a row for each line.
+fn set(bulk: &Bulk) -> Result<()> {
+    let cluster = bulk.cluster.load()?;
+    let admin = Admin::new(&cluster, TIMEOUT)?;
+    let lines =
+        corrections::values(&crate::deployed::program(&admin, bulk.program.as_deref())?, &bulk.name, &bulk.file)?;
+    let corrections = Vec::from_iter(lines.iter().map(|line| line.correction.clone()));
+    let (mut out, mut failed) = (std::io::stdout().lock(), 0);
+    writeln!(out, "line\tvalues\tresult\tdetail")?;
+    admin.correct(&held_shards(&admin.ask_all()), &corrections, |index, finding| {
+        let Line { number, shown, correction, .. } = &lines[index];
+        failed += usize::from(matches!(finding, Finding::NotHeld { .. }));
+        let (result, detail) = describe(correction, finding);
+        Ok(writeln!(out, "{number}\t{}\t{result}\t{detail}", printable(shown))?)
+    })?;
+    ensure!(failed == 0, "some lines could not be carried out ({failed}). Each says why, and all others are done");
+    Ok(())
 }
 
 /// Reads the whole file before it sends anything, and then prints a row for each line. The held shards get a receipt at the end.
@@ -261,6 +283,11 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
         (Finding::NotHeld { .. }, Correction::Erase { .. }) => {
             ("not_held", "its shard is not held, so erase it by the program's own request".into())
         }
+        (Finding::Done, Correction::Set { .. }) => ("set", "it has this value now".into()),
+        (Finding::NotHeld { .. }, Correction::Set { .. }) => {
+            ("not_held", "its shard is not held, so change it by the program's own request".into())
+        }
+        (Finding::Gone, _) => ("gone", "it has expired or been erased, and stays so".into()),
         (Finding::Checklist(_), _) => unreachable!("no line asks for a checklist"),
         (Finding::Done, _) => ("marked", "it takes nothing more, and will not be sealed again".into()),
         (Finding::AlreadyDone, _) => ("known", "it had been sealed or marked before".into()),
@@ -283,7 +310,7 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
         (Finding::Changed { units }, _) => (
             "changed",
             format!(
-                "it has {units} now, so nothing was done: run `becalm reconcile counters`, and then count it again"
+                "it has changed, and has {units} now, so nothing was done: run `becalm reconcile counters`, and then count it again"
             ),
         ),
         (Finding::TooManyHeld { held }, _) => (

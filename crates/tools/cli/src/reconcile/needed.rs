@@ -56,6 +56,10 @@ fn upgrade_to(version: u64) -> Needed {
 fn by_program(program: &Program) -> Vec<Needed> {
     let mut all = Vec::new();
     let versions = becalm_emit::workflow_versions(program);
+    let is_recounted = |counter| {
+        let mut steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
+        steps.any(|step| matches!(step.op, Op::Take { state, .. } if state == counter))
+    };
     for request in &program.requests {
         let mut need = |reconciliation, role: RoleId, name: String, advice: String, is_for_open_takes| {
             let other_workflows = versions.iter().filter(|it| it.0 != request.name).map(|it| it.1).collect();
@@ -65,7 +69,8 @@ fn by_program(program: &Program) -> Vec<Needed> {
         };
         let onces = onces(&request.flow);
         for (once, number) in onces.iter().zip(1..) {
-            if once.later.iter().any(|step| matches!(step.op, Op::Call { .. } | Op::Take { .. })) {
+            let adds = once.later.iter().any(|step| matches!(&step.op, Op::Merge(it) if is_recounted(it.state)));
+            if adds || once.later.iter().any(|step| matches!(step.op, Op::Call { .. } | Op::Take { .. })) {
                 // A repeat of any other request only takes units that the recount has found unsold.
                 let is_a_credit = |op: &Op| matches!(op, Op::Merge(it) if matches!(program.states[it.state].kind, StateKind::Bounded));
                 let pays = once.later.iter().any(|step| matches!(step.op, Op::Call { .. }) || is_a_credit(&step.op));
@@ -156,7 +161,7 @@ book
   |> commit taken, all with 0
   |> reply true
 "#;
-        assert_eq!(needed(hall), "bar:book at Desk, lower:seats at Hall, sealed:guests at Desk");
+        assert_eq!(needed(hall), "bar:book at Desk, bar:open at Hall, lower:seats at Hall, sealed:guests at Desk");
         let till = r#"
 role Till by order: Text, replicas 3
 service pay(order: Text) = POST "https://bank.example/" { json { order } retry for 1 day answer 200 made: {} }

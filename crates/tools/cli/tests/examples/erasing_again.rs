@@ -41,3 +41,18 @@ fn a_held_shard_serves_nothing_erasable_and_takes_an_operators_erasures_in_each_
     }
     assert_eq!(LOOKS.map(|it| client.ok(&it.replace("{}", "bob"))), [json!(["flu"]), json!("flu"), json!("flu")]);
 }
+
+#[test]
+fn an_operator_corrects_an_ordered_value_only_while_it_is_held_and_not_erased() {
+    let fleet = Fleet::plan_named("erasable_pads");
+    fleet.launch();
+    fs::write(fleet.path("titles.csv"), "pad,title\nada,cold\nbob,cough\n").unwrap();
+    fs::write(fleet.path("erased.csv"), "pad\nbob\n").unwrap();
+    assert_eq!(fleet.fails("reconcile set . title titles.csv").matches("\tnot_held\t").count(), 2);
+    lose_and_recover(&fleet, &["pad"]);
+    fleet.ok("reconcile erase . Pad erased.csv");
+    let said = fleet.ok("reconcile set . title titles.csv");
+    assert!(said.contains("\"cold\"\tset\t") && said.contains("\"cough\"\tgone\t"), "{said}");
+    fleet.resume();
+    assert!(fleet.client(3).ok("GET /pads/ada/title").to_string().contains("cold"));
+}

@@ -109,6 +109,7 @@ fn restore_under_load(
     assert!(desk.ok("reconcile calls new").contains("wait for your answer: 0."));
     desk.ok("reconcile abandon new");
     write("bars.csv", customers.clone().map(bars.2).fold(bars.1.into(), |all, line| format!("{all}\n{line}")));
+    assert!(desk.ok("reconcile list new").contains(&format!("--waive bar:{}", bars.0[1])), "it adds to the counter");
     for request in bars.0 {
         assert!(desk.ok(&format!("reconcile bar new {request} bars.csv")).contains("\tbarred\t"));
     }

@@ -258,6 +258,24 @@ fn a_restore_is_not_resumed_without_an_edit_since_the_backup_that_stores_or_prom
     }
 }
 
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the old cluster serves beside its restore")]
+fn an_old_cluster_that_returns_after_its_restore_is_resumed_serves_nothing() {
+    let fleet = Fleet::plan_quillmart_with(&provider(Ledger::default()), "--nodes gateway=3 --combine");
+    fleet.launch();
+    let terminal = Terminal::open(&fleet, "new");
+    terminal.run("becalm backup $CLUSTER --to $PLACE");
+    [1, 2, 3].into_iter().for_each(|machine| fleet.stop(machine));
+    restore_on_three_machines(&fleet, &terminal);
+    let resume = terminal.run("becalm reconcile list .").split_once("run: ").unwrap().1.trim().to_owned();
+    terminal.run(&format!("{resume} --waive bar:checkout,sealed:contents,lower:units"));
+    fleet.start_all();
+    fleet.becalm("status . --ready --wait 60");
+    let add = r#"POST /carts/late/lines {"id": "a", "sku": "vase", "qty": 1}"#;
+    assert!((0..30).all(|_| fleet.client(1).attempt(add).0 != 200), "the old cluster serves beside its restore");
+}
+
 fn restore_on_three_machines(fleet: &Fleet, terminal: &Terminal) {
     let ([plan, on_each_machine, finish], network) = (blocks("Restoring on machines"), fleet.client(1).0.ip());
     terminal.run(&format!("printf '{network}%s\\n' 0 1 2 > machines\n{plan}\ncp ../token . && ln -s ../bin bin"));

@@ -244,6 +244,16 @@ fn a_disk_that_is_reverted_in_place_and_serves_is_reported_when_its_witness_retu
 }
 
 #[test]
+fn data_is_served_again_although_the_file_of_secrets_is_lost() {
+    let fleet = stopped_with_one_behind();
+    let seed = fs::read_to_string(fleet.path("m1/data/desk-1/hash_seed")).unwrap();
+    let keys = ["peer_key", "admin_key"].map(|name| format!("{name} = \"{}\"\n", becalm_cluster::nonce()));
+    fs::write(fleet.path("cluster.secrets"), seed + &keys.concat()).unwrap();
+    fleet.start_all();
+    assert_nothing_was_lost(&fleet);
+}
+
+#[test]
 fn a_whole_cluster_that_has_moved_to_new_disks_goes_on_when_it_is_told_so() {
     let fleet = stopped_with_one_behind();
     for machine in MACHINES {

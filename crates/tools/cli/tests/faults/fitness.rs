@@ -19,6 +19,21 @@ fn no_node_is_placed_on_a_machine_whose_binaries_or_certificates_would_not_start
 }
 
 #[test]
+fn a_spare_with_another_secret_than_the_nodes_is_not_called_up() {
+    with_carts(|fleet| {
+        fleet.list(&[1, 2, 3], &[6]);
+        fleet.start(6, "");
+        fleet.succeeds("scale . --machines machines --replace-after 5");
+        // Only nodes that start from now on read this.
+        shell(fleet, r#"sed -i 's/env = "TOKEN"/env = "KEY"/' cluster.toml"#);
+        stop(fleet, &[3]);
+        let is_refused = || fleet.log(1).contains("has another value of the setting `admin_token`");
+        await_that(|| is_refused() || fleet.dir.path().join("m6/data").exists());
+        assert!(is_refused(), "{}", fleet.log(1));
+    });
+}
+
+#[test]
 fn a_planner_that_cannot_save_the_map_holds_up_no_cancellation_and_can_be_removed_while_it_runs() {
     with_carts(|fleet| {
         fleet.succeeds("scale . --replace-after 200");
@@ -59,15 +74,15 @@ fn a_whole_copy_that_was_staged_in_vain_goes_only_if_its_shard_has_its_history()
         fleet.start(6, "");
         fleet.succeeds("scale . --machines machines");
         let has = |name: &str| {
-            glob::glob(&format!("{}/m1/data/*.{name}-*", fleet.dir.path().display())).unwrap().next().is_some()
+            glob::glob(&format!("{}/m1/data/*.{name}", fleet.dir.path().display())).unwrap().next().is_some()
         };
         let map: becalm_cluster::Map =
             serde_json::from_slice(&std::fs::read(fleet.dir.path().join("cluster.map")).unwrap()).unwrap();
         for (edit, is_kept) in [(":", false), ("echo 1 > copy/founding", true)] {
             let copy = "node=$(ls m1/data); mkdir -p copy/log; echo batch > copy/log/1; cp m1/data/$node/founding copy";
             shell(fleet, &format!("{copy}; {edit}; mv copy m1/data/$node.staged-{}", map.generation.0));
-            await_that(|| !has("staged"));
-            assert_eq!(has("kept"), is_kept);
+            await_that(|| !has(&format!("staged-{}", map.generation.0)));
+            assert_eq!(has("kept-*"), is_kept);
         }
     });
 }
