@@ -18,17 +18,17 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K10 | An unmarked `answer` settles a call that is in doubt, so a refused retry hides a charge and the client pays again. That is the default for any program. `check` only warns, and says nothing of a 400. | Fixed | In 0.5.0 (1121-1128): every answer but a 2xx or 402 must say `when in doubt`. So is c3. |
 | K11 | A service or proxy holds a request for longer than the quiet time of five minutes. It then charges a shopper whom `resolve` had declined. | Impossible | Another system's delay has no bound, and no node can observe a request that a proxy holds. workflows.md tells the operator to set `quiet_seconds` to cover it. |
 | K12 | The quiet time before `resolve` can end 3 s early. It takes one fast clock and late packets. The full allowance of 3.5 s was taken out because 20 scripted tests failed. The bug counts as fixed. | Fixed | 1421 |
-| K13 | A machine whose disk is reverted in place, while a version of the map is being decided, can vote twice. So two maps could be chosen for one version. | Fixed | 1564, but for the first map of a cluster |
+| K13 | A machine whose disk is reverted in place, while a version of the map is being decided, can vote twice. So two maps could be chosen for one version. | Fixed in part | 1564, which says what is left of the first map. |
 | K14 | A rule of the model for moves is not built: a source's probation does not ask the destination. A source that is rolled back past its verdict is left to its peers to expose. | Fixed, by argument only | 1340: a reverted source is behind its memory anchor, or unconfirmed, and peers that know the verdict open no link to its generation, so cannot confirm it. No test of this case; a revert within one boot to the very position of its stop still rests on the generations. |
 | K15 | `backups --keep` or `--drop` is paused for 20 s between its look at the lock and a deletion. It can then delete a file of the next backup, which is still listed as whole. | Fixed | 1084; the simulation of backups pauses drops at any request and repeats deletions late, and fails if the doomed names are ignored |
 | K16 | A file that rots in the backup's place is shared by later backups, which all report success. `--keep` checks only that the files are there, so it can drop the last good backup. | Fixed | 1084: `--keep` reads the latest that stays before it drops any, and the next backup mends (unit test rerun; script not rerun) |
-| K17 | A backup can have a client's second write and not its first. It takes two clocks whose rates differ by over a factor of two for half a second. The guarantees allow one clock to be wrong in any way. | Open | Narrowed by 1565: now needs the fast-clocked node to fall silent too. The command's check has no test with a fast clock |
+| K17 | A backup can have a client's second write and not its first. It takes two clocks whose rates differ by over a factor of two for half a second. The guarantees allow one clock to be wrong in any way. | Open | Narrowed by 1565: the node with the fast clock must answer `backup` neither before nor after the cut. |
 | K18 | A backup is not encrypted. It has all data, the cluster file and `hash_seed`, and may go to S3. Nor are data folders encrypted. | Left | Encryption is a feature. |
 | K19 | Certificates never expire and cannot be revoked. Every machine has all of the cluster's secrets, and by the manual so has each balancer. One machine that is taken over can export all data and give any command. | Left | Certificates that expire are a feature. |
-| K20 | Another user of a machine can swap binaries or keys through `--bin`, the cluster file's folder or a parent folder, if those are writable. Their owners are not checked. | Open | 1095 covers --bin, the cluster file and their folders. Folders further up are still trusted. Not attempted |
+| K20 | Another user of a machine can swap binaries or keys through `--bin`, the cluster file's folder or a parent folder, if those are writable. Their owners are not checked. | Open | 1095 covers --bin, the cluster file and their folders. Folders further up are still trusted. Refusing those was not tried, since it would refuse every installation under a volume of mode 777, as containers often have. |
 | K21 | A client's parameter `../x` is sent to a service as `..%2Fx`, with the service's secret. A server that decodes before it splits the path runs the call on another path. | Fixed | 1121, 1524 |
 | K22 | Only the part of an address before its first parameter is compared. A setting after it, as in `/orders/{id}?account={account}`, can change without the secret being withheld. | No fault | The key goes to the host that it is for, and a workflow keeps its settings, so no retry changes its account. By reading. |
-| K23 | A proxy that runs as the nodes' user lets its clients read `/metrics` with no token. With `trust_network`, the token and all packets travel in the clear, unsigned. | Open | Not judged yet. |
+| K23 | A proxy that runs as the nodes' user lets its clients read `/metrics` with no token. With `trust_network`, the token and all packets travel in the clear, unsigned. | No fault | The nodes' own user can read `cluster.secrets`, so a proxy of that user is trusted with far more than metrics. `trust_network` is off by default, and names this very risk. |
 | K24 | Erased bytes outlast `within` on a replica that is away, in a held shard, in a workflow that has not ended, in `damaged` and `leftovers`, and in backups. They also do if a disk has no room for a copy of its store. | Fixed in part | 1382: `damaged`, `leftovers`, a held shard and a disk with no room are purged or fail `status`. A disk that is away cannot be erased (status fails as it is down); a workflow that has not ended, and backups, stay Open and unreported. |
 | K25 | The data of a retired state is never deleted. That includes a state that 0.3.0 retired although it had a lifetime, and answers that were retired before a sweep had stamped them. | Open | A retired state had no lifetime that a build still knows, so deleting it needs a consent, which is a new command. |
 | K26 | The names in an operator's bars outlive their answers' lifetime, unless the key is erased. | Fixed | 1385 |
@@ -44,15 +44,15 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K36 | A bar does not stop a workflow that remembers a first call from making a second. If the second was forgotten, it is made again, perhaps after the service has dropped its key. | Fixed | 1464 |
 | K37 | A partly forgotten workflow sends its call under the old key, with a fresh `retry for` and perhaps another body. A wholly forgotten one is not in doubt at its first attempt, so a refusal can hide its charge. | Fixed, given the bars | A barred workflow begins no call (1464), and `resume` needs the bars (1460). A wholly forgotten request that was charged is in those records; if the file omits it, nothing can know. By reading. |
 | K38 | A restore or a forced recovery brings erased and expired keys back. The cluster keeps no list of erasures. The numbered steps of a restore do not include sending them again. | Fixed | 1463, where the deciding role forgot too. The list must be the operator's, since no disk has it. |
-| K39 | What is left of an old cluster goes on charging beside its restored copy. Nothing fences it, and the quiet time does not count from its stop. | Open in part | 1461 covers an old cluster that answers at any command up to `resume`. One that comes back later is not fenced. |
+| K39 | What is left of an old cluster goes on charging beside its restored copy. Nothing fences it, and the quiet time does not count from its stop. | Fixed for `up`; the rest Impossible | 1461 has the argument. |
 | K40 | After a forced recovery of a cart's shard, a cart with a confirmed order can be open again, and take adds that are never bought. | Fixed | 1381 |
-| K41 | A key that an operator marks as sealed has no note. It reads as open and acknowledges adds, but can never be bought. No command corrects an `Ordered` value either. | Fixed in part | 1465. No command corrects an `Ordered` value: open. |
+| K41 | A key that an operator marks as sealed has no note. It reads as open and acknowledges adds, but can never be bought. No command corrects an `Ordered` value either. | Fixed | 1465, 1642. |
 | K42 | Two requests are both told that they sealed one key. It takes a recovery from a deposed leader, a key's shard that forgot the other seal, and no mark. | Impossible | No surviving disk has the other seal. `resume` now needs the marks or their waiver (1460). By reading. |
 | K43 | A commit that was really made is answered 500 `abandoned` after a recovery, if its counter has dropped the record or its workflow was suspended. | No fault | 500 `abandoned` says that effects may remain, and is given only on an operator's `--abandon`. By reading. |
 | K44 | A request that paid in what was forgotten, and is not barred, gets 409 `cart_sealed` for its own order, for good. | Fixed, given the bars | Its answer waits for `resume`, which needs the bars (1460). A payment that the file omits still gets the 409. By reading. |
 | K45 | A refund that is made with no bar lets the client's repeat confirm an order with no money. | Impossible | No node hears of a refund. `resume` needs the bars first (1460). By reading. |
-| K46 | `reconcile lower` takes away an increment that was stored and never acknowledged. An old file that is run after a newer one can take away a restock. At a counter that is not held, a sale since the count looks like a missing unit. | Open | Not tried. The first two parts only leave too few units. |
-| K47 | If holds that a recount refuses cannot be ended, the manual says to accept that their units may be sold twice. | Fixed in part | 1467. A holder that has called, or whose own shard was never recovered, still cannot be ended; the manual now has its take committed. |
+| K46 | `reconcile lower` takes away an increment that was stored and never acknowledged. An old file that is run after a newer one can take away a restock. At a counter that is not held, a sale since the count looks like a missing unit. | Fixed in part; the rest Impossible | 426 for the old file. `lower` is given only a total, so it cannot tell an increment that the count lacks from a sale that the count has. A counter that is not held is never changed. |
+| K47 | If holds that a recount refuses cannot be ended, the manual says to accept that their units may be sold twice. | Fixed in part; the rest Open | 1467. A holder that has called can be resolved. One that can be neither ended nor resolved keeps units that the forgotten time has sold too, and only an operator can choose between those buyers. Not attempted. |
 | K48 | A pending take is not among the open takes that a recount waits for. It matters when two shards are recovered and a workflow waits at one of them. | Fixed | 1468, reproduced. |
 | K49 | After a split or a merge, nobody looks for forgotten takes that have the names of formats 18 and 19. After a merge, the search asks about only one key of a take in each group. Units can stay held unlisted, or sell twice. | Open | Not reproduced. By reading, the first needs a take of format 18 or 19 that outlives an upgrade, a recut and a recovery; the second needs `--open-takes-are-sold` before the merge. |
 | K50 | A signed `POST /cancel` releases a forgotten take whose units may be sold, and the list says `may_be_cancelled`. Only the command checks for `--unsold`. | Fixed | 1473. A number given with another shard's node still names that shard's workflow, if it is unique. |
@@ -76,31 +76,31 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | c2 | After a restore or a forced recovery, nothing says that `resume` needs any payment barred or any counter counted. A cart is charged twice, stock is oversold, or an order is confirmed with no money. | Fixed | 1460. That a file is whole cannot be known: only the provider has the records. |
 | c3 | "An answer without them always counts". A retry's refusal hides a charge, and the holds are released. `becalm check` only warns, and not for a 400 or a 402. Quillmart's earlier program stays so until it is replaced. | Fixed | In 0.5.0 (1121-1128): every answer but a 2xx or 402 must say `when in doubt`. So is c3. |
 | c4 | After a restore or a forced recovery, "The key is back", and is served. None of the numbered steps of either procedure sends erasures again. | Fixed | 1463, where the deciding role forgot too. The list must be the operator's, since no disk has it. |
-| c5 | The old cluster "could go on charging" beside the restored one. A charge that lands or shows after 300 s follows a checkout that was resolved as declined. | Open in part | 1461 covers an old cluster that answers at any command up to `resume`. One that comes back later is not fenced. |
+| c5 | The old cluster "could go on charging" beside the restored one. A charge that lands or shows after 300 s follows a checkout that was resolved as declined. | Fixed for `up`; the rest Impossible | 1461 has the argument. |
 | c6 | "nothing stops you here, and anybody could then read its users' answers". | Fixed | 1041, 1306 |
 | c7 | A bare key goes to another provider's address, after 0.1.0 or in a shard with no data. Bug 433. A kept `account=` name on another account's key is believed, so a retry can charge twice. | Open | As K9. A kept `account=` on another account's key is Impossible to check: only the provider knows. |
 | c8 | The scheduled commands have no `--verify`. Backups share their files, so one damaged file spoils each that uses it, while `--keep 14` drops the older good ones. | Fixed | As K16 |
-| c9 | A shopper is charged for an add that was never acknowledged. | Open | Not judged yet. |
+| c9 | A shopper is charged for an add that was never acknowledged. | No fault | An add that got no answer may be stored, by the contract, and the shopper did send it. No node can know whether its 200 arrived; only the client does, and says so by `seen`. |
 | c10 | The node gives old answers. "If its clock went back with it, nothing is promised." | Impossible | A process whose memory and disk went back has no sign of it but a pause, and to distrust each pause would break "a pause beside a dead peer goes on". The contract names this case. |
 | c11 | A new field is ignored, and the request succeeds without it. A repeat of a request that took effect gets 400. | Fixed | 1002 for the range; the new field is K28 |
 | c12 | Erased bytes stay past their time. `status` passes, and that metric is not among the problems on which the alert rules fire. | Fixed | 1382 |
 | c13 | It serves the old folder as if nothing were lost. Sales and payments happen again. | Impossible | Folder, cache and memory are all as they once were, or the copy runs where nothing can reach the original. A copy written over the folder is now seen (1341). |
-| c14 | The systemd units run `prepare` before every start. If a volume that is mounted in another way is missing, the node starts on the bare mount point. The real volume becomes an old copy, and mounting it is a rollback (c1). | No fault (by reading), but for K6 | A replica on a bare mount point catches up as a new incarnation, which both peers log, so any majority exposes the old volume; after a boot that is unconfirmed too. Only a majority of old volumes with no witness left is unseen. The units still prepare at each start. |
+| c14 | The systemd units run `prepare` before every start. If a volume that is mounted in another way is missing, the node starts on the bare mount point. The real volume becomes an old copy, and mounting it is a rollback (c1). | Fixed | 1640 |
 | c15 | The numbered steps copy `cluster.secrets`, which "gives full control", to the machine that faces clients. Certificates never expire, and cannot be revoked. | Open | Not attempted: a read-only key and revocation are new features |
-| c16 | Gateways and the written HAProxy file serve clear text. The admin token, users' tokens and carts' ids, which are secrets, cross the network unencrypted. | Open | Not judged yet. |
+| c16 | Gateways and the written HAProxy file serve clear text. The admin token, users' tokens and carts' ids, which are secrets, cross the network unencrypted. | No fault | TLS for clients needs a certificate for the operator's own name, so no default can give it. Gateways and HAProxy both take one. |
 | c17 | Whoever can read the bucket has every cart's id, every order and `hash_seed`. Only a folder is kept to its owner. | Left | As K18. |
-| c18 | Intact disks cannot be used. | No fault | Every machine has the secrets, every backup has the seed and the map, and each data folder has the map. |
+| c18 | Intact disks cannot be used. | Fixed | 1643 |
 | c19 | The drill resumes the copy, and replaces only the secrets. No step replaces the provider's address, so a trial checkout may reach the real provider, with a made-up key. | Fixed | 1462 |
 | c20 | The option is believed. Old data votes, or two copies of a node run. | Partly fixed; the rest impossible | A false `--moved` is now repaired by the peers that run (protocols/reboots.rs). Beside an absent peer, or for a whole shard, nothing can check it; nor `replaces=`, which only the provider knows. An original that is started again is left to its witnesses (no receipt was built). |
 | c21 | The documents name no guard, and do not say what happens. | Fixed | 1566 |
 | c22 | A start upgrades the folder for good. Going back loses all since, with no hold, and "a service may have carried out calls of which the copies know nothing". | Impossible | Format 18 did not store whether anyone had reconciled, and an old release can neither read later writes nor be changed. upgrades.md now advises a backup as the way back, since its restore is held. |
 | c23 | "A merge can stop half way", and the other keys "may never get" their facts. The checker accepts it. | No fault | The client gets 504, and its repeat finishes the merge. |
 | c24 | A state has none by default. A client can grow a key past 2 MiB, and it can then never be sent in a reply. | Open | Not attempted. Rejecting such replies rejects the manual's own programs, and refusing merges breaks keys that are only counted, which the reference promises. |
-| c25 | Two pledges or restocks with one id and amount count once. A value outside its range is stored. A derived fact is missing. | Open | Not judged yet. |
-| c26 | Nothing checks the figure. A late retry takes effect twice. | Open | Not judged yet. |
-| c27 | One user gets another's stored answers. A key that its provider has withdrawn is accepted until a restart. | Open | Not judged yet. |
-| c28 | Each choice is believed. A wrong one makes money or stock, or charges twice. | Open | Not judged yet. |
-| c29 | Anybody can empty any account. | Open | Not judged yet. |
+| c25 | Two pledges or restocks with one id and amount count once. A value outside its range is stored. A derived fact is missing. | No fault; the rest is 1302 and 1310 | Two requests with one identity are the same bytes as a request and its repeat, which must count once. |
+| c26 | Nothing checks the figure. A late retry takes effect twice. | Impossible | Only a service knows how long it keeps a key. A node could learn that only by making the second charge. |
+| c27 | One user gets another's stored answers. A key that its provider has withdrawn is accepted until a restart. | Fixed | 1041, 1500 |
+| c28 | Each choice is believed. A wrong one makes money or stock, or charges twice. | Impossible | Each choice is asked for just where no disk has the answer: whether a service was paid, or goods were handed over. `--abandon` must name the effects that are known. |
+| c29 | Anybody can empty any account. | Fixed | 1202 |
 
 ## Others, as far as they have been judged
 | | What happened | Verdict | Why |
@@ -127,9 +127,11 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K90 | Some valid responses never resolve a call, so a charged checkout waits for an operator: a head of over 32 KiB or 1,024 headers, or no length with an empty body or a bare number. | Fixed in part; rest Impossible | 1214 for heads. With no length, an empty body or a bare number has the same bytes as a response that was cut (bug 245); `status` lists the call with that cause. |
 | K91 | Checkouts that begin with a well-formed address of the wrong host keep that address. Correcting the setting does not free them. | Impossible | A wrong host cannot be told from a right one that failed, and may have charged; to send the call elsewhere could charge twice. The calls are listed as stuck with their cause, and `resolve` or `reconcile answers` frees them. |
 | K92 | Data in `damaged` or `leftovers` that no anchor vouches for can leave a replica no room to catch up. Only an operator frees it. | No fault | It may be the only copy, so only an operator may delete it; `status` names it and the shard goes on. |
+| K93 | `up` restarts no node that dies, and can drop a version that a long workflow needs. | No fault | By reading: `up` is documented to leave a dead node down, and reports it. It now carries every version that it last saw in flight, and `status` names any other, which `--keep` brings back. |
 | K94 | One bad sector makes a node exit at every start. | No fault | A failed read may strike all replicas and pass, so it must not cost the data. The node exits loudly, its shard goes on, and the manual has the cure. |
 | K95 | After a forced recovery, a request that is partly forgotten may never finish. If the founder dies in mid-recovery, groups that still worked stay stopped until the command is run again. | Open | Not tried. |
 | K96 | A held shard can deadlock on a forgotten take or a reservation. The only ways out are `--open-takes-are-sold` and `--keys-stay-frozen`. A counter that clients keep adding to cannot be lowered. | Open in part | 1467 removes the fold. The two waivers remain the way out of the rest. |
+| K97 | `status --ready` passes with a link that loses only long messages, or a stuck checkpoint with no backlog yet. | Open | Not attempted. It needs a long message in the roll call, and a checkpoint on demand. |
 | K98 | An export waits at some frozen keys, and gives up after 60 s. So one stuck payment or key in doubt can keep all orders from being exported. | Fixed in part | 1471. The frozen key itself is not exported, so FILE stays `.partial`. |
 | K110 | An add that loses the race for a cart's last place gets 504, and not 413, if a replica goes silent just then. | Impossible without reserving | The silent replica may have stored the add, so 413 could be untrue; 504 is true. Only a reservation before every add (two more syncs) would decide it. Not attempted. |
 | K118 | While over 100,000 calls wait for a service, each is retried less than once a minute. | Impossible | Any number of calls can wait and each attempt costs a place and time, so at any finite rate r more than 60 r calls cannot each be retried in a minute. Since 1422 that backlog delays only other calls; `status` lists them as stuck. |
@@ -170,10 +172,8 @@ These have a fix left to try, so they are open. Most of the fixes cost speed or 
 | K55, with no witness | A charge against an operator's word | The founder cannot be told from an intact one, but it need not be taken for intact. The guarantees promise this even if nothing is reconciled. | Count a founder as intact only if a node outside its shard, or the map, confirms that it was not replaced. Otherwise halt the inherited calls, as after a recovery from backups. |
 | K61, c10 | Stale answers | A pause is not the only sign. Several hypervisors change a generation id when they resume an image, and nothing reads that. The rest is a choice of availability, the opposite of that in [1340](bugs/1340-reverted-disk-votes.md). | Become unconfirmed when that id changes, or after a long gap in the clock. It stays impossible only with no id and a clock that went back too. |
 | K6, where one shard goes back and others do not | A loss | The cluster is then in no state that it ever had: a deciding group may have seals that the cart's replicas lack. [Bug 21](bugs/21-whole-shard-rolled-back-unseen.md) itself calls only the other two cases undetectable. | When all of a shard's replicas have booted, [audit its keys](audit-of-keys.md), and hold it if it lacks a seal. Have `backup` fail if a position is behind that of the last backup. That narrows it; an add that no other shard saw stays unseen. |
-| K59, c20, for `--moved` | A loss | Something can check it. The row admits that no receipt was built. | A command retires the stopped original, and writes a receipt with its last position. `--moved` needs that receipt, so no older backup passes, and the original cannot start. |
+| K59, c20, for `--moved` | A loss | Something can check it. The row admits that no receipt was built. | A command retires the stopped original, and writes a receipt with its last position. `--moved` needs that receipt, so no older backup passes, and the original cannot start. Its author's answer: a receipt is copied with the disk, so a backup from after the retirement passes, as in [1348](bugs/1348-snapshot-brings-back-the-word-of-a-move.md); and a volume whose machine has died can get none. It would only narrow a false word, and was not built. |
 | K60, for a recovery under 0.1.0 | A second charge | Format 18 lacks whether anyone reconciled, but its groups have `forced_in`. [The hold](the-hold.md) declined to use that only because a shard that was recovered long ago would be held. | Hold such a shard at its first start after format 18, until one `resume`. |
-| c18 | The loss of all data | A data folder has only a fingerprint of `hash_seed`. If the volumes outlive the machines, and there is no backup, intact disks are still of no use. | Keep the seed in each data folder, and add a command that rebuilds the cluster's files from those. |
-| c14 | A bad disk that the product makes | The manual says never to `prepare` a volume that is not mounted, and the written units do it at every start. Replicas can so move to their root disks one by one, and mounting the volumes is then K6. | Note outside the volume that it has been prepared, and have the units refuse a blank mount point after that. |
 | K162 | Erased bytes that stay | A setting helps only those who chose one at first. No edit may lengthen a literal `within`, so a store that outgrows it misses its time for good. | Let an edit lengthen it, with the consent that already raises a setting. |
 | K86 | Adds that wait | The bytes are the same only because a workflow goes on after one round of fences. | Have a majority confirm the fence before any effect. A majority that has no confirmation may then agree to refuse it, and reopen the key. It costs each seal a round trip and a sync. |
 | K110 | A true 504, in place of 413 | The row names the fix, and [bug 37](bugs/37-full-key-gets-504.md) declines it for its speed. That is a trade. | Reserve a place before each add under a `limit`. |
