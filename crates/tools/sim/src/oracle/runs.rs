@@ -224,6 +224,7 @@ impl<'h> Runs<'h> {
                 | Entry::Served { .. }
                 | Entry::FirstServed(_)
                 | Entry::ClockUpset(_)
+                | Entry::StaleReading(..)
                 | Entry::Remark(_) => {}
             }
         }
