@@ -1161,3 +1161,53 @@ A reader who wrote none of these changes read them, from 06d7732c to 0a09caf0, a
 None of the looser ones has been mended yet. After that reading, the tests of latency were made to count no time for a fetch (0918f71e, ab24ce1a). That was a wrong guess, and is undone: they had rightly found a needless checkpoint at a shard's first founding, from the fix of bug 1216.
 
 **Looser, and read by nobody else:** the test of recuts on the oldest fixtures leaves out `recovered`, which fails by [bug 1503](bugs/1503-recovered-data-hangs-after-recuts.md).
+
+## Mending the looser tests
+The author of these changes wrote this section. It has no verdict of an independent reader, unless one follows.
+
+| Was looser | Now |
+| --- | --- |
+| `interrupt_a_snapshot` | Its latency is back. Only an attempt with too many round trips is excused, and its client must still finish ([1311](bugs/1311-sim-fails-a-correct-program.md)). |
+| `cancel_some` | It skips nothing. Its one scenario has no edit, so it never met a missing version. A new test has the operator halt and end such workflows in 400 rollouts. Only for those, the oracle allows an end after a call, one effect of a call that was given up, a void fold, and an end before an answer that no leader could work out. No seed is required to reach the void fold. |
+| `trust-disk`, `has_rebooted` | The operator vouches only beside a peer that is off or lacks its data. The flag is cleared once a confirmation is synced. **One new excuse:** seed 1159 of `shop` then failed, since the world took an unconfirmed replica for one that had been in a majority. It no longer counts as an intact survivor. |
+| Dropped reads of a merge | Only a quorum read of the merge's own table and keys is dropped, if its type has a `?` field and an enum. No mistake was planted to try that. |
+| `is_answer_erased` | It demands the 410 that fits. After any forced recovery it allows the one that denies nothing. It caught both bug 1211 and its wrong fix, when those were put back. |
+| `MaybeMerged` | It needs a reason: the merge lasted a lifetime, counted from the last word of any peer; a clock was wrong, or a shard was founded, meanwhile; or its key was erased, and had a limit, or a seal whose value has been dropped. The reasons about peers, clocks and foundings were each added after a seed failed. They follow [the rule](overtaken-merges.md) that the greatest age counts. A runtime that doubted every overtaken merge was caught. |
+| `erased_answers.rs` | Unchanged, since the proposed mend is unsafe. The very attempt that made the call can reach the same leader again through a follower, under another name, and would be told that it stored nothing. `the_attempt_that_made_a_call_may_come_again_…` shows that it does. |
+| `forgotten_seals.rs` | It passed with `add k a` repeated too. That edit was dropped, since the rest of the fix of [1381](bugs/1381-paid-cart-takes-adds.md) changes what such a merge is told. |
+| `live_edits.rs` | An old release's call stays in flight through the first edit. That of 0.1.0 must still be stuck then. |
+| `reconcile/sheet.rs` | A file with only headings is refused again. |
+
+These are the tests in Rust that were known to be loosened, blind or subject to chance.
+
+| Row | Test | Outcome |
+| --- | --- | --- |
+| K174 to K176 | Commands that were repeated after a lead had moved | Mended before, by [1469](bugs/1469-decisions-fail-when-a-lead-moves.md). |
+| K177 | `restoring.rs` exports only after `resume` | **Not reached.** |
+| K178 | The audit's `starved_machine` | **Not reached.** Its last change has a reader's verdict, above. |
+| K180 | Keys that expiry has fenced | No change. The excuse is bound to the fence's token, which a reader found as strict. |
+| K181 | 422 or 500 after a recovery | Narrowed. A workflow that was over before the recovery may not get 500. |
+| K182 | Pinned overloads ran only frozen copies | Mended. Their seeds run the shipped `seats`, `chat` and `ledger` too, and `ledger` and `reach` get six overloads each. `seats` still misses a target in 8 of 66 seeds. |
+| K183 | Peers that wait 40% of the time | The rule had changed. A new test demands a move at 30% and at 39%, so both sides are pinned. |
+| K184 | A watermark that passes suspended folds | **Not reached.** Its leader still has little memory. It is deterministic, and must hold at six moments. |
+| K185 | A forgotten workflow's repeat is resolved by hand | No change. The old demand is unsafe, since a recovery with no intact replica may have forgotten an operator's answer. The test helps only a workflow that was admitted again, and is listed as perhaps decided. |
+| K186 | Adds that skip the check for room | Mended in part. `whole_adds.rs` runs 54 of those tests again with the add that clients get. Twenty more need a fault between the check and the merge, or count messages: with whole adds they miss their case, and we saw no wrong answer. One loops in its setup, one takes half a minute, one is an expected failure, and those that plant the bug themselves were not tried. |
+| K187 | Bounds on allocations | **Not put back.** They were loosened, although this file called that stricter. To lower them is work on speed. |
+| K188 | The nodes of a returned machine | Stricter. Once its agent has the new map, it may start no node for 5 s. Before that any number of starts is allowed, as the agent cannot know. |
+| K190 | The audit's run `reconciled` | **Not reached.** |
+| K194 | An add in one round; a bare key that is overwritten | No change. Both follow changed behaviour. |
+| K195, K207 | Expected failures could get worse unseen | Mended for six tests of overloads. They run every seed, judge every answer, and have a floor. `shop` reaches 77% (floor 60), `rules` 53% (40), `oddments` 58% (30), `reach` 90% (75), `chat` 65% (45) and `seats` 66% (55). Other expected failures have none. |
+| K196 | Faster nodes beside a greedy client | Put back in part. Each of five shipped examples runs three seeds at the old speed. All 30 that we tried passed. Searches keep the faster nodes, and the rarer thresholds. |
+| K206 | Open bugs with no expected failure | `seats` has one. The others were **not reached** here. |
+| K208 | `--strict` | No change. The tests call the library, which reports every miss. |
+| K209 | The fuzzer's bound on packets | **Not reached.** |
+| K210 | Old fixes with no test | 820, 790, 251, 229, 732 and one relative of 02 have a test that fails without the fix. **Open:** a leader that would begin twice in one term. |
+| K211 | Surviving mutants | Those of the vetting, of a counter and of `commit_term` are caught. **Open:** a chunk from a leader that has applied less than its follower. No new sample was drawn. |
+| K212 | The oracle judges keys apart, and shares the reference | **Not reached,** but for the kinds of 410 and of doubt, above. |
+| K213 | Leads that move under load | Commands outlast a move since 1469. Why leads move was **not traced.** |
+| K218 | Tests that failed at a load of 500 | The crash harness no longer gives up on a late thread, which was its hang. The test of pinning lost no fault on a quarter of one core, so that failure is **unexplained.** The tests of calls are unchanged. |
+| K219 | Tests of draining | Unchanged. Both passed once beside other builds. A machine that starves them can still fail them. |
+| K220 | Two shards in one term | Mended. The setup makes up to ten clusters to get one with such shards. No assertion is repeated. |
+
+The simulator's services do give refusals that they do not save, and Quillmart's seeds must now include one.
+The tests of fifteen recent fixes were run with the fix, or a part of it, taken out. That of [1345](bugs/1345-rot-in-a-quiet-log.md) passed, and was made to fail. All others that were tried failed, and each bug's file says which.

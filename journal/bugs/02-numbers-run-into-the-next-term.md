@@ -12,7 +12,7 @@ Workflow ids, operation ids and fencing tokens are counted from `term << 36`, ei
 `leader/numbers.rs` owns the counter. When half of a term's numbers are used, the leader's state is dropped in that same iteration, and its member
 stands for the next term at once, as in a transfer to itself. That needs no consent, so it cannot be put off, and an assertion guards the end.
 
-Two relatives were closed by reading, and have no test. A leader whose state was dropped for any other reason, while Raft still led, could have begun
+Two relatives were closed by reading. Only the second has a test, `only_a_term_whose_numbers_…`. A leader whose state was dropped for any other reason, while Raft still led, could have begun
 again in the same term, and counted from its start. It now resigns in the same way. And a term of 2^27 or more has no numbers that fit in a fencing
 token, so nobody leads in it, where it would have panicked and later wrapped. Reaching it takes an election every second for four years.
 

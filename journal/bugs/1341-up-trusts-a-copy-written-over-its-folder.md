@@ -9,5 +9,6 @@
 **Fix.** The cache also has the time at which the folder's stamp last changed, which no tool can set. That outlasts a boot. Within one boot the replicas also see for themselves that they are old ([1340](1340-reverted-disk-votes.md)).
 
 **Test.** `a_copy_that_is_written_over_the_folder_…` in `launch/src/latest.rs`.
+It fails with the fix taken out.
 
 **Cost.** After a crash, a folder whose stamp has had `chmod`, `chown` or a new hard link needs `--moved` once. If only the data and the anchors are overwritten in place, and the machine has booted since, nothing can tell.

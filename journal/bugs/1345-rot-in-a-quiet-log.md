@@ -8,6 +8,6 @@
 
 **Fix.** Each hour a node begins a new log file and makes a checkpoint, from its memory. So no start depends on a part of the log that was much over an hour old when the node stopped.
 
-**Test.** `a_quiet_log_is_replaced_in_time_…` in `disk/history_tests.rs`. It needs the new event, so it was not run without the fix.
+**Test.** `a_quiet_log_is_replaced_in_time_…` in `disk/history_tests.rs`. At first it passed although no new file was begun, since its own restart began one. It now fails without that.
 
 **Cost.** An idle replica writes one small checkpoint an hour. Damage within that hour still sets the store aside with the log, in `DATA/damaged`.

@@ -8,6 +8,6 @@
 
 **Fix.** It needs three peers that count, or all four. A shard of three is as before.
 
-**Test.** `two_reverted_disks_of_five_…` in `protocols/reboots.rs`. It was not run without the fix.
+**Test.** `two_reverted_disks_of_five_…` in `protocols/reboots.rs`. It fails with the fix taken out.
 
 **Cost.** A shard of five waits for an operator if two machines reboot together beside a dead one.

@@ -8,4 +8,4 @@
 
 **Fix.** A start that upgrades its folder deletes the memory anchor, so the replica is unconfirmed, as after a boot.
 
-**Test.** `a_folder_that_went_back_to_an_earlier_release_…` in `disk/history_tests.rs`. It was not run without the fix.
+**Test.** `a_folder_that_went_back_to_an_earlier_release_…` in `disk/history_tests.rs`. It fails with the fix taken out.

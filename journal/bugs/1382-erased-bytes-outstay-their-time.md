@@ -26,6 +26,7 @@ A new process took its oldest table's age for that of its last purge. Ordinary m
 
 ## Test
 `server/src/disk/overdue.rs` and `protocols/audits_of_keys.rs` test the reports. `erased_bytes_leave_every_file_…`, in `cli/tests/examples/erasure.rs`, searches every machine.
+All three fail with the reports taken out. The purges themselves have not been taken out to try them.
 
 ## Cost
 More roles rewrite their stores four to eight times in each `within`. An erasing role sweeps twice as often. A split that waits copies for up to a sixth of the time. Damaged data is not kept for inspection.

@@ -11,6 +11,7 @@ A store that has a sixth of deletions may also rewrite 2 MB for each second of i
 
 ## Test
 `the_deletions_of_long_values_count_too_…`, in `server/src/disk/store.rs`.
+It fails with the fix taken out.
 
 ## Cost
 A store of long values with many short deletions may be rewritten at 2 MB a second on average. A few long values among many short ones still wait for ordinary merges.

@@ -11,6 +11,7 @@ If the request's answers have a lifetime, the sweep puts a marker in the bar's p
 
 ## Test
 `a_bar_stands_although_its_name_leaves_the_store`, in `protocols/expiry.rs`.
+It fails with the fix taken out.
 
 ## Cost
 One more lookup for each test of a bar, in a group that has lifetimes and has ever been recovered.

@@ -25,6 +25,7 @@ An order from the restore could shorten that time where the old nodes can be rea
 
 ## Test
 `a_restore_is_resumed_only_once_the_old_cluster_has_stopped_and_all_is_reconciled_after_that`, `only_another_cluster_of_the_same_name_is_the_old_one` and `an_old_node_that_is_paused_counts_as_running`. For `up`, `an_original_that_returns_at_other_addresses_is_found_and_does_not_start_once_its_restore_is_resumed`.
+The two unit tests failed when no node was taken for the old cluster. The test on real processes was not tried so.
 
 ## Cost
 Each admin port shows anyone two digests, of the cluster's name and of its restore's id. An old cluster that comes back only after `resume` is not stopped, but `status` fails and names it. If the old machines are gone, that takes `status` 2 s, until `old_nodes` is deleted.

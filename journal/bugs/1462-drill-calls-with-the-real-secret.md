@@ -15,6 +15,7 @@ A copy that is started from the program's own folder is a real restore. It is he
 
 ## Test
 `a_drill_keeps_offered_settings_asks_for_private_ones_and_never_calls_a_service`.
+It fails with the fix taken out.
 
 ## Cost
 A drill cannot call a stand-in either. A request that would call gets 504, and its call is listed with the reason.

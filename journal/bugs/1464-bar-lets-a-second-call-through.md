@@ -14,6 +14,7 @@ It stores the bar too, if the workflow is from before the recovery. That lets th
 
 ## Test
 `a_bar_keeps_a_workflow_that_remembers_one_call_from_making_another`.
+It fails with the fix taken out.
 
 ## Cost
 A second call that had never been made must be made by hand.

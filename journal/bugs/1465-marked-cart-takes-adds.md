@@ -15,6 +15,7 @@ That workflow's release closes the key instead, as do `cancel --mark-sealed` and
 
 ## Test
 `a_marked_key_takes_no_new_fact_whether_it_was_open_or_held_by_a_workflow`, and the manual's steps in `cli/tests/examples/runbook.rs`. Only the script was seen to fail before the fix.
+The scripted test has since failed when a workflow's release did not close the key.
 
 ## Cost
 A read of such a key gets 500 `lost`, where it used to show an open cart. A mark that is given by mistake closes its key for good.

@@ -15,6 +15,7 @@ To export what the replicas have of such a key was rejected, since its seal may 
 
 ## Test
 `an_export_passes_a_frozen_key_for_as_long_as_a_read_waits_there`, which replaces a test that the page never ends; and `an_export_that_has_passed_a_key_goes_on_from_before_that`.
+The first fails with the fix taken out. The second was not tried so.
 
 ## Cost
 The file still has its name only once it is whole.

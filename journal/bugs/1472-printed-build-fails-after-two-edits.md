@@ -14,6 +14,7 @@ It named each version with `--keep`, which is judged as if that were being serve
 
 ## Test
 `a_version_from_before_a_change_in_two_edits_can_be_carried_and_not_kept`.
+It fails with the fix taken out.
 
 ## Cost
 One more option.

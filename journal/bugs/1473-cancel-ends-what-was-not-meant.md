@@ -14,6 +14,7 @@ The leader refuses such a take unless the request says `unsold`, and the list no
 
 ## Test
 `after_a_merge_a_number_needs_its_partition_although_it_is_unique_now`. The leader's refusal has no test of its own.
+The test fails if the command does not ask for the partition.
 
 ## Cost
 After a merge, one command cancels the workflows of only one partition.

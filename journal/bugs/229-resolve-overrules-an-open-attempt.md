@@ -15,7 +15,7 @@ The list of workflows says so, as `may_be_in_flight`.
 No node can know whether a service is still working on an attempt that has timed out. The manual says what an operator must make sure of. That also goes for a paused predecessor, and for a predecessor's attempts if the workflow is from before a forced recovery.
 
 ## Test
-`protocols/open_attempts.rs`. The case of the run queue has no test.
+`protocols/open_attempts.rs`. `an_operator_does_not_overrule_a_long_response_that_waits` fails if a decision does not first deliver a waiting response. One in the run queue is delivered by the same line.
 
 Some tests had resolved a call that was hanging. Those in `flow_control.rs` now have the service answer it, and one in `confirmed_decisions.rs` lets it time out first. The operators of `random_suspensions.rs`, of the tests on real processes and of the audit repeat a `resolve` that was refused for this reason.
 

@@ -25,4 +25,4 @@ The findings cost a write when they change, and nothing in a cluster that has ne
 
 ## Review
 A tester of the fix found that with 6,000 healthy suspended workflows, `status` still failed three minutes after a change of leader: reminders kept the calendar behind, and the survey had no turn. It now has one in eight.
-In the tester's script `status` then passed after 25 s. No scripted test shows that, since those that we wrote either passed without the change or took minutes.
+In the tester's script `status` then passed after 25 s. Our scripted tests either passed without the change or took minutes. The unit test `the_survey_has_its_turns_…` fails if reminders always come first.

@@ -10,7 +10,7 @@ Its stored answer is 500 `abandoned`, and any stored answer gave that word.
 That answer is reported as `barred`.
 
 ## Test
-`a_request_that_was_abandoned_is_reported_like_one_whose_outcome_was_forgotten`. It was not run without the fix.
+`a_request_that_was_abandoned_is_reported_like_one_whose_outcome_was_forgotten`. It fails with the fix taken out.
 
 ## Cost
 None.
