@@ -10,6 +10,7 @@ The test of an address allowed for a proxy that decodes `%2F`, but looked only f
 ## Fix
 It is a runtime error if a parameter adds a segment to the decoded path, or leaves one empty, in emitted code and in the interpreter. A logged call is left to an operator, as in bug 1121.
 The sender cannot tell such a proxy from an API that needs `a%2Fb`, so the author says which it is: the service's parameter names `/` in its alphabet, or 0 as its least length.
+Independent testing then cut `/users/{name}/avatar` short with `ada?`, behind an nginx that passes a captured path on. So `?` and `#` now need such an alphabet too.
 What the author writes out is always sent. RabbitMQ's default virtual host is `%2F`.
 
 | Option | Why not |

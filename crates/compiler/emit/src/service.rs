@@ -26,7 +26,7 @@ impl<'a> Emitter<'a> {
             let (url, headers, fields) = (this.sent_owned(&service.url), this.headers(id), this.owned(&service.body));
             let (step, target, body) = (this.temporary("step"), this.temporary("service"), this.temporary("body"));
             let (method, retry) = (service.method.name(), Literal::u64_unsuffixed(service.retry_seconds));
-            let slashes = this.owned(&service.address_with_allowed_slashes(this.program));
+            let [slashes, ends] = ["/", "?#"].map(|it| this.owned(&service.address_with_allowed(it.as_bytes(), this.program)));
             let (declared, gaps) = (&service.name, this.owned(&service.address_with_allowed_gaps(this.program)));
             let bearer =
                 option(service.bearer.map(|id| this.constants.setting(id)).map(|index| quote!(&cx.settings()[#index])));
@@ -44,7 +44,7 @@ impl<'a> Emitter<'a> {
                     let #target = Service { name: #declared, method: #method, url: #url, headers: #headers, bearer: #bearer, retry_seconds: #retry };
                     let #body = #fields;
                     sent(&#body)?;
-                    Ok(#target.checked(cx, || Ok(#slashes), || Ok(#gaps))?.#send.await)
+                    Ok(#target.checked(cx, || Ok(#slashes), || Ok(#ends), || Ok(#gaps))?.#send.await)
                 }
             }
         })

@@ -56,7 +56,8 @@ impl ExternalCall {
             count(&url) > apart.eval(&allowed).map_or(0, |address| count(address.text()))
         };
         let leaves_its_path = has_dot_segment(&url)
-            || exceeds(escaped_slashes, service.address_with_allowed_slashes(context.program))
+            || exceeds(escaped_slashes, service.address_with_allowed(b"/", context.program))
+            || exceeds(escaped_ends, service.address_with_allowed(b"?#", context.program))
             || exceeds(gaps, service.address_with_allowed_gaps(context.program));
         if url.len() > 8000 || leaves_its_path || length > 8000 || !is_printable {
             return Err(Fault::BadAddress);
@@ -131,6 +132,11 @@ fn has_dot_segment(url: &str) -> bool {
 
 fn escaped_slashes(url: &str) -> usize {
     path(url).replace("%5C", "%2F").matches("%2F").count()
+}
+
+/// At each of these, a proxy that decodes the path may end it.
+fn escaped_ends(url: &str) -> usize {
+    path(url).replace("%23", "%3F").matches("%3F").count()
 }
 
 /// How many segments are empty, besides the one within `://`.

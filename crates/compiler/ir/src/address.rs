@@ -10,10 +10,10 @@ impl Service {
         self.address_without(|part| part.variables().next().is_some())
     }
 
-    /// The address, with `x` in place of each part that has a parameter whose alphabet does not name `/`.
-    pub fn address_with_allowed_slashes(&self, program: &Program) -> Expr {
-        let has_slash = |&(first, last): &(u8, u8)| (first..=last).contains(&b'/');
-        self.address_with_only(program, |rule| rule.alphabet.iter().flatten().any(has_slash))
+    /// The address, with `x` in place of each part that has a parameter whose alphabet names none of these `delimiters`.
+    pub fn address_with_allowed(&self, delimiters: &[u8], program: &Program) -> Expr {
+        let has_one = |&(first, last): &(u8, u8)| delimiters.iter().any(|it| (first..=last).contains(it));
+        self.address_with_only(program, |rule| rule.alphabet.iter().flatten().any(has_one))
     }
 
     /// The address, with `x` in place of each part that has a parameter whose least length is not declared as 0.
