@@ -6,15 +6,16 @@
 
 **Cause.** A reply pays four times its size from a fixed budget, and nothing bounds such a key.
 
-**Fix.** In a request that only reads, each read of one such key raises the budget by eight times the value's size. The gateway has already decoded that value, so its work stays in proportion to what it holds.
+**Fix.** In a request that only reads, the reply is free up to the size of each such key that it uses. The gateway has already decoded that value, and builds no more than before.
 A request that stores or logs anything gets no more, since the budget is what bounds facts and journal entries.
 
 | Option | Why not |
 | --- | --- |
 | A limit by default | A merge with no `full` arm would be refused by a race that no mark names |
 | Reject a reply with such a key | It would reject the manual's programs, and a rule's target can have no limit |
+| Raise the whole budget by eight times the key's size | The first fix. Independent testing spent that on texts with a client's parameter: after 9 MB of posts, one read took a gateway of 128 MiB to 616 MiB |
 | A larger budget for all | It only moves the bound, and lets each costly request take longer |
 
 **Test.** `a_request_that_only_reads_can_return_a_key_of_any_size`, and `reach_lists_all_that_a_node_reaches_in_one_reply`, which was expected to fail. The first fails with the fix taken out. On real processes, the script's read now gets all 41 comments.
 
-**Cost.** Such a read goes through its value once more, and a stranger who has grown a key can ask for as long an answer. Quillmart has no such read. Speed was not measured. The gateway's memory still bounds what can be read.
+**Cost.** Such a read goes through its value once more, and a stranger who has grown a key can ask for as long an answer. Quillmart has no such read. Speed was not measured. The gateway's memory still bounds what can be read, and the budget what can be computed from it.

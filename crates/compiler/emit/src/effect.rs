@@ -22,8 +22,7 @@ impl Emitter<'_> {
             self.late(operation),
         ];
         let read = self.branch(outcome, quote!(Read::Value), Some(name), cases);
-        let raise = self.raise_of_budget(operation);
-        let Some(threshold) = until else { return quote!(#read #raise) };
+        let Some(threshold) = until else { return read };
         let (threshold, name) = (self.owned(threshold), self.variable(name).tokens);
         let pause = self.pause(operation, self.constants.step(operation.step));
         quote! {
@@ -32,13 +31,7 @@ impl Emitter<'_> {
                 { #read if #threshold { break #name; } }
                 #pause
             };
-            #raise
         }
-    }
-
-    fn raise_of_budget(&self, operation: &Operation) -> Option<TokenStream> {
-        let value = self.variable(self.program.raises_budget(operation.step)?).borrowed();
-        Some(quote!(becalm_data::budget::raise_for(#value);))
     }
 
     /// The statement that follows a read which has fallen short.
@@ -81,8 +74,7 @@ impl Emitter<'_> {
         self.block_scope(|this| {
             let (name, ty) = (this.bind(name, Kind::Place), this.types.rust(ty));
             let note = arm.source.binds.map(|note| this.bind(note, Kind::Place));
-            let (raise, steps) = (this.raise_of_budget(operation), this.arm(arm));
-            let body = quote!(#raise #steps);
+            let body = this.arm(arm);
             Some(match note {
                 Some(note) => {
                     quote!(Read::Sealed(#name, #note) => { let #note: #ty = Value::from_bytes(&#note); #body })

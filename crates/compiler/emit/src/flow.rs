@@ -1,6 +1,6 @@
 //! Flows: the main line is straight code, and each arm is a block that returns.
 
-use becalm_ir::{End, Outcome, Span, StateId, StateKind, VarId};
+use becalm_ir::{End, Expr, Outcome, Span, StateId, StateKind, VarId};
 use becalm_plan::{Action, Arm, Block, Operation, OtherCalls, Pass};
 use proc_macro2::TokenStream;
 use quote::quote;
@@ -32,7 +32,7 @@ impl Emitter<'_> {
     fn answer_of(&mut self, end: &End) -> TokenStream {
         match end {
             End::Reply { status, body, .. } => {
-                let (status, body) = (number(usize::from(*status)), self.sent(body));
+                let (status, body) = (number(usize::from(*status)), self.body_of_reply(body));
                 quote!(flow::reply(#status, #body))
             }
             End::Error { status, code, detail, .. } => {
@@ -41,6 +41,15 @@ impl Emitter<'_> {
             }
             End::Done { .. } => quote!(flow::done()),
         }
+    }
+
+    fn body_of_reply(&mut self, body: &Expr) -> TokenStream {
+        let free = Vec::from_iter(self.program.free_in_reply(body).into_iter().map(|it| self.variable(it).borrowed()));
+        if free.is_empty() {
+            return self.sent(body);
+        }
+        let body = self.borrowed(body);
+        quote!(becalm_data::budget::sent_beyond(#(becalm_data::Value::size(#free))+*, #body)?)
     }
 
     /// Statements, or for a `Once` the expression for its workflow's answer.

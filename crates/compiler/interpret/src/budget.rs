@@ -68,6 +68,14 @@ impl Scope<'_> {
         self.spend(4 * value.size()).map(|()| value)
     }
 
+    /// Like [`Scope::send`], for the body of a reply.
+    pub(crate) fn reply(&mut self, body: &Expr) -> Result<Value, Fault> {
+        let read = self.context.program.free_in_reply(body);
+        let free: usize = read.into_iter().filter_map(|it| self.get(it)).map(Value::size).sum();
+        let value = self.eval(body)?;
+        self.spend(4 * value.size().saturating_sub(free)).map(|()| value)
+    }
+
     /// Pays for the event's values that these expressions will use, as for values that leave the event.
     pub(crate) fn send_values_for(&mut self, expressions: &[&Expr]) -> Result<(), Fault> {
         let used: BTreeSet<_> = expressions.iter().flat_map(|expr| expr.variables()).collect();

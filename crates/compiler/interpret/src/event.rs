@@ -197,10 +197,6 @@ impl<'p> Event<'p> {
             Ok(Turn::Arm(outcome, _)) if self.steps[0].arm(outcome).is_none() => return Resumed::Impossible,
             _ => self.has_changed |= is_a_change && matches!(turn, Ok(_) | Err(Fault::Expired)),
         }
-        if let Some(read) = self.steps.first().and_then(|step| self.scope.context.program.raises_budget(step)) {
-            let more = self.scope.get(read).filter(|_| turn.is_ok()).map_or(0, |value| 8 * value.size());
-            (self.budget, self.scope.budget) = (self.budget + more, self.scope.budget + more);
-        }
         self.next = self.follow(turn);
         Resumed::Moved
     }
@@ -424,7 +420,7 @@ impl<'p> Event<'p> {
         Ok(match end {
             End::Done { .. } => self.early_answer.clone().expect("`check` lets only a path that has answered end so"),
             End::Reply { status, body, .. } => {
-                Answer::new(*status, self.scope.send(body)?.to_json(&body.ty, self.scope.context.program))
+                Answer::new(*status, self.scope.reply(body)?.to_json(&body.ty, self.scope.context.program))
             }
             End::Error { status, code, detail, .. } => Answer::problem(*status, code, self.scope.send(detail)?.text()),
         })

@@ -1,6 +1,8 @@
 //! How large a program's budget is. "The budget" in `docs/language.md` says what is paid from it.
 
-use crate::{Lattice, Op, Program, State, StateKind, Step, VarId};
+use std::collections::BTreeSet;
+
+use crate::{Expr, Lattice, Op, Program, State, StateKind, Step, VarId};
 
 impl Program {
     /// How many times the ordinary budget each event, and each update of a fold, has.
@@ -13,20 +15,20 @@ impl Program {
         self.states.iter().filter(is_limited).map(|state| self.roles[state.role].replicas).max().unwrap_or(1)
     }
 
-    /// The variable by whose size this step raises its event's budget, so that a key with no `limit` can always be returned.
+    /// The variables by whose sizes this body of a reply is free, so that a key with no `limit` can always be returned.
     ///
     /// Only a request that does nothing but read is given that, since the budget also bounds what is stored and logged.
-    pub fn raises_budget(&self, step: &Step) -> Option<VarId> {
-        let Op::Read { state, clauses, name, .. } = &step.op else { return None };
-        let StateKind::Lattice { lattice, limit: None, .. } = &self.states[*state].kind else { return None };
+    pub fn free_in_reply(&self, body: &Expr) -> BTreeSet<VarId> {
         let only_reads =
             |step: &&Step| matches!(step.op, Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } | Op::Read { .. });
-        let is_in_a_query = |steps: Vec<&Step>| {
-            steps.iter().any(|it| matches!(it.op, Op::Read { name: other, .. } if other == *name))
-                && steps.iter().all(only_reads)
+        let of_a_large_key = |step: &Step| {
+            let Op::Read { state, clauses, name, .. } = &step.op else { return None };
+            let StateKind::Lattice { lattice, limit: None, .. } = &self.states[*state].kind else { return None };
+            (clauses.is_empty() && can_grow_large(lattice)).then_some(*name)
         };
-        let mut flows = self.requests.iter().map(|request| request.flow.all_steps());
-        (clauses.is_empty() && can_grow_large(lattice) && flows.any(is_in_a_query)).then_some(*name)
+        let queries =
+            self.requests.iter().map(|request| request.flow.all_steps()).filter(|steps| steps.iter().all(only_reads));
+        queries.flatten().filter_map(of_a_large_key).filter(|&name| body.variables().any(|it| it == name)).collect()
     }
 }
 

@@ -51,19 +51,6 @@ pub(crate) fn afresh<T>(budget: usize, work: impl FnOnce() -> T) -> T {
     result
 }
 
-/// Raises the event's budget by enough to copy this value a few times, and to send it.
-pub fn raise_for<T: Value>(value: &T) {
-    let more = 2 * SENDING * value.size();
-    LEFT.set(LEFT.get() + more as i64);
-    WHOLE.set(WHOLE.get() + more);
-}
-
-/// The budget of the last run, with all that it was raised by.
-#[inline]
-pub(crate) fn whole() -> usize {
-    WHOLE.get()
-}
-
 /// `None` if it is overspent.
 pub fn left() -> Option<usize> {
     LEFT.get().try_into().ok()
@@ -104,6 +91,11 @@ pub fn kept<T: Value>(value: T) -> Result<T, Fault> {
 #[inline]
 pub fn sent<T: Value>(value: &T) -> Result<&T, Fault> {
     spend(SENDING * value.size()).map(|()| value)
+}
+
+/// The same for a reply, of whose size so much is `free`.
+pub fn sent_beyond<T: Value>(free: usize, value: &T) -> Result<&T, Fault> {
+    spend(SENDING * value.size().saturating_sub(free)).map(|()| value)
 }
 
 /// Limits the size of what a read of several keys gives, since a client may choose their number and a workflow logs

@@ -99,6 +99,7 @@ fn a_request_that_only_reads_can_return_a_key_of_any_size() {
         assert_eq!(twins.post("/jots", json!({ "note": format!("{number:60000}") })).status, 200);
     }
     assert_eq!(twins.post("/lists", json!({})).body["copies"].as_array().map(Vec::len), Some(40));
+    assert_eq!(twins.post("/echoes-notes", json!({})).status, 422, "a large key pays for no other work");
     assert_eq!(twins.post("/files", json!({})).status, 422);
 }
 
@@ -142,7 +143,8 @@ fn a_parameter_that_adds_a_segment_or_leaves_one_empty_is_a_fault_in_both_forms(
     {
         assert_eq!(status(name), 422, "{name}");
     }
-    assert_eq!(["a", "%2F", "a#", "a;b"].map(status), [200; 4]);
+    assert_eq!(["a#", "a?", "a?b"].map(status), [422; 3], "a proxy could end the path there");
+    assert_eq!(["a", "%2F", "a;b"].map(status), [200; 3]);
 }
 
 #[test]
@@ -150,10 +152,10 @@ fn a_services_parameter_may_have_the_slashes_or_the_empty_text_that_its_type_nam
     // The path is `/%2F/{a}/{any}/{deep}/`. Only `any` has a least length of 0, and only the alphabet of `deep` has `/`.
     let status =
         |[a, any, deep]: [&str; 3]| twins!(costs).post("/folders", json!({"a": a, "any": any, "deep": deep})).status;
-    for good in [["a", "b", "c"], ["a", "", "c"], ["a", "b", "c/d/e"], ["a", "", "c..d/..e"]] {
+    for good in [["a", "b", "c"], ["a", "", "c"], ["a", "b", "c/d/e"], ["a", "b", "c#"], ["a", "", "c..d/..e"]] {
         assert_eq!(status(good), 200, "{good:?}");
     }
-    for bad in [["a/b", "b", "c/d"], ["", "", "c"], ["a", "b/c", "c"], ["a", "/", "c"]] {
+    for bad in [["a/b", "b", "c/d"], ["", "", "c"], ["a", "b/c", "c"], ["a?", "b", "c?"], ["a", "/", "c"]] {
         assert_eq!(status(bad), 422, "{bad:?}");
     }
     for deep in
