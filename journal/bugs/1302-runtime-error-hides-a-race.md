@@ -14,9 +14,9 @@ Any growing sum can overflow, so to reject that would reject `until a + b >= 10`
 
 **Cost.** Such a program must test its divisor, or mark its read.
 
-**Amounts.** An amount that a moving value lets through must be known not to be negative, or be declared so. The range is believed, since to demand a guard of `qty: Int(1..999)` would reject sound programs.
-The test is `a_negative_amount_may_not_tell_what_has_arrived`, which fails with the fix taken out. `any_order` now leaves out the guard of one amount in four.
+**Amounts.** A rule that an amount which a moving value lets through must be known, or declared, not to be negative was built and undone. Independent testing found safe programs of 0.4.0 that it rejected:
+a product of ranged fields, an amount that an earlier `if` had tested, and a field from a read of several keys. Mending those would still reject an amount that another request tests before it stores it. That needs an analysis of all that each state can hold.
 
-**Still open.** An overflow that needs a huge parameter or stored number; a number that the program has stored outside its declared range; and the budget.
+**Still open.** An overflow that needs a huge parameter or stored number, a negative amount among growing facts, and the budget.
 No check can remove the first or the last and keep the language: two counters can always overflow their sum, and any loop over a key with no `limit` can pass any finite budget.
-To saturate would change what running programs compute, and their workflows' replays. `any_order/overflows.rs` is expected to fail.
+To saturate would change what running programs compute, and their workflows' replays. The tests in `any_order/runtime_errors.rs` are expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** Blank lines at the end are cut, and so are blanks after a number, `true` or `false`. Blanks after any other text stay, since they may be meant. `reconcile` skips a line `sep=`.
 
-**Test.** `stray_blanks_at_the_end_of_a_file_are_no_part_of_its_setting`, and `a_file_as_spreadsheets_save_it_gives_the_same_rows_as_a_clean_one`.
+**Test.** `stray_blanks_at_the_end_of_a_file_are_no_part_of_its_setting`, and `a_file_as_spreadsheets_save_it_gives_the_same_rows_as_a_clean_one`. Both fail with the fix taken out.
 
 **Cost.** A setting whose file has such a line changes its value at the upgrade.

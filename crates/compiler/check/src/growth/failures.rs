@@ -10,14 +10,12 @@
 use std::collections::HashMap;
 
 use becalm_ir::{
-    BinaryOp, Builtin, Clause, End, Expr, ExprKind, FunctionId, Lattice, Op, Pattern, Program, Rule, Span, Step, Type,
-    VarId,
+    BinaryOp, Builtin, Clause, End, Expr, ExprKind, FunctionId, Op, Pattern, Program, Rule, Span, Step, Type, VarId,
 };
 
 use super::divisors::{Place, nonzero_if, place_of};
-use super::ranges::DeclaredTypes;
 use super::{Growth, Monotonicity, Shape};
-use crate::merge::{address, target};
+use crate::merge::address;
 
 /// An operation that may succeed on some facts, and fail on more.
 pub struct Failure {
@@ -51,7 +49,6 @@ pub struct Failures<'a> {
     tested: Vec<Place>,
     /// Whether each variable is known not to be zero, by its definition.
     is_nonzero: Vec<bool>,
-    declared: DeclaredTypes,
 }
 
 impl<'a> Failures<'a> {
@@ -62,19 +59,13 @@ impl<'a> Failures<'a> {
             calls: HashMap::new(),
             is_in_request: false,
             tested: Vec::new(),
-            declared: DeclaredTypes::default(),
             is_nonzero: vec![false; program.variables.len()],
         }
     }
 
     pub fn of_requests(program: &'a Program) -> Self {
         let magnitudes = vec![SMALL; program.variables.len()];
-        let mut this = Failures {
-            is_in_request: true,
-            magnitudes,
-            declared: DeclaredTypes::of(program),
-            ..Failures::new(program)
-        };
+        let mut this = Failures { is_in_request: true, magnitudes, ..Failures::new(program) };
         for &param in program.requests.iter().flat_map(|request| &request.params) {
             this.is_nonzero[param] = excludes_zero(&program.variables[param].ty);
         }
@@ -99,19 +90,7 @@ impl<'a> Failures<'a> {
             }
             _ => {}
         }
-        if let Some(Op::Merge(merge)) = step.map(|step| &step.op)
-            && gate.is_some()
-            && *target(self.growth.program, merge) == Lattice::Counter
-            && !self.is_an_amount(&merge.value)
-        {
-            return Err(Failure { at: merge.value.span, gate });
-        }
         self.greatest(exprs, gate).map(drop)
-    }
-
-    /// Whether a number is known, or is declared, not to be negative.
-    fn is_an_amount(&mut self, expr: &Expr) -> bool {
-        self.declared.excludes_negatives(expr) || self.growth.shape(expr).non_negative()
     }
 
     fn define(&mut self, name: VarId, value: &Expr, gate: Gate) -> Result<(), Failure> {

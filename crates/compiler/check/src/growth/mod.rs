@@ -7,7 +7,6 @@ mod divisors;
 mod failures;
 mod monotonicity;
 mod operators;
-mod ranges;
 mod shape;
 
 use std::collections::HashMap;

@@ -93,20 +93,3 @@ fn arithmetic_that_arrival_cannot_make_fail_needs_no_mark() {
     }
     assert_eq!(further_errors(r#"read voters[poll] as all ordered "an estimate" |> reply 1 / count(all)"#), "");
 }
-
-#[test]
-fn a_negative_amount_may_not_tell_what_has_arrived() {
-    let is_rejected = |merge: &str| {
-        let (program, _) = check(&format!(
-            r#"{POLL} state pledges at Poll: Set<{{ id: Text, any: Int, ranged: Int(1..9) }}>  state sums at Poll: Counter
-            go |> read pledges[poll] as all |> merge {merge} |> reply {{}}"#
-        ));
-        !becalm_check::errors_unless_deployed(&program).is_empty()
-    };
-    assert!(is_rejected("it.any into sums[poll] by it.id for it in all"));
-    assert!(is_rejected("cents into sums[poll] by user if count(all) > 2"));
-    assert!(!is_rejected("it.any into sums[poll] by it.id for it in all if it.any >= 0"));
-    assert!(!is_rejected("it.ranged into sums[poll] by it.id for it in all"));
-    assert!(!is_rejected("1 into sums[poll] by it.id for it in all"));
-    assert!(!is_rejected("cents into sums[poll] by id for id in ids"));
-}

@@ -3,8 +3,8 @@
 //!
 //! To search further, set `ANY_ORDER_SEEDS`.
 
-mod overflows;
 mod programs;
+mod runtime_errors;
 #[path = "../support/mod.rs"]
 mod support;
 

@@ -1,12 +1,14 @@
-//! Random programs keep to small numbers. With huge ones, an overflow can still tell what has arrived.
+//! Random programs keep to small numbers, and guard their amounts. Otherwise a runtime error can still tell what has arrived.
 
 use crate::support::{Machine, load};
 
 const PROGRAM: &str = r#"role Fund by fund: Int, replicas 3
 state total at Fund: Counter
 request give(cents: Int) = POST "/give"
+request add(cents: Int) = POST "/add"
 request show() = GET "/total"
 give |> read total[0] as before |> let after = before + cents |> merge cents into total[0] by cents |> reply {}
+add |> read total[0] as before |> merge cents into total[1] by cents if before > 0 |> reply {}
 show |> read total[0] as so_far |> reply so far so_far
 "#;
 
@@ -20,4 +22,14 @@ fn huge_numbers_in_either_order_leave_the_same_total() {
         machine.ask("GET /total")
     };
     assert_eq!(total([1, i64::MAX]), total([i64::MAX, 1]), "the total depends on order");
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a final answer has changed")]
+fn a_negative_amount_gets_the_same_answer_whatever_has_arrived() {
+    let (mut machine, add) = (Machine::new(load(PROGRAM)), r#"POST /add {"cents": -1}"#);
+    let first = machine.ask(add);
+    machine.ask(r#"POST /give {"cents": 1}"#);
+    assert_eq!(machine.ask(add), first, "a final answer has changed");
 }
