@@ -34,7 +34,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K26 | The names in an operator's bars outlive their answers' lifetime, unless the key is erased. | Fixed | 1385 |
 | K27 | A step can say `full` untruly. A check reads a frozen key whose last place is taken by a fact that was never acknowledged, and the seal is then released. | Fixed | 1343. |
 | K28 | During an upgrade, a gateway that lacks the new binaries ignores a new field, and answers 200. The field is lost. Only the manual tells clients to wait. | No fault | No gateway serves the new version until all have its binaries, and one that has them gives 503 to the new field. Before that the field is unknown to the served program, which is promised to ignore it. |
-| K29 | The checker ignores a runtime error as a branch. So with no mark, `1 / count(xs)` answers 422 or 200 by timing. The brief asks that every order-sensitive case be marked. | Fixed | 1302, for divisions and amounts; overflow by huge numbers and the budget remain, and the reference says so |
+| K29 | The checker ignores a runtime error as a branch. So with no mark, `1 / count(xs)` answers 422 or 200 by timing. The brief asks that every order-sensitive case be marked. | Fixed | 1302, for divisions; overflow by huge numbers, negative amounts and the budget remain, and the reference says so |
 | K30 | A request can store its fact at one try, and be told `full` at the next. A merge into several keys can stop half way. Racing adds can pass a `limit` by one limit for each replica. | No fault | The first try's 504 said that it might be stored, and `full` speaks of its own attempt. A `limit` needs a mark, and its excess has the stated bound. |
 | K31 | With `ordered` on a setting, or `--accept-repeats` on an edit, a retry can store a second fact, or be refused after it has taken effect. | No fault | Each needs an explicit mark or option that names this very risk. |
 | K32 | While a leader is short of memory, a checkout can get the final answer `unavailable` before its 3 s, from a shard that is only slow. Up to 7 of 300 did. | No fault | By reading: `Window::failing_since` is reset by any answer, so a step is cut short only once the shard has answered none of this leader's live requests for 3 s, while one trial always gets its full time. The contract's `unavailable` says "out of reach" and names no time; nothing is taken. |
