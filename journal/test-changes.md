@@ -1211,3 +1211,21 @@ These are the tests in Rust that were known to be loosened, blind or subject to 
 
 The simulator's services do give refusals that they do not save, and Quillmart's seeds must now include one.
 The tests of fifteen recent fixes were run with the fix, or a part of it, taken out. That of [1345](bugs/1345-rot-in-a-quiet-log.md) passed, and was made to fail. All others that were tried failed, and each bug's file says which.
+
+### The audit and the benchmarks
+| Row | Test | Outcome |
+| --- | --- | --- |
+| Looser | `cuts.py` | Mended. A line is excused only if its cart was marked, and each 200 for it came between an earlier backup and its restore. |
+| Looser | The fixture `recovered`, with recuts | Put back. Its operator lacked `--partition` ([1503](bugs/1503-recovered-data-hangs-after-recuts.md)). |
+| Broken | `old_volume_after_recovery` | It demanded that paid carts take adds, which is bug 1381. They must now refuse adds, checkouts and views, before and after the old volume. What that volume must not bring back is now a removal. The first rewrite reused a checkout's id, and failed twice. |
+| K179, K246 | The soak's 200 tries | Put back to 4. An abandoned write's cart is read after a quarter of a lifetime, and the write is sent again after half. With the old settings, and the checkouts' majority paused twice for 25 s, 24,238 checkouts got no answer. All 333,268 confirmed ones had their charge, no charge lacked an order, and no item was short. The three old charges cannot be examined. |
+| K189 | The wait after a recut | No change. A stuck call rightly fails plain `status`, and the scenes without one still wait for that. A `young-` key is written by the last request, so it cannot have expired. |
+| K191 | `stuck_payments` | No change. A reader found it as strict. |
+| K192, K193, K198 | The 20 s of an edit; the race for a cart's limit; the limit of `narrow.py` | **Not reached.** |
+| K197 | The attacks' defaults | The length, the rate and the carts are put back, and **were not run.** Buyers still try 20 times, and the deleted test stays out. |
+| K199 | No run could see a missing sync | Mended. The run `power-cuts` shuts down ext4 under load, eight times. It held with 54,747 attempts. It failed with `fdatasync` made to do nothing, and with all syncs so. |
+| K201, K202, K203, K205 | The slack of memory, of 503s and of deadlines; CI's short audit | **Not reached.** |
+| K204 | Seeded violations | Mended. Every run with shoppers has them. |
+| K214 to K217 | Runs that break on a busy machine | **Not traced.** |
+
+The audit's provider now also gives a retry a 402 that it does not save.

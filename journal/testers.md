@@ -711,3 +711,33 @@ No `resume` in the three drivers had a waiver.
 - Not run: TLS, hubs, five replicas, `up`, large data, and partitions during the steps.
 
 The fix of 1468 was not tried.
+
+### The fixes of calls, budgets and expiry, at 31356969
+These are results at 31356969, on real processes.
+
+#### Finds
+Each of the first four showed twice, and its control passed.
+
+1. **One read takes a gateway's memory** (`one_read_takes_a_gateways_memory`). The fix of 1680 caused this. After 9 MB of posts, one read took a gateway with a `memory` of 128 MiB to 616 MiB, and got 422. That of 0.4.0 peaked at 69 MiB. `budget::raise_for` adds 256 bytes for each stored number, and any expression may spend them. Here that is a text with a client's parameter in it. This breaks P51.
+2. **`?` or `#` takes a call to a parent path** (`question_mark_takes_a_call_to_a_parent_path`). This is the rest of 1524. With `/users/{name}/avatar`, the name `ada?` reached `/users/ada`, with the secret. It takes an nginx whose `proxy_pass` has a captured path. `DecodedPath::of` ends only the segment at those characters.
+3. **A forced recovery brings back an expired sealed key** (`recovery_brings_back_an_expired_sealed_key`). This is the rest of 1600. All 20 keys that had got 410 were served again, and the last went after about 40 s. Their lifetime was 30 s. The deciding group marks only the expiry of open keys.
+4. **An edit keeps what 0.4.0 erased** (`edit_keeps_what_an_earlier_release_erased`). This follows from the second fix of 1380. The consent says "Each key that has ever been erased goes from this state at once", and the language agrees. The key was still served 25 s later, and `status` passed. Only `expiry.md` has the exception.
+5. **The fix of 1302 rejects safe programs that 0.4.0 accepts.** `check` rejected seven such amounts, with `qty: Int(1..9)` and like ranges. They were `it.qty * it.price`, that with `if it.qty * it.price >= 0`, `it.qty + 1`, `qty * 2`, `it.tip ?? 0`, `cents` after `if cents < 0 => error`, and `it.qty` from a read of several keys. The language allows the last in so many words. It also rejected a guard `if not (it.any < 0)`. There is no script.
+6. **The changelog is out of date.** It says that the first start deletes keys which were erased before. It lacks the new rules for `a/b`, for an empty text and for amounts.
+
+#### What held
+- 1800 and 1801: the three scripts that first showed them pass, with 40 keys each.
+- 1380: the first script passes. With 60 keys that 0.4.0 had erased, the spared facts outlasted the new release and a forced recovery. The 20 that `reconcile erase` took, while the survivor was down, stayed gone. After a restore, one key of each kind was right.
+- 1381: the first script passes. 540 merges into seals with no note got 500. So did 24 further merges, into one key or several, half of them in workflows. No workflow was left, and no node exited.
+- 1600: 120 expired open keys got 410 in all 1,080 reads, merges and seals. Those came after a recovery, a restart and a new disk.
+- 1680: a plain reply of 85 MB arrived whole. With 32 such readers the gateway peaked at 147 MiB. Another client always got 200, within 1.3 s.
+- 1308: version 1 was restored with the binaries of version 3. `rollback` kept 1, `upgrade` served 3, and two more rollbacks served 1. All 40 keys were right.
+- All 21 programs in the examples and manual of 0.4.0 are judged as they were before these fixes.
+- `check --against` lends no answer past a `let` of a setting.
+
+#### Leads
+- A setting in the key of a `read` before the `once` can reach a call's address, and `check --against` still says that the answer is lent. This was not run.
+- If a `let` of a setting reaches only the reply, no added answer can end a stuck call, even with the setting unchanged. The hint's two remedies do not help.
+- A second `erase` of a key that 0.4.0 erased gets 410, and its spared facts stay.
+- `%2F` in a parameter may add a segment behind the proxy of find 2.
+- Not tried: 1307, 1525, 1526, and an unsafe edit after a restore (1308).
