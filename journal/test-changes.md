@@ -1172,7 +1172,7 @@ The author of these changes wrote this section. It has no verdict of an independ
 | `trust-disk`, `has_rebooted` | The operator vouches only beside a peer that is off or lacks its data. The flag is cleared once a confirmation is synced. **One new excuse:** seed 1159 of `shop` then failed, since the world took an unconfirmed replica for one that had been in a majority. It no longer counts as an intact survivor. |
 | Dropped reads of a merge | Only a quorum read of the merge's own table and keys is dropped, if its type has a `?` field and an enum. No mistake was planted to try that. |
 | `is_answer_erased` | It demands the 410 that fits. After any forced recovery it allows the one that denies nothing. It caught both bug 1211 and its wrong fix, when those were put back. |
-| `MaybeMerged` | It needs a reason: the merge lasted a lifetime, counted from the last word of any peer; a clock was wrong, or a shard was founded, meanwhile; or its key was erased, and had a limit, or a seal whose value has been dropped. The reasons about peers, clocks and foundings were each added after a seed failed. They follow [the rule](overtaken-merges.md) that the greatest age counts. A runtime that doubted every overtaken merge was caught. |
+| `MaybeMerged` | It needs a reason: the merge lasted a lifetime; a clock was wrong, or a shard was founded, meanwhile; or its key was erased, and had a limit, or a seal whose value has been dropped. **Still loose:** with lifetimes of seconds, any merge of a workflow is excused, since its age counts from the last reading of a silent peer. A narrower rule failed seed 54 of `answers_kept`, which was not traced. The reasons about clocks and foundings were each added after a seed failed. They follow [the rule](overtaken-merges.md) that the greatest age counts. A runtime that doubted every overtaken merge was caught. |
 | `erased_answers.rs` | Unchanged, since the proposed mend is unsafe. The very attempt that made the call can reach the same leader again through a follower, under another name, and would be told that it stored nothing. `the_attempt_that_made_a_call_may_come_again_…` shows that it does. |
 | `forgotten_seals.rs` | It passed with `add k a` repeated too. That edit was dropped, since the rest of the fix of [1381](bugs/1381-paid-cart-takes-adds.md) changes what such a merge is told. |
 | `live_edits.rs` | An old release's call stays in flight through the first edit. That of 0.1.0 must still be stuck then. |
@@ -1186,7 +1186,7 @@ These are the tests in Rust that were known to be loosened, blind or subject to 
 | K177 | `restoring.rs` exports only after `resume` | **Not reached.** |
 | K178 | The audit's `starved_machine` | **Not reached.** Its last change has a reader's verdict, above. |
 | K180 | Keys that expiry has fenced | No change. The excuse is bound to the fence's token, which a reader found as strict. |
-| K181 | 422 or 500 after a recovery | Narrowed. A workflow that was over before the recovery may not get 500. |
+| K181 | 422 or 500 after a recovery | No change. An answer that was told is already bound by "one answer for each identity". To forbid the 500 once a leader has said that the workflow is over was wrong, since it says so before the commit: seed 193 of `half_done`. |
 | K182 | Pinned overloads ran only frozen copies | Mended. Their seeds run the shipped `seats`, `chat` and `ledger` too, and `ledger` and `reach` get six overloads each. `seats` still misses a target in 8 of 66 seeds. |
 | K183 | Peers that wait 40% of the time | The rule had changed. A new test demands a move at 30% and at 39%, so both sides are pinned. |
 | K184 | A watermark that passes suspended folds | **Not reached.** Its leader still has little memory. It is deterministic, and must hold at six moments. |

@@ -62,8 +62,6 @@ pub enum Entry<'s> {
     Stranded(Run),
     /// Some clock is set, or runs at a wrong rate, from now until this time.
     ClockUpset(Micros),
-    /// The workflow's leader begins a merge, and its latest word from one of its peers is from this time.
-    StaleReading(Run, Micros),
     /// Every node says that nothing is in flight, so no finished workflow still holds anything.
     Quiescent,
     /// The liveness phase begins. From here until any targeted scenario, a majority of every shard is in good health.

@@ -87,7 +87,6 @@ fn describe(under_test: &ProgramUnderTest, entry: &Entry) -> String {
         Entry::MetDoubt(run) => format!("{} has met a key in doubt", name(*run)),
         Entry::Stranded(run) => format!("the operator finds {} stranded", name(*run)),
         Entry::ClockUpset(_) => "a clock is upset".to_owned(),
-        Entry::StaleReading(run, _) => format!("{} has an old reading of a peer's clock", name(*run)),
         Entry::Quiescent => "all is quiescent".to_owned(),
         Entry::LivenessPhase => "the liveness phase begins".to_owned(),
         Entry::TargetedScenario => "the targeted scenario begins".to_owned(),

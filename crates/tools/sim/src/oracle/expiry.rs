@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use becalm_ir::StateKind;
-use becalm_node::{Expiring, Micros, Op, Outcome, Run, Trace};
+use becalm_node::{Expiring, Micros, Op, Outcome, Trace};
 
 use super::lattices::sealed_values;
 use super::ledger::{Fate, LatticeLog, Ledger, NEVER, Sealing, Span, StateKey};
@@ -25,8 +25,6 @@ pub struct Timeline {
     pub foundings: Vec<Moment>,
     /// The times during which some clock was set, or ran at a wrong rate.
     pub upset_clocks: Vec<Range<Micros>>,
-    /// The time of the oldest reading of a peer's clock by which each workflow may have dated a merge.
-    pub oldest_readings: BTreeMap<Run, Micros>,
     /// When anyone first began to seal each key, even a leader whose log was lost.
     first_fences: BTreeMap<(becalm_node::TableId, becalm_node::Bytes), Moment>,
     /// When each version was first served, by its number.
@@ -48,16 +46,9 @@ impl Timeline {
             Entry::ClockUpset(until) => Some(*time..*until),
             _ => None,
         });
-        let mut oldest_readings = BTreeMap::new();
-        for (_, entry) in history {
-            if let Entry::StaleReading(run, time) = *entry {
-                oldest_readings.entry(run).and_modify(|it| *it = time.min(*it)).or_insert(time);
-            }
-        }
         let foundings = (0..history.len()).filter(|&moment| matches!(history[moment].1, Entry::Founded(_))).collect();
         Timeline {
             foundings,
-            oldest_readings,
             upset_clocks: upset_clocks.collect(),
             first_served,
             times: history.iter().map(|it| it.0).collect(),

@@ -41,9 +41,9 @@ fn reason_for_doubt(judge: &Judge, ledger: &Ledger, merge: Span, key: &StateKey)
     if judge.timeline.upset_clocks.iter().any(|upset| upset.start <= ended && began <= upset.end + SECOND) {
         return Some("was timed by a wrong clock");
     }
-    let oldest_reading = merge.run.and_then(|run| judge.timeline.oldest_readings.get(&run));
-    if oldest_reading.is_some_and(|&time| ended + SECOND >= time.saturating_add(lifetime)) {
-        return Some("was timed from the last word of a silent peer");
+    // A leader counts from its last reading of each peer's clock, and the history does not say how old that is.
+    if matches!(merge.run, Some(Run::Workflow { .. })) && judge.variant.is_short_lived {
+        return Some("may have been timed from the last word of a silent peer");
     }
     let was_founded = judge.timeline.foundings.iter().any(|moment| (merge.began..merge.ended).contains(moment));
     if was_founded && matches!(merge.run, Some(Run::Workflow { .. })) {

@@ -208,8 +208,7 @@ impl<'h> Runs<'h> {
                 }
                 Entry::Founded(founded) => {
                     let is_there = |run: &&Run| matches!(run, Run::Workflow { shard, .. } if shard == founded);
-                    let is_under_way = |run: &&Run| runs.workflows.get(run).is_none_or(|it| it.finished == NEVER);
-                    runs.in_doubt.extend(performed.keys().filter(is_there).filter(is_under_way));
+                    runs.in_doubt.extend(performed.keys().filter(is_there));
                     if !founded_shards.insert(founded) {
                         runs.first_recovery = runs.first_recovery.min(moment);
                     }
@@ -224,7 +223,6 @@ impl<'h> Runs<'h> {
                 | Entry::Served { .. }
                 | Entry::FirstServed(_)
                 | Entry::ClockUpset(_)
-                | Entry::StaleReading(..)
                 | Entry::Remark(_) => {}
             }
         }

@@ -1,6 +1,6 @@
 //! Machines' clocks, and the ways in which they go wrong. A process's time never goes back.
 
-use becalm_node::{MILLISECOND, Micros, NodeId, Op, Run, SECOND, Trace};
+use becalm_node::{MILLISECOND, Micros, NodeId, SECOND};
 
 use super::World;
 use super::machine::Machine;
@@ -71,17 +71,6 @@ impl World<'_> {
         let replicas = layout.shard_and_index(victim).map_or(&[][..], |(shard, _)| layout.replicas(shard));
         let is_wrong = |&node: &NodeId| self.machines[node as usize].clock_wrong_until > self.now;
         replicas.iter().copied().find(is_wrong).unwrap_or(victim)
-    }
-
-    /// A merge's age by a peer's clock counts from the last reading of that, so it includes the peer's silence before it.
-    pub(super) fn note_stale_reading(&mut self, leader: NodeId, trace: &Trace) {
-        let Trace::Began { run: run @ Run::Workflow { .. }, op: Op::Merge { .. }, .. } = *trace else { return };
-        let Some((shard, _)) = self.layout.shard_and_index(leader) else { return };
-        let heard = &self.machines[leader as usize].heard;
-        let oldest = self.layout.replicas(shard).iter().filter_map(|peer| Some(heard.get(peer)?.0)).min();
-        if let Some(sent) = oldest.filter(|_| self.scenario.variant.is_short_lived) {
-            self.record(Entry::StaleReading(run, sent));
-        }
     }
 
     pub(super) fn upset_clock(

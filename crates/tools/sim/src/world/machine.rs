@@ -423,7 +423,6 @@ impl World<'_> {
             Effect::Trace(trace) if self.flows.follow(self.now, id, &trace, self.isolated.contains(&id)) => {
                 self.note_timekeepers(id, &trace);
                 self.note_builds(id, &trace);
-                self.note_stale_reading(id, &trace);
                 self.follow_seals(&trace);
                 self.trigger_faults(id, &trace);
                 self.record(Entry::Traced(process, trace))
