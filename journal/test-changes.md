@@ -1174,7 +1174,7 @@ The author of these changes wrote this section. It has no verdict of an independ
 | `is_answer_erased` | It demands the 410 that fits. After any forced recovery it allows the one that denies nothing. It caught both bug 1211 and its wrong fix, when those were put back. |
 | `MaybeMerged` | It needs a reason: the merge lasted a lifetime; a clock was wrong, or a shard was founded, meanwhile; or its key was erased, and had a limit, or a seal whose value has been dropped. **Still loose:** with lifetimes of seconds, any merge of a workflow is excused, since its age counts from the last reading of a silent peer. A narrower rule failed seed 54 of `answers_kept`, which was not traced. The reasons about clocks and foundings were each added after a seed failed. They follow [the rule](overtaken-merges.md) that the greatest age counts. A runtime that doubted every overtaken merge was caught. |
 | `erased_answers.rs` | Unchanged, since the proposed mend is unsafe. The very attempt that made the call can reach the same leader again through a follower, under another name, and would be told that it stored nothing. `the_attempt_that_made_a_call_may_come_again_…` shows that it does. |
-| `forgotten_seals.rs` | It passed with `add k a` repeated too. That edit was dropped, since the rest of the fix of [1381](bugs/1381-paid-cart-takes-adds.md) changes what such a merge is told. |
+| `forgotten_seals.rs` | Mended with the rest of [1381](bugs/1381-paid-cart-takes-adds.md). The sealed key must have exactly `a` and `b`. |
 | `live_edits.rs` | An old release's call stays in flight through the first edit. That of 0.1.0 must still be stuck then. |
 | `reconcile/sheet.rs` | A file with only headings is refused again. |
 
