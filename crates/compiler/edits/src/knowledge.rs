@@ -26,6 +26,15 @@ pub struct Knowledge {
     pub is_in_claim: bool,
     /// The one element of each set that has just one.
     pub only_elements: BTreeMap<u64, u64>,
+    /// The lists that the client sent.
+    pub lists: BTreeMap<u64, GivenList>,
+}
+
+#[derive(Clone, Copy)]
+pub struct GivenList {
+    /// Where the request has it. That decides its length and its order, whatever fields a version reads of its items.
+    pub place: u64,
+    pub item: u64,
 }
 
 /// An operation that may be a runtime error.
@@ -48,6 +57,17 @@ impl Knowledge {
         let hull = ranges.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
         self.ranges.extend(hull.map(|hull| (value, hull)));
         value
+    }
+
+    /// The operand that an arithmetic operator gives back, because the other is always its 0 or its 1.
+    pub fn unchanged_operand(&self, op: BinaryOp, left: u64, right: u64) -> Option<u64> {
+        match (op, self.range(left), self.range(right)) {
+            (BinaryOp::Add | BinaryOp::Subtract, _, (0, 0)) | (BinaryOp::Multiply | BinaryOp::Divide, _, (1, 1)) => {
+                Some(left)
+            }
+            (BinaryOp::Add, (0, 0), _) | (BinaryOp::Multiply, (1, 1), _) => Some(right),
+            _ => None,
+        }
     }
 
     /// The outcome of a comparison, if it is always the same.

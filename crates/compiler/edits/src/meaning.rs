@@ -11,7 +11,8 @@ use becalm_ir::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::knowledge::{ANY, COUNT, Knowledge, Range, Risk, arithmetic, declared, excludes_zero};
+use crate::knowledge::{ANY, COUNT, GivenList, Knowledge, Range, Risk, arithmetic, declared, excludes_zero};
+use crate::repeats::is_into_set;
 use crate::shapes::first_names;
 
 pub struct Meanings<'a> {
@@ -47,7 +48,12 @@ pub struct Meanings<'a> {
 pub struct Facts {
     pub digest: u64,
     clauses: Vec<u64>,
+    /// The digest of each fact, which leaves out the clauses that decide whether it is made.
+    pub fact: u64,
     key: u64,
+    /// The keys of the entries on its path.
+    entries: u64,
+    /// This is 0 for a `Max`, a `Min` or a `Flag`, whose value decides only whether a rule makes an element or an increment.
     value: u64,
 }
 
@@ -170,9 +176,12 @@ impl<'a> Meanings<'a> {
     }
 
     /// Digests the facts of a merge, under the digests of any `outer` clauses and under its own.
-    fn facts(&mut self, outer: &[u64], Merge { value, state, key, path, identity, clauses }: &Merge) -> Facts {
-        let (own, (key, value, fact)) = self.under(clauses, |this| {
+    fn facts(&mut self, outer: &[u64], merge: &Merge) -> Facts {
+        let Merge { value, state, key, path, identity, clauses } = merge;
+        let (own, (key, entries, value, fact)) = self.under(clauses, |this| {
             let place = [this.expr(&key.value), this.path(path)];
+            // Digesting an expression again repeats its risks, which are told apart by their digests alone.
+            let entries = this.exprs(becalm_ir::entry_keys(path));
             let mut stored = |part: &Expr| {
                 let digest = this.expr(part);
                 this.as_stored(digest, &part.ty)
@@ -181,16 +190,17 @@ impl<'a> Meanings<'a> {
             if identity.is_some() && this.known.range(fact[0]).0 < 0 {
                 this.risk(node("amount", [fact[0]]), None, value.span);
             }
-            (place[0], fact[0], node("", place.into_iter().chain(fact)))
+            (place[0], entries, fact[0], node("", place.into_iter().chain(fact)))
         });
+        let value = if identity.is_some() || is_into_set(self.program, merge) { value } else { 0 };
         let (clauses, state) = ([outer, &own].concat(), text(self.program.first_name_of_state(*state)));
         let digest = node("merge", [state, node("", clauses.iter().copied().chain([fact]))]);
-        Facts { digest, clauses, key, value }
+        Facts { digest, clauses, fact, key, entries, value }
     }
 
     /// Digests what a rule derives from the elements that a merge gives to a set, which these fields lead to.
     pub fn derived(&mut self, rule: &Rule, from: &Facts, fields: &[usize]) -> Facts {
-        let (mut watched, mut ty) = (node("only", [from.value]), &self.program.variables[rule.name].ty);
+        let (mut watched, mut ty) = (node("only", [from.entries, from.value]), &self.program.variables[rule.name].ty);
         (self.variables[rule.key], self.variables[rule.name], self.calls_left) = (from.key, watched, MOST_CALLS);
         for &index in fields {
             let Type::Record(parts) = ty else { break };
@@ -304,6 +314,7 @@ impl<'a> Meanings<'a> {
             _ => self.known.compare(op, left, right, is_of_numbers),
         };
         let simple = simplified(op, left, right, has_some).or(compared.map(truth));
+        let simple = simple.or(self.known.unchanged_operand(op, left, right).filter(|_| is_of_numbers));
         let payload = self.known_part(left, text(SOME)).filter(|_| op == BinaryOp::OrElse);
         if let Some(digest) = simple.filter(|_| self.simplifies || op == BinaryOp::OrElse).or(payload) {
             return digest;
@@ -351,6 +362,9 @@ impl<'a> Meanings<'a> {
         let digest = node(&format!("{builtin:?}"), [node("", args.clone())]);
         match builtin {
             Builtin::Count | Builtin::Sum if is_empty(args[0]) => self.number(digest, (0, 0), span),
+            Builtin::Count if let Some(list) = self.known.lists.get(&args[0]) => {
+                self.number(node("length", [list.place]), COUNT, span)
+            }
             Builtin::Count => self.number(digest, COUNT, span),
             Builtin::Sum => {
                 let range = arithmetic(BinaryOp::Multiply, COUNT, self.known.range(args[0]));
@@ -426,6 +440,24 @@ impl<'a> Meanings<'a> {
         if self.wholes.contains(&outer) { self.whole(part) } else { part }
     }
 
+    /// What the loop at this depth finds for an item of a given list, or for a part of one.
+    fn in_loop(&mut self, value: u64) -> u64 {
+        if value == none() {
+            return value;
+        }
+        let own = self.part_of(value, node("given item", [value, self.depth]));
+        for (name, part) in Vec::from_iter(self.parts.range((value, 0)..=(value, u64::MAX)).map(|(at, &it)| (at.1, it)))
+        {
+            let part = self.in_loop(part);
+            self.parts.insert((own, name), part);
+        }
+        if let Some(&GivenList { place, item }) = self.known.lists.get(&value) {
+            let list = GivenList { place: node("given item", [place, self.depth]), item: self.in_loop(item) };
+            self.known.lists.insert(own, list);
+        }
+        own
+    }
+
     fn known_part(&self, outer: u64, name: u64) -> Option<u64> {
         self.parts.get(&(outer, name)).copied().filter(|_| self.simplifies)
     }
@@ -472,6 +504,12 @@ impl<'a> Meanings<'a> {
                 }
                 Clause::Each(name, _) if let Some(&element) = self.known.only_elements.get(&input) => {
                     self.variables[*name] = element
+                }
+                Clause::Each(name, _) if let Some(&GivenList { place, item }) = self.known.lists.get(&input) => {
+                    self.depth += 1;
+                    self.variables[*name] = self.in_loop(item);
+                    digests.push(node("for", [place]));
+                    self.conditions.push((node("if", [place]), true));
                 }
                 Clause::Each(..) | Clause::EachEntry(..) => {
                     for id in clause.bound() {

@@ -218,7 +218,7 @@ impl Effects {
         for (index, (merge, facts)) in self.facts.iter().enumerate() {
             for (merge, derived) in derived::by_rules(program, meanings, (version, merge), facts) {
                 let source = self.merges[index].clone();
-                let digest = if source.digest == 0 { 0 } else { derived.digest };
+                let digest = if source.digest == 0 { derived.fact } else { derived.digest };
                 self.merges.push(source.of_merge(program, merge, digest));
             }
         }
@@ -326,7 +326,7 @@ fn risks(effect: &Step, way: &[(&Step, Option<usize>)], meanings: &Meanings) -> 
     guards
 }
 
-fn is_into_set(program: &Program, merge: &Merge) -> bool {
+pub fn is_into_set(program: &Program, merge: &Merge) -> bool {
     let StateKind::Lattice { lattice, .. } = &program.states[merge.state].kind else { return false };
     matches!(merge.path.iter().fold(lattice, Lattice::descend), Lattice::Set(_))
 }

@@ -2,7 +2,7 @@
 
 use becalm_ir::{Expr, ExprKind, Op, Program, Request, Segment, Step, TextRule, Type, VarId};
 
-use crate::knowledge::declared;
+use crate::knowledge::{GivenList, declared};
 use crate::meaning::{Meanings, node, none, text};
 
 /// A request, as one version declares it.
@@ -230,7 +230,12 @@ impl<'a> Pair<'a> {
                 let payload = self.given(meanings, place, old, new);
                 meanings.some(payload)
             }
-            (Some(Type::List(old)), Type::List(new)) => holding("array", part("", Some(old), new), meanings),
+            (Some(Type::List(old)), Type::List(new)) => {
+                let item = part("", Some(old), new);
+                let list = meanings.known.draws_on(node("array", [place, item]), [item]);
+                meanings.known.lists.insert(list, GivenList { place, item });
+                list
+            }
             (Some(Type::Set(old)), Type::Set(new)) => holding("set", part("", Some(old), new), meanings),
             (Some(Type::Map(old_key, old)), Type::Map(key, new)) => {
                 node("map", [part("key", Some(old_key), key), part("", Some(old), new)])

@@ -143,3 +143,67 @@ fn a_merge_and_a_rule_take_each_others_place_only_if_they_make_the_same_fact() {
         assert_eq!(said("gift.id"), "", "{old}");
     }
 }
+
+#[test]
+fn a_flag_needs_consent_to_move_only_if_a_rule_then_makes_another_fact() {
+    let said = |rules: &str, edit| {
+        let program = format!(
+            r#"role Club by club: Text, replicas 3  state members at Club: Counter  state names at Club: Set<Text>
+            state joined at Club: Map<Text, Flag>  state copy at Club: Map<Text, Flag>
+            request join(club: Text, user: Text, email: Text, age: Int(0..99)) = POST "/{{club}}"
+            join |> merge true into joined[club][user] |> reply {{}}  {rules}"#
+        );
+        refusals(&program, &edited(&program, edit), Terms::default())
+    };
+    let each =
+        |state, merge| format!("watch {state}[c] as all |> each who, is_in in all |> filter is_in |> merge {merge}\n");
+    let (moved, counted) = (("[club][user]", "[club][email]"), "1 into members[c] by who");
+    assert!(said(&each("joined", counted), moved).contains("counted twice"));
+    assert!(said(&each("joined", counted), ("joined[club]", "joined[email]")).contains("counted twice"));
+    assert!(said(&each("joined", "who into names[c]"), moved).contains("second element"));
+    assert!(
+        said(&(each("joined", "true into copy[c][who]") + &each("copy", counted)), moved).contains("counted twice")
+    );
+    assert_eq!(said(&each("joined", "1 into members[c] by c"), moved), "");
+    assert_eq!(said(&each("joined", counted), ("merge true into joined", "merge age > 9 into joined")), "");
+}
+
+#[test]
+fn an_absent_option_in_a_list_or_a_sum_needs_none() {
+    let program = r#"role Fund by fund: Text, replicas 3  state raised at Fund: Counter
+        request give(fund: Text, gifts: List<{ id: Text, to: Text, parts: List<{ cents: Int(1..99) }> }>) = POST "/{fund}"
+        give |> if count(gifts) > 9 => reply {}
+          |> merge part.cents into raised[fund] by gift.id for gift in gifts for other in gifts for part in gift.parts
+          |> reply {}"#;
+    let with_options = edited(program, ("to: Text;;99)", "to: Text, note: Option<Text>;;99), tip: Option<Int(0..9)>"));
+    let said = |edit| refusals(program, &edited(&with_options, edit), Terms::default());
+    assert_eq!(refusals(program, &with_options, Terms::default()), "");
+    for amount in [
+        "part.tip ?? part.cents",
+        "part.cents + (part.tip ?? 0)",
+        "(part.tip ?? 1) * part.cents",
+        "part.cents - part.cents * (part.tip ?? 0) / 100",
+    ] {
+        assert_eq!(said(("part.cents", amount)), "", "{amount}");
+    }
+    for edit in [
+        ("part.cents", "part.cents + (part.tip ?? 1)"),
+        ("part.cents", "(part.tip ?? 1) / part.cents"),
+        ("gift.id", "gift.to"),
+        ("gift.id", "other.id"),
+        ("gift.parts", "other.parts"),
+    ] {
+        assert!(said(edit).contains("counted twice"), "{edit:?}");
+    }
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it needs consent")]
+fn so_does_one_in_a_set() {
+    let program = r#"role Fund by fund: Text, replicas 3  state raised at Fund: Counter
+        request give(fund: Text, gifts: Set<{ id: Text }>) = POST "/{fund}"
+        give |> merge 1 into raised[fund] by gift.id for gift in gifts |> reply {}"#;
+    let after = edited(program, ("id: Text", "id: Text, note: Option<Text>"));
+    assert_eq!(refusals(program, &after, Terms::default()), "", "it needs consent");
+}

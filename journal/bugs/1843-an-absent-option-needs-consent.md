@@ -1,0 +1,13 @@
+# 1843: edits that only added an `Option` needed `--accept-repeats`
+
+**Found** by independent testing of the fix for [bug 1300](1300-safe-edits-needed-consent.md).
+
+**Seen.** An unused `note: Option<Text>` in the records of a list needed consent. So did `cents + (tip ?? 0)`.
+
+**Cause.** A loop and its variable were digested by the whole list, which has every field of its items. No digest saw through `+ 0`.
+
+**Fix.** A loop over a list that the client sent, and its `count`, go by the list's place in the request. Each field of an item has its own digest. An operand that is always its operator's 0 or 1 is left out.
+
+**Test.** `an_absent_option_in_a_list_or_a_sum_needs_none`.
+
+**Left.** The records of a `Set` or a `Map` parameter, or inside an `Option`, still go by all their fields. `so_does_one_in_a_set` is expected to fail.
