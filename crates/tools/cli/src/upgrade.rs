@@ -112,7 +112,13 @@ fn plan(
     let sources = bygone.iter().filter(|it| it.fate != Fate::Built).map(|it| &it.version.source);
     let history =
         sources.filter_map(|it| Source { path: it.path.clone(), text: it.text.clone() }.load_quietly()).collect();
+    let rolled_back = bygone.iter().filter(|it| it.fate == Fate::RolledBack);
+    let rolled_back = BTreeSet::from_iter(rolled_back.map(|it| version_of(&it.version)));
     let mut versions = versions::choose(&edited, vec![served], bygone, workflows_in_flight(running.admin)?, terms)?;
+    // Listed on both sides of those, the old version goes on refusing the requests that only they understand.
+    if let Some(last) = versions.iter().rposition(|it| rolled_back.contains(&version_of(it))) {
+        versions.insert(last + 1, running.load(old)?);
+    }
     versions.insert(0, edited);
     let own = versions::clauses(&versions[0]);
     for (node, stored) in running.nodes.iter().map(|(node, it)| (node, it.clauses.clone().without_values())) {
@@ -135,16 +141,31 @@ fn bygone(running: &Running, served: &Loaded) -> Result<Vec<Bygone>> {
     let describe = |(age, &name): (usize, &u64)| {
         let version = running.load(name)?;
         let clauses = versions::clauses(&version);
-        let fate = match builds().any(|it| it.carries[0] == name) {
+        let returns = Vec::from_iter(builds().filter_map(|it| returned_to(&it.carries, name)));
+        let fate = match builds().any(|it| it.carries[0] == name) || returns.contains(&version_of(served)) {
             _ if !builds().any(|it| it.clauses.covers(&clauses)) => Fate::Built,
             true => Fate::RolledBack,
-            false => Fate::Replaced,
+            false if returns.is_empty() => Fate::Replaced,
+            false => Fate::RolledBackEarlier,
         };
-        Ok(Bygone { version, fate, is_recent: age + 1 < REMEMBERED, has_its_settings: true })
+        Ok(Bygone {
+            version,
+            fate,
+            is_recent: fate == Fate::RolledBack || age + 1 < REMEMBERED,
+            has_its_settings: true,
+        })
     };
     let mut all = others.enumerate().map(describe).collect::<Result<Vec<_>>>()?;
     all.extend(running.history()?.into_iter().filter(|it| seen.insert(version_of(it))).map(Bygone::uncarried));
+    // The first node may have an older build than the others.
+    all.sort_by_key(|it| it.fate != Fate::RolledBack);
     Ok(all)
+}
+
+/// The version that this one was rolled back to before a build was made. The build lists that on both sides of it.
+fn returned_to(carries: &[u64], version: u64) -> Option<u64> {
+    let (later, earlier) = carries.split_at(carries.iter().position(|&it| it == version)?);
+    later.iter().copied().find(|it| earlier.contains(it))
 }
 
 fn workflows_in_flight(admin: &Admin) -> Result<BTreeSet<u64>> {
@@ -176,4 +197,10 @@ fn check_new_roles(cluster: &Cluster, edited: &Loaded) -> Result<()> {
 fn a_build_is_kept_only_for_the_edit_that_it_was_judged_for() {
     assert!(is_for_the_upgrade(&[3, 2, 1], Some(2), 3) && is_for_the_upgrade(&[3, 2, 1], None, 3));
     assert!(!is_for_the_upgrade(&[3, 2, 1], Some(1), 3) && !is_for_the_upgrade(&[2, 1], Some(2), 3));
+}
+
+#[test]
+fn a_build_tells_which_of_its_versions_were_rolled_back() {
+    let returns = [5, 4, 3, 2, 1].map(|version| returned_to(&[5, 2, 4, 3, 2, 1], version));
+    assert_eq!(returns, [None, Some(2), Some(2), None, None]);
 }

@@ -116,6 +116,7 @@ pub struct Program {
     pub schema: &'static Schema,
     pub part: Part,
     /// The same part of earlier versions, to be served until an edit has gone out, and to finish their workflows.
+    /// One that a rollback returned to is listed again, after those that were rolled back.
     pub earlier: &'static [&'static Program],
 }
 
@@ -123,6 +124,13 @@ impl Program {
     /// This program, and then the earlier ones that it carries.
     pub fn versions(&self) -> impl Iterator<Item = &Program> {
         std::iter::once(self).chain(self.earlier.iter().copied())
+    }
+
+    /// The versions that came after the `served` one: the newest, and those that were rolled back to it.
+    pub fn newer_than(&self, served: Version) -> impl Iterator<Item = &Program> {
+        let runs = Vec::from_iter(self.earlier.split(|it| it.schema.version == served));
+        let rolled_back = if let [_, between, _] = runs[..] { between } else { &[] };
+        (self.schema.version != served).then_some(self).into_iter().chain(rolled_back.iter().copied())
     }
 
     /// Whether any role that this node has in the layout has a `once`.

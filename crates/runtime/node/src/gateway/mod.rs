@@ -34,9 +34,10 @@ const TICK: Micros = 25 * MILLISECOND;
 const START_LIMIT: Micros = 500 * MILLISECOND;
 
 pub struct Gateway {
-    /// The version that is served and the newest one, if they differ. A request of which the newest understands more may have
+    served: crate::Edition,
+    /// The versions that came after the served one. A request of which one of them understands more may have
     /// taken effect at another gateway, so this one must neither call it invalid nor carry out a part of it.
-    readers: Option<[crate::Edition; 2]>,
+    newer: Vec<crate::Edition>,
     pub version: Version,
     route: RouteFn,
     /// See [`crate::Restraints::closed_requests`].
@@ -103,7 +104,8 @@ impl Gateway {
         };
         Gateway {
             version: schema.version,
-            readers: (schema.version != program.schema.version).then(|| [schema, program.schema].map(|it| it.edition)),
+            served: schema.edition,
+            newer: program.newer_than(schema.version).map(|it| it.schema.edition).collect(),
             route: part.route(),
             closed: Vec::new(),
             settings: settings.clone(),
@@ -137,7 +139,7 @@ impl Gateway {
     }
 
     fn is_for_a_newer_version(&self, request: &Request) -> bool {
-        self.readers.is_some_and(|[served, newest]| newest.reads_more_than(&served, request))
+        self.newer.iter().any(|it| it.reads_more_than(&self.served, request))
     }
 
     pub fn request(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, request: &Request, waited: Micros) {

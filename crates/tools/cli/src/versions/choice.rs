@@ -30,6 +30,8 @@ impl Bygone {
 pub enum Fate {
     /// It came after the version that is served now.
     RolledBack,
+    /// It was rolled back to a version that has since been replaced.
+    RolledBackEarlier,
     Replaced,
     /// It is not known to have served.
     Built,
@@ -87,15 +89,24 @@ fn is_needed(version: &Loaded, in_flight: &BTreeSet<u64>, carried: &[&Loaded]) -
 
 /// A client may repeat a request across several edits, and a counter keeps its identities for ever. So the edit is judged against
 /// every version that has served, in whatever no version since has been. One that was rolled back has had no successor.
+/// The version that a rollback returned to was never judged against it, so their differences show no consent.
 fn allow_after(served: &[Loaded], bygone: &[Bygone], present: &Loaded, terms: Terms) -> Result<()> {
     let mut since = Vec::from_iter(served.iter().map(|it| &it.program));
+    let mut returned_to = since.len().saturating_sub(1);
     for Bygone { version, fate, .. } in bygone.iter().filter(|it| it.fate != Fate::Built && !served.is_empty()) {
         let (old, new) = (&version.program, &present.program);
         reject_edit(version, present, &becalm_edits::reused_identities(old, &since, new))?;
         if *fate == Fate::RolledBack {
             allow_edit(version, present, Terms { accepts_repeats: terms.accepts_repeats, ..BYGONE })?;
         } else if !terms.accepts_repeats {
-            reject_edit(version, present, &becalm_edits::repeats(old, &since, new))?;
+            let mut judged = since.clone();
+            if *fate == Fate::RolledBackEarlier {
+                judged.remove(returned_to);
+            }
+            reject_edit(version, present, &becalm_edits::repeats(old, &judged, new))?;
+        }
+        if *fate == Fate::Replaced {
+            returned_to = since.len();
         }
         since.push(old);
     }
@@ -109,7 +120,7 @@ fn obstacle<'a>(index: usize, bygone: &'a [Bygone], served: &'a [Loaded], presen
     let has_served = |it: &'a Bygone| (it.fate != Fate::Built).then_some(&it.version);
     let is_later = |other: &&Loaded| {
         let theirs = clauses(other);
-        theirs.covers(&own) && (*fate == Fate::Replaced || !own.covers(&theirs))
+        theirs.covers(&own) && (matches!(fate, Fate::Replaced | Fate::RolledBackEarlier) || !own.covers(&theirs))
     };
     let later = served.iter().chain(bygone[..index].iter().filter_map(has_served)).filter(is_later);
     later.chain([present]).find(|later| !refusals(version, later, BYGONE).is_empty())

@@ -89,14 +89,19 @@ pub fn with_the_forgotten(dir: &Path, served: &Loaded, mut bygone: Vec<Bygone>) 
     let (mut sources, stored) = (Sources::read(dir)?, clauses(served));
     let has_served = bygone.iter().rev().filter(|it| it.fate != Fate::Built).map(|it| &it.version);
     has_served.chain([served]).for_each(|it| sources.add(&served.source, Some(&it.source)));
+    let rolled_back = bygone.iter().filter(|it| matches!(it.fate, Fate::RolledBack | Fate::RolledBackEarlier));
+    rolled_back.for_each(|it| sources.set_rolled_back(&it.version.source, true));
+    sources.set_rolled_back(&served.source, false);
     sources.save()?;
     sources
         .served
         .retain(|source| bygone.iter().map(|it| &it.version).chain([served]).all(|it| it.source.text != source.text));
     // Other clusters may be upgraded from the same folder.
-    let forgotten =
-        sources.served.into_iter().filter_map(Source::load_quietly).filter(|it| stored.covers(&clauses(it)));
+    let forgotten = sources.served.drain(..).filter_map(Source::load_quietly).filter(|it| stored.covers(&clauses(it)));
     bygone.extend(forgotten.map(Bygone::uncarried));
+    for it in bygone.iter_mut().filter(|it| it.fate == Fate::Replaced && sources.is_rolled_back(&it.version.source)) {
+        it.fate = Fate::RolledBackEarlier;
+    }
     Ok(bygone)
 }
 

@@ -1,8 +1,9 @@
 //! The folder `versions`, which has the sources that a folder has served, and the last few that were built there.
 //!
-//! Each source is in a file of its own, named after its version, and two lists name them, the latest first. A source is
+//! Each source is in a file of its own, named after its version, and lists name them, the latest first. A source is
 //! durable before any list names it, so a full disk or a power cut loses none.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -15,11 +16,14 @@ use crate::load::Source;
 
 const BUILT: &str = "built";
 const SERVED: &str = "served";
+const ROLLED_BACK: &str = "rolled-back";
 
 pub struct Sources {
     folder: PathBuf,
     pub built: Vec<Source>,
     pub served: Vec<Source>,
+    /// The names of those that have served, and were rolled back.
+    rolled_back: BTreeSet<String>,
 }
 
 impl Sources {
@@ -32,7 +36,18 @@ impl Sources {
             None => (0..).map_while(|age| read_if_any(&folder.join(format!("{age}.calm"))).transpose()).collect(),
         };
         let served = read_if_any(&folder.join(SERVED))?.map_or(Ok(Vec::new()), listed)?;
-        Ok(Sources { built: built?, served, folder })
+        let rolled_back = read_if_any(&folder.join(ROLLED_BACK))?;
+        let rolled_back = rolled_back.iter().flat_map(|list| list.text.lines().map(String::from)).collect();
+        Ok(Sources { built: built?, served, rolled_back, folder })
+    }
+
+    pub fn is_rolled_back(&self, source: &Source) -> bool {
+        self.rolled_back.contains(&name_of(source))
+    }
+
+    pub fn set_rolled_back(&mut self, source: &Source, is_rolled_back: bool) {
+        self.rolled_back.remove(&name_of(source));
+        self.rolled_back.extend(is_rolled_back.then(|| name_of(source)));
     }
 
     /// Puts the `present` source first among those that were built, and the `last` one first among those that have served.
@@ -51,6 +66,10 @@ impl Sources {
 
     pub fn save(&self) -> Result<()> {
         private_folder(&self.folder)?;
+        let rolled_back = String::from_iter(self.rolled_back.iter().map(|name| format!("{name}\n")));
+        if !rolled_back.is_empty() || self.folder.join(ROLLED_BACK).exists() {
+            write_durably(&self.folder.join(ROLLED_BACK), rolled_back.as_bytes(), PRIVATE)?;
+        }
         let path = |source: &Source| self.folder.join(name_of(source));
         let mut unlisted = Vec::from_iter(self.built.iter().map(|source| source.path.clone()));
         for (list, sources) in [(SERVED, &self.served[..]), (BUILT, self.recent())] {

@@ -208,3 +208,30 @@ fn a_merge_or_a_path_that_is_put_back_changed_needs_consent() {
         assert!(folder.up(&(FUND.to_owned() + &last), false).unwrap_err().to_string().contains("a repeat"));
     }
 }
+
+#[test]
+fn a_rollback_does_not_pass_for_a_consent() {
+    let (folder, first) = (Folder::new(), FUND.to_owned() + PLEDGE);
+    let follows = |served: &str, carried, present: &str| {
+        let bygone = with_the_forgotten(folder.0.path(), &loaded(served), carried).unwrap();
+        choose(&loaded(present), vec![loaded(served)], bygone, Default::default(), Terms::default()).is_ok()
+    };
+    let second = first.replace("id: Int", "id: Int, other: Option<Int>").replace("by id", "by other ?? id");
+    let undone = Bygone { version: loaded(&second), fate: Fate::RolledBack, is_recent: true, has_its_settings: true };
+    assert!(follows(&first, vec![undone], FUND));
+    assert!(!follows(FUND, Vec::new(), &format!("{first}\n")));
+    assert!(follows(FUND, Vec::new(), &format!("{second}\n")));
+    assert!(follows(&format!("{first}\n"), Vec::new(), &format!("{first}\n\n")), "a consent is asked for twice");
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the rollback is forgotten")]
+fn a_build_by_hand_remembers_a_rollback() {
+    let (folder, second) = (Folder::new(), FUND.to_owned() + PLEDGE);
+    fs::write(folder.path("first.calm"), FUND).unwrap();
+    fs::write(folder.path("second.calm"), &second).unwrap();
+    let kept = ["first.calm", "second.calm", "first.calm"].map(|name| folder.path(name));
+    let carried = earlier(&loaded(&format!("{FUND}\n")), &kept, folder.0.path(), Terms::default()).unwrap();
+    assert!(carried.iter().map(|it| &it.source.text).eq([FUND, &second, FUND]), "the rollback is forgotten");
+}

@@ -50,6 +50,8 @@ mod restored_folders;
 #[cfg(target_os = "linux")]
 mod restoring;
 #[cfg(target_os = "linux")]
+mod rolled_back;
+#[cfg(target_os = "linux")]
 mod rotation;
 mod runbook;
 mod seats;
