@@ -9,3 +9,5 @@
 **Fix.** The version that a rollback returned to shows no consent for the one that was rolled back. `builds/versions/rolled-back` remembers those, and so does [the next build](1840-next-build-forgets-a-rolled-back-field.md).
 
 **Test.** `a_rollback_does_not_pass_for_a_consent`.
+
+**Left.** From the second upgrade after the rollback on, only that file remembers it.
