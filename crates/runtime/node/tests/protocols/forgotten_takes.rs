@@ -1,6 +1,6 @@
 //! Units that a forced recovery leaves held, with no workflow to settle them, are listed for an operator to release.
 
-use becalm_node::{Input, NodeId, SECOND, WaitsFor};
+use becalm_node::{Correction, Finding, Input, NodeId, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, Data, FLOWS, UNITS};
 use crate::new_leaders_status::successor_ever_seems_well;
@@ -166,4 +166,54 @@ fn a_leader_with_more_takes_than_it_can_list_never_seems_to_have_none_left() {
         cluster.wait(SECOND / 10);
     }
     assert_eq!(cluster.ask("count u"), format!("Units([{TAKES}])"));
+}
+
+/// How many takes are listed, if one of format 18 is forgotten and its workflows' shard is then recut into so many heirs.
+fn old_takes_listed_after_a_recut(heirs: usize) -> usize {
+    let mut cluster = becalm_node::sim_hooks::with_old_names(|| {
+        let mut cluster = stocked(1);
+        cluster.cut_off.insert(FLOWS[2]);
+        cluster.send("book forgotten 1");
+        cluster.wait(3 * SECOND);
+        cluster
+    });
+    recover(&mut cluster, FLOWS);
+    let listed = |it: &Cluster| it.nodes_of(1).into_iter().map(|node| it.status(node).forgotten_takes.len()).sum();
+    assert_eq!(listed(&cluster), 1);
+    cluster.recut_into(1, heirs, 1);
+    cluster.wait(20 * SECOND);
+    listed(&cluster)
+}
+
+#[test]
+fn a_forgotten_take_with_an_old_name_is_listed_by_an_heir_that_has_its_whole_group() {
+    assert_eq!(old_takes_listed_after_a_recut(1), 1);
+}
+
+#[test]
+#[should_panic(expected = "the take is not listed")]
+fn so_it_is_after_a_split() {
+    assert_eq!(old_takes_listed_after_a_recut(2), 1, "the take is not listed");
+}
+
+#[test]
+fn a_take_that_one_source_of_a_merge_has_forgotten_is_found() {
+    let (mut cluster, _, both) = crate::partitions::two_counters([3, 3]);
+    cluster.quiesce();
+    cluster.recut_into(2, 2, 1);
+    let first_shard = |it: &Cluster| *it.nodes_of(2).first_chunk::<3>().unwrap();
+    let source = first_shard(&cluster);
+    cluster.cut_off.insert(source[2]);
+    cluster.wait(3 * SECOND);
+    cluster.send(&format!("take {both} 1"));
+    cluster.wait(2 * SECOND);
+    recover(&mut cluster, source);
+    cluster.recut_into(2, 1, 1);
+    cluster.wait(3 * SECOND);
+    let heir = first_shard(&cluster);
+    crate::reconciling::recover_and_hold(&mut cluster, &[heir]);
+    let leader = cluster.leader(FLOWS);
+    let takes = cluster.workflows(leader).remove(0).open_takes;
+    let findings = Vec::from_iter(takes.into_iter().map(|it| cluster.reconcile(leader, &[], Correction::LookFor(it))));
+    assert_eq!(findings, [Finding::Forgotten, Finding::Remembered]);
 }

@@ -265,7 +265,12 @@ impl Audit {
 }
 
 fn ask(cx: &mut Context, own: &SchedulerState, below: OperationNumber, group: GroupId, from: u64) {
-    let senders = vec![Sender::partitions(own.group.shard.tier, &own.partitions), Sender::only(own.group)];
+    let (tier, partitions) = (own.group.shard.tier, &own.partitions);
+    // An old name has no partition, so only a group that has all of its sender's can tell that no workflow has the take.
+    let first_groups = cx.env.config.layout.first_groups(tier);
+    let whole = first_groups.filter(|(_, its)| partitions.start <= its.start && its.end <= partitions.end);
+    let senders =
+        [Sender::partitions(tier, partitions)].into_iter().chain(whole.map(|it| Sender::only(it.0))).collect();
     let work = Work::list_holds(cx.env, group, senders, below, from);
     cx.caller.begin(cx.env, Owner::Audit(own.partitions.start, below), work);
 }

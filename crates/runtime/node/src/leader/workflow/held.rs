@@ -204,13 +204,16 @@ impl Workflow {
     }
 
     /// Each group's part of these takes, with one of its keys. That is the last by partition, since a group that is founded
-    /// from half a snapshot has only its first partitions.
+    /// from half a snapshot has only its first partitions. Once shards have been recut, each partition is a part, since the
+    /// sources of a merge may have fared differently.
     pub(super) fn parts_of<'a>(&self, env: &Env, named: impl Iterator<Item = NamedTake<'a>>) -> Vec<OpenTake> {
         let mut takes = Vec::new();
         for (id, table, amounts) in named.filter(|take| !env.lacks_table(take.1)) {
             let (mut keys, mut by_group) = (Vec::from_iter(amounts.iter().map(|(key, _)| key)), BTreeMap::new());
             keys.sort_by_cached_key(|key| env.config.layout.partition(key));
-            by_group.extend(keys.into_iter().map(|key| (env.group_of(table, key), key)));
+            let partition =
+                |key: &[u8]| (!env.config.layout.recuts.is_empty()).then(|| env.config.layout.partition(key));
+            by_group.extend(keys.into_iter().map(|key| ((env.group_of(table, key), partition(key)), key)));
             takes.extend(by_group.into_values().map(|key| OpenTake { id, table, key: key.clone() }));
         }
         takes
