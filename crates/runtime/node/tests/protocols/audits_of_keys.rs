@@ -210,6 +210,22 @@ fn a_forced_recovery_reopens_no_key_that_has_expired() {
 }
 
 #[test]
+#[should_panic(expected = "an expired key is back")]
+fn nor_one_whose_leader_had_yet_to_hear_that_its_tombstone_was_stored() {
+    let cluster = &mut cluster_of(&EXPIRING);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.wait(SECOND);
+    cluster.cut_off.insert(SURVIVOR);
+    cluster.run_until(|cluster| FLOWS.iter().any(|&node| cluster.figure(node, "expired_keys") > 0));
+    cluster.disconnect(&SETS, &FLOWS);
+    cluster.wait(100 * MILLISECOND);
+    assert_eq!(cluster.ask("read k"), "Expired");
+    cluster.cut_links.clear();
+    recover(cluster);
+    assert_eq!(cluster.ask("read k"), "Expired", "an expired key is back");
+}
+
+#[test]
 fn a_fact_that_only_the_lost_seal_had_is_not_told_that_it_was_left_out() {
     let cluster = &mut with_a_survivor_that_missed(&scripts::ROLES, "sC", ":sealed a:committed");
     recover(cluster);
