@@ -30,7 +30,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K22 | Only the part of an address before its first parameter is compared. A setting after it, as in `/orders/{id}?account={account}`, can change without the secret being withheld. | No fault | The key goes to the host that it is for, and a workflow keeps its settings, so no retry changes its account. By reading. |
 | K23 | A proxy that runs as the nodes' user lets its clients read `/metrics` with no token. With `trust_network`, the token and all packets travel in the clear, unsigned. | No fault | The nodes' own user can read `cluster.secrets`, so a proxy of that user is trusted with far more than metrics. `trust_network` is off by default, and names this very risk. |
 | K24 | Erased bytes outlast `within` on a replica that is away, in a held shard, in a workflow that has not ended, in `damaged` and `leftovers`, and in backups. They also do if a disk has no room for a copy of its store. | Fixed in part | 1382: `damaged`, `leftovers`, a held shard and a disk with no room are purged or fail `status`. A disk that is away cannot be erased (status fails as it is down); a workflow that has not ended, and backups, stay Open and unreported. |
-| K25 | The data of a retired state is never deleted. That includes a state that 0.3.0 retired although it had a lifetime, and answers that were retired before a sweep had stamped them. | Open | A retired state had no lifetime that a build still knows, so deleting it needs a consent, which is a new command. |
+| K25 | The data of a retired state is never deleted. That includes a state that 0.3.0 retired although it had a lifetime, and answers that were retired before a sweep had stamped them. | Open | A retired state had no lifetime that a build still knows, so deleting it needs a consent, which is a new command. Not attempted. `the_keys_of_a_retired_state_…` is expected to fail. |
 | K26 | The names in an operator's bars outlive their answers' lifetime, unless the key is erased. | Fixed | 1385 |
 | K27 | A step can say `full` untruly. A check reads a frozen key whose last place is taken by a fact that was never acknowledged, and the seal is then released. | Fixed | 1343. |
 | K28 | During an upgrade, a gateway that lacks the new binaries ignores a new field, and answers 200. The field is lost. Only the manual tells clients to wait. | No fault | No gateway serves the new version until all have its binaries, and one that has them gives 503 to the new field. Before that the field is unknown to the served program, which is promised to ignore it. |
@@ -50,22 +50,22 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K42 | Two requests are both told that they sealed one key. It takes a recovery from a deposed leader, a key's shard that forgot the other seal, and no mark. | Impossible | No surviving disk has the other seal. `resume` now needs the marks or their waiver (1460). By reading. |
 | K43 | A commit that was really made is answered 500 `abandoned` after a recovery, if its counter has dropped the record or its workflow was suspended. | No fault | 500 `abandoned` says that effects may remain, and is given only on an operator's `--abandon`. By reading. |
 | K44 | A request that paid in what was forgotten, and is not barred, gets 409 `cart_sealed` for its own order, for good. | Fixed, given the bars | Its answer waits for `resume`, which needs the bars (1460). A payment that the file omits still gets the 409. By reading. |
-| K45 | A refund that is made with no bar lets the client's repeat confirm an order with no money. | Impossible | No node hears of a refund. `resume` needs the bars first (1460). By reading. |
+| K45 | A refund that is made with no bar lets the client's repeat confirm an order with no money. | Open | Not built. No node hears of a refund, so to halt at a replayed response would halt every honest repeat of a forgotten payment too. `resume` needs the bars first (1460). `the_repeat_of_a_refunded_…` is expected to fail. |
 | K46 | `reconcile lower` takes away an increment that was stored and never acknowledged. An old file that is run after a newer one can take away a restock. At a counter that is not held, a sale since the count looks like a missing unit. | Fixed in part; the rest Impossible | 426 for the old file. `lower` is given only a total, so it cannot tell an increment that the count lacks from a sale that the count has. A counter that is not held is never changed. |
 | K47 | If holds that a recount refuses cannot be ended, the manual says to accept that their units may be sold twice. | Fixed in part; the rest Open | 1467. A holder that has called can be resolved. One that can be neither ended nor resolved keeps units that the forgotten time has sold too, and only an operator can choose between those buyers. Not attempted. |
 | K48 | A pending take is not among the open takes that a recount waits for. It matters when two shards are recovered and a workflow waits at one of them. | Fixed | 1468, reproduced. |
-| K49 | After a split or a merge, nobody looks for forgotten takes that have the names of formats 18 and 19. After a merge, the search asks about only one key of a take in each group. Units can stay held unlisted, or sell twice. | Open | Not reproduced. By reading, the first needs a take of format 18 or 19 that outlives an upgrade, a recut and a recovery; the second needs `--open-takes-are-sold` before the merge. |
+| K49 | After a split or a merge, nobody looks for forgotten takes that have the names of formats 18 and 19. After a merge, the search asks about only one key of a take in each group. Units can stay held unlisted, or sell twice. | Partly fixed | 1602. Open: a take with an old name, after a split. |
 | K50 | A signed `POST /cancel` releases a forgotten take whose units may be sold, and the list says `may_be_cancelled`. Only the command checks for `--unsold`. | Fixed | 1473. A number given with another shard's node still names that shard's workflow, if it is unique. |
 | K51 | A plain `cancel` with no `--partition` can end another shard's workflow with the same number, if the one that was meant has since ended. | Fixed | 1473. A number given with another shard's node still names that shard's workflow, if it is unique. |
 | K52 | A plain `cancel` reopens a key in doubt that may have been paid for. | Fixed | By 1460: a key is in doubt only after a recovery, a held shard gives no seal, and `resume` needs the marks; where only the key's shard forgot, its group keeps it unsealable. So reopening alone cannot lead to a second payment. |
 | K53 | With `resume --keys-stay-frozen`, facts of forgotten requests appear after the resume, even if their repeats were refused. | No fault | An explicit waiver after an accepted loss, and `status` fails meanwhile. By reading. |
-| K54 | A recovery or a restore forgets a workflow that had answered early. The order was confirmed, and is never delivered. A recovery can also tell a deposed leader's answer after the real leader told another. | Impossible in part | The duty was only on the lost disks. The deposed leader's answer is open, not tried. |
-| K55 | A replaced machine whose process runs on, cut off, passes for intact in a forced recovery. A cancelled request can then be charged. | Fixed | 1344. Impossible where no node that remembers can be reached (one shard of fronts). |
-| K56 | A forced recovery prefers any log to any copy of a snapshot, however little the log has, and the larger copy to the newer. It can so erase the only copy of acknowledged data. | Open | Not attempted. A partial copy and a log cannot be joined (210), and neither contains the other, so no ranking loses nothing; but the loser could be set aside, and is still overwritten, under `--accept-loss`. |
-| K57 | Damage in an older log file sets a replica's whole store aside, so it offers nothing to a forced recovery. The log is checked only at a start, so such damage can lie unseen on several replicas. | Partly fixed | 1345 bounds unseen rot to an hour. Open: damage in an older log file still sets the store aside (kept in DATA/damaged), and a forced recovery does not use it. |
+| K54 | A recovery or a restore forgets a workflow that had answered early. The order was confirmed, and is never delivered. A recovery can also tell a deposed leader's answer after the real leader told another. | Impossible | The duty was only on the lost disks. A deposed leader's entry is the same on the survivor's disk whether a lost leader committed and told it, or overwrote it and told another. To keep it is wrong in one case, and to drop it in the other, and the other answer is on no disk. Nobody else has checked this second argument. |
+| K55 | A replaced machine whose process runs on, cut off, passes for intact in a forced recovery. A cancelled request can then be charged. | Partly fixed | 1344. Open where no node that remembers can be reached: `a_replica_that_ran_on_…` is expected to fail. Its process never stopped, so it has the proof of 1340. Nor does any outside witness do, since a replaced machine runs on with all of its nodes. A majority of another shard would, but then every call in flight would wait for an operator whenever two machines of three are lost. Not built. |
+| K56 | A forced recovery prefers any log to any copy of a snapshot, however little the log has, and the larger copy to the newer. It can so erase the only copy of acknowledged data. | Open | Reproduced: `a_partial_copy_is_not_lost_…` is expected to fail. A partial copy and a log cannot be joined (210), and neither contains the other, so no ranking loses nothing. Setting the loser aside is not built. |
+| K57 | Damage in an older log file sets a replica's whole store aside, so it offers nothing to a forced recovery. The log is checked only at a start, so such damage can lie unseen on several replicas. | Fixed | 1601. 1345 bounds unseen rot to an hour. |
 | K58 | A node on a blank folder overwrites any anchor that it is given, even another node's. An operator can also `prepare` a bare mount point. | No fault (by reading) | An overwritten anchor counts as blank, so its owner waits and catches up, and `status` says so; nothing is answered wrongly. It is one bad disk, made by the operator. |
 | K59 | A false `replaces=` or `account=`, and `prepare --moved` on a backup, are believed. A false `replaces=` charged four carts twice. | Partly fixed; the rest impossible | A false `--moved` is now repaired by the peers that run (protocols/reboots.rs). Beside an absent peer, or for a whole shard, nothing can check it; nor `replaces=`, which only the provider knows. An original that is started again is left to its witnesses (no receipt was built). |
-| K60 | A shard that was forced to recover under 0.1.0 is not held after the upgrade. Going back to an earlier release loses all writes since, and its copies know nothing of later calls. | Impossible | Format 18 did not store whether anyone had reconciled, and an old release can neither read later writes nor be changed. upgrades.md now advises a backup as the way back, since its restore is held. |
+| K60 | A shard that was forced to recover under 0.1.0 is not held after the upgrade. Going back to an earlier release loses all writes since, and its copies know nothing of later calls. | Open; going back is impossible | To hold such a shard is not built: it would stop a cluster at its upgrade, for a recovery after which 0.1.0 has already served. `a_shard_that_was_recovered_under_…` is expected to fail. An old release can neither read later writes nor be changed, so upgrades.md advises a backup as the way back. |
 | K61 | A machine that is resumed from an image of its memory gives stale answers until a witness speaks to it. If its clock went back too, nothing is promised. | Impossible | A process whose memory and disk went back has no sign of it but a pause, and to distrust each pause would break "a pause beside a dead peer goes on". The contract names this case. |
 | K62 | A call is charged twice if two clocks of a shard are wrong, or if a leader is paused for longer than the provider's margin just before it sends. | Impossible, now loud | 1431. A pause can fall between any check and the send, and two wrong clocks of three outvote the right one; the pause is now logged, the two clocks cannot be told. |
 
@@ -145,7 +145,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K150 | A state with no `limit` that clients can grow answers 422 for ever once it passes the budget. The compiler does not work out whether a route fits. | Open | Not attempted. Rejecting such replies rejects the manual's own programs, and refusing merges breaks keys that are only counted, which the reference promises. |
 | K154 | Outcomes of folds stay on disk for ever. A store had 856 MiB for 5 MB of values, and a node of 64 MiB took 267. | Fixed (disk); Open (memory, not measured) | 1428 |
 | K159 | A node needs about five copies of its largest key, and nothing bounds a key with no `limit`. One client can so exhaust all of a shard's replicas. | Open | Not attempted. Rejecting such replies rejects the manual's own programs, and refusing merges breaks keys that are only counted, which the reference promises. |
-| K162 | A role that has ever had an `erase` rewrites its whole store four to eight times in each `within`, for good. A literal `within` can never be raised as the store grows. | No fault | It is the stated price of `within`, and no answer is wrong. A `within` that must grow can be a setting. |
+| K162 | A role that has ever had an `erase` rewrites its whole store four to eight times in each `within`, for good. A literal `within` can never be raised as the store grows. | Open | The rewriting is the stated price of `within`. Lengthening a literal one is not built: it is a clause, and clauses only grow. `status` fails when the time is missed, and more shards make each store smaller. `an_edit_with_consent_lengthens_…` is expected to fail. |
 | K163 | Expired data frees its space by a merge of all tables only if the disk has room for a copy of the store. So a disk that is over half full may not get it back. | Open | lsm-tree 3.1 can merge only all tables or by its own strategy, so freeing needs room for a copy. |
 | K164 | A cluster that had shrunk was refused when it was to grow again, for want of disk. | No fault | By reading: the refusal is documented, comes before any change, and estimates the margin below which the replicas would refuse writes. The estimate may be high; not measured |
 | K168 | `resolve` or `cancel` can fail although it has counted. An interrupted `cancel` does not name the workflows that went on. | Fixed | 1469 |

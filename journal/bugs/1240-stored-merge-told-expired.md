@@ -21,7 +21,7 @@ A key that expires in an erasable state leaves a second marker. A merge whose ou
 **A bug in the fix.** Independent testing paused a gateway while a key with `limit 1` filled and was erased, and 21 bookings got 200. A gateway's check reserves no place, so "merged, then erased" may be no legal order.
 Under a limit, a gateway's overtaken merge now gets 504.
 
-**A forgotten erasure.** A group that found no marker took the tombstone for an expiry. So after a forced recovery had forgotten the erasure, a merge that had been read was told 410. Every expiry of an open key leaves a marker, so with none the outcome is now unknown.
+**A forgotten erasure.** A group that found no marker took the tombstone for an expiry. So after a forced recovery had forgotten the erasure, a merge that had been read was told 410. In a group that has been recovered, the outcome with no marker is now unknown. The first fix said so in every group, which the simulator found to be needless doubt.
 The test is `a_merge_that_was_read_is_not_told_expired_if_…`, which got `Expired` before.
 
 ## Still open

@@ -30,3 +30,6 @@ The test is `a_key_that_an_earlier_release_spared_…`, which got `Expired` befo
 Counting old states as audited would have lasted only until the next new disk. Sparing each key that has facts would undo the fix for recoveries.
 
 If a shard is recovered from a replica that has lagged since before the upgrade, only `reconcile erase` brings back the old erasures that it missed, as in 0.4.0. Formats 22 and 23 wrote the old marker too, so their erasures no longer reach further states.
+
+## Still open
+Independent testing of that fix showed that an old erasure also spares a state which becomes erasable after the upgrade (`recoveries/edit_keeps_what_an_earlier_release_erased`). To tell the two apart, a group would have to store which states were erasable at its upgrade. That has not been tried.

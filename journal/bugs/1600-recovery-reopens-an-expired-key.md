@@ -19,3 +19,5 @@ About 36 bytes for good at the deciding role, for each open key that expires. Th
 ## What is left
 A key still comes back if the disks are lost between storing its tombstone and the group's logging their replies. The earlier marker, which condemns the key, cannot serve: a recovery may have come between the fence and that marker, and facts have been acknowledged since.
 Keys that expired before format 24 have no such marker.
+
+Independent testing of the fix found that a sealed key that had expired comes back too, until it expires again (`recoveries/recovery_brings_back_an_expired_sealed_key`). Its replicas let it go without telling the group. A stamp in the group's marker of the seal would show that it is due. That has not been tried.

@@ -139,7 +139,7 @@ fn follow_the_manual(options: &str, shards: usize) {
     fleet.ok(&resume);
     fleet.await_health();
 
-    assert_eq!(shop.send(r#"POST /carts/kept/lines {"id": "late", "sku": "vase", "qty": 1}"#).1["code"], "cart_sealed");
+    assert_eq!(shop.send(r#"POST /carts/kept/lines {"id": "late", "sku": "vase", "qty": 1}"#).1["code"], "lost");
     assert_eq!(shop.send(&checkout("kept", "again")).1["code"], "cart_sealed");
     assert_eq!(shop.send(&checkout("refunded", orders[1]["id"].as_str().unwrap())).1["code"], "abandoned");
     let again = shop.ok(&checkout("refunded", "again"));

@@ -58,12 +58,18 @@ impl Context<'_> {
 
     /// The outcome of a merge that found this key open, and then gone. An erasure waits for the lock of a seal or an expiry,
     /// so either has left its mark by then. With no mark, a forced recovery has forgotten the cause, or a seal has expired.
-    pub fn judge_merge(&self, role: RoleId, table: TableId, key: Bytes, facts: &Facts, is_young: bool) -> Outcome {
+    pub fn judge_merge(
+        &self,
+        (role, table, key): (RoleId, TableId, Bytes),
+        facts: &Facts,
+        is_young: bool,
+        may_have_forgotten: bool,
+    ) -> Outcome {
         let is_condemned = matches!(self.marker(&decision_of(self, &(table, key.clone()))), Some(Marker::Condemned(_)));
         if is_condemned || self.has_expired(table, &key) {
             Outcome::after_expiry(is_young)
         } else if self.erasure_of(role, &key).is_none() {
-            Outcome::MaybeMerged
+            if may_have_forgotten { Outcome::MaybeMerged } else { Outcome::after_expiry(is_young) }
         } else if was_sealed(self, self.disk.keys.partition(&key), table, &key) {
             self.judge_by_sealed_value(table, &key, facts.view())
         } else {

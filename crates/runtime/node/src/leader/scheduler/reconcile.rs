@@ -39,6 +39,10 @@ impl Context<'_> {
 }
 
 impl Scheduler {
+    pub fn was_ever_recovered(&self) -> bool {
+        self.shared.was_ever_recovered()
+    }
+
     /// Handles a request that has no workflow and no answer. Its caller may not know of the hold, and so cannot refuse it
     /// any more. It asks again when its lease is over.
     pub(super) fn hold_back(&mut self, cx: &mut Context, from: NodeId, correlation_id: CorrelationId) {
