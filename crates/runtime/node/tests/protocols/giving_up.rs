@@ -159,3 +159,13 @@ fn a_seal_does_not_give_up_on_a_shard_that_is_answering_others_late() {
     assert_eq!(cluster.ask("buy unlucky 1"), "sealed ");
     assert!(cluster.now < healed + SECOND);
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the key is still frozen")]
+fn a_seal_ends_on_a_path_that_loses_only_long_packets() {
+    let mut cluster = with_a_large_key();
+    cluster.send("buy k 1");
+    cluster.wait(120 * SECOND);
+    assert_eq!(cluster.figure(SETS[0], "frozen_keys"), 0, "the key is still frozen");
+}
