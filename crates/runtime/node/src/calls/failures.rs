@@ -14,6 +14,8 @@ const MOST_CALLS: usize = 1 << 14;
 const TELL_EVERY: Micros = 5 * SECOND;
 /// A call goes ahead of retries for this many attempts, if none of them is sent. After that its service is taken to be down.
 const MOST_FIRST_ATTEMPTS: u8 = 4;
+/// An attempt that takes this long has hung, even if it gets a response.
+const HUNG_AFTER: Micros = 10 * SECOND;
 const LONGEST_CAUSE: usize = 300;
 const LONGEST_PAUSE: Micros = 3600 * SECOND;
 
@@ -49,14 +51,20 @@ struct LastFailure {
     failure: FailedAttempt,
     /// The number of the call's attempts, if none of them has been sent, and otherwise 0.
     unsent_attempts: u8,
-    has_hung: bool,
+    urgency: Urgency,
 }
 
 impl Failures {
     /// Returns a line for the log, if one is due. Attempts with no response cannot crowd out those that had one.
     /// The call `is_unsent` if neither this attempt nor any earlier one has left a node.
     pub fn note(&mut self, now: Time, ticket: Ticket, failure: FailedAttempt, is_unsent: bool) -> Option<String> {
-        let (Ticket { id, service, .. }, has_hung) = (ticket, ticket.took >= BRISK && !is_unsent);
+        let Ticket { id, service, took, .. } = ticket;
+        // An attempt with no response may have been cut short, so its time does not show how long the next would take.
+        let urgency = match () {
+            () if took < BRISK || is_unsent => Urgency::Background,
+            () if took < HUNG_AFTER && failure.reason != Unresolved::NoResponse => Urgency::Unproven,
+            () => Urgency::Hung,
+        };
         if self.last.len() == MOST_CALLS && !self.last.contains_key(&id) {
             let next = *self.last.range(id..).chain(&self.last).next().expect("the table is full").0;
             self.last.remove(&next);
@@ -67,7 +75,7 @@ impl Failures {
             format!("has not resolved a call to `{service}`, which got {failure}")
         });
         let unsent_attempts = if is_unsent { self.last.get(&id).map_or(0, |it| it.unsent_attempts) + 1 } else { 0 };
-        self.last.insert(id, LastFailure { at: now, failure, unsent_attempts, has_hung });
+        self.last.insert(id, LastFailure { at: now, failure, unsent_attempts, urgency });
         line
     }
 
@@ -77,7 +85,11 @@ impl Failures {
 
     /// The urgency of a retry for which no client waits.
     pub fn urgency_in_background(&self, id: CallId) -> Urgency {
-        self.last.get(&id).map_or(Urgency::Unproven, |it| if it.has_hung { Urgency::Hung } else { Urgency::Background })
+        self.last.get(&id).map_or(Urgency::Unproven, |it| it.urgency)
+    }
+
+    pub fn is_known(&self, id: CallId) -> bool {
+        self.last.contains_key(&id)
     }
 
     pub fn forget(&mut self, id: CallId) {

@@ -51,7 +51,7 @@ pub enum Urgency {
     /// so a service that is down is not flooded. While retries resolve their calls they may have three eighths, since each
     /// may be keeping holds.
     Background,
-    /// The same, if this node does not know how the call's last attempt ended.
+    /// The same, if this node does not know how the call's last attempt ended, or if its response took some seconds.
     Unproven,
     /// The same, if that attempt hung.
     Hung,
@@ -168,11 +168,11 @@ impl Services {
         let window = self.windows.entry(ticket.service).or_default();
         // The retries that clients wait for may all hang, and then this is the only way to a place.
         let is_crowded_out = ticket.urgency == Urgency::Awaited && !window.admits(Urgency::Awaited as usize, free);
-        if is_crowded_out
-            && window.admits(Urgency::Background as usize, free)
-            && self.failures.urgency_in_background(ticket.id) == Urgency::Background
-        {
-            ticket.urgency = Urgency::Background;
+        if is_crowded_out && self.failures.is_known(ticket.id) {
+            let urgency = self.failures.urgency_in_background(ticket.id);
+            if urgency != Urgency::Hung && window.admits(urgency as usize, free) {
+                ticket.urgency = urgency;
+            }
         }
         let class = ticket.urgency as usize;
         window.congestion.end_promise(ticket.workflow);

@@ -127,7 +127,7 @@ fn operation(letter: char, key: &str, identity: u8, holds: &[StepId]) -> (Op, &'
                 content_type: "",
                 body: own,
             };
-            (Op::Call { call: Box::new(call), retry_seconds: 100_000, resolves: |_, _| true }, "called")
+            (Op::Call { call: Box::new(call), retry_seconds: 100_000, resolves: |status, _| status != 503 }, "called")
         }
         'e' => (Op::EarlyAnswer(Reply { status: 200, body: b"early"[..].into() }), "answered"),
         'C' | 'E' => (settle(Verdict::Commit { payload: Bytes::default() }), "committed"),

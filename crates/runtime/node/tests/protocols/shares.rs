@@ -140,6 +140,27 @@ fn calls_that_hang_keep_no_other_call_from_its_retry() {
 }
 
 #[test]
+fn nor_do_they_keep_back_one_whose_failure_took_seconds() {
+    let mut cluster = roomy();
+    (cluster.stuck, cluster.hangs) = (Some(""), true);
+    start(&mut cluster, "bad", 500, "ec");
+    cluster.wait(30 * SECOND);
+    cluster.time_out_calls();
+    cluster.wait(10 * SECOND);
+    let bad = std::mem::take(&mut cluster.hanging);
+    start(&mut cluster, "good", 20, "ec");
+    cluster.wait(1500 * MILLISECOND);
+    assert_eq!(cluster.hanging.len(), 20);
+    cluster.stuck = Some("bad");
+    for (node, id) in std::mem::replace(&mut cluster.hanging, bad) {
+        cluster.input(node, Input::Called { id, response: Ok(CallResponse::without_headers(503, [])) });
+    }
+    cluster.wait(10 * SECOND);
+    assert_eq!(attempts_for(&cluster, "good"), 40);
+    assert_eq!(cluster.figure(cluster.leader(FLOWS), "workflows_in_flight"), 500);
+}
+
+#[test]
 fn a_services_second_outage_meets_no_more_retries_than_its_first() {
     let mut cluster = roomy();
     hang_retries(&mut cluster, "first", 1000);

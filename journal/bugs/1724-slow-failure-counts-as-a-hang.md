@@ -1,0 +1,19 @@
+# 1724. One slow failure put a call behind all those that hang
+
+## How it showed
+Independent testing of the fix of [1423](1423-hanging-calls-starve-other-retries.md) found it, with `one_slow_failure_starves_a_call`. Beside 1,000 calls that hung, 45 or more of 50 good ones whose one 503 had taken 1.5 s had no retry in 120 s.
+
+## Cause
+Every attempt of over a second counted as one that had hung, and those share 32 places, which each keeps for 30 s.
+
+## Fix
+A call whose last attempt got a response within 10 s may also have the 16 places of calls of which the node knows nothing. That holds too if its client waits, and the places for such retries are taken.
+
+## What is left
+A good call whose last attempt took over a second and got no response, or took over 10 s, looks just like one that always hangs, and takes its turn among those.
+
+## Test
+`nor_do_they_keep_back_one_whose_failure_took_seconds`, in `protocols/shares.rs`. Before, none of 20 good calls was retried in 10 s.
+
+## Cost
+A service that fails slowly meets 48 retries at once, and not 32.
