@@ -116,13 +116,13 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K74 | A workflow that has begun a fold cannot be ended while the fold's shard lacks its version. | Fixed | 253 |
 | K77 | Each change of leader begins the five minutes before `resolve` again. So calls cannot be resolved while leaders move that often. `reconcile answers` fails when a lead moves. | Fixed | 1469 |
 | K78 | In a program that can fail between an effect and its commit, any client's bad input keeps units held until an operator acts. `check` only warns. | Open | Only an operator can tell whether to commit or release (journal/naming-the-effects.md), and any step can pass its budget. `check` still only warns. |
-| K79 | A recursive rule that joins a key with itself had not come to rest after 750 s. It has not been shown that it ends. | Open | Not attempted. |
+| K79 | A recursive rule that joins a key with itself had not come to rest after 750 s. It has not been shown that it ends. | Fixed | 1723 |
 | K80 | One round of a rule that is over its budget stalls that key's derived facts for good, and rules cannot be edited. A restart can cause a false stall. A long round blocks the node, and may cost it an election. | Open | Not attempted. |
-| K82 | A replica whose snapshot is always slower than the writes never catches up. | Open | Not attempted: it needs the leader to slow writes for one replica's sake. `status` reports `snapshot_restarts`. |
+| K82 | A replica whose snapshot is always slower than the writes never catches up. | Open | In part: 1720 ends the snapshot if only its syncs are slow. |
 | K83 | If all syncs of a shard take much over 3 s, it elects no leader. After failed elections, the next may begin 19 s later. | Fixed | 1429. The back-off of up to 19 s after several failed elections is deliberate and stays. |
-| K84 | A replica whose clock has stopped cannot fetch a snapshot or catch up. If a peer is away too, it does not notice that its disk hangs. | Open | Not attempted. `status` reports the slow clock. |
+| K84 | A replica whose clock has stopped cannot fetch a snapshot or catch up. If a peer is away too, it does not notice that its disk hangs. | Open | In part: 1721 lets it catch up. With a peer away too, it still waits. |
 | K86 | A rejected checkout's cart stays frozen if its shard and its gateway go down together. Adds get 504 although all of the cart's replicas are up. | Impossible | The cart's replicas hold the very same bytes as after a seal that was paid for, and all who know otherwise are down; to take adds could lose them. `status` fails, since the deciding shard is down. |
-| K87 | A workflow that merges several facts into a key that fills waits for a silent replica, and cannot be cancelled. | Open | Not attempted. |
+| K87 | A workflow that merges several facts into a key that fills waits for a silent replica, and cannot be cancelled. | Open | To refuse several facts once a majority is wholly full passed its test. But it says `full` in `an_inherited_merge_is_not_called_full_…`, and leaves a key with room for fewer, so it was dropped. |
 | K89 | While a leader lacks a call's key, requests of that route get 504. Those that a new leader admits first take their holds and keep them. | Fixed in part; rest Impossible | 1427. A request whose way depends on a seal or read gets 504: only taking its holds shows whether it calls, and 503 would be untrue if another leader has the key. `status` reports `lacks_key`. |
 | K90 | Some valid responses never resolve a call, so a charged checkout waits for an operator: a head of over 32 KiB or 1,024 headers, or no length with an empty body or a bare number. | Fixed in part; rest Impossible | 1214 for heads. With no length, an empty body or a bare number has the same bytes as a response that was cut (bug 245); `status` lists the call with that cause. |
 | K91 | Checkouts that begin with a well-formed address of the wrong host keep that address. Correcting the setting does not free them. | Impossible | A wrong host cannot be told from a right one that failed, and may have charged; to send the call elsewhere could charge twice. The calls are listed as stuck with their cause, and `resolve` or `reconcile answers` frees them. |
