@@ -13,3 +13,6 @@ A claim may still refuse a request that has no `once` and counts nothing, as the
 **Test.** `a_claim_that_a_newer_token_may_change_…`, which failed before.
 
 **Cost.** A program that has such a claim in a key, a fact, or a test before a `once` must mark it at its next edit.
+
+**Waits and errors.** Independent testing of tokens found that an unmarked claim could still keep a paid request's repeat from its answer: with 504 through a wait before the `once`, and with 422 through a divisor. Only steps with arms were forks.
+A wait that such a claim decides is now one too, and the test's new cases failed before that. **The divisor is open,** and no fix was tried: it needs the tests against zero that `Failures` follows, or it would reject safe programs. An unmarked setting can do both, by reading.

@@ -240,6 +240,9 @@ impl<'a> Checker<'a> {
         if is_racy {
             self.racy_read(RacyRead { span: step.span, state, name }, &inputs);
         }
+        if let Some(until) = until.filter(|_| self.changeable == Changeable::Claim) {
+            inputs.setting = inputs.setting.or(self.values.setting(until));
+        }
         inputs
     }
 
@@ -293,7 +296,10 @@ impl<'a> Checker<'a> {
         }
         let is_local = matches!(step.op, Op::Let { .. } | Op::Narrow { .. } | Op::If { .. });
         let can_differ = !is_local || !inputs.racy_reads.is_empty() || inputs.setting.is_some();
-        path.stream.may_repeat() && !step.arms.is_empty() && can_differ
+        // A wait that a newer token makes endless keeps a retry from whatever follows.
+        let may_wait_for_ever =
+            self.changeable == Changeable::Claim && step.op.waits_for_data() && inputs.setting.is_some();
+        path.stream.may_repeat() && (!step.arms.is_empty() || may_wait_for_ever) && can_differ
     }
 
     fn arm(&mut self, step: &Step, arm: &'a Arm, inputs: &Inputs, mut path: Path) {

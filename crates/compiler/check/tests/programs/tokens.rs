@@ -42,6 +42,8 @@ fn a_claim_that_a_newer_token_may_change_decides_nothing_about_a_repeat_unless_i
     let (once, gold) = (r#"at Desk[user] ordered "the first counts""#, r#"if plan != "gold" => error 403 "no" "No.""#);
     for steps in [
         format!("once id, plan {once}"),
+        format!("read notes[plan] as all until id in all |> once id {once}"),
+        format!("read notes[user] as all until plan in all |> once id {once}"),
         format!("{gold} |> once id {once}"),
         format!("{gold} |> merge 1 into points[user] by id"),
         "let amount = count(plan) |> merge amount into points[user] by id".into(),
@@ -54,7 +56,18 @@ fn a_claim_that_a_newer_token_may_change_decides_nothing_about_a_repeat_unless_i
     for steps in [
         format!("once id {once} |> {gold} |> merge count(plan) into points[user] by id"),
         format!("{gold} |> merge id into notes[user]"),
+        format!("read notes[user] as all until id in all |> once id {once}"),
+        "read notes[plan] as all until id in all |> merge id into notes[user]".into(),
     ] {
         assert_eq!(errors_with_a_plan("", &steps), "", "{steps}");
     }
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the division is accepted")]
+fn nor_does_it_keep_a_repeat_from_its_answer_by_a_runtime_error() {
+    let steps = r#"let share = 100 / count(plan) |> once id at Desk[user] ordered "the first counts"
+        |> merge share into points[user] by id"#;
+    assert_ne!(errors_with_a_plan("", steps), "", "the division is accepted");
 }
