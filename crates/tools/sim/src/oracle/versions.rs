@@ -12,7 +12,7 @@ use becalm_node::TableId;
 use super::ledger::Ledger;
 use super::rules::Derivable;
 use super::wire::Wire;
-use super::{Judge, bounds, lattices};
+use super::{Judge, bounds, expiry, lattices};
 use crate::history::Moment;
 use crate::release::Release;
 use crate::under_test::state_of;
@@ -64,6 +64,7 @@ pub fn check_retired(judge: &Judge, ledger: &mut Ledger, counts: &mut Counts) ->
             bounds::check_outcomes(&judge, ledger)?;
             lattices::attribute_rejections(&judge, ledger, &derivable)?;
             lattices::check(&judge, ledger, &derivable)?;
+            expiry::check(&judge, ledger)?;
         }
     }
     Ok(())
