@@ -741,3 +741,30 @@ Each of the first four showed twice, and its control passed.
 - A second `erase` of a key that 0.4.0 erased gets 410, and its spared facts stay.
 - `%2F` in a parameter may add a segment behind the proxy of find 2.
 - Not tried: 1307, 1525, 1526, and an unsafe edit after a restore (1308).
+
+### The fixes of disks, agents and restores, at 31356969
+#### Finds
+Each script's control passes.
+
+1. **A word for a running node outlives its writes** (1348, P57; `word_for_a_running_node_outlives_its_writes`, 3 of 3). The manual allows `prepare --moved` beside running nodes. A node that then writes before its restart never deletes the word, since `AnchorFile::open_as` sets `vouched_at` only if the hash matches. After a revert with no boot the word overrules the memory anchor, and a read gets 200 without an acknowledged write.
+2. **A renamed restore lets its original start** (1461; `renamed_restore_lets_its_original_start`, 2 of 2). `Succession::later` takes the folder for deleted. The original reads without the restore's writes. The restore then starts too, and both acknowledge writes.
+3. **A second restore is resumed beside the first** (1461; `second_restore_is_resumed_beside_the_first`, 2 of 2). `announce` runs only as the earlier cluster starts, so one that already runs is not found. No waiver is needed, and `status` passes for both.
+4. **An original that started first at other addresses is missed too** (1461; `restore_misses_an_original_that_started_first`, 2 of 2). The cause is the same.
+5. **A snapshot from before the agents votes twice** (1564; `snapshot_from_before_the_agents_votes_twice`, 2 of 2). It has data, no ledger and no notes, so `is_the_first` in `ledger.rs` holds. Two maps of version 2 were confirmed. No loss of data was shown.
+6. **With a read-only `/dev/shm`, a copied folder of `up` never starts** (`move_fails_without_shared_memory`, 2 of 2). `--moved` does not help. `adopt_anchor` fails with what reads as a warning. That code came with the fix of 1348.
+
+#### What held
+- A renamed folder of `up` starts with a read-only `/dev/shm` (1 run).
+- `up` refuses an original whose resumed restore has kept its name (1 run). A cluster that starts after a held restore is found (2 runs).
+- A word for a stopped node does not count again (1 run). Nor did a revert give a wrong read when the third replica had seen the later state (1 run).
+- An agent that is reverted to after its first start has no vote for the first map (2 runs).
+- Backups succeeded beside nodes that were killed over and over (6), a dead machine (1) and a paused one (1). The last took 26 s, against 21 s with the command from before the fix. They were not restored.
+
+#### Leads
+These come from reading.
+- `resume` writes `replaces-its-original` only if that run resumed a shard. If it is killed just before, a second run never writes it.
+- `up --restored` on a replaced original skips the check, even while its restore runs. The restore is then the one that is refused.
+- Without `/dev/shm`, `prepare --moved` stops at the machine's first replica.
+- `prepare --once` takes any error in finding the machine's nodes for a spare, and writes its note. It also syncs the note, but not the folders.
+- `docs/known-issues.md` links to two deleted scripts. `docs/up.md` does not describe the refusal that `backups.md` links to.
+- Not run: 1347, 1468, 1473, 1567, 1569, 1640, fast clocks in 1565, drills, and upgrades from 0.4.0.

@@ -43,3 +43,5 @@ These concern values that format 20 or 21 stored with colliding tags.
 And in any data, two identities that differ only in which of the two records has the field, with the same bytes in it, are taken for one. Other bytes for either would make its repeats pay twice.
 
 Each of the three has a test in `emitted/former_tags.rs` that is expected to fail.
+
+**A longer search** of round trips, with 15 seeds of 100 types, was clean for today's values. That of format 21 failed in 6, such as `ROUND_TRIP_SEED=7`. By its output, two keys of a map that differ only in a hidden field become one. That was not traced.

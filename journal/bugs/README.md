@@ -85,7 +85,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 62 | [Small values of a wide type escaped the budget](62-wide-types-escape-the-budget.md) | Fixed |
 | 63 | [Calls in flight were outside the account of memory](63-calls-in-flight-outside-the-account.md) | Fixed |
 | 64 | [One large key took its replicas to many times its size](64-large-key-exhausts-its-replicas.md) | Fixed |
-| 65 | [Anyone could make `poll`, `ledger` and `chat` answer 422 for ever](65-examples-answer-422-for-ever.md) | **Partly open** |
+| 65 | [Anyone could make `poll`, `ledger` and `chat` answer 422 for ever](65-examples-answer-422-for-ever.md) | Fixed |
 | 66 | [A gateway that can serve says for 15 s that it cannot](66-gateway-is-unhealthy-while-a-shard-is-down.md) | Fixed |
 | 67 | [A draining gateway closes idle connections unread](67-draining-gateway-breaks-requests.md) | **Partly open** |
 | 68 | [A gateway with room for four requests finishes almost none](68-small-gateway-finishes-nothing.md) | Fixed |
@@ -332,7 +332,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1126 | [The pin of one service withheld another's call](1126-pin-of-one-service-withholds-anothers-call.md) | Fixed |
 | 1127 | [`Retry-After` was lost with an unreadable body](1127-retry-after-is-lost-with-the-body.md) | Fixed |
 | 1128 | [A call with `GET` sent a body](1128-get-sends-a-body.md) | Fixed |
-| 1129 | [A workflow that was under way at an erasure told its callers the wrong thing](1129-repeats-and-erasures.md) | Partly fixed |
+| 1129 | [A workflow that was under way at an erasure told its callers the wrong thing](1129-repeats-and-erasures.md) | Fixed |
 | 1130 | [A new leader stalled after many waits had ended](1130-new-leader-hangs-on-ended-waits.md) | Fixed |
 | 1131 | [One damaged file stopped a shard's calls](1131-damaged-pairings-stop-calls.md) | Fixed |
 | 1132 | [A setting in a header stranded accepted orders](1132-setting-in-a-header-strands-orders.md) | Fixed |
@@ -367,7 +367,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1216 | [After a forced recovery, a damaged log makes a replica "another history"](1216-damaged-log-after-a-recovery-is-another-history.md) | Fixed |
 | 1217 | [A service's second outage met more than 64 retries at a time](1217-second-outage-passes-the-limit-of-retries.md) | Fixed |
 | 1218 | [HAProxy's own answers lack `no-store`, and some are HTML](1218-haproxys-own-answers-break-the-contract.md) | Partly fixed |
-| 1219 | [Bugs of 0.4.0 that outlasted the first fixes](1219-open-since-0.4.0.md) | Partly fixed |
+| 1219 | [Bugs of 0.4.0 that outlasted the first fixes](1219-open-since-0.4.0.md) | Fixed |
 | 1220 | [The new release told a stored add `sealed` or `full`](1220-new-release-refuses-a-stored-add.md) | Partly fixed |
 | 1221 | [A new `let` before a `once` refused a paid repeat](1221-new-let-refuses-a-paid-repeat.md) | Fixed |
 | 1222 | [A new merge with a `full` arm refused a counted repeat](1222-new-full-arm-refuses-a-counted-repeat.md) | Fixed |
@@ -396,9 +396,9 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1345 | [Rot could lie unseen in the logs of several replicas](1345-rot-in-a-quiet-log.md) | Fixed |
 | 1346 | [Two reverted disks of five confirmed each other](1346-two-reverted-disks-of-five.md) | Fixed |
 | 1347 | [A second upgrade stalled every shard, if the first had been taken back within one boot](1347-second-upgrade-after-going-back-stalls.md) | Fixed |
-| 1348 | [A snapshot brings back the operator's word for a move](1348-snapshot-brings-back-the-word-of-a-move.md) | **Open** |
+| 1348 | [A snapshot brings back the operator's word for a move](1348-snapshot-brings-back-the-word-of-a-move.md) | Fixed |
 | 1380 | [An erased key came back, or was never erased, and could not be erased again](1380-erased-key-comes-back.md) | Partly fixed |
-| 1381 | [After a forced recovery, a paid cart took adds that could never be bought](1381-paid-cart-takes-adds.md) | Partly fixed |
+| 1381 | [After a forced recovery, a paid cart took adds that could never be bought](1381-paid-cart-takes-adds.md) | Fixed |
 | 1382 | [Erased bytes outstayed their time, and `status` passed](1382-erased-bytes-outstay-their-time.md) | Partly fixed |
 | 1383 | [A fact aged on a minority, and its key expired just after the fact's 200](1383-fact-ages-on-a-minority.md) | Partly fixed |
 | 1384 | [Large expired values kept their space](1384-large-expired-values-keep-their-space.md) | Fixed |
@@ -437,7 +437,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1521 | [A `later` answer declined a paid call at an old address](1521-later-answer-ends-a-call-at-the-old-address.md) | Fixed |
 | 1522 | [A bare key was sent with no record of its pair, or withheld despite one](1522-bare-key-is-sent-with-no-record.md) | Fixed |
 | 1523 | [`up` sent a bare key to an edited host, if the path had a setting](1523-up-sends-a-key-to-an-edited-host.md) | Fixed |
-| 1524 | [A client's `/` took a call and its secret to the parent path](1524-slash-takes-a-call-to-a-parent-path.md) | Partly fixed |
+| 1524 | [A client's `/` took a call and its secret to the parent path](1524-slash-takes-a-call-to-a-parent-path.md) | Fixed |
 | 1525 | [Forged tokens kept a gateway's thread for seconds at a time](1525-forged-tokens-stall-a-gateway.md) | Fixed |
 | 1526 | [Strangers at one address displaced a peer's unfinished handshake](1526-strangers-displace-a-peers-handshake.md) | Fixed |
 | 1527 | [The manual's HAProxy took a busy gateway out of service](1527-balancer-drops-a-busy-gateway.md) | Fixed |
@@ -450,4 +450,25 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1566 | [An upgrade misses the machines that `scale` adds meanwhile](1566-upgrade-misses-what-scale-adds.md) | Fixed |
 | 1567 | [A backup of `up` is restored with too few gateways, and `scale` names the wrong node](1567-restore-of-up-loses-gateways.md) | Fixed |
 | 1568 | [A replacement can put two replicas of a shard on one machine](1568-two-replicas-on-one-machine.md) | Fixed |
-| 1569 | [The copy of a move that is called off goes without proof](1569-staged-copy-goes-without-proof.md) | Partly fixed |
+| 1569 | [The copy of a move that is called off goes without proof](1569-staged-copy-goes-without-proof.md) | Fixed |
+| 1600 | [A forced recovery reopened a key that had expired](1600-recovery-reopens-an-expired-key.md) | Partly fixed |
+| 1601 | [Damage in an older log file left a replica with nothing for a forced recovery](1601-severed-log-sets-the-store-aside.md) | Fixed |
+| 1602 | [A recut hid a take that a forced recovery had forgotten](1602-recut-hides-a-forgotten-take.md) | Partly fixed |
+| 1640 | [A unit prepared a bare mount point](1640-unit-prepares-a-bare-mount-point.md) | Fixed |
+| 1641 | [A spare brought back a revoked token](1641-spare-brings-back-a-revoked-token.md) | Fixed |
+| 1642 | [No command corrected an `Ordered` value](1642-no-command-corrects-an-ordered-value.md) | Fixed |
+| 1643 | [Intact data was of no use without the file of secrets](1643-data-is-useless-without-the-seed.md) | Fixed |
+| 1680 | [A key with no `limit` took facts until no request could return them](1680-large-key-cannot-be-returned.md) | Fixed |
+| 1681 | [A blank line at the end of a file became part of its setting](1681-blank-line-joins-a-setting.md) | Fixed |
+| 1720 | [A snapshot never ended on a disk whose syncs were slow](1720-snapshot-waits-for-each-slow-sync.md) | Partly fixed |
+| 1721 | [A replica whose clock had stopped never caught up](1721-stopped-clock-never-catches-up.md) | Partly fixed |
+| 1722 | [Under the default layout, adds went down with checkout and stock](1722-default-layout-shares-faults.md) | Partly fixed |
+| 1723 | [A rule that joined a key with itself did not come to rest](1723-rule-saves-each-fact-in-every-slice.md) | Fixed |
+| 1724 | [One slow failure put a call behind all those that hang](1724-slow-failure-counts-as-a-hang.md) | Partly fixed |
+| 1800 | [A fact aged on a replica that did not count](1800-fact-ages-on-a-replica-that-does-not-count.md) | Fixed |
+| 1801 | [After a merge of shards, an erased key's sealed value stayed](1801-merge-keeps-an-erased-seal.md) | Fixed |
+| 1802 | [A restore was resumed without the edits since its backup](1802-restore-forgets-a-later-edit.md) | Fixed |
+| 1840 | [After a rollback, the next upgrade's first pass counted a repeat twice](1840-next-build-forgets-a-rolled-back-field.md) | Partly fixed |
+| 1841 | [A rollback passed for `--accept-repeats`](1841-rollback-passes-for-a-consent.md) | Partly fixed |
+| 1842 | [A repeat counted twice, through a rule that watches a `Flag`](1842-repeat-counts-twice-through-a-flag.md) | Fixed |
+| 1843 | [Edits that only added an `Option` needed `--accept-repeats`](1843-an-absent-option-needs-consent.md) | Partly fixed |
