@@ -44,7 +44,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K36 | A bar does not stop a workflow that remembers a first call from making a second. If the second was forgotten, it is made again, perhaps after the service has dropped its key. | Fixed | 1464 |
 | K37 | A partly forgotten workflow sends its call under the old key, with a fresh `retry for` and perhaps another body. A wholly forgotten one is not in doubt at its first attempt, so a refusal can hide its charge. | Fixed, given the bars | A barred workflow begins no call (1464), and `resume` needs the bars (1460). A wholly forgotten request that was charged is in those records; if the file omits it, nothing can know. By reading. |
 | K38 | A restore or a forced recovery brings erased and expired keys back. The cluster keeps no list of erasures. The numbered steps of a restore do not include sending them again. | Fixed | 1463, where the deciding role forgot too. The list must be the operator's, since no disk has it. |
-| K39 | What is left of an old cluster goes on charging beside its restored copy. Nothing fences it, and the quiet time does not count from its stop. | Fixed for `up`; the rest Impossible | 1461 has the argument. |
+| K39 | What is left of an old cluster goes on charging beside its restored copy. Nothing fences it, and the quiet time does not count from its stop. | Fixed in part for `up`; otherwise Impossible | 1461 has the argument. |
 | K40 | After a forced recovery of a cart's shard, a cart with a confirmed order can be open again, and take adds that are never bought. | Fixed | 1381 |
 | K41 | A key that an operator marks as sealed has no note. It reads as open and acknowledges adds, but can never be bought. No command corrects an `Ordered` value either. | Fixed | 1465, 1642. |
 | K42 | Two requests are both told that they sealed one key. It takes a recovery from a deposed leader, a key's shard that forgot the other seal, and no mark. | Impossible | No surviving disk has the other seal. `resume` now needs the marks or their waiver (1460). By reading. |
@@ -76,7 +76,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | c2 | After a restore or a forced recovery, nothing says that `resume` needs any payment barred or any counter counted. A cart is charged twice, stock is oversold, or an order is confirmed with no money. | Fixed | 1460. That a file is whole cannot be known: only the provider has the records. |
 | c3 | "An answer without them always counts". A retry's refusal hides a charge, and the holds are released. `becalm check` only warns, and not for a 400 or a 402. Quillmart's earlier program stays so until it is replaced. | Fixed | In 0.5.0 (1121-1128): every answer but a 2xx or 402 must say `when in doubt`. So is c3. |
 | c4 | After a restore or a forced recovery, "The key is back", and is served. None of the numbered steps of either procedure sends erasures again. | Fixed | 1463, where the deciding role forgot too. The list must be the operator's, since no disk has it. |
-| c5 | The old cluster "could go on charging" beside the restored one. A charge that lands or shows after 300 s follows a checkout that was resolved as declined. | Fixed for `up`; the rest Impossible | 1461 has the argument. |
+| c5 | The old cluster "could go on charging" beside the restored one. A charge that lands or shows after 300 s follows a checkout that was resolved as declined. | Fixed in part for `up`; otherwise Impossible | 1461 has the argument. |
 | c6 | "nothing stops you here, and anybody could then read its users' answers". | Fixed | 1041, 1306 |
 | c7 | A bare key goes to another provider's address, after 0.1.0 or in a shard with no data. Bug 433. A kept `account=` name on another account's key is believed, so a retry can charge twice. | Open | As K9. A kept `account=` on another account's key is Impossible to check: only the provider knows. |
 | c8 | The scheduled commands have no `--verify`. Backups share their files, so one damaged file spoils each that uses it, while `--keep 14` drops the older good ones. | Fixed | As K16 |

@@ -17,6 +17,10 @@ A restored folder also took the addresses of its stopped cluster, which then sta
 For that case the user's cache lists each cluster's restores (`launch/succession.rs`). An original that starts beside a held restore adds its new addresses to that one's `old_nodes`. Once the restore is resumed, `up` refuses the original,
 until the user gives `--moved`, after which it refuses the restore. A restore that is deleted, never resumed, or resumed with `--waive old-cluster` keeps nothing out. The first design had a restore do so from its first start, so a copy for tests would have stopped the real cluster.
 
+## What is still open under `up`
+Independent testing found three gaps. A restore that is renamed is taken for deleted, so its original starts: the cache should keep that it was resumed.
+And addresses are announced only when the earlier cluster starts, so a restore misses an earlier restore, or an original that had started first: the later one should fetch them. Neither fix has been tried.
+
 ## What cannot be fixed
 Take two runs. In one, every machine loses power and returns. In the other, the same happens, and meanwhile a backup is restored and resumed elsewhere. Until a message from the restore arrives, the old nodes have the same disks and inputs in both.
 In the first run they must retry their calls with no operator. So they do in the second, and no message need ever arrive. Only what both depend on can tell them apart: the services, by a revoked key; or a witness outside the cluster, as the cache is for `up`.

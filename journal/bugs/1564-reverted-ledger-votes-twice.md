@@ -30,6 +30,7 @@ It costs each agent one request to every other at its start, repeated while any 
 
 ## What is left
 A machine whose memory is reverted with its disk. And a lost disk whose replicas are rebuilt by `start`, with no agent, in the middle of the first change: that machine is then exactly like one that never had an agent.
+Independent testing showed the same with a snapshot from before the agents. Dropping the second case above would fix both, and has not been tried.
 
 ## Tests
 `a_ledger_keeps_its_number_through_a_restart_unless_it_has_been_reverted_in_place`, and the simulation's votes in two halves. On real processes, `a_ledger_that_was_reverted_in_place_makes_no_majority_…` and `an_agent_that_has_lost_its_vote_for_the_first_map_helps_to_choose_no_other`.

@@ -22,9 +22,10 @@ pub fn adopt_anchor(path: &Path) -> io::Result<()> {
     let (file, here) = (File::options().write(true).open(path)?, Origin::of(path)?);
     file.write_all_at(&here.encode(), ANCHOR_BYTES)?;
     file.sync_all()?;
-    leave_word(path, &here, xxh3_64(&bytes)).map_err(|error| {
-        io::Error::new(error.kind(), format!("cannot write in /dev/shm, so the node will wait for its peers: {error}"))
-    })
+    if let Err(error) = leave_word(path, &here, xxh3_64(&bytes)) {
+        eprintln!("warning: cannot write in /dev/shm, so the node will wait for its peers: {error}");
+    }
+    Ok(())
 }
 
 /// Whether an operator has vouched for an anchor with these `bytes`.

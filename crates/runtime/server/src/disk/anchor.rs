@@ -10,7 +10,7 @@
 
 use std::fs;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use becalm_cluster::ANCHOR_BYTES;
 use becalm_node::{Anchor, Continuity, Incarnation, Position};
@@ -18,9 +18,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::adoption;
 use super::blocks::BlockFile;
-use super::files::{make_private, sync_parents};
+use super::files::{make_private, sync_parents, unless_missing};
 use super::log::Log;
-use super::memory_anchor::{MemoryAnchor, Progress, delete_word, forget_originals};
+use super::memory_anchor::{MemoryAnchor, Progress, forget_originals, path_of_word};
 use super::origin::Origin;
 use super::segment::{Patch, Segment};
 
@@ -38,8 +38,8 @@ pub struct AnchorFile {
     /// Up to this many writes, each fills the rest of its copy with zeros.
     clears_until: u64,
     memory: Option<MemoryAnchor>,
-    /// The origin under which an operator's word for this anchor is filed, until the first commit.
-    vouched_at: Option<Origin>,
+    /// Where an operator's word for this anchor would be. One may be given while the node runs, so every commit deletes it.
+    word: Option<PathBuf>,
     /// What was known of the anchor when the file was opened.
     pub continuity: Continuity,
 }
@@ -97,12 +97,13 @@ impl AnchorFile {
         let writes = found.as_ref().map_or(0, |found| found.writes);
         let (file, continuity) = (BlockFile::open(path)?, Continuity::Unknown);
         let mut anchors =
-            AnchorFile { file, owner, writes, unwritten, clears_until: 0, memory: None, vouched_at: None, continuity };
+            AnchorFile { file, owner, writes, unwritten, clears_until: 0, memory: None, word: None, continuity };
         if let Some(here) = here {
             let warn = |error: &io::Error| tracing::warn!(%error, "cannot keep an anchor in /dev/shm, so each start will wait for the node's peers");
             anchors.memory = MemoryAnchor::open(path, former, &here).inspect_err(warn).ok();
-            anchors.vouched_at = adoption::is_vouched(&here, &bytes).then_some(here);
-            anchors.compare_with_memory(former, found.as_mut())?;
+            anchors.word = path_of_word(&here).ok().filter(|_| anchors.memory.is_some());
+            let is_vouched = anchors.word.is_some() && adoption::is_vouched(&here, &bytes);
+            anchors.compare_with_memory(former, found.as_mut(), is_vouched)?;
         }
         make_private(path)?;
         if found.is_some() {
@@ -112,10 +113,10 @@ impl AnchorFile {
         Ok((anchors, found))
     }
 
-    fn compare_with_memory(&mut self, owner: u64, found: Option<&mut Found>) -> io::Result<()> {
+    fn compare_with_memory(&mut self, owner: u64, found: Option<&mut Found>, is_vouched: bool) -> io::Result<()> {
         let remembered = self.memory.as_ref().and_then(|memory| memory.progress);
         match (found, remembered) {
-            (Some(found), _) if self.vouched_at.is_some() => {
+            (Some(found), _) if is_vouched => {
                 self.continuity = Continuity::Vouched;
                 if let Some(memory) = &mut self.memory {
                     memory.forget().and_then(|()| forget_originals(owner, found.anchor))?;
@@ -154,8 +155,7 @@ impl AnchorFile {
     /// covers the anchor's file, and the anchor can carry a copy of the log's last write. Otherwise the log is synced
     /// first, and then the anchor. If the disk is full, this may be called again.
     pub fn commit(&mut self, log: &mut Log, anchor: Anchor) -> io::Result<()> {
-        self.vouched_at.iter().try_for_each(delete_word)?;
-        self.vouched_at = None;
+        self.word.iter().try_for_each(|word| unless_missing(fs::remove_file(word)).map(drop))?;
         self.memory.iter_mut().try_for_each(|memory| memory.note_writing(anchor))?;
         self.commit_to_one_copy(log, anchor)?;
         // An idle node might not write the other copy for a long time.

@@ -342,6 +342,21 @@ fn a_snapshot_from_after_an_adoption_does_not_bring_that_word_back() {
 }
 
 #[test]
+fn a_word_for_a_running_node_does_not_outlast_its_next_write() {
+    let mut machine = Machine::new(&crate::os::random().to_string());
+    machine.1.detects_copies = true;
+    let anchor = machine.run(|node| {
+        node.commit(3, 10);
+        adopt_anchor(&machine.1.storage.anchor).unwrap();
+        let anchor = fs::read(&machine.1.storage.anchor).unwrap();
+        node.commit(1, 10);
+        anchor
+    });
+    fs::write(&machine.1.storage.anchor, anchor).unwrap();
+    assert_eq!(machine.run(|node| node.continuity), Continuity::Unknown);
+}
+
+#[test]
 fn an_original_is_no_longer_proven_once_its_copy_has_been_adopted_on_the_same_machine() {
     let [mut original, mut moved] = ["a", "a"].map(Machine::new);
     (original.1.detects_copies, moved.1.detects_copies) = (true, true);

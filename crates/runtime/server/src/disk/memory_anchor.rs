@@ -91,14 +91,14 @@ pub fn delete(owner: u64, origin: &Origin) {
 
 /// Leaves a number for the next start of this anchor's node, which may run as another user than this process.
 pub fn leave_word(anchor: &Path, origin: &Origin, word: u64) -> io::Result<()> {
-    delete_word(origin)?;
+    delete(OPERATOR, origin);
     let mut memory = MemoryAnchor::open(anchor, OPERATOR, origin)?;
     memory.note_synced(Anchor { incarnation: Incarnation::NONE, position: Position(word) })?;
     fchown(&memory.file, Some(anchor.metadata()?.uid()).filter(|_| os::user() == 0), None)
 }
 
-pub fn delete_word(origin: &Origin) -> io::Result<()> {
-    unless_missing(fs::remove_file(path_of(OPERATOR, origin)?)).map(drop)
+pub fn path_of_word(origin: &Origin) -> io::Result<PathBuf> {
+    path_of(OPERATOR, origin)
 }
 
 pub fn read_word(origin: &Origin) -> Option<u64> {
