@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
+use becalm_cluster::guards::Credential;
 use becalm_cluster::{Cluster, Deployed, SettingValue};
 use becalm_operate::admin::{Admin, TIMEOUT};
 
@@ -51,10 +52,15 @@ fn reopened(cluster: &Cluster, present: &Loaded, earlier: &Loaded) -> Vec<String
         value => value.read().ok(),
     };
     let [present, earlier] = [present, earlier].map(|it| becalm_launch::terms::credentials(it.to_emit()));
-    let reopened = present.iter().filter(|now| earlier.iter().any(|before| now.shuts_out(before, &setting)));
-    reopened
-        .map(|it| format!("request `{}` takes a token with another secret, other keys or another audience", it.request))
-        .collect()
+    let refusal = |now: &Credential| {
+        let before = earlier.iter().find(|before| now.shuts_out(before, &setting))?;
+        Some(if before.first_name == now.first_name || before.route == now.route {
+            format!("request `{}` takes a token with another secret, other keys or another audience", now.request)
+        } else {
+            format!("request `{}` serves paths of `{}` without the same token", before.request, now.request)
+        })
+    };
+    present.iter().filter_map(refusal).collect()
 }
 
 /// Gives the index of the latest build, and the version to go back to. Each build comes with the version that its node serves.

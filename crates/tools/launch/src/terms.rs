@@ -4,9 +4,11 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use becalm_cluster::SettingValue;
-use becalm_cluster::guards::{Credential, CredentialPart, FOR_EVER, Guards, Memory, Promise, Shortfall, Term, Terms};
+use becalm_cluster::guards::{
+    Credential, CredentialPart, FOR_EVER, Guards, Matcher, Memory, Pattern, Promise, Shortfall, Term, Terms,
+};
 use becalm_emit::Source;
-use becalm_ir::{Count, Duration, ExprKind, Op, Program, Request, Segment, SettingId};
+use becalm_ir::{Count, Duration, ExprKind, Op, Program, Request, Segment, SettingId, Type};
 use becalm_node::Expiring;
 
 /// A program's terms under the settings that are `given`, and the defaults of the others.
@@ -96,19 +98,39 @@ pub fn credentials(source: Source) -> Vec<Credential> {
         let setting = &program.settings[id];
         CredentialPart { setting: Some(setting.name.clone()), text: setting.default.clone() }
     };
-    let signed = |token: &becalm_ir::Token| match &token.audience.kind {
-        ExprKind::Text(text) => vec![setting(token.keys), CredentialPart { setting: None, text: Some(text.clone()) }],
-        ExprKind::Setting(id) => vec![setting(token.keys), setting(*id)],
-        _ => unreachable!("an audience is a literal or a setting"),
+    let part = |kind: &ExprKind| match kind {
+        ExprKind::Text(text) => CredentialPart { setting: None, text: Some(text.clone()) },
+        ExprKind::Setting(id) => setting(*id),
+        _ => unreachable!("an issuer or an audience is a literal or a setting"),
     };
+    let signed = |token: &becalm_ir::Token| vec![setting(token.keys), part(&token.audience.kind)];
     let credential = |request: &Request| Credential {
         version: becalm_emit::version(source),
         request: request.name.clone(),
         first_name: program.first_name_of_request(request).into(),
         route: route_of(request),
+        pattern: pattern_of(program, request),
+        issuer: request.token.map(|id| part(&program.tokens[id].issuer.kind)),
+        claims: (request.params.iter())
+            .map(|&id| (program.first_name_of_param(id).into(), request.claim_of(id).map(Into::into)))
+            .collect(),
         parts: request.token.map_or(Vec::from_iter(request.bearer.map(setting)), |id| signed(&program.tokens[id])),
     };
     program.requests.iter().map(credential).collect()
+}
+
+fn pattern_of(program: &Program, request: &Request) -> Pattern {
+    let matcher = |segment: &Segment| match segment {
+        Segment::Literal(word) => Matcher::Word(word.clone()),
+        Segment::Param(id) => match &program.variables[*id].ty {
+            Type::Int(range) => range.map_or(Matcher::Int(i64::MIN, i64::MAX), |(low, high)| Matcher::Int(low, high)),
+            Type::Text(Some(rule)) => {
+                Matcher::Text { length: rule.length, alphabet: rule.alphabet.clone().unwrap_or(vec![(0, u8::MAX)]) }
+            }
+            _ => Matcher::Any,
+        },
+    };
+    Pattern([Matcher::Word(request.method.name().into())].into_iter().chain(request.path.iter().map(matcher)).collect())
 }
 
 /// A request's method and path, without the names of its parameters.

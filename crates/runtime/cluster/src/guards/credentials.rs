@@ -3,12 +3,12 @@
 //! Any edit may change those, and any restart their values, so no guard has them. A guard only says that one version of a build
 //! has been served in place of another. Binaries that know nothing of the later version go by the guards' names alone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_node::Version;
 use serde::{Deserialize, Serialize};
 
-use super::{BuildTerms, Guards, Promise, Shortfall, Term, Terms};
+use super::{BuildTerms, Guards, Pattern, Promise, Shortfall, Term, Terms};
 
 /// What a client must show for one request of one version.
 #[derive(Clone, Serialize, Deserialize)]
@@ -17,8 +17,12 @@ pub struct Credential {
     pub request: String,
     pub first_name: String,
     pub route: String,
+    pub pattern: Pattern,
     /// Nothing; or a secret; or the keys and the audience of a signed token.
     pub parts: Vec<CredentialPart>,
+    pub issuer: Option<CredentialPart>,
+    /// The first name of each parameter, and the claim that gives it, if one does.
+    pub claims: BTreeMap<String, Option<String>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -29,14 +33,27 @@ pub struct CredentialPart {
 }
 
 impl Credential {
-    /// Whether the same request of an `earlier` version admits other clients than this one.
+    /// Whether a request of an `earlier` version, with this one's name or a route that overlaps, admits other clients or trusts
+    /// them further.
     pub fn shuts_out(&self, earlier: &Credential, setting: &impl Fn(&str) -> Option<String>) -> bool {
         let value = |part: &CredentialPart| {
             part.setting.as_deref().and_then(setting).or_else(|| part.text.clone()).ok_or_else(|| part.setting.clone())
         };
-        (self.route == earlier.route || self.first_name == earlier.first_name)
-            && !self.parts.is_empty()
-            && !self.parts.iter().map(value).eq(earlier.parts.iter().map(value))
+        let is_same_request = self.route == earlier.route || self.first_name == earlier.first_name;
+        if self.parts.is_empty() || !(is_same_request || self.pattern.overlaps(&earlier.pattern)) {
+            return false;
+        }
+        let has_other_users =
+            !self.issuer.iter().map(value).eq(earlier.issuer.iter().map(value)) || !earlier.keeps_claims_of(self);
+        // Under one name or route, the issuer and the claims have guards of their own, which take consents.
+        !self.parts.iter().map(value).eq(earlier.parts.iter().map(value)) || (has_other_users && !is_same_request)
+    }
+
+    fn keeps_claims_of(&self, other: &Credential) -> bool {
+        other.claims.iter().filter(|(_, claim)| claim.is_some()).all(|(param, claim)| match self.claims.get(param) {
+            Some(own) => own == claim,
+            None => claim.as_deref() != Some("sub") || self.claims.values().any(|own| own == claim),
+        })
     }
 }
 
@@ -58,8 +75,10 @@ impl BuildTerms {
                         later.route, later.version, earlier.version
                     );
                     terms.push(term(pair, &own.request, promise));
-                    let outdated = format!("{}{name} {}", outdated_in(&their_name), theirs.first_name);
-                    terms.extend(is_later.then(|| term(outdated, &own.request, Promise::Credential)));
+                    for owner in [&theirs.first_name, &own.route] {
+                        let outdated = format!("{}{name} {owner}", outdated_in(&their_name));
+                        terms.extend(is_later.then(|| term(outdated, &own.request, Promise::Credential)));
+                    }
                 }
             }
         }
@@ -67,12 +86,18 @@ impl BuildTerms {
     }
 }
 
+/// The later and the earlier version, if this is the guard of an edit of a credential.
+pub(super) fn versions_of_edit(guard: &str) -> Option<(&str, &str)> {
+    guard.strip_prefix("credential of ")?.rsplit_once(" in ")?.1.split_once(" after ")
+}
+
 /// The start of the name of each guard that ends with a version which has been served after this one.
 fn successors_of(version: &str) -> String {
     format!("successor of {version}: ")
 }
 
-/// The start of the name of each guard that ends with a later version, and the first name of a request whose credential that has changed.
+/// The start of the name of each guard that ends with a later version, and the first name or the route of a request whose
+/// credential that has changed.
 fn outdated_in(version: &str) -> String {
     format!("outdated credential of {version}: ")
 }
@@ -81,11 +106,21 @@ impl Guards {
     /// The requests whose credentials have changed since the `served` version, unless later edits have led back to it.
     pub(super) fn outdated_credentials(&self, served: &Terms) -> Vec<Shortfall> {
         let (name, mut all) = (format!("{:016x}", served.version), Vec::new());
+        let successors = BTreeSet::from_iter(self.names_after(&successors_of(&name)));
         for version in self.descendants(&name) {
             for (later, request) in self.names_after(&outdated_in(version)).filter_map(|rest| rest.split_once(' ')) {
-                let owner = Term::owner_of_request(request);
-                let term = served.all.iter().find(|term| term.guard.ends_with(&owner));
-                all.extend(term.filter(|_| !self.descendants(later).contains(&*name)).map(|term| {
+                // A successor has compared its routes with these, types and all, and has named each request that is outdated.
+                let is_indirect = version != name;
+                if (is_indirect && successors.contains(later)) || self.descendants(later).contains(&*name) {
+                    continue;
+                }
+                let is_outdated = |owner: &str| {
+                    owner == Term::owner_of_request(request)
+                        || (is_indirect && Pattern::parse(owner).overlaps(&Pattern::parse(request)))
+                };
+                let terms =
+                    served.all.iter().filter(|term| term.guard.strip_prefix("user of ").is_some_and(is_outdated));
+                all.extend(terms.map(|term| {
                     Shortfall {
                         term: term.clone(),
                         difference: format!(
@@ -100,11 +135,13 @@ impl Guards {
                 }));
             }
         }
+        all.sort_by(|one, other| one.term.subject.cmp(&other.term.subject));
+        all.dedup_by(|one, other| one.term.subject == other.term.subject);
         all
     }
 
     /// This version, and each to which a chain of edits has led from it.
-    fn descendants<'a>(&'a self, version: &'a str) -> BTreeSet<&'a str> {
+    pub(super) fn descendants<'a>(&'a self, version: &'a str) -> BTreeSet<&'a str> {
         let (mut seen, mut unvisited) = (BTreeSet::from([version]), vec![version]);
         while let Some(version) = unvisited.pop() {
             unvisited.extend(self.names_after(&successors_of(version)).filter(|&next| seen.insert(next)));
@@ -113,7 +150,7 @@ impl Guards {
     }
 
     /// The rest of each guard's name that begins with `start`.
-    fn names_after<'a>(&'a self, start: &str) -> impl Iterator<Item = &'a str> {
+    pub(super) fn names_after<'a>(&'a self, start: &str) -> impl Iterator<Item = &'a str> {
         self.0.range(start.to_owned()..).map_while(move |(name, _)| name.strip_prefix(start))
     }
 }

@@ -3,10 +3,12 @@
 
 mod consents;
 mod credentials;
+mod routes;
 mod shortfall;
 mod terms;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use consents::{Consents, ERASE_SECONDS};
 pub use credentials::{Credential, CredentialPart};
+pub use routes::{Matcher, Pattern};
 pub use shortfall::Shortfall;
 pub use terms::{BuildTerms, FOR_EVER, Promise, Term, Terms};
 
@@ -119,7 +122,7 @@ impl Guards {
         after.state(terms, consents, None);
         let judge = |term: &Term| {
             let guard = after.guards.0.get(&term.guard).filter(|guard| !term.promise.meets(&guard.promise))?;
-            Some(Shortfall::new(terms.version, term, guard, self))
+            (!after.guards.is_lifted(&term.guard)).then(|| Shortfall::new(terms.version, term, guard, self))
         };
         terms.all.iter().filter_map(judge).collect()
     }
@@ -160,6 +163,9 @@ impl Memory {
     /// from one start to the next gives its id as `gateway`.
     pub fn state(&mut self, terms: &Terms, consents: &Consents, gateway: Option<NodeId>) {
         for term in terms.all.iter().filter(|term| term.promise != Promise::Nothing) {
+            if term.promise == Promise::Credential {
+                self.guards.set_lifted(&term.guard, false);
+            }
             let guard = self.guards.0.entry(term.guard.clone()).or_insert_with(|| Guard::of(term));
             let before = term.is_a_duration().then(|| self.own.insert(term.guard.clone(), term.promise.clone()));
             let has_risen = before.flatten().is_some_and(|before| term.promise.safety() > before.safety())

@@ -48,6 +48,7 @@ struct State {
     has_news: bool,
     has_link: bool,
     is_informed: bool,
+    has_stated: bool,
     save_at: Option<Time>,
     shortfalls: Vec<Shortfall>,
 }
@@ -156,6 +157,9 @@ impl Keeper {
         let state = &mut *self.state();
         if state.is_informed {
             state.change(|memory| memory.state(&self.terms, &self.consents, self.gateway));
+            if !std::mem::replace(&mut state.has_stated, true) {
+                state.change(|memory| memory.lift_undone_edits(&self.terms));
+            }
         }
         let error = disk.and_then(|disk| disk.save_guards(&state.memory).err());
         if let (Some(error), None) = (&error, state.save_at) {

@@ -65,11 +65,18 @@ fn an_edit_that_shuts_nobody_out_can_be_undone() {
 
 /// Starts a gateway on each build in turn, and gives the requests that the last one closes.
 fn closed_after(builds: &[&[&str]]) -> Vec<String> {
+    closed_after_serving(&Vec::from_iter(builds.iter().map(|&texts| (texts, 0))))
+}
+
+/// Each build comes with the index of the version that its gateway serves.
+fn closed_after_serving(builds: &[(&[&str], usize)]) -> Vec<String> {
     let (mut memory, consents, mut closed) = (Memory::default(), Consents::default(), Vec::new());
-    for build in builds.iter().map(|texts| build(texts)) {
-        let mut terms = build.versions[0].clone();
-        terms.all.extend(build.of_credentials(0, |name| Some(name.replace("crew", "staff"))));
+    for &(texts, served) in builds {
+        let build = build(texts);
+        let mut terms = build.versions[served].clone();
+        terms.all.extend(build.of_credentials(served, |name| Some(name.replace("crew", "staff"))));
         memory.state(&terms, &consents, Some(0));
+        memory.lift_undone_edits(&terms);
         closed = memory.guards.shortfalls_of_node(&terms, &consents);
     }
     closed.into_iter().map(|it| it.term.subject).collect()
@@ -98,4 +105,72 @@ fn nor_do_they_if_the_edit_was_undone_and_then_made_again() {
         ["shut"],
         "the older secret is back"
     );
+}
+
+/// The program with these further requests.
+fn with(requests: &[&str]) -> String {
+    let declare = |it: &&str| format!("request {it}\n{} |> reply {{}}\n", it.split_once('(').unwrap().0);
+    PROGRAM.to_owned() + &String::from_iter(requests.iter().map(declare))
+}
+
+fn closed_by_going_back(old: &str, new: &str) -> Vec<String> {
+    let (old, new) = (&*with(&[old]), &*with(&[new]));
+    closed_after_serving(&[(&[old], 0), (&[new, old], 0), (&[new, old], 1)])
+}
+
+#[test]
+fn going_back_opens_no_part_of_a_route() {
+    for (old, new) in [
+        (r#"a(x: Text) = GET "/f/{x}""#, r#"b() = GET "/f/own" bearer User"#),
+        (r#"a(x: Text) = GET "/f/{x}" bearer staff"#, r#"b() = GET "/f/own" bearer boss"#),
+        (r#"a() = GET "/f/7""#, r#"b(x: Int) = GET "/f/{x}" bearer boss"#),
+        (r#"a(x: Text) = GET "/f/{x}/a""#, r#"b(x: Text) = GET "/f/b/{x}" bearer boss"#),
+        (r#"a(x: Text, u: Text) = GET "/f/{x}" bearer User"#, r#"b(u: Text from "sub") = GET "/f/own" bearer User"#),
+    ] {
+        assert_eq!(closed_by_going_back(old, new), ["a"], "{new}");
+    }
+}
+
+#[test]
+fn going_back_closes_no_route_that_admits_nobody_new() {
+    for (old, new) in [
+        (r#"a(x: Int) = GET "/f/{x}""#, r#"b() = GET "/f/own" bearer User"#),
+        (r#"a() = GET "/f/all""#, r#"b(x: Int) = GET "/f/{x}" bearer boss"#),
+        (r#"a(x: Text) = GET "/f/{x}""#, r#"b() = PUT "/f/own" bearer boss"#),
+        (r#"a(x: Text) = GET "/f/{x}""#, r#"b() = GET "/f/own/more" bearer boss"#),
+        (r#"a(x: Text) = GET "/f/{x}" bearer staff"#, r#"b() = GET "/f/own" bearer crew"#),
+        (r#"a(x: Text) = GET "/f/{x}" bearer User"#, r#"b() = GET "/f/own" bearer User"#),
+    ] {
+        assert!(closed_by_going_back(old, new).is_empty(), "{new}");
+    }
+}
+
+#[test]
+fn old_binaries_do_not_open_a_route_that_was_split_off_and_later_protected() {
+    let [wide, split, shut] =
+        [r#"a(x: Text) = GET "/f/{x}""#, r#"b() = GET "/f/own""#, r#"b() = GET "/f/own" bearer boss"#]
+            .map(|it| with(&[it]));
+    assert_eq!(closed_after(&[&[&wide], &[&split, &wide], &[&shut, &split], &[&wide]]), ["a"]);
+}
+
+#[test]
+fn an_edit_that_is_made_again_closes_its_route_only_once_it_is_served() {
+    for (edit, request) in [(("bearer staff", "bearer boss"), "shut"), (("/open\"", "/open\" bearer boss"), "open")] {
+        let (old, new) = (PROGRAM, &*edited(PROGRAM, edit));
+        let (forth, back): (&[&str], &[&str]) = (&[new, old], &[old, new]);
+        let mut starts = vec![(forth, 1), (forth, 0)];
+        for _ in 0..2 {
+            starts.extend([(back, 1), (back, 0), (back, 0), (forth, 1)]);
+            assert!(closed_after_serving(&starts).is_empty(), "{edit:?}");
+            starts.extend([(forth, 0), (forth, 1)]);
+            assert_eq!(closed_after_serving(&starts), [request]);
+        }
+    }
+}
+
+#[test]
+fn a_version_that_was_rolled_back_closes_no_route_after_the_next_rollback() {
+    let (old, lax, next) = (PROGRAM, &*edited(PROGRAM, ("bearer staff", "")), &*format!("{PROGRAM} "));
+    let (first, second): (&[&str], &[&str]) = (&[lax, old], &[next, old, lax]);
+    assert!(closed_after_serving(&[(first, 0), (first, 1), (second, 1), (second, 0), (second, 1)]).is_empty());
 }
