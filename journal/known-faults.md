@@ -190,7 +190,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K145 | One slow service holds back requests that would call another. | Open | It is among the known issues, with an expected failure. |
 | K146 | While long responses wait, their group admits no workflow, and other services' long responses wait too. One dead connection to a slow service can stop admission for 4 s. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K147 | Nothing slows writers whose rules cannot keep up, so derived facts fall behind with no bound. One large key keeps other keys' rules waiting. | Open | It is among the known issues. No fix was tried, and no test shows it. |
-| K148 | In `reach`, a list of over about 22,000 long ids gets 422. | Open | It is among the known issues, with an expected failure. |
+| K148 | In `reach`, a list of over about 22,000 long ids gets 422. | Fixed | 1680 |
 | K149 | In `reach`, a stranger who asks for many pages slows a node's reads for ever. In `poll`, a stranger can fill a poll for good. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K150 | A state with no `limit` that clients can grow answers 422 for ever once it passes the budget. The compiler does not work out whether a route fits. | Open | Not attempted. Rejecting such replies rejects the manual's own programs, and refusing merges breaks keys that are only counted, which the reference promises. |
 | K151 | When no hub works, a cluster that needs hubs is overloaded. | No fault | No answer depends on a hub. A cluster that needs them for its load is overloaded without them, as limits.md says. |
@@ -243,3 +243,24 @@ These have a fix left to try, so they are open. Most of the fixes cost speed or 
 | K86 | Adds that wait | The bytes are the same only because a workflow goes on after one round of fences. | Have a majority confirm the fence before any effect. A majority that has no confirmation may then agree to refuse it, and reopen the key. It costs each seal a round trip and a sync. |
 | K110 | A true 504, in place of 413 | The row names the fix, and [bug 37](bugs/37-full-key-gets-504.md) declines it for its speed. That is a trade. | Reserve a place before each add under a `limit`. |
 | K118 | Late retries | It assumes that any number of calls may wait. The contract lets a checkout be refused, and [bug 41](bugs/41-calls-retried-too-late.md) declines that. It too is a trade. | Give 503 to new workflows that would call a service, while more calls wait for that service than can be retried in a minute. |
+
+## A second independent check
+The rows whose argument fails here are open.
+
+The same reader checked each "Impossible" and "No fault" that is new or changed since 6d93ae45.
+
+| Row | Does it hold? | Why, and the fix that is left to try |
+| --- | --- | --- |
+| K46 | **No** | That `lower` is given only a total is a choice. A counter has a receipt for each increment, so the repeat of one that was taken away gets 200 and adds nothing. Have the count name the increments that it includes, and keep the others. For a counter that is not held, the manual has the operator add the rest, which can oversell. Say `changed` there if its units are not `seen`. |
+| K54, for a deposed leader's answer | **No** | The true answer is lost, but there is a third choice beside keeping and dropping. Answer `lost` for a workflow whose answer the survivor does not know to be committed, as 1381 does for a seal. It costs some true answers. The forgotten duty stays impossible. |
+| c16 | **No** | No default can give a certificate, but one can refuse clear text. Nodes' links and backups already do. Refuse a gateway off loopback with no certificate, unless the cluster file consents. |
+| K23 | **Not for the proxy** | Its clients get the metrics, and they cannot read `cluster.secrets`. Ask every client for the token. It holds for `trust_network`. |
+| c25 | **Only for identities** | Neither 1302 nor 1310 is about a stored value that is outside its range, so that has no verdict. 1310 reports a dropped fact, which is still missing. |
+| K39, c5 | Yes, with no witness outside the cluster | The two runs are alike to the old nodes. But 1461 itself names the way out, and a place of backups could be that witness where nodes can read it. That would cost availability, and was not tried. The late charge of c5 is K11, and not 1461. |
+| c28 | Yes | A log may have a service's response, but no node knows whether that means paid, or whether goods have left. |
+| K93 | Yes | A workflow whose version is missing waits and is reported. Nothing is lost. |
+| K108 | **Only for adds and units** | The argument says nothing of the views that wait after a replica's restart. |
+| K171 | **Not as "No fault"** | No answer is wrong, but the routing is. It belongs with the matters of speed that are left. |
+| K107 | Yes, as "Impossible" | A cut can come after a write has left its gateway, which then cannot know whether it was stored. |
+| K60, for going back; c9; c26 | Yes | |
+| K99, K126, K127, K129, K151 | Yes | None loses data or gives a wrong answer. Only their rows were read, and not the pages that those cite. |

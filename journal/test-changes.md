@@ -1229,3 +1229,48 @@ The tests of fifteen recent fixes were run with the fix, or a part of it, taken 
 | K214 to K217 | Runs that break on a busy machine | **Not traced.** |
 
 The audit's provider now also gives a retry a 402 that it does not save.
+
+## A reading from 6d93ae45 to 2c441d4e
+
+
+A reader who wrote none of these changes read them, from 6d93ae45 to 2c441d4e, and built and ran nothing. So each claim that a run passed, or caught a planted bug, is its author's. New tests are not listed.
+
+### The changes
+| Change | Verdict | Why, and what would mend it |
+| --- | --- | --- |
+| In a run with edits, the oracle's replay takes `Expired` from any step with a key ([1311](bugs/1311-sim-fails-a-correct-program.md)) | **Looser** | The old rule was wrong for a key that another version had erased. Retired states are judged since d137c1ac. But the ledger still does not judge that outcome for a take, an increment or a rule's retired target. A false `Expired` there now passes. Mend: excuse it only if some version gives that state a lifetime or an `erase`. |
+| The simulator takes no unconfirmed replica for an intact survivor | **Looser** | It came after seed 1159 failed. The old rule was wrong, since a rebooted replica is in no majority until it is confirmed. But the new one takes the node's own word for that. Mend: have the world work out whether its peers could have confirmed it. |
+| The oracle's excuses for a workflow that lacks its version | As strict for the old tests | They apply only under `--end-stranded`. There, any last fold with a runtime error passes for void. |
+| `_orders.py` and `_recounts.py`, which are run by hand | **A little looser** | A marked cart may read as `lost`, which follows 1381. The recount now bars all that it has tried, and repeats `lower` up to three times without demanding success. The final counts must still be true. It also relies on a list with no lines, which is refused again. Mend: demand the last `lower`, and waive an empty list. |
+| `a_snapshot_that_falls_behind_…` has syncs of 19 s, where it had 3 s | As strict | The timing changed because 3 s no longer begins again (1720). That case keeps its bound on memory in the next test, and must now end ready. |
+| Adds to a seal with no note get `lost`, in `audits_of_keys.rs`, `forgotten_seals.rs`, `reconciling.rs` and `runbook.rs` | As strict | They follow [1381](bugs/1381-paid-cart-takes-adds.md). The scripted ones see only the 500, and two of those files now check the facts by an export. The answer itself is weaker: a new add was told `sealed`. |
+| `format.txt` | As strict | Its digests first changed under format 23, with no raise. 0259394b raises both formats. |
+| `harm_to_an_older_log_file_…`; `old_volume_after_recovery`; the slashes in `budget.rs` and `meaning.rs`; `needed.rs`; the lists of `restoring.rs` | As strict | Each follows a changed rule, and is still exact. Quillmart's own list of reconciliations stays in `restoring.rs`. |
+| `workflow_numbers.rs`, the crash harness, `fixtures/check.py`, `examples/cluster.rs`, `scripts.rs`, `verify/upgrade/edit`, the snapshot of emitted code, and the tests that became `pub` | As strict | Only their setup changed. |
+| The scripts of fixed bugs leave `verify/bugs` | As its README asks | Each has a test in `cargo test`. |
+| The oracle's limits and retired lattices; the agents' simulation; the overloads; the paths that Quillmart's seeds must reach; `machines.rs`; `restored_counts.rs`; the test of a quiet log; four expected failures that must now pass | Stricter | They gain cases or assertions. |
+| The audit's provider and seeded violations; the soak's four tries; the attacks' defaults | Stricter | Nobody has run the attacks with those defaults. |
+
+### The ten that were looser in 0.5.0
+| Change | Now | Remark |
+| --- | --- | --- |
+| `cuts.py`, `cancel_some`, the dropped reads, `is_answer_erased`, `live_edits.rs`, `reconcile/sheet.rs`, `forgotten_seals.rs` | Mended | As was proposed, or as strictly. |
+| `interrupt_a_snapshot` | Mended | The latency is back. Only an attempt that is too long waits for a fast network, and it must finish there. |
+| `trust-disk` and `has_rebooted` | Mended | It brought the excuse for unconfirmed replicas, above. |
+| `erased_answers.rs` | Not mended, and rightly | The first attempt can come again through a follower, so the proposed 410 would be wrong. |
+
+The fixture `recovered` is back in the test of recuts. The older `MaybeMerged` is **mended only in part.** With short lifetimes it excuses every merge of a workflow, after a failure that nobody traced. A wrong clock or a founding in any shard is an excuse too.
+
+### Rows K174 to K220
+| Rows | Verdict |
+| --- | --- |
+| K174 to K176, K179, K182, K183, K188, K199, K220 | Mended. The three old charges of K179 stay unexplained. |
+| K180, K185, K189, K191, K194 | Rightly unchanged. |
+| K208 | Rightly unchanged for the project's tests, which see every miss. A user's `becalm sim` still needs `--strict`. |
+| K186, K195, K196, K197, K200, K206, K207, K210, K211, K218 | Mended in part, as their rows say. The floors of K207 are for the sum of the seeds, and are 11 to 28 points below today's figures. One seed can still get much worse unseen. |
+| K204 | Mended. `verify/upgrade/run` was left out until 21f66a47. |
+| K181 | **Still loose.** The argument holds for a workflow that had told 422. But one that wrongly tells 500 passes if its shard is recovered at any later time. Mend: allow the 500 only if it was first told after that founding. |
+| K187 | **Still loose,** as its row says. No answer is at stake. |
+| K177, K178, K184, K190, K192, K193, K198, K201 to K203, K205, K209, K212 to K217, K219 | **Open,** as their rows say. |
+
+After that reading, `_recounts.py` was made to demand its recount, and to waive an empty list. It was not run.

@@ -16,3 +16,5 @@ A node reports a digest of each setting, keyed by `peer_key`, and so does `--che
 
 ## Cost
 A stale spare replaces nobody until it has the new files, and the planner's log names the setting. A setting cannot have a value of its own on a new machine.
+
+**Still open,** as independent testing of this fix found: a node with no public port gives no digest of a key set. If the only gateway dies, a spare has nothing to be compared with. No fix was tried.

@@ -16,3 +16,5 @@ Reconciliation was built for counters and seals.
 
 ## What is left
 `resume` does not ask for it. A workflow in flight that is not barred makes its fold on top of the corrected value.
+
+**Still open,** as independent testing of this fix found: one correction must fit in an admin request, so the command stops at a value of 20,000 bytes. No fix was tried.

@@ -17,3 +17,8 @@ A restore serves the backup's version, and nothing asked for the later one.
 
 ## Cost
 One more step after such a restore. Nothing can tell of an edit that the binaries do not carry, or of a later value of a setting, so the manual asks for those.
+
+## Review
+Independent testing of this fix found that it missed a route's new `bearer` secret, which has no such guard. It now also asks whether a rollback would open a route. The test's case for that was not seen to fail.
+
+**Still open:** a version whose upgrade failed before the backup is asked for too, and needs the waiver.

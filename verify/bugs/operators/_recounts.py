@@ -18,7 +18,7 @@ import threading
 import time
 
 from _site import Site
-from recoveries._fleet import bug, main, ok, say, until
+from recoveries._fleet import bug, main, need, ok, say, until
 
 FLAGS = "--scarce", "--sold-only", "--recover"
 SCARCE, SOLD_ONLY, RECOVER = (flag in sys.argv for flag in FLAGS)
@@ -121,7 +121,9 @@ def one_round(site, n):
     site.reconcile("calls")
     say(len(site.workflows()), "in flight.", "" if RECOVER else site.reconcile("abandon").strip())
     for once, columns in site.columns.items():
-        # Those that were refused are barred too. A file with no lines takes the place of a waiver.
+        if not site.tried[once]:
+            continue
+        # Those that were refused are barred too.
         said = site.reconcile("bar", once, site.sheet("bars.csv", columns, site.tried[once]))
         say(once, dict(collections.Counter(row.split("\t")[2] for row in said.splitlines()[1:])))
     before = site.workflows()
@@ -139,7 +141,9 @@ def one_round(site, n):
                 site.abandon(it)
             time.sleep(3)
             site.lowered = site.reconcile("lower", site.state, "counts.csv", must=False)
-    f.must(*resume)
+    need("too_many_held" not in site.lowered, "the recount is refused")
+    asked = site.reconcile("list", must=False)
+    f.must(*resume, *(f"--waive=bar:{once}" for once in site.columns if not site.tried[once] and f"bar:{once}" in asked))
     for _ in range(8):
         time.sleep(4)
         said, left = "" if RECOVER else site.reconcile("abandon").strip(), site.workflows()

@@ -1,29 +1,36 @@
 //! What rules go on to merge because of a request's merge. A repeat must not bring about other such facts either.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use becalm_ir::{Expr, ExprKind, Merge, PathPart, Program, Rule};
 
 use crate::meaning::{Facts, Meanings};
 
-/// Each rule of `program` that these facts reach, with what it derives. The `merge` is one of `version`, which may be another.
+/// Rules that all feed each other have exponentially many paths, so only this many to each rule are followed.
+const MOST_PATHS: usize = 64;
+
+/// Each rule of `program` that these facts reach, once for each path, with what it derives. The `merge` is one of `version`, which may be another.
 pub fn by_rules<'a>(
     program: &'a Program,
     meanings: &mut Meanings,
     (version, merge): (&'a Program, &'a Merge),
     facts: &Facts,
 ) -> Vec<(&'a Merge, Facts)> {
-    let (mut pending, mut seen, mut all) = (vec![(version, merge, facts.clone())], BTreeSet::new(), Vec::new());
-    while let Some((version, merge, facts)) = pending.pop() {
+    let (mut pending, mut all) = (vec![(version, merge, facts.clone(), Vec::new())], Vec::new());
+    let mut paths = BTreeMap::new();
+    while let Some((version, merge, facts, path)) = pending.pop() {
         let field = |part: &PathPart| if let PathPart::Field(index) = part { Some(*index) } else { None };
         let fields = Vec::from_iter(merge.path.iter().map_while(field));
         let watches = |rule: &&Rule| {
             program.first_name_of_state(rule.state) == version.first_name_of_state(merge.state)
                 && fields.first().is_none_or(|&field| uses_field(rule, field))
         };
-        for rule in program.rules.iter().filter(watches).filter(|rule| seen.insert(rule.id)) {
+        for rule in program.rules.iter().filter(watches).filter(|rule| !path.contains(&rule.id)) {
+            if *paths.entry(rule.id).and_modify(|count| *count += 1).or_insert(1) > MOST_PATHS {
+                continue;
+            }
             let derived = meanings.derived(rule, &facts, &fields);
-            pending.push((program, &rule.merge, derived.clone()));
+            pending.push((program, &rule.merge, derived.clone(), [&path[..], &[rule.id]].concat()));
             all.push((&rule.merge, derived));
         }
     }

@@ -44,7 +44,7 @@ pub fn run(rollout: Args) -> Result<()> {
 }
 
 /// The requests that the `earlier` version would open to clients whom the `present` one refuses.
-fn reopened(cluster: &Cluster, present: &Loaded, earlier: &Loaded) -> Vec<String> {
+pub fn reopened(cluster: &Cluster, present: &Loaded, earlier: &Loaded) -> Vec<String> {
     let setting = |name: &str| match cluster.settings.get(name)? {
         // Only a node can read its own files and environment.
         SettingValue::File { file } => Some(format!("the file {}", file.display())),

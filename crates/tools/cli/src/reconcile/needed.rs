@@ -19,7 +19,7 @@ pub fn by_cluster(admin: &Admin) -> Result<Vec<Needed>> {
     let newest = running.nodes.iter().filter_map(|(_, it)| it.carries.first().copied());
     for version in BTreeSet::from_iter(newest.chain(running.served())) {
         let loaded = running.load(version)?;
-        let is_forgotten = admin.cluster.restore.is_some() && is_ahead_of_the_data(&running, version, &loaded);
+        let is_forgotten = admin.cluster.restore.is_some() && is_ahead_of_the_data(&running, version, &loaded)?;
         let needed = by_program(&loaded.program).into_iter().chain(is_forgotten.then(|| upgrade_to(version)));
         all.extend(needed.map(|it| (it.reconciliation, it)));
     }
@@ -27,14 +27,18 @@ pub fn by_cluster(admin: &Admin) -> Result<Vec<Needed>> {
 }
 
 /// Whether a version that no node serves stores or promises something that the cluster's data knows nothing of.
-fn is_ahead_of_the_data(running: &Running, version: u64, loaded: &Loaded) -> bool {
+fn is_ahead_of_the_data(running: &Running, version: u64, loaded: &Loaded) -> Result<bool> {
     let (mut memory, clauses, settings) =
         (Memory::default(), versions::clauses(loaded), &running.admin.cluster.settings);
     let terms = becalm_launch::terms::under(loaded.to_emit(), |name| settings.get(name).cloned());
     memory.guards = running.guards();
     memory.state(&terms, &Consents::given(None), None);
-    let is_known = memory.guards == running.guards() && running.nodes.iter().any(|(_, it)| it.clauses.covers(&clauses));
-    !is_known && !running.served().contains(&version)
+    let mut is_known =
+        memory.guards == running.guards() && running.nodes.iter().any(|(_, it)| it.clauses.covers(&clauses));
+    for served in running.served() {
+        is_known &= crate::rollback::reopened(running.admin.cluster, loaded, &running.load(served)?).is_empty();
+    }
+    Ok(!is_known && !running.served().contains(&version))
 }
 
 fn upgrade_to(version: u64) -> Needed {

@@ -155,8 +155,9 @@ fn a_flag_needs_consent_to_move_only_if_a_rule_then_makes_another_fact() {
         );
         refusals(&program, &edited(&program, edit), Terms::default())
     };
-    let each =
-        |state, merge| format!("watch {state}[c] as all |> each who, is_in in all |> filter is_in |> merge {merge}\n");
+    let each = |state, merge: &str| {
+        format!("watch {state}[c] as all |> each who, is_in in all |> filter is_in |> merge {merge}\n")
+    };
     let (moved, counted) = (("[club][user]", "[club][email]"), "1 into members[c] by who");
     assert!(said(&each("joined", counted), moved).contains("counted twice"));
     assert!(said(&each("joined", counted), ("joined[club]", "joined[email]")).contains("counted twice"));
@@ -164,6 +165,10 @@ fn a_flag_needs_consent_to_move_only_if_a_rule_then_makes_another_fact() {
     assert!(
         said(&(each("joined", "true into copy[c][who]") + &each("copy", counted)), moved).contains("counted twice")
     );
+    let [member, owner] = ["who", r#""owner""#].map(|who| each("joined", &format!("true into copy[c][{who}]")));
+    for copies in [format!("{member}{owner}"), format!("{owner}{member}")] {
+        assert!(said(&(copies + &each("copy", counted)), moved).contains("counted twice"));
+    }
     assert_eq!(said(&each("joined", "1 into members[c] by c"), moved), "");
     assert_eq!(said(&each("joined", counted), ("merge true into joined", "merge age > 9 into joined")), "");
 }

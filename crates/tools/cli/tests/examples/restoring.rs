@@ -236,7 +236,8 @@ fn a_restore_is_resumed_only_once_the_old_cluster_has_stopped_and_all_is_reconci
 
 #[test]
 fn a_restore_is_not_resumed_without_an_edit_since_the_backup_that_stores_or_promises_more() {
-    for edit in ["s/after 30 days/after 1 year/", "$ a state spares at Stock: Bounded"] {
+    let adds_a_secret = r#"s|= GET "/carts/{cart}"|& bearer admin_token|"#;
+    for edit in [adds_a_secret, "s/after 30 days/after 1 year/", "$ a state spares at Stock: Bounded"] {
         let fleet = Fleet::plan_quillmart_with(&provider(Ledger::default()), "--nodes gateway=3 --combine");
         fleet.launch();
         let terminal = Terminal::open(&fleet, "new");
