@@ -23,3 +23,5 @@ To count each succession would not help: a gateway that restarts on an old build
 **Wrong guess.** That one guard could hold the credential, and each version replace it once. Then `up` could not undo such an edit, and a renamed setting would close its routes.
 
 **With the fix taken out,** so that no gateway leaves such a guard, `no_gateway_goes_back_…` and `binaries_that_know_nothing_…` fail.
+
+Independent testing of this fix found the open case wider: an edit that failed in its first pass, and was retried after another, makes the same cycle.

@@ -472,3 +472,5 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1841 | [A rollback passed for `--accept-repeats`](1841-rollback-passes-for-a-consent.md) | Partly fixed |
 | 1842 | [A repeat counted twice, through a rule that watches a `Flag`](1842-repeat-counts-twice-through-a-flag.md) | Fixed |
 | 1843 | [Edits that only added an `Option` needed `--accept-repeats`](1843-an-absent-option-needs-consent.md) | Partly fixed |
+| 1850 | [A rollback opened a protected route that had been split off an open one](1850-rollback-opens-a-route-that-was-split-off.md) | Fixed |
+| 1851 | [An edit of a secret that was undone and made again closed its route](1851-edit-made-again-closes-its-route.md) | Fixed |
