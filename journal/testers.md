@@ -768,3 +768,34 @@ These come from reading.
 - `prepare --once` takes any error in finding the machine's nodes for a spare, and writes its note. It also syncs the note, but not the folders.
 - `docs/known-issues.md` links to two deleted scripts. `docs/up.md` does not describe the refusal that `backups.md` links to.
 - Not run: 1347, 1468, 1473, 1567, 1569, 1640, fast clocks in 1565, drills, and upgrades from 0.4.0.
+
+### The fixes of edits and reconciling, at 0259394b
+#### Finds
+All are on real processes, at `0259394b`. Each showed in 2 of 2 runs, and its control passed.
+
+| Fix | What happens | Cause | Script |
+| --- | --- | --- | --- |
+| 1306 | Version 2 drops a route's secret, and is rolled back. Version 3 keeps it, and is rolled back too. The right secret then gets 503 at every gateway. 0.4.0 passes. | `outdated_credentials` applies a change from version 2 to all its ancestors. | `second_rollback_closes_a_route` |
+| 1802 | A restore is resumed without the edit that gave a route a `bearer` secret. A stranger reads it. | `is_ahead_of_the_data` does not compare credentials. | `restore_is_resumed_without_a_later_secret` |
+| 1842 | A repeat counts twice, with no consent, if two rules lead to the rule that counts. | `by_rules` follows each rule only once. | `repeat_counts_twice_through_two_rules` |
+| 1641 | A spare that replaces the only gateway takes a withdrawn key, and refuses the valid one. | Replicas report no key sets, and `difference` takes a missing setting as equal. | `spare_of_the_only_gateway_takes_a_withdrawn_key` |
+| 1306 | Old binaries serve a route without its secret, if that edit failed in its first pass and was retried after another. | `of_credentials` states a successor for a version that never served. That makes a cycle. | `old_binaries_open_a_route_after_a_retried_edit` |
+| 1642 | `reconcile set` takes a value of 16,000 bytes, but not one of 20,000. It stops in the middle of its file. | One correction must fit `MAX_BODY` as JSON. | `set_refuses_a_large_value` |
+| 1802 | `resume` asks for a version that failed and was rolled back before the backup. | A version that never served has left no clauses. | `restore_asks_for_a_version_that_never_served` |
+
+#### What held
+- **1840 with Quillmart.** Three upgrades and two rollbacks ran under load, with stuck checkouts of all four versions. There were 570 orders and 570 charges, and the stock was exact. Every repeat had the same answer, also after a restore. Two backups of a build that lists a version twice started as drills, and the printed `build` command worked.
+- **1840, 1841, 1843 and 1307.** Two gifts were repeated through nine upgrades and three rollbacks, and counted once. Ten unsafe edits were refused, one of them after `builds` was deleted.
+- **Random edits.** Four walks had 39 finished upgrades, 37 rollbacks and 14 restores, with failed passes and changed secrets. They showed only the second find.
+- **1305.** Nine bodies got the documented answers before an edit, after it, after its rollback, and once the old version was dropped.
+- **1842 and 1843.** Over 40 edits were given to `check --against`, and compared with 0.4.0. The one wrong verdict that was noticed is the third find.
+- **1641.** With three gateways, a spare with old keys was refused. It was called up once it had the new ones.
+- **1642.** 200 random nested values equalled the program's own, after every node was killed. An expired key stayed gone, and a set key expired. A `later` variant, two values for one key, and a shard that was not held were refused.
+- **1162.** An old count was refused, a repeated line kept a restock, and `resume` asked for the bar of a request that only adds.
+- **1601.** With a bit flipped in an older log file, all 560 keys read right. With both peers lost too, a forced recovery kept 531 of 560.
+- **1602.** In three runs, shards were merged and then forced to recover, with 25 open takes of 120 keys. Charges and stock were exact after the recount. All 10 forgotten takes were listed in the run that counted them.
+
+#### Leads
+- In those runs `reconcile list` named only 18 to 22 of the 25 workflows whose calls were being retried. In a fourth run, 25 workflows had 23 distinct numbers, and it printed 23 lines. `workflows_in_the_way` keys them by leader and number, without the partition, so one overwrites another. By reading, a harmless workflow can then hide one whose take is forgotten. No wrong answer was shown.
+- By reading, the second find also applies to other keys or another audience.
+- Not tried: a merge of which only one source had forgotten a take, and an increment in flight across a recount.

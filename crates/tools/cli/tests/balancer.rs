@@ -133,10 +133,12 @@ fn a_connection_that_was_idle_through_a_reload_is_still_answered() {
         "haproxy.cfg",
         &site.read("haproxy.cfg").replace("# BEGIN", "http-response set-header is-new 1\n# BEGIN"),
     );
-    assert!(
-        Command::new("sh").arg("-c").arg(format!("kill -USR2 {}", haproxy.master.id())).status().unwrap().success()
-    );
-    await_that(|| (0..100).all(|_| haproxy.get("/").head.contains("is-new")));
+    // HAProxy ignores a signal that comes while it is starting.
+    let reload = format!("kill -USR2 {} && sleep 3", haproxy.master.id());
+    await_that(|| {
+        assert!(Command::new("sh").arg("-c").arg(&reload).status().unwrap().success());
+        (0..100).all(|_| haproxy.get("/").head.contains("is-new"))
+    });
     ask(&idle);
 }
 
