@@ -37,11 +37,18 @@ The first fix also showed the fields that format 21 had hidden. Independent test
 ## Still open
 These concern values that format 20 or 21 stored with colliding tags.
 
-- A field that was hidden stays so, though `export` shows it. One that was read as the payload's still is.
+- A field that was hidden stays so, though `export` shows it. So keys of a map that differ only in it are still one. One that was read as the payload's still is.
 - In a `Max` whose payload has `?` fields of its own, an old value still beats one from a workflow or a rule that is equal up to that field.
 
 And in any data, two identities that differ only in which of the two records has the field, with the same bytes in it, are taken for one. Other bytes for either would make its repeats pay twice.
 
-Each of the three has a test in `emitted/former_tags.rs` that is expected to fail.
+Each has a test in `emitted/former_tags.rs` that is expected to fail.
 
-**A longer search** of round trips, with 15 seeds of 100 types, was clean for today's values. That of format 21 failed in 6, such as `ROUND_TRIP_SEED=7`. By its output, two keys of a map that differ only in a hidden field become one. That was not traced.
+## Keys of a map
+A longer search of round trips, with 15 seeds of 100 types, was clean for today's values. That of format 21 failed in 6, such as `ROUND_TRIP_SEED=7`.
+Two keys of a map that differ only in a hidden field are read as one, which keeps the greater value. **Release 0.4.0 did the same,** since it sorted a map again after it had skipped a field.
+On its own processes, a map of four entries read as three straight after the write. After the upgrade it read as the same three, and `export` showed all four. So the bytes are whole.
+
+To keep both entries, their keys would have to show the hidden field. That is the first fix, which the review undid.
+
+The test was wrong to expect that entry. It now compares every value with `emitted/format_21_reader.rs`, which reads as 0.4.0 did, and misses an entry only where that does.

@@ -77,6 +77,17 @@ fn a_field_with_the_former_tag_is_shown() {
 
 // Expected to fail: see docs/known-issues.md.
 #[test]
+#[should_panic(expected = "an entry is missing")]
+fn keys_that_differ_only_in_such_a_field_stay_apart() {
+    let mut twins = twins!(former_tags);
+    let entry = |key: &[u8], cents: i64| [&[1], key, &cents.to_bytes()].concat();
+    let map = [entry(&[9, 9], 1), entry(&with_short_tag(1), 2), vec![0]].concat();
+    twins.emitted.facts.insert(place(&twins, "tallies", 0), Facts::one(&map, &[]));
+    assert_eq!(send(&mut twins, "GET", "/sums", json!({})), json!([3]), "an entry is missing");
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
 #[should_panic(expected = "they count as one")]
 fn identities_differ_if_another_record_has_their_field() {
     let identity = |payment: Json| {

@@ -2,6 +2,7 @@
 
 mod budget;
 mod closes;
+mod format_21_reader;
 mod former_tags;
 mod ids;
 mod largest_carts;

@@ -11,8 +11,8 @@ use becalm_node::{Facts, Op};
 use fastrand::Rng;
 use serde_json::{Value as Json, json};
 
-use crate::twins;
 use crate::twins::Twins;
+use crate::{format_21_reader, twins};
 
 const VALUES_OF_EACH_TYPE: i64 = 200;
 
@@ -65,7 +65,12 @@ fn a_value_of_format_21_can_be_read_and_is_whole_unless_its_tags_collide() {
         let read = send("GET", "");
         assert_eq!(read["all"].as_array().unwrap().len(), 1);
         assert!(old.collides || read["all"] == json!([json]), "{json} reads as {read}");
-        assert_eq!(without_optional_fields(&read["all"][0]), without_optional_fields(&json));
+        let former = format_21_reader::read(program, ty, &old.bytes);
+        assert_eq!(read["all"][0], former.value.to_json(ty, program), "{json} does not read as it did");
+        // Keys that differ only in a hidden field were one in 0.4.0 too. `former_tags.rs` has that bug.
+        if !former.has_merged_keys {
+            assert_eq!(without_optional_fields(&read["all"][0]), without_optional_fields(&json));
+        }
         if !old.is_ambiguous {
             assert!(only_lacks_fields(&read["all"][0], &json), "{json} reads as {read}");
             send("POST", &json!({ "value": json }).to_string());
