@@ -15,4 +15,10 @@ A claim may still refuse a request that has no `once` and counts nothing, as the
 **Cost.** A program that has such a claim in a key, a fact, or a test before a `once` must mark it at its next edit.
 
 **Waits and errors.** Independent testing of tokens found that an unmarked claim could still keep a paid request's repeat from its answer: with 504 through a wait before the `once`, and with 422 through a divisor. Only steps with arms were forks.
-A wait that such a claim decides is now one too, and the test's new cases failed before that. **The divisor is open,** and no fix was tried: it needs the tests against zero that `Failures` follows, or it would reject safe programs. An unmarked setting can do both, by reading.
+A wait that such a claim decides is now one too, and the test's new cases failed before that.
+
+**Divisors, and a setting in a wait.** The walks for unmarked settings and claims now search each step before `once` for runtime errors again, as if those values moved. So the same tests against zero count, and now those of a setting too.
+Such a step, or a wait that a setting decides, may not lie on the way to a `once` or a counter. A setting's error may not lie on the way to any merge, as its switches may not. A version that has served still builds, with a warning.
+`nor_does_it_keep_a_repeat_…`, `a_setting_does_not_keep_a_repeat_…` and `nor_does_it_by_a_wait` failed before. At its next edit, such a program must put its `once` first, give the divisor a range without zero, or add a mark.
+
+To make such a wait a fork, as a claim's is, was dropped. That would reject a vote that is counted and then waits for a quorum which is a setting, and the reference allows that.

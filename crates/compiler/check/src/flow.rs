@@ -11,6 +11,7 @@ use crate::growth::{Monotonicity, Place, Shape, nonzero_if};
 use crate::holds::HoldState;
 use crate::misuse::{Need, Origin, OriginKind};
 use crate::retry::{Branch, Changeable, Fork};
+use crate::stops::Stop;
 use crate::values::{Inputs, RacyRead};
 use crate::{Checker, StreamType};
 
@@ -25,6 +26,8 @@ pub struct Path {
     pub shortfalls: Vec<RacyRead>,
     /// The steps before `once` at which a retry could have gone another way.
     pub forks: Vec<Fork>,
+    /// Those at which it could have failed, or waited for ever.
+    pub stops: Vec<Stop>,
     /// The merge that turned the event's facts away, unless something was stored since.
     pub refused: Option<Span>,
     /// The first merge on the way.
@@ -69,6 +72,7 @@ impl<'a> Checker<'a> {
             control: BTreeMap::new(),
             shortfalls: Vec::new(),
             forks: Vec::new(),
+            stops: Vec::new(),
             refused: None,
             merged: None,
             has_counted: false,
@@ -89,6 +93,8 @@ impl<'a> Checker<'a> {
             let inputs = self.step(step, &mut path);
             self.values.end_step();
             self.no_telling_error(&flow.steps[position..], &flow.end, &path);
+            let stop = self.stop_in(step, &flow.end, &path);
+            path.stops.extend(stop);
 
             let racy = self.fork(step, &inputs, &mut path);
             let mut in_arms = step.arms.iter().flat_map(|arm| arm.flow.all_steps());

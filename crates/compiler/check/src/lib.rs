@@ -20,6 +20,7 @@ mod rules;
 mod runtime_errors;
 mod services;
 mod size;
+mod stops;
 mod stream;
 mod values;
 mod warnings;
@@ -42,7 +43,7 @@ pub fn errors_unless_deployed(program: &Program) -> Vec<Diagnostic> {
     checker.hidden_races.dedup();
     let mut claims = retry::unmarked_claims(program);
     claims.retain(|error| checker.errors.iter().all(|other| other.primary != error.primary));
-    let errors = [unmarked_settings(program), claims, services::errors(program).collect(), checker.hidden_races];
+    let errors = [retry::settings_errors(program), claims, services::errors(program).collect(), checker.hidden_races];
     errors.into_iter().flatten().chain(expiry::hidden_answers(program)).take(MAX_DIAGNOSTICS).collect()
 }
 
@@ -97,6 +98,10 @@ struct Checker<'a> {
     /// The races behind `late` arms and runtime errors.
     hidden_races: Vec<Diagnostic>,
     failures: growth::Failures<'a>,
+    /// The same search, in which whatever is `changeable` moves. Only the walks for unmarked settings and claims have it.
+    failures_on_retry: Option<growth::Failures<'a>>,
+    /// The runtime errors and waits that a retry can meet after its first try has taken effect.
+    stopped_retries: Vec<Diagnostic>,
     /// Whether to make the mistake of release 0.4.0, for [`was_accepted`].
     keeps_guards: bool,
 }
@@ -116,6 +121,8 @@ impl<'a> Checker<'a> {
             changeable: retry::Changeable::Setting,
             hidden_races: Vec::new(),
             failures: growth::Failures::of_requests(program),
+            failures_on_retry: None,
+            stopped_retries: Vec::new(),
             keeps_guards: false,
         }
     }

@@ -8,7 +8,7 @@ use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 
 use crate::Checker;
 use crate::flow::Path;
-use crate::growth::{Growth, Monotonicity};
+use crate::growth::{Failures, Growth, Monotonicity};
 use crate::merge::{address, target};
 use crate::values::{Number, Values};
 
@@ -23,21 +23,21 @@ pub enum Changeable {
 }
 
 impl Changeable {
-    fn noun(self) -> &'static str {
+    pub fn noun(self) -> &'static str {
         match self {
             Changeable::Setting => "setting",
             Changeable::Claim => "claim",
         }
     }
 
-    fn label(self) -> &'static str {
+    pub fn label(self) -> &'static str {
         match self {
             Changeable::Setting => "a retry may come to a machine where this setting is different",
             Changeable::Claim => "a retry may have a newer token, in which this claim is different",
         }
     }
 
-    fn or_mark_it(self) -> String {
+    pub fn or_mark_it(self) -> String {
         format!("or accept this with `ordered \"reason\"` after the {}'s declaration", self.noun())
     }
 }
@@ -45,21 +45,33 @@ impl Changeable {
 /// Gives an error for each use of an unmarked setting that a retry may find changed, in a program that has passed
 /// [`check`](crate::check). It is no part of that, since a version with workflows in flight must build as it is.
 pub fn unmarked_settings(program: &Program) -> Vec<Diagnostic> {
-    let marked = (0..program.settings.len()).filter(|&id| program.settings[id].ordered.is_some());
-    let mut checker = Checker { values: Values::new(program, marked.collect()), ..Checker::new(program) };
+    in_order(follow_settings(program).racy_settings)
+}
+
+/// Those errors, and the ones that earlier releases overlooked.
+pub fn settings_errors(program: &Program) -> Vec<Diagnostic> {
+    let checker = follow_settings(program);
+    in_order([checker.racy_settings, checker.stopped_retries].concat())
+}
+
+fn follow_settings(program: &Program) -> Checker<'_> {
+    let (marked, unmarked) = (0..program.settings.len()).partition(|&id| program.settings[id].ordered.is_some());
+    let failures_on_retry = Some(Failures::of_retries(program, unmarked));
+    let mut checker = Checker { values: Values::new(program, marked), failures_on_retry, ..Checker::new(program) };
     program.requests.iter().for_each(|request| checker.request(request));
-    in_order(checker.racy_settings)
+    checker
 }
 
 /// The same for claims. Any use of one that is marked is allowed, since it may be one that never changes.
 pub fn unmarked_claims(program: &Program) -> Vec<Diagnostic> {
     let values = Values::new(program, (0..program.settings.len()).collect());
-    let mut checker = Checker { values, changeable: Changeable::Claim, ..Checker::new(program) };
+    let failures_on_retry = Some(Failures::of_retries(program, Default::default()));
+    let mut checker = Checker { values, changeable: Changeable::Claim, failures_on_retry, ..Checker::new(program) };
     program.requests.iter().filter(|it| it.token.is_some()).for_each(|request| checker.request(request));
     for hint in checker.errors.iter_mut().flat_map(|error| &mut error.hint) {
         *hint = format!("{hint}; {}", Changeable::Claim.or_mark_it());
     }
-    in_order([checker.errors, checker.racy_settings].concat())
+    in_order([checker.errors, checker.racy_settings, checker.stopped_retries].concat())
 }
 
 fn in_order(mut errors: Vec<Diagnostic>) -> Vec<Diagnostic> {
@@ -133,12 +145,14 @@ impl<'a> Checker<'a> {
         }
         self.on_one_branch(step.span, None, path);
         self.note_switches(step.span, true, path);
+        self.note_stops(step.span, true, path);
     }
 
     /// Notes each setting that could make a retry of this merge store other facts, or none.
     pub(crate) fn note_settings(&mut self, step: &Step, merge: &Merge, setting: Option<Span>, path: &Path) {
         let is_counted = *target(self.program, merge) == Lattice::Counter;
         self.note_switches(step.span, is_counted, path);
+        self.note_stops(step.span, is_counted, path);
         if let Some(setting) = setting.filter(|_| !is_counted) {
             let (noun, or_mark_it) = (self.changeable.noun(), self.changeable.or_mark_it());
             let error = Diagnostic::new(

@@ -10,7 +10,8 @@ use crate::growth::Failure;
 impl Checker<'_> {
     /// Judges the first of the steps that remain, or else the answer.
     pub(crate) fn no_telling_error(&mut self, steps: &[Step], end: &End, path: &Path) {
-        let found = self.failures.in_flow(steps.first(), end, &self.values.growth, &path.nonzero);
+        let found =
+            self.failures.in_flow(steps.first(), end, |id| self.values.growth.variable(id).clone(), &path.nonzero);
         let Err(Failure { at, gate }) = found else { return };
         // A lower bound says that more may arrive, and nothing is lost if it cannot be given.
         if path.stream.may_repeat() && only_gives_a_lower_bound(steps, end) {

@@ -160,6 +160,11 @@ impl<'a> Values<'a> {
         })
     }
 
+    /// Whether a setting or a claim that this walk follows has a say in a variable.
+    pub fn may_change(&self, variable: VarId) -> bool {
+        self.inputs[variable].setting.is_some()
+    }
+
     pub fn inputs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Inputs {
         let mut inputs = Inputs::default();
         for expr in exprs {

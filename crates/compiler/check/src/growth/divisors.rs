@@ -1,13 +1,20 @@
 //! Which numbers a test shows not to be zero.
 
-use becalm_ir::{BinaryOp, Builtin, Expr, ExprKind, VarId};
+use becalm_ir::{BinaryOp, Builtin, Expr, ExprKind, SettingId, VarId};
 
-/// A variable, and the way to a number in it: the index of each field, or `None` for a `count`.
-pub type Place = (VarId, Vec<Option<usize>>);
+/// A value, and the way to a number in it: the index of each field, or `None` for a `count`.
+pub type Place = (Root, Vec<Option<usize>>);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Root {
+    Variable(VarId),
+    Setting(SettingId),
+}
 
 pub fn place_of(expr: &Expr) -> Option<Place> {
     let (whole, part) = match &expr.kind {
-        ExprKind::Var(variable) => return Some((*variable, Vec::new())),
+        ExprKind::Var(variable) => return Some((Root::Variable(*variable), Vec::new())),
+        ExprKind::Setting(id) => return Some((Root::Setting(*id), Vec::new())),
         ExprKind::Field(record, index) => (&**record, Some(*index)),
         ExprKind::Builtin(Builtin::Count, args) => (&args[0], None),
         _ => return None,

@@ -7,13 +7,14 @@
 //! Any growing sum can overflow, and requests may compute those. So there an overflow counts only if the program's own
 //! literals bring it within reach of small numbers.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use becalm_ir::{
-    BinaryOp, Builtin, Clause, End, Expr, ExprKind, FunctionId, Op, Pattern, Program, Rule, Span, Step, Type, VarId,
+    BinaryOp, Builtin, Clause, End, Expr, ExprKind, FunctionId, Op, Pattern, Program, Rule, SettingId, Span, Step,
+    Type, VarId,
 };
 
-use super::divisors::{Place, nonzero_if, place_of};
+use super::divisors::{Place, Root, nonzero_if, place_of};
 use super::{Growth, Monotonicity, Shape};
 use crate::merge::address;
 
@@ -35,8 +36,9 @@ const COUNT: Magnitude = 1 << 40;
 /// What a request's parameters, stored numbers and counts are taken to be.
 const SMALL: Magnitude = 1 << 6;
 
-/// A function, its arguments with whether each is known not to be zero, and whether the call is behind a gate.
-type Call = (FunctionId, Vec<(Shape, Magnitude, bool)>, bool);
+/// A function, its arguments with whether each is known not to be zero, whether the call is behind a gate, and the settings
+/// that have been tested.
+type Call = (FunctionId, Vec<(Shape, Magnitude, bool)>, bool, Vec<Place>);
 
 pub struct Failures<'a> {
     growth: Growth<'a>,
@@ -72,12 +74,23 @@ impl<'a> Failures<'a> {
         this
     }
 
-    /// Returns the first such failure in a step, or else in the answer. `flow` has the shapes of their variables.
-    pub fn in_flow(&mut self, step: Option<&Step>, end: &End, flow: &Growth, tested: &[Place]) -> Result<(), Failure> {
+    /// Compares a request's first try with a retry, at which these settings may have other values.
+    pub fn of_retries(program: &'a Program, changing: BTreeSet<SettingId>) -> Self {
+        Failures { growth: Growth { changing, ..Growth::new(program) }, ..Failures::of_requests(program) }
+    }
+
+    /// Returns the first such failure in a step, or else in the answer. `shape_of` gives the shapes of their variables.
+    pub fn in_flow(
+        &mut self,
+        step: Option<&Step>,
+        end: &End,
+        shape_of: impl Fn(VarId) -> Shape,
+        tested: &[Place],
+    ) -> Result<(), Failure> {
         let mut exprs = step.map_or(Vec::from_iter(end.expression()), |step| step.op.expressions());
         self.growth.drop_guards();
         self.tested = tested.to_vec();
-        exprs.iter().flat_map(|it| it.variables()).for_each(|id| self.growth.bind(id, flow.variable(id).clone()));
+        exprs.iter().flat_map(|it| it.variables()).for_each(|id| self.growth.bind(id, shape_of(id)));
         let mut gate = None;
         match step.map(|step| (&step.op, &step.ordered)) {
             Some((Op::Let { name, value }, _)) => return self.define(*name, value, None),
@@ -261,7 +274,9 @@ impl<'a> Failures<'a> {
 
     fn call(&mut self, id: FunctionId, args: &[Expr], gate: Gate) -> Result<Magnitude, Failure> {
         let args = args.iter().map(|arg| Ok((self.growth.shape(arg), self.expr(arg, gate)?, self.is_nonzero(arg))));
-        let call = (id, args.collect::<Result<Vec<_>, _>>()?, gate.is_some());
+        let args = args.collect::<Result<Vec<_>, _>>()?;
+        let settings = self.tested.iter().filter(|place| matches!(place.0, Root::Setting(_)));
+        let call = (id, args, gate.is_some(), settings.cloned().collect());
         if let Some(&magnitude) = self.calls.get(&call) {
             return Ok(magnitude);
         }

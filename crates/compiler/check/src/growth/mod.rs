@@ -9,9 +9,11 @@ mod monotonicity;
 mod operators;
 mod shape;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
-use becalm_ir::{BinaryOp, Builtin, Clause, EnumId, Expr, ExprKind, FunctionId, Pattern, Program, Span, Type, VarId};
+use becalm_ir::{
+    BinaryOp, Builtin, Clause, EnumId, Expr, ExprKind, FunctionId, Pattern, Program, SettingId, Span, Type, VarId,
+};
 
 pub(crate) use divisors::{Place, nonzero_if};
 pub(crate) use failures::{Failure, Failures};
@@ -28,6 +30,8 @@ pub(crate) struct Growth<'a> {
     /// bounded: `resolve` limits a program's size and depth with all of its calls written out.
     results: Vec<HashMap<Vec<Shape>, Shape>>,
     ignores_choices: bool,
+    /// The settings that may have another value later.
+    changing: BTreeSet<SettingId>,
 }
 
 impl<'a> Growth<'a> {
@@ -38,6 +42,7 @@ impl<'a> Growth<'a> {
             sharpened: Vec::new(),
             results: vec![HashMap::new(); program.functions.len()],
             ignores_choices: false,
+            changing: BTreeSet::new(),
         }
     }
 
@@ -74,6 +79,10 @@ impl<'a> Growth<'a> {
         match &expr.kind {
             ExprKind::Bool(false) | ExprKind::Int(0) => Shape::Least,
             ExprKind::Int(value) => Shape::Whole { monotonicity: Monotonicity::Fixed, non_negative: *value > 0 },
+            // No error names the origin, so any will do.
+            ExprKind::Setting(id) if self.changing.contains(id) => {
+                Shape::replaced(0, excludes_negatives(&self.program.settings[*id].ty))
+            }
             ExprKind::Bool(true) | ExprKind::Text(_) | ExprKind::Setting(_) => Shape::FIXED,
             ExprKind::Format(parts) => {
                 let parts: Vec<_> = parts.iter().map(|part| self.operand(part, part.ty == Type::Bool)).collect();
@@ -311,6 +320,10 @@ impl<'a> Growth<'a> {
             self.shapes[variable] = before;
         }
     }
+}
+
+fn excludes_negatives(ty: &Type) -> bool {
+    matches!(ty, Type::Int(Some((0.., _))))
 }
 
 /// A variable, or a field of a place.

@@ -28,6 +28,11 @@ impl Shape {
         Shape::Whole { monotonicity, non_negative: false }
     }
 
+    /// A value that can be replaced by any other.
+    pub(crate) fn replaced(origin: VarId, non_negative: bool) -> Shape {
+        Shape::Whole { monotonicity: Monotonicity::Unstable(Loss { origin, cause: None }), non_negative }
+    }
+
     pub(crate) fn collection(members: Monotonicity, item: Shape) -> Shape {
         Shape::Items { members, item: Box::new(item), optional: false }
     }

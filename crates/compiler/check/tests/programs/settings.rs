@@ -63,3 +63,67 @@ fn a_settings_mark_needs_a_reason_and_does_not_let_it_decide_what_is_counted() {
     assert!(check(&till([r#"ordered """#, MARK], "price into sales[id]")).1.is_err());
     assert!(check(&till([MARK, MARK], "price into total[id] by id")).1.is_err());
 }
+
+/// The titles of the errors that keep a request with these steps from being deployed.
+fn errors_with_a_size(declaration: &str, steps: &str) -> String {
+    let (program, checked) = check(&format!(
+        r#"setting size: {declaration}
+        role Till by id: Text, replicas 3
+        state sales at Till: Set<Int>
+        state total at Till: Counter
+        fn share(n: Int) -> Int = n / size
+        request go(id: Text, cents: Int) = POST "/{{id}}"
+        go |> {steps} |> reply 1"#
+    ));
+    checked.expect("it has no other error");
+    assert_eq!(becalm_check::unmarked_settings(&program), [], "a version that has served still builds");
+    String::from_iter(becalm_check::errors_unless_deployed(&program).into_iter().map(|error| error.title))
+}
+
+const ONCE: &str = r#"once id at Till[id] ordered "the first counts""#;
+const COUNT: &str = "merge 1 into total[id] by id";
+const STORE: &str = "merge 1 into sales[id]";
+
+#[test]
+fn a_setting_does_not_keep_a_repeat_from_its_answer_by_a_runtime_error() {
+    for step in [
+        "let n = cents / size",
+        "let n = share(cents)",
+        "let less = size - 1 |> let n = cents % less",
+        "let n = if size > 1 then 1 / cents else 0",
+        "let n = if size > 0 then share(cents) else 0 |> let m = if size < 9 then share(cents) else 0",
+    ] {
+        for steps in [ONCE, COUNT, STORE].map(|effect| format!("{step} |> {effect}")) {
+            assert!(errors_with_a_size("Int", &steps).contains("from its answer"), "{steps}");
+            assert_eq!(errors_with_a_size(&format!("Int {MARK}"), &steps), "", "{steps}");
+        }
+        for steps in [step.into(), format!("{ONCE} |> {step} |> {COUNT}"), format!("{COUNT} |> {step}")] {
+            assert_eq!(errors_with_a_size("Int", &steps), "", "{steps}");
+        }
+    }
+    for (declaration, step) in [
+        ("Int(1..9)", "let n = share(cents)"),
+        ("Int(0..9)", "let n = cents / (size + 1)"),
+        ("Int", "let n = if size != 0 then cents / size else 0"),
+        ("Int", "let n = cents * size / 100 + size / cents"),
+    ] {
+        assert_eq!(errors_with_a_size(declaration, &format!("{step} |> {ONCE}")), "", "{step}");
+    }
+}
+
+#[test]
+fn nor_does_it_by_a_wait() {
+    for wait in [
+        "read total[id] as n until n >= size",
+        r#"read sales["{size}"] as all until cents in all"#,
+        "close sales[id] by one => one expecting [size] as all",
+    ] {
+        for steps in [ONCE, COUNT].map(|effect| format!("{wait} |> {effect}")) {
+            assert!(errors_with_a_size("Int", &steps).contains("from its answer"), "{steps}");
+            assert_eq!(errors_with_a_size(&format!("Int {MARK}"), &steps), "", "{steps}");
+        }
+        for steps in [format!("{ONCE} |> {wait}"), format!("{COUNT} |> {wait}"), format!("{wait} |> {STORE}")] {
+            assert_eq!(errors_with_a_size("Int", &steps), "", "{steps}");
+        }
+    }
+}

@@ -63,11 +63,19 @@ fn a_claim_that_a_newer_token_may_change_decides_nothing_about_a_repeat_unless_i
     }
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the division is accepted")]
 fn nor_does_it_keep_a_repeat_from_its_answer_by_a_runtime_error() {
-    let steps = r#"let share = 100 / count(plan) |> once id at Desk[user] ordered "the first counts"
-        |> merge share into points[user] by id"#;
-    assert_ne!(errors_with_a_plan("", steps), "", "the division is accepted");
+    let (once, count) = (r#"once id at Desk[user] ordered "the first counts""#, "merge 1 into points[user] by id");
+    for step in ["let share = 100 / count(plan)", r#"let share = if plan == "gold" then 100 / count(id) else 0"#] {
+        for steps in [format!("{step} |> {once}"), format!("{step} |> {count}")] {
+            assert!(errors_with_a_plan("", &steps).contains("from its answer"), "{steps}");
+            assert_eq!(errors_with_a_plan(r#"ordered "it never changes""#, &steps), "", "{steps}");
+        }
+        for steps in [format!("{once} |> {step}"), format!("{step} |> merge id into notes[user]")] {
+            assert_eq!(errors_with_a_plan("", &steps), "", "{steps}");
+        }
+    }
+    for step in ["let n = count(plan) |> let share = 100 / (n + 1)", "let share = count(plan) / count(id)"] {
+        assert_eq!(errors_with_a_plan("", &format!("{step} |> {once}")), "", "{step}");
+    }
 }
