@@ -8,6 +8,6 @@
 
 **Fix.** Those are digested by the fact that the rule makes, from the key and the entries that the request merged into. The merged value and the rule's tests are left out, since they decide only whether the fact is made.
 
-**Test.** `a_flag_needs_consent_to_move_only_if_a_rule_then_makes_another_fact`.
+**Test.** `a_flag_needs_consent_to_move_and_so_does_what_a_rule_makes_of_it`.
 
 **Two paths.** Independent testing of this fix found that each rule was followed only for the first facts that reached it, so the order of two rules decided whether consent was needed. Each path is now followed, up to 64 to one rule. Beyond those the hole remains. The test's new case failed before.

@@ -57,6 +57,18 @@ pub struct Facts {
     value: u64,
 }
 
+impl Facts {
+    /// The digest of their key and entries.
+    pub fn place(&self) -> u64 {
+        node("place", [self.key, self.entries])
+    }
+
+    /// The digest of the loops and tests that decide which facts are made.
+    pub fn choice(&self) -> u64 {
+        node("", self.clauses.iter().copied().filter(|&it| it != node("if", [truth(true)])))
+    }
+}
+
 /// Functions that each call the one before twice would otherwise take exponential time.
 const MOST_CALLS: usize = 1000;
 /// The name of the part of a `some`, which no field can have.

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use becalm_ir::{ExprKind, Lattice, Merge, Op, PathPart, Program, Request, Span, StateKind, Step, StepId};
+use becalm_ir::{
+    Clause, ExprKind, Lattice, Merge, Op, PathPart, Program, Request, Span, StateKind, Step, StepId, Type,
+};
 use becalm_syntax::Diagnostic;
 
 use crate::identities::kind_of_identity;
@@ -12,6 +14,7 @@ use crate::requests::{Declared, Pair, compared, pairs, same_route};
 use crate::{Edition, derived, once_on, walk};
 
 const NEW_REQUEST: &str = "declare a new request, with another name and path";
+const ANOTHER_WAY: &str = "a repeat of this request could go another way than its first try";
 const OR_ACCEPT: &str = "or, if no client will repeat a request from before this edit, give `--accept-repeats`";
 
 /// A `once` or a merge.
@@ -19,8 +22,10 @@ const OR_ACCEPT: &str = "or, if no client will repeat a request from before this
 struct Effect {
     /// The lattice that it merges into, or the id of the `once`.
     target: u64,
-    /// What it does. This is 0 for a `Max`, a `Min` or a `Flag`, which take no harm from a repeat with another value.
+    /// What it does. Of a `Max`, a `Min` or a `Flag` this has only the place, since of two values there one stays.
     digest: u64,
+    /// Only a merge into one of those three has this.
+    level: Option<Level>,
     /// Whether it is a `once` or an increment.
     is_counted: bool,
     /// The `once` that it follows.
@@ -33,6 +38,22 @@ struct Effect {
     /// The digests of its guards, and of the other steps on the way and the other risks of its own.
     passed: BTreeSet<u64>,
     span: Span,
+}
+
+/// What decides whether a merge into a `Max`, a `Min` or a `Flag` is made, or sets something off.
+#[derive(Clone, Copy, PartialEq)]
+struct Level {
+    /// This covers the clauses. It covers the value too if that is a `Bool`, or a rule watches it.
+    digest: u64,
+    has_loop: bool,
+}
+
+impl Level {
+    fn of(merge: &Merge, facts: &Facts, is_watched: bool) -> Level {
+        let value = (is_watched || merge.value.ty == Type::Bool).then_some(facts.fact);
+        let has_loop = merge.clauses.iter().any(|it| matches!(it, Clause::Each(..) | Clause::EachEntry(..)));
+        Level { digest: node("", value.into_iter().chain([facts.choice()])), has_loop }
+    }
 }
 
 /// What can keep an event from an effect: steps on the way, each with the way out that leads there, and runtime errors.
@@ -98,7 +119,9 @@ pub fn hazards(old: &Program, new: &Program, only: impl Fn(&Request) -> bool) ->
         before.follow_rules(old, new, &mut rules);
         after.follow_rules(new, new, &mut rules);
         let changed = Vec::from_iter(changed_once(&before, &after).into_iter().chain(changed_merges(&before, &after)));
-        errors.extend(changed_ways(&before, &after).filter(|_| changed.is_empty()));
+        errors.extend(
+            changed_ways(&before, &after).or_else(|| changed_levels(&before, &after)).filter(|_| changed.is_empty()),
+        );
         errors.extend(changed.into_iter().chain(renumbered_calls(&before, &after)));
     }
     errors
@@ -161,6 +184,10 @@ fn changed_merges<'a>(before: &'a Effects, after: &'a Effects) -> impl Iterator<
                 "a repeat of this request could be counted twice",
                 "A counter knows a repeat by its key, identity and amount.",
             ),
+            false if merge.level.is_some() => (
+                "a repeat of this request could leave a second entry",
+                "A `Max`, a `Min` or a `Flag` takes a repeat in only under the same key, and the same entries of its maps.",
+            ),
             false => ("a repeat of this request could leave a second element", "A set knows a repeat only by its being the same element."),
         };
         Diagnostic::new(title, merge.span, "the old version merges something else for the same request")
@@ -182,11 +209,10 @@ fn changed_ways(before: &Effects, after: &Effects) -> Option<Diagnostic> {
         .iter()
         .filter(|new| lacks(&olds, new))
         .find_map(|new| Some((olds.iter().find(|old| old.target == new.target && lacks(&news, old))?, new)))?;
-    let title = "a repeat of this request could go another way than its first try";
     let error = match new.guards.iter().find(|(guard, _)| !old.passed.contains(guard)) {
-        Some((_, &span)) => Diagnostic::new(title, span, "this is not as it was")
+        Some((_, &span)) => Diagnostic::new(ANOTHER_WAY, span, "this is not as it was")
             .also(new.span, "and it decides whether the request comes here"),
-        None => Diagnostic::new(title, new.span, "the old version has another test on the way here"),
+        None => Diagnostic::new(ANOTHER_WAY, new.span, "the old version has another test on the way here"),
     };
     let error = error.explain("It could be refused after it has taken effect, or take effect in a second way.");
     Some(
@@ -196,14 +222,28 @@ fn changed_ways(before: &Effects, after: &Effects) -> Option<Diagnostic> {
     )
 }
 
+/// If only one value differs, a first try and its repeat leave what one of them would alone. If more do, each can leave a part
+/// that the other lacks, as when a test chooses between two flags.
+fn changed_levels(before: &Effects, after: &Effects) -> Option<Diagnostic> {
+    let (olds, news) = (before.merges_unlike(after), after.merges_unlike(before));
+    let new = news.iter().find(|new| olds.iter().any(|old| (old.target, old.digest) == (new.target, new.digest)))?;
+    let is_several = |all: &[&Effect]| all.len() > 1 || all.iter().any(|it| it.level.is_some_and(|it| it.has_loop));
+    (is_several(&olds) || is_several(&news)).then(|| {
+        Diagnostic::new(ANOTHER_WAY, new.span, "the old version has another test or value here")
+            .explain("That is not all that differs, so the first try could set one thing, and its repeat another.")
+            .hint(format!("{NEW_REQUEST}; {OR_ACCEPT}"))
+    })
+}
+
 impl Effect {
-    /// The effect of a merge that has this digest, and is on the same way.
-    fn of_merge(self, program: &Program, merge: &Merge, digest: u64) -> Effect {
+    /// The effect of a merge of these facts that is on the same way. `digest` stands for them in a set or a counter.
+    fn of_merge(self, program: &Program, merge: &Merge, facts: &Facts, digest: u64) -> Effect {
         let fields =
             merge.path.iter().map(|it| if let PathPart::Field(index) = it { *index as u64 } else { text("entry") });
         let (target, is_counted) = (node(program.first_name_of_state(merge.state), fields), merge.identity.is_some());
-        let digest = if is_counted || is_into_set(program, merge) { digest } else { 0 };
-        Effect { target, digest, is_counted, kind: kind_of_identity(merge), ..self }
+        let level = (!is_counted && !is_into_set(program, merge)).then(|| Level::of(merge, facts, false));
+        let digest = if level.is_some() { facts.place() } else { digest };
+        Effect { target, digest, level, is_counted, kind: kind_of_identity(merge), ..self }
     }
 
     fn has_guards_of(&self, other: &Effect) -> bool {
@@ -216,12 +256,23 @@ impl Effects {
     fn follow_rules(&mut self, version: &Program, program: &Program, meanings: &mut Meanings) {
         meanings.parts = std::mem::take(&mut self.parts);
         for (index, (merge, facts)) in self.facts.iter().enumerate() {
-            for (merge, derived) in derived::by_rules(program, meanings, (version, merge), facts) {
+            let all = derived::by_rules(program, meanings, (version, merge), facts);
+            if let Some(level) = &mut self.merges[index].level {
+                *level = Level::of(merge, facts, !all.is_empty());
+            }
+            for (merge, derived) in all {
                 let source = self.merges[index].clone();
-                let digest = if source.digest == 0 { derived.fact } else { derived.digest };
-                self.merges.push(source.of_merge(program, merge, digest));
+                let digest = if source.level.is_some() { derived.fact } else { derived.digest };
+                self.merges.push(source.of_merge(program, merge, &derived, digest));
             }
         }
+    }
+
+    /// The request's own merges that a repeat under the `other` version can meet, and would not make alike.
+    fn merges_unlike(&self, other: &Effects) -> Vec<&Effect> {
+        let whole = |it: &Effect| (it.target, it.digest, it.level);
+        let is_made = |own: &Effect| other.merges.iter().any(|it| whole(it) == whole(own));
+        self.merges[..self.facts.len()].iter().filter(|it| !other.has_once_of(it) && !is_made(it)).collect()
     }
 
     /// Whether this version has the `once` that a merge of the other follows.
@@ -269,6 +320,7 @@ fn effects(Declared { program, request }: Declared, meanings: &mut Meanings) -> 
         let effect = Effect {
             target: step.id.into(),
             digest,
+            level: None,
             is_counted: true,
             once: once.map(|it| it.id),
             is_own: true,
@@ -292,7 +344,7 @@ fn effects(Declared { program, request }: Declared, meanings: &mut Meanings) -> 
             Op::Merge(merge) if is_reached => {
                 let is_own = merge.identity.is_none() || once.is_some_and(|once| has_all_of(merge, &once.op, meanings));
                 let facts = meanings.merges[&step.id].clone();
-                effects.merges.push(Effect { is_own, ..effect.of_merge(program, merge, digest) });
+                effects.merges.push(Effect { is_own, ..effect.of_merge(program, merge, &facts, digest) });
                 effects.facts.push((merge.clone(), facts));
             }
             _ => {}

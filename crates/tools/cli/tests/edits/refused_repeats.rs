@@ -145,7 +145,7 @@ fn a_merge_and_a_rule_take_each_others_place_only_if_they_make_the_same_fact() {
 }
 
 #[test]
-fn a_flag_needs_consent_to_move_only_if_a_rule_then_makes_another_fact() {
+fn a_flag_needs_consent_to_move_and_so_does_what_a_rule_makes_of_it() {
     let said = |rules: &str, edit| {
         let program = format!(
             r#"role Club by club: Text, replicas 3  state members at Club: Counter  state names at Club: Set<Text>
@@ -169,8 +169,62 @@ fn a_flag_needs_consent_to_move_only_if_a_rule_then_makes_another_fact() {
     for copies in [format!("{member}{owner}"), format!("{owner}{member}")] {
         assert!(said(&(copies + &each("copy", counted)), moved).contains("counted twice"));
     }
-    assert_eq!(said(&each("joined", "1 into members[c] by c"), moved), "");
+    assert!(!said(&each("joined", "1 into members[c] by c"), moved).contains("counted twice"));
     assert_eq!(said(&each("joined", counted), ("merge true into joined", "merge age > 9 into joined")), "");
+}
+
+/// What is said of an edit that changes a request's merges.
+fn of_merges(before: &str, after: &str) -> String {
+    let program = |merges: &str| {
+        format!(
+            r#"role Item by item: Text, replicas 3  state lines at Item: Map<Text, Max<Int>>  state least at Item: Min<Int>
+            state good at Item: Map<Text, Flag>  state bad at Item: Map<Text, Flag>  state totals at Item: Counter
+            state ups at Item: Max<Int>  state downs at Item: Max<Int>
+            request review(item: Text, id: Text, stars: Int(1..5), tags: List<Text>) = POST "/{{item}}"
+            review |> {merges} |> reply {{}}
+            watch ups[item] as up |> filter up >= some(3) |> merge 1 into totals[item] by "up {{item}}"
+            watch downs[item] as down |> filter down >= some(3) |> merge 1 into totals[item] by "down {{item}}""#
+        )
+    };
+    refusals(&program(before), &program(after), Terms::default())
+}
+
+#[test]
+fn a_maximum_needs_consent_to_move_to_another_entry_or_key() {
+    let once = r#"once id at Item[item] ordered "the first counts" |>"#;
+    for (before, after) in [
+        ("merge stars into lines[item][id]", r#"merge stars into lines[item]["{id}/{stars}"]"#),
+        ("merge stars into least[item]", "merge stars into least[id]"),
+    ] {
+        assert!(of_merges(before, after).contains("second entry"), "{after}");
+        assert_eq!(of_merges(&format!("{once} {before}"), &format!("{once} {after}")), "", "{after}");
+    }
+}
+
+#[test]
+fn a_test_that_chooses_between_merges_changes_only_with_consent() {
+    let edit = |merges: &str| of_merges(&merges.replace('N', "3"), &merges.replace('N', "4"));
+    for merges in [
+        "merge true into good[item][id] if stars >= N |> merge true into bad[item][id] if stars < N",
+        "merge stars >= N into good[item][id] |> merge stars < N into bad[item][id]",
+        "merge stars + N into ups[item] |> merge 9 - stars - N into downs[item]",
+        "merge 1 into lines[item][tag] for tag in tags if count(tag) == N",
+    ] {
+        assert!(edit(merges).contains("another way"), "{merges}");
+        assert_eq!(edit(&format!(r#"once id at Item[item] ordered "the first counts" |> {merges}"#)), "", "{merges}");
+    }
+    let (alone, split) = (
+        "merge stars >= 3 into good[item][id]",
+        "merge stars >= 4 into good[item][id] |> merge stars < 4 into bad[item][id]",
+    );
+    assert!(of_merges(alone, split).contains("another way") && of_merges(split, alone).contains("another way"));
+    for merges in [
+        "merge true into good[item][id] if stars >= N |> merge id == item into bad[item][id]",
+        "merge stars + N into ups[item]",
+        "merge stars + N into lines[item][tag] for tag in tags |> merge stars * N into least[item]",
+    ] {
+        assert_eq!(edit(merges), "", "{merges}");
+    }
 }
 
 #[test]

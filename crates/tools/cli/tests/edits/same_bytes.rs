@@ -17,6 +17,7 @@ const PARTS: &[&[&str]] = &[
     &[
         "role Fund by fund: Text, replicas 3 state unused at Fund: Bounded state total at Fund: Counter state seen at Fund: Set<Int>\n",
     ],
+    &["state lines at Fund: Map<Int, Max<Int>> state low at Fund: Flag state high at Fund: Map<Int, Flag>\n"],
     &[
         "enum Kind { card, cash(Int) }\n",
         "enum Kind { cash(Int), card }\n",
@@ -78,6 +79,20 @@ const PARTS: &[&[&str]] = &[
         "  |> merge cents into seen[fund]\n",
         "  |> merge slip.n into seen[fund]\n",
         "  |> merge extra ?? cents into seen[fund]\n",
+    ],
+    &[
+        "  |> merge 1 into lines[fund][cents]\n",
+        "  |> merge cents into lines[fund][cents]\n",
+        "  |> merge 1 into lines[fund][cents + 1]\n",
+        "  |> merge 1 into lines[\"{fund}s\"][cents]\n",
+        "  |> merge 1 into lines[fund][n] for n in [2, 3] if n == cents\n",
+        "  |> merge 1 into lines[fund][n] for n in [2, 3] if n == cents + 1\n",
+    ],
+    &[
+        "  |> merge cents < 3 into low[fund] |> merge true into high[fund][0] if cents >= 3\n",
+        "  |> merge cents < 4 into low[fund] |> merge true into high[fund][0] if cents >= 3\n",
+        "  |> merge cents < 4 into low[fund] |> merge true into high[fund][0] if cents >= 4\n",
+        "  |> merge true into low[fund] if cents < 5 |> merge cents >= 5 into high[fund][0]\n",
     ],
     &["  |> merge 1 into total[fund] by "],
     &["id", "slip", "kind", "slip.n", "{ ..slip, n: 0 }", "[it.n for it in slip]"],
@@ -180,7 +195,12 @@ fn compare(seed: u64, rng: &mut Rng, (before, old): (&str, &Program), (after, ne
             (status, stored)
         });
         if repeat.0 != 404 {
-            assert_eq!(first, repeat, "seed {seed}: {target} {body}\n{before}\n{after}");
+            // A repeat may raise one flag more, but the two together must leave what one alone does.
+            let firm =
+                |all: &BTreeSet<Vec<u8>>| Vec::from_iter(all.iter().filter(|it| !it.starts_with(b"flag")).cloned());
+            let context = format!("seed {seed}: {target} {body}\n{before}\n{after}");
+            assert_eq!((first.0, firm(&first.1)), (repeat.0, firm(&repeat.1)), "{context}");
+            assert!(first.1.is_subset(&repeat.1) || repeat.1.is_subset(&first.1), "{context}");
             compared += 1;
         }
     }
@@ -251,9 +271,16 @@ fn run(program: &Program, http: HttpRequest, shares_once: bool) -> (u16, BTreeSe
             (Next::Answer(answer), _) => return (answer.status, stored),
             (Next::Action { action: Action::Merge { state, facts }, .. }, Some(Op::Merge(merge))) => {
                 for (key, fact) in facts.iter().flat_map(|(key, facts)| facts.iter().map(move |it| (key, it))) {
-                    let (Leaf::Element(value) | Leaf::Increment { identity: value, .. }) = &fact.leaf else { panic!() };
+                    let place = format!("{} {key:?} {:?}", program.states[*state].name, fact.path);
                     let ty = &merge.identity.as_ref().unwrap_or(&merge.value).ty;
-                    stored.insert(bytes(format!("{} {key:?}", program.states[*state].name), vec![(ty, value)]));
+                    stored.insert(match &fact.leaf {
+                        Leaf::Element(value) | Leaf::Increment { identity: value, .. } => {
+                            bytes(place, vec![(ty, value)])
+                        }
+                        // Of two values, one stays.
+                        Leaf::AtLeast(_) | Leaf::AtMost(_) => place.into_bytes(),
+                        Leaf::Raised => format!("flag {place}").into_bytes(),
+                    });
                 }
             }
             (
