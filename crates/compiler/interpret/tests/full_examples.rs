@@ -202,3 +202,26 @@ fn the_pages_of_reach_lead_to_every_id() {
     }
     assert_eq!(found, all);
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the poll is full")]
+fn a_stranger_cannot_fill_a_poll_for_good() {
+    let mut poll = Machine::new(load(include_str!("../../../../examples/poll/poll.calm")));
+    let mut vote =
+        |voter: &str| write(&mut poll, &format!("POST /polls/p/votes {}", json!({ "voter": voter, "choice": "a" })));
+    (0..MOST).for_each(|number| _ = vote(&format!("stranger{number}")));
+    assert_eq!(vote("ada"), "200 {}", "the poll is full");
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "every read carries them")]
+fn pages_that_a_stranger_asks_for_add_nothing_to_each_read_of_their_node() {
+    let mut graph = reach();
+    (0..200).for_each(|number| _ = write(&mut graph, &format!("GET /nodes/a/pages?prefix=p{number}")));
+    graph.start("GET /nodes/a/total").unwrap();
+    let Next::Action { action: Action::Read { state, .. }, .. } = graph.events[0].next() else { panic!("it reads") };
+    let facts: usize = graph.world.all_facts().filter(|it| it.0 == *state).map(|it| it.2.len()).sum();
+    assert_eq!(facts, 0, "every read carries them");
+}

@@ -110,3 +110,12 @@ fn the_list_and_the_log_say_why_the_last_attempt_did_not_count_and_only_the_list
     assert!(cluster.notices.iter().any(|(_, text)| text.contains("`bank`, which got 401") && !text.contains("sk_1")));
     assert_eq!(cluster.status(leader).stuck_calls[0].body, None);
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the call waits for an operator")]
+fn a_workflow_ends_if_its_service_refuses_every_retry_and_saves_no_refusal() {
+    let mut cluster = with_a_first_attempt_open();
+    cluster.time_out_calls();
+    assert!((0..3).any(|_| is_resolved_by(&mut cluster, 200, "refused", &[])), "the call waits for an operator");
+}

@@ -433,3 +433,17 @@ fn certificates_are_checked_at_the_right_time_whichever_one_clock_is_wrong() {
         assert_eq!(is_right(&cluster, FLOWS[0]), wrong < HOURS);
     }
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "certificates are checked by the wrong clock")]
+fn a_leaders_fast_clock_fails_no_certificate_while_a_replica_is_away() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.leader(FLOWS);
+    cluster.fast.insert(leader, HOURS);
+    cluster.wait(5 * SECOND);
+    cluster.kill(FLOWS.into_iter().find(|&node| node != leader).unwrap());
+    cluster.wait(10 * SECOND);
+    let error = cluster.shard_time(cluster.leader(FLOWS)).0.abs_diff(cluster.now);
+    assert!(error < SECOND, "certificates are checked by the wrong clock");
+}

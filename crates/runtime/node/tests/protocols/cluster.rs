@@ -73,6 +73,8 @@ pub struct Cluster {
     pub hung_stores: BTreeSet<NodeId>,
     /// Nodes whose logs are synced only by [`Cluster::sync_one`], and the batches that wait for that.
     pub hung_logs: BTreeMap<NodeId, VecDeque<(Anchor, Vec<u8>)>>,
+    /// Whether reads from the stores that are slow never end.
+    pub fetches_hang: bool,
     /// Every packet ever delivered.
     pub history: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// The idempotency key of each call, and how the bodies of those that get no answer begin.
@@ -535,6 +537,7 @@ impl Cluster {
                     let is_unsent = self.connected.as_mut().is_some_and(|it| !it.remove(&id));
                     abandoned.push((id, Err(becalm_node::NoResponse { is_unsent, .."late".into() })));
                 }
+                Effect::Fetch { .. } if self.fetches_hang => {}
                 Effect::Fetch { from, packet, .. } => self.input(node, Input::Fetched { from, bytes: &packet }),
                 Effect::Notice(text) => self.notices.push((node, text)),
                 Effect::Trace(_) => {}

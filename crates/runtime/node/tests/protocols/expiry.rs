@@ -280,6 +280,20 @@ fn a_new_disk_that_adopts_the_one_early_age_makes_no_majority() {
     assert_a_fact_that_raced_renews_its_key(|cluster| cluster.restart_with(SETS[2], Data::default()));
 }
 
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the key has expired early")]
+fn nor_do_two_that_adopt_it_in_turn() {
+    assert_a_fact_that_raced_renews_its_key(|cluster| {
+        let began = cluster.now;
+        for node in [SETS[1], SETS[2]] {
+            cluster.restart_with(node, Data::default());
+            cluster.run_until(|it| it.status(node).ready);
+        }
+        assert!(cluster.now < began + 2 * SECOND, "the read would come after the lifetime");
+    });
+}
+
 fn assert_a_fact_that_raced_renews_its_key(afterwards: fn(&mut Cluster)) {
     let cluster = &mut cluster_of(&EXPIRING);
     assert_eq!(cluster.ask("add k a"), "Done");
@@ -300,7 +314,7 @@ fn assert_a_fact_that_raced_renews_its_key(afterwards: fn(&mut Cluster)) {
     assert_eq!(cluster.ask("add k b"), "Done");
     afterwards(cluster);
     cluster.wait(LIFETIME - 2 * SECOND);
-    assert_eq!(cluster.ask("read k"), "open ab");
+    assert_eq!(cluster.ask("read k"), "open ab", "the key has expired early");
     cluster.wait(LATEST);
     assert_eq!(cluster.ask("read k"), "Expired");
 }

@@ -104,3 +104,18 @@ fn a_few_dead_connections_do_not_slow_a_service_that_answers_briskly() {
         cluster.answer_calls();
     }
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a key is frozen for too long")]
+fn a_slower_service_hears_of_each_call_of_a_first_burst_within_ten_seconds() {
+    let (mut cluster, mut service) = (with_few_places(100), Service::default());
+    (0..100).for_each(|n| _ = cluster.send(&format!("buy k{n} 1")));
+    for _ in 0..4000 {
+        let before = cluster.now;
+        service.tick(&mut cluster);
+        service.idle_connections += (cluster.now / (3 * SECOND) - before / (3 * SECOND)) as usize;
+    }
+    let longest = service.heard_after.into_values().max().unwrap();
+    assert!(longest < 10 * SECOND, "a key is frozen for too long: a call took {longest} µs to reach the service");
+}

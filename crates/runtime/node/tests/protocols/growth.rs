@@ -250,3 +250,29 @@ fn a_wave_of_workflows_that_need_a_dead_shard_does_not_keep_its_keys_frozen_for_
     cluster.wait(SECOND / 2);
     adds.into_iter().for_each(|add| assert_eq!(cluster.answer_so_far(add).as_deref(), Some("Done")));
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the folds are outside the budget")]
+fn the_replicas_of_a_large_value_keep_a_wave_of_its_folds_within_their_memory() {
+    let mut cluster = Cluster::new();
+    cluster.edited_units = Some(&LARGE_VALUES);
+    cluster.tune = Some(|tuning| (tuning.flow_bytes, tuning.cache_bytes) = (BUDGET, BUDGET));
+    UNITS.into_iter().for_each(|node| cluster.start(node));
+    cluster.quiesce();
+    cluster.disconnect(&FLOWS, &UNITS);
+    (0..500).for_each(|n| _ = cluster.send(&format!("say k{} {n}", n % 10)));
+    cluster.wait(10 * MILLISECOND);
+    let leader = cluster.leader(UNITS);
+    cluster.hung_logs.extend(UNITS.map(|node| (node, Default::default())));
+    cluster.cut_links.clear();
+    let delayed = std::mem::take(&mut cluster.lost);
+    delayed.iter().for_each(|(from, to, bytes)| cluster.input(*to, Input::Packet { from: *from, bytes }));
+    let mut longest = 0;
+    for _ in 0..20 {
+        longest = cluster.hung_logs[&leader].iter().map(|(_, batch)| batch.len()).fold(longest, usize::max);
+        UNITS.into_iter().for_each(|node| cluster.sync_together(node, cluster.hung_logs[&node].len()));
+        cluster.wait(50 * MILLISECOND);
+    }
+    assert!(longest < 2 * BUDGET, "the folds are outside the budget: one batch has {longest} bytes");
+}

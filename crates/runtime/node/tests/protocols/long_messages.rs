@@ -183,3 +183,17 @@ fn a_replica_that_has_just_started_acknowledges_no_piece_before_its_first_batch_
     cluster.deliver_lost(leader, follower);
     assert_eq!(cluster.packets(&[follower], &[leader]), []);
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a slow link has deposed its leader")]
+fn a_leader_keeps_its_place_while_many_short_entries_fill_a_slow_link() {
+    let mut cluster = Cluster::tuned(|it| *it = becalm_node::Tuning { bucket_bits: 4, ..Default::default() });
+    let [leader, followers @ ..] = UNITS;
+    cluster.disconnect(&[leader], &followers);
+    let mut keys = 0..60;
+    over_slow_links(&mut cluster, 250, 8 * SECOND, |it| {
+        keys.next().into_iter().for_each(|n| _ = it.send(&format!("increment {n}{} a", "x".repeat(10_000))));
+        assert!(it.status(leader).leader, "a slow link has deposed its leader");
+    });
+}

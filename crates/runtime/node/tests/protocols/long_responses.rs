@@ -166,3 +166,16 @@ fn nor_one_that_the_host_has_left_unread() {
     cluster.cut_links.clear();
     assert_eq!(cluster.ask("order k"), "Done");
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "long responses keep it out")]
+fn a_workflow_is_admitted_while_long_responses_wait() {
+    let mut cluster = answered_together("order", room_for_all);
+    let leader = cluster.leader(FLOWS);
+    cluster.cut_links.retain(|(from, _)| SETS.contains(from));
+    cluster.wait(100 * MILLISECOND);
+    assert_eq!(cluster.leader(FLOWS), leader);
+    let (began, answer) = (cluster.now, cluster.ask("say other"));
+    assert!(answer == "Done" && cluster.now < began + SECOND, "long responses keep it out: {answer}");
+}

@@ -310,3 +310,28 @@ fn nor_is_one_whose_gateways_clock_stands_still_for_a_lifetime() {
     });
     assert_ne!(cluster.answer(add), "Expired", "a merge that was stored is told that it was not");
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the gift waits for an operator")]
+fn a_gift_ends_however_long_ago_its_key_was_sealed_and_erased() {
+    let cluster = &mut cluster_of(&ERASABLE);
+    merge_unheard(cluster, "give k", &FLOWS);
+    assert_eq!([cluster.ask("seal k"), cluster.ask("erase k")], ["sealed gift", "Done"]);
+    cluster.wait(LIFETIME / 2);
+    fail_over(cluster);
+    assert_eq!(cluster.ask("give k"), "Done", "the gift waits for an operator");
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the gift waits for an operator")]
+fn so_does_one_whose_key_an_edit_has_since_made_erasable() {
+    let cluster = &mut cluster_of(&LASTING);
+    merge_unheard(cluster, "give k", &FLOWS);
+    deploy(cluster, &ERASABLE);
+    cluster.wait(5 * SECOND);
+    assert_eq!([cluster.ask("read k"), cluster.ask("erase k")], ["open gift", "Done"]);
+    fail_over(cluster);
+    assert_eq!(cluster.ask("give k"), "Done", "the gift waits for an operator");
+}

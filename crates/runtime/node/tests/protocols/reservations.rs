@@ -247,3 +247,12 @@ fn workflows_that_hold_each_others_last_places_end_although_the_replicas_cannot_
     };
     assert_eq!([race(None), race(Some(Bug::NoPromotion))], [["Full"; 2], ["504"; 2]]);
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the add waits")]
+fn an_add_ends_although_the_last_place_is_reserved_and_the_replicas_cannot_reach_each_other() {
+    let mut cluster = with_the_last_place_reserved(Cluster::new());
+    separate_the_replicas(&mut cluster);
+    assert_ne!(cluster.ask("add k c"), "504", "the add waits");
+}

@@ -46,3 +46,18 @@ fn the_list_and_the_log_say_why_a_service_could_not_be_reached() {
     assert_eq!(listed.last_attempt.unwrap().to_string(), told);
     assert!(cluster.notices.iter().any(|(_, text)| text.ends_with(told)));
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the pause is forgotten")]
+fn a_new_leader_keeps_the_pause() {
+    let mut cluster = with_a_first_attempt_open();
+    let (leader, id) = cluster.hanging.pop_first().unwrap();
+    let response = Ok(CallResponse { retry_after: 45, ..CallResponse::without_headers(429, []) });
+    cluster.input(leader, Input::Called { id, response });
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.calls.len(), 1);
+    cluster.kill(leader);
+    cluster.wait(35 * SECOND);
+    assert_eq!(cluster.calls.len(), 1, "the pause is forgotten");
+}

@@ -151,3 +151,15 @@ fn a_log_with_more_changes_than_there_is_memory_for_is_replayed_within_the_budge
     assert!((BUDGET / 2..BUDGET * 5 / 4).contains(&held), "{held} bytes");
     assert_eq!(facts_after_healing(&mut cluster, "a1"), 20_000);
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the backlog grows with the writes")]
+fn a_backlog_has_a_bound_however_long_its_rules_cannot_keep_up() {
+    let mut cluster = stalled(small);
+    let [first, later] = [0..KEYS, KEYS..2 * KEYS].map(|keys| {
+        keys.for_each(|n| _ = cluster.ask(&format!("add k{n} a1,b{n}")));
+        cluster.figure(SETS[0], "rule_backlog")
+    });
+    assert!(later < first * 3 / 2, "the backlog grows with the writes, from {first} to {later} keys");
+}

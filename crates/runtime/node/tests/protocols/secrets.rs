@@ -417,3 +417,26 @@ fn a_new_leader_that_lacks_a_calls_key_lets_no_workflow_take_its_holds() {
     let holders = cluster.workflows(cluster.leader(FLOWS)).iter().filter(|it| it.holds > 0).count();
     assert_eq!(holders, 0, "a workflow whose call is withheld has taken its holds");
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the request waits for a key")]
+fn a_request_that_ends_before_its_call_is_answered_while_the_key_is_lacked() {
+    static SELLING: Program = Program { schema: &HOLDS, ..role(1, &[(0, 1, sell)]) };
+    fn sell(cx: Cx, event: &[u8]) -> Flow {
+        let charge = charge(cx.clone(), event);
+        Box::pin(async move {
+            match cx.perform(2, Op::Take { table: 1, amounts: vec![(b"u"[..].into(), 1)] }).await {
+                Outcome::Done => charge.await,
+                refusal => show(refusal),
+            }
+        })
+    }
+    let mut cluster = Cluster::new();
+    (cluster.edited, cluster.edited_gateway) = (Some(&SELLING), Some(&GATEWAY));
+    restart_unaware(&mut cluster, "old", "first");
+    let sold_out = r#"Short(["u"])"#;
+    assert_eq!(cluster.ask("one"), sold_out);
+    restart(&mut cluster, &FLOWS, "old", "second");
+    assert_eq!(cluster.ask("two"), sold_out, "the request waits for a key");
+}

@@ -208,3 +208,21 @@ fn clients_that_keep_asking_for_calls_that_hang_keep_no_other_call_from_its_retr
     cluster.wait(5 * SECOND);
     assert_eq!(attempts_for(&cluster, "good"), 2);
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "good calls wait behind those that hang")]
+fn a_good_call_that_has_hung_once_is_retried_within_a_minute_beside_many_that_always_hang() {
+    let mut cluster = roomy();
+    (cluster.stuck, cluster.hangs) = (Some(""), true);
+    start(&mut cluster, "bad", 500, "ec");
+    start(&mut cluster, "good", 20, "ec");
+    cluster.wait(30 * SECOND);
+    assert_eq!(attempts_for(&cluster, "good"), 20);
+    cluster.stuck = Some("bad");
+    for _ in 0..2 {
+        cluster.time_out_calls();
+        cluster.wait(30 * SECOND);
+    }
+    assert_eq!(attempts_for(&cluster, "good"), 40, "good calls wait behind those that hang");
+}

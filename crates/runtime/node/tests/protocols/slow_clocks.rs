@@ -60,3 +60,23 @@ fn a_leader_that_was_paused_with_an_attempt_open_says_that_it_may_have_arrived_l
         assert_eq!(cluster.notices.iter().filter(|it| it.1.contains("for a duplicate")).count(), warnings);
     }
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the replica waits for its clock")]
+fn the_timers_of_a_replica_whose_clock_has_stopped_go_on_beside_one_peer() {
+    for is_stopped in [false, true] {
+        let (mut cluster, [dead, stopped, _]) = (Cluster::new(), crate::cluster::UNITS);
+        cluster.fast.insert(stopped, 3600 * SECOND);
+        cluster.wait(5 * SECOND);
+        cluster.kill(dead);
+        for _ in 0..3000 {
+            cluster.now += SECOND / 50;
+            *cluster.fast.get_mut(&stopped).unwrap() -= if is_stopped { SECOND / 50 } else { 0 };
+            (0..=crate::cluster::GATE).filter(|&node| node != dead).for_each(|node| cluster.flush(node));
+            cluster.drain();
+        }
+        let why = if is_stopped { "the replica waits for its clock" } else { "the control has failed" };
+        assert!(cluster.status(stopped).lagging.contains(&dead), "{why}");
+    }
+}

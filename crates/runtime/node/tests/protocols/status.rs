@@ -188,3 +188,31 @@ fn nor_does_one_whose_replicas_have_restarted_in_turn() {
         assert_eq!(cluster.status(GATE).unreachable_shards, 0, "a shard that has always had a majority is reported");
     }
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the cut is not reported")]
+fn an_idle_link_that_is_cut_is_reported_with_no_roll_call() {
+    let mut cluster = stocked(1);
+    cluster.disconnect(&[GATE], &SETS);
+    cluster.disconnect(&SETS, &[GATE]);
+    cluster.wait(60 * SECOND);
+    let mut problems = (0..=GATE).flat_map(|node| cluster.status(node).problems());
+    assert!(problems.any(|it| it.1 > 0), "the cut is not reported");
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the link has passed")]
+fn a_roll_call_finds_a_link_that_loses_only_long_packets() {
+    let mut cluster = Cluster::new();
+    cluster.wait(SECOND);
+    cluster.tamper = Some(Box::new(|packet| {
+        if packet.len() > 1400 {
+            packet.clear();
+        }
+    }));
+    cluster.call_the_roll(SETS[0]);
+    cluster.wait(3 * SECOND);
+    assert_ne!(cluster.status(SETS[0]).unheard, [], "the link has passed");
+}

@@ -123,3 +123,16 @@ fn a_cluster_file_is_written_and_deployed_with_shared_nodes() {
     let refusal = becalm(folder.path(), "deploy kubernetes . --program . --image example/tiered:1 --out other");
     assert!(refusal.contains("`desk` is in two tiers"), "{refusal}");
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the roles share their nodes")]
+fn machines_whose_cores_are_given_keep_roles_apart_by_default_too() {
+    let folder = tempdir().unwrap();
+    write_program(folder.path(), PROGRAM);
+    fs::write(folder.path().join("machines"), "127.0.0.1 a cores=8\n127.0.0.2 b cores=8\n127.0.0.3 c cores=8\n")
+        .unwrap();
+    let places = becalm(folder.path(), "cluster . --machines machines");
+    assert!(places.contains("notes"), "{places}");
+    assert!(places.contains("\tnotes\t"), "the roles share their nodes: {places}");
+}
