@@ -106,31 +106,31 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | | What happened | Verdict | Why |
 | --- | --- | --- | --- |
 | K63 | Stored data that passes its checksum and does not decode stops the node at every start. All replicas may share it. The shard is then down until a new release. | No fault | It takes another bug that writes such bytes; to skip them would give wrong answers, so stopping is the safe act. By reading. |
-| K64 | A panic in Raft, a lattice, a rule or a front's request ends the process. Under `up`, roles share nodes by default, so carts go down with checkout and stock. A contained panic can also miscount the places for calls. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K64 | A panic in Raft, a lattice, a rule or a front's request ends the process. Under `up`, roles share nodes by default, so carts go down with checkout and stock. A contained panic can also miscount the places for calls. | Fixed in part | 1722 separates the roles under `up`. `machines_whose_cores_are_given_…` is expected to fail. No test shows the miscount. |
 | K65 | A faulty peer stops a node with a value that is not of the program's type. The emitted decoder panics. | No fault | It takes a peer with `peer_key` that lies, which the threat model trusts. By reading. |
 | K66 | Some damaged packets make nodes exchange packets without end. It was not traced or fixed. The fuzz target drops packets after 12,000. | Open, not reproduced | 7,786 runs of the fuzz target's schedule with random damage (no coverage guidance) never passed 8,000 packets. Such damage is a lie by an authenticated peer, which the assumptions exclude. The target still drops packets after 12,000. |
 | K67 | Clients that hold more connections than a gateway has files reconnect as fast as they are refused. On machines of one core the service did not recover. This was not measured again after bugs 53 and 75. | No fault | Not reproduced. One core, 1,024 files, 4,000 clients that redial at once (7,000 accepted a second): 5,600 and 6,500 answers of 200 a second in two runs, and a median of 2 ms a second after. About half of newcomers were refused at once meanwhile. |
-| K68 | A cluster that starts at its full rate is overloaded for 5 to 20 s by cold keys. Near its limit it does not recover. | Open | It is among the known issues. No fix was tried, and no test shows it. |
-| K69 | With a zone cut off, 2 of 10 cells refused much of their traffic, although each had a majority. The brief promises that adds go on. Two causes are fixed, one cell is unexplained, and it was not measured again. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K68 | A cluster that starts at its full rate is overloaded for 5 to 20 s by cold keys. Near its limit it does not recover. | Open | No fix was tried. `a_cached_key_is_served_while_…` is expected to fail. It shows the waiting behind cold keys, and not a failure to recover. |
+| K69 | With a zone cut off, 2 of 10 cells refused much of their traffic, although each had a majority. The brief promises that adds go on. Two causes are fixed, one cell is unexplained, and it was not measured again. | Open | No fix was tried, and no test shows it. It takes machines that are fully loaded, and the scripted cluster does not charge for CPU. |
 | K70 | If most agents fail during a split or a merge, the shard's keys get 503 until they are back. P119 is not kept. | Open | 940. Not attempted: replicas would have to decide recuts and start their own heirs |
 | K71 | If two machines lose their sources after a recut's votes, the heirs need a forced recovery. If most agents lose their ledgers, no map can change until every voter answers again. | No fault | Two lost disks of a shard are beyond the guarantees. With most ledgers lost, a silent voter may hold the only record of an agreed map, so waiting is needed; `scale` says so and names the way on (tested) |
 | K72 | `scale` moves a replica to a machine with stale binaries, and then waits with the shard one replica short. It also counts dead gateways as started. A plan that then removes the old gateways was not tried. | Fixed | 921 |
 | K73 | A workflow that has made a call cannot be ended while its version is missing. If that source is lost, its holds stay for ever. | Fixed | 1426 |
 | K74 | A workflow that has begun a fold cannot be ended while the fold's shard lacks its version. | Fixed | 253 |
 | K75 | In five cases a checkout keeps its holds until an operator acts. One is a single wrong clock while a replica is away. The operator's commands need every replica. | Open | It is among the known issues, with an expected failure. |
-| K76 | A 400 that the provider does not save, such as for an unknown card, holds its cart and units until an operator resolves it, if it comes to a retry. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K76 | A 400 that the provider does not save, such as for an unknown card, holds its cart and units until an operator resolves it, if it comes to a retry. | Open | No fix was tried. `a_workflow_ends_if_its_service_refuses_…` is expected to fail. |
 | K77 | Each change of leader begins the five minutes before `resolve` again. So calls cannot be resolved while leaders move that often. `reconcile answers` fails when a lead moves. | Fixed | 1469 |
 | K78 | In a program that can fail between an effect and its commit, any client's bad input keeps units held until an operator acts. `check` only warns. | Open | Only an operator can tell whether to commit or release (journal/naming-the-effects.md), and any step can pass its budget. `check` still only warns. |
 | K79 | A recursive rule that joins a key with itself had not come to rest after 750 s. It has not been shown that it ends. | Fixed | 1723 |
 | K80 | One round of a rule that is over its budget stalls that key's derived facts for good, and rules cannot be edited. A restart can cause a false stall. A long round blocks the node, and may cost it an election. | Open | Not attempted. |
-| K81 | A step for one key that is never answered waits without a bound, with its holds, while its shard answers others late. So does one on a path that loses only long packets. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K81 | A step for one key that is never answered waits without a bound, with its holds, while its shard answers others late. So does one on a path that loses only long packets. | Open | No fix was tried. `a_seal_ends_on_a_path_…` is expected to fail. |
 | K82 | A replica whose snapshot is always slower than the writes never catches up. | Open | In part: 1720 ends the snapshot if only its syncs are slow. |
 | K83 | If all syncs of a shard take much over 3 s, it elects no leader. After failed elections, the next may begin 19 s later. | Fixed | 1429. The back-off of up to 19 s after several failed elections is deliberate and stays. |
 | K84 | A replica whose clock has stopped cannot fetch a snapshot or catch up. If a peer is away too, it does not notice that its disk hangs. | Open | In part: 1721 lets it catch up. With a peer away too, it still waits. |
-| K85 | All calls over HTTPS fail while one replica is away and the leader's clock is past the certificate's end. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K85 | All calls over HTTPS fail while one replica is away and the leader's clock is past the certificate's end. | Open | No fix was tried. `a_leaders_fast_clock_fails_no_…` is expected to fail. It shows the time at which certificates are checked, and makes no call. |
 | K86 | A rejected checkout's cart stays frozen if its shard and its gateway go down together. Adds get 504 although all of the cart's replicas are up. | Impossible | The cart's replicas hold the very same bytes as after a seal that was paid for, and all who know otherwise are down; to take adds could lose them. `status` fails, since the deciding shard is down. |
 | K87 | A workflow that merges several facts into a key that fills waits for a silent replica, and cannot be cancelled. | Open | To refuse several facts once a majority is wholly full passed its test. But it says `full` in `an_inherited_merge_is_not_called_full_…`, and leaves a key with room for fewer, so it was dropped. |
-| K88 | An add waits if a key's replicas are cut from each other, and a workflow that has reserved the last place cannot reach them. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K88 | An add waits if a key's replicas are cut from each other, and a workflow that has reserved the last place cannot reach them. | Open | No fix was tried. `an_add_ends_although_the_last_place_…` is expected to fail. |
 | K89 | While a leader lacks a call's key, requests of that route get 504. Those that a new leader admits first take their holds and keep them. | Fixed in part; rest Impossible | 1427. A request whose way depends on a seal or read gets 504: only taking its holds shows whether it calls, and 503 would be untrue if another leader has the key. `status` reports `lacks_key`. |
 | K90 | Some valid responses never resolve a call, so a charged checkout waits for an operator: a head of over 32 KiB or 1,024 headers, or no length with an empty body or a bare number. | Fixed in part; rest Impossible | 1214 for heads. With no length, an empty body or a bare number has the same bytes as a response that was cut (bug 245); `status` lists the call with that cause. |
 | K91 | Checkouts that begin with a well-formed address of the wrong host keep that address. Correcting the setting does not free them. | Impossible | A wrong host cannot be told from a right one that failed, and may have charged; to send the call elsewhere could charge twice. The calls are listed as stuck with their cause, and `resolve` or `reconcile answers` frees them. |
@@ -139,19 +139,19 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K94 | One bad sector makes a node exit at every start. | No fault | A failed read may strike all replicas and pass, so it must not cost the data. The node exits loudly, its shard goes on, and the manual has the cure. |
 | K95 | After a forced recovery, a request that is partly forgotten may never finish. If the founder dies in mid-recovery, groups that still worked stay stopped until the command is run again. | Open | Not tried. |
 | K96 | A held shard can deadlock on a forgotten take or a reservation. The only ways out are `--open-takes-are-sold` and `--keys-stay-frozen`. A counter that clients keep adding to cannot be lowered. | Open in part | 1467 removes the fold. The two waivers remain the way out of the rest. |
-| K97 | `status --ready` passes with a link that loses only long messages, or a stuck checkpoint with no backlog yet. | Open | Not attempted. It needs a long message in the roll call, and a checkpoint on demand. |
+| K97 | `status --ready` passes with a link that loses only long messages, or a stuck checkpoint with no backlog yet. | Open | Not attempted. It needs a long message in the roll call, and a checkpoint on demand. `a_roll_call_finds_a_link_that_loses_…` is expected to fail. |
 | K98 | An export waits at some frozen keys, and gives up after 60 s. So one stuck payment or key in doubt can keep all orders from being exported. | Fixed in part | 1471. The frozen key itself is not exported, so FILE stays `.partial`. |
 | K99 | A workflow at a threshold that never comes, with no deadline, is never freed. In `becalm run` it stays in memory. | No fault | A wait with no deadline is what its program asks for. It is kept on disk, listed, and can be cancelled. |
-| K100 | With 672 nodes on eight cores, `init` gave up after two minutes. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K100 | With 672 nodes on eight cores, `init` gave up after two minutes. | No fault | By reading: `init` gives up when its `--wait` is over, says so, and is safe to run again. The limits on time assume machines that are not starved. |
 | K101 | An accepted program may still overflow `rustc`'s stack, or take it very long. The fix was a larger constant. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K102 | A group whose Raft term reaches 2^27 never has a leader again. That takes an election a second for four years. | Open | It needs an election a second for four years. No fix was tried. |
 | K103 | A split under load overloaded the cluster for 29 s. About a million attempts were refused, and 16,698 adds got no final answer. P117 says that clients see only a wait. The cause is a guess. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K104 | In a split or a merge, adds waited up to 3.1 s and checkouts 2.6 s. The limits are 1 s and 2 s. No merge has been timed since the last changes. The pause grows with suspended workflows, although the manual says that more data does not lengthen it. | Open | It is among the known issues. No fix was tried, and no test shows it. |
-| K105 | A cell that has only fronts gives 503 for a second or two at every split or merge. | Open | It is among the known issues. No fix was tried, and no test shows it. |
-| K106 | Under `up`'s default, roles share nodes. Adds then no longer outlive checkout and stock, and share their memory and disk. P37, P50 and P63 are weakened. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K105 | A cell that has only fronts gives 503 for a second or two at every split or merge. | Open | No fix was tried. `some_front_of_a_shard_is_ready_…` is expected to fail. No front is ready from the decision until the heirs are, though a request that reaches one is still served. |
+| K106 | Under `up`'s default, roles share nodes. Adds then no longer outlive checkout and stock, and share their memory and disk. P37, P50 and P63 are weakened. | Fixed in part | As K64. |
 | K107 | The brief says that a write which cannot reach two replicas is refused. For the first 2 s it may get 504, and take effect later. | No fault | The contract allows that 504, which says that the write may be stored. No gateway can know sooner that a silent replica is cut off. |
 | K108 | A payment with no answer keeps its cart frozen and its units held with no bound. Adds then fail although a majority is up. After a replica's restart, views of that cart can wait too. | No fault | The contract keeps a cart while its charge is unsettled. To let go could charge for an order that is not made. |
-| K109 | Carts stay frozen for over 10 s before the provider hears of them. It takes a burst of one window, and a provider that accepts connections slowly. Bug 760 counts as fixed. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K109 | Carts stay frozen for over 10 s before the provider hears of them. It takes a burst of one window, and a provider that accepts connections slowly. Bug 760 counts as fixed. | Open | No fix was tried. `a_slower_service_hears_…` is expected to fail. |
 | K110 | An add that loses the race for a cart's last place gets 504, and not 413, if a replica goes silent just then. | Impossible without reserving | The silent replica may have stored the add, so 413 could be untrue; 504 is true. Only a reservation before every add (two more syncs) would decide it. Not attempted. |
 | K111 | Beside one starved replica, adds to large carts took 1.1 to 1.8 s, in three runs. The promise is 1 s. It was not traced. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K112 | A checkout got 504 in a rolling restart, where clients are promised only a delay. It was not traced. `courtesy-fronts` was late in both of the last whole checks. | Open | It is among the known issues. No fix was tried, and no test shows it. |
@@ -164,10 +164,10 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K119 | After an outage, 300,000 payments took over the allowed 70 s to drain, in three runs on busy machines. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K120 | Workflows that wait at over 2,000 keys can go on 30 s late or more. | Open | It is among the known issues, with an expected failure. |
 | K121 | A hold of 20 s ended up to 30 s late under kills and pauses. A forced recovery can begin a deadline again. | Open | It is among the known issues. No fix was tried, and no test shows it. |
-| K122 | With syncs of 0.62 s, a checkout takes 12 to 15 s, twice what was first measured. Nobody knows why. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K122 | With syncs of 0.62 s, a checkout takes 12 to 15 s, twice what was first measured. Nobody knows why. | Open | In the scripted cluster it ends within 10 s if each batch takes one sync, and not if it takes two, as when the anchor needs its own. That may be why. `so_it_does_if_each_batch_takes_two_syncs` is expected to fail. |
 | K123 | On a link of 50 Mbit/s, only 125 of 1,200 large checkouts had an answer in 40 s. The rest kept their carts frozen. | Open | It is among the known issues. No fix was tried, and no test shows it. |
-| K124 | A link that cannot carry 1.5 MiB in 0.7 s can still depose leaders. With values of 550 KB and a round trip of 30 ms, only 2 to 6 requests a second are served. | Open | It is among the known issues. No fix was tried, and no test shows it. |
-| K125 | `Retry-After` is not kept at a change of leader, or while over 16,384 calls are failing. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K124 | A link that cannot carry 1.5 MiB in 0.7 s can still depose leaders. With values of 550 KB and a round trip of 30 ms, only 2 to 6 requests a second are served. | Open | No fix was tried. `a_leader_keeps_its_place_while_many_…` is expected to fail. It has short entries on a link of 2 Mbit/s. |
+| K125 | `Retry-After` is not kept at a change of leader, or while over 16,384 calls are failing. | Open | No fix was tried. `a_new_leader_keeps_the_pause` is expected to fail. The pause would have to be stored. |
 | K126 | After a merge of shards, data may stay for a whole further lifetime. Idle keys do not expire while requests wait for their node. | No fault | Expiry is promised never to be early. The manual has each cause of lateness. |
 | K127 | A backup's cut stalls all answers for up to 1 s if a node fails just then. A healthy replica that is 50 ms late is left out of the backup, and one restore then took 117 s. | No fault | P128 allows that second, and a backup needs only a majority. |
 | K128 | Backups and exports raise latency. An add's p99 went from 31 to 91 ms beside a backup, and missed its limit in one of three runs beside exports. | Left | It is a matter of speed. |
@@ -188,28 +188,28 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K143 | A first wave of large checkouts slows the others to over a second. | Open | It is among the known issues, with an expected failure. |
 | K144 | A client that begins many long answers keeps a slow reader from its own. | Open | No new attempt; its expected failure stays. |
 | K145 | One slow service holds back requests that would call another. | Open | It is among the known issues, with an expected failure. |
-| K146 | While long responses wait, their group admits no workflow, and other services' long responses wait too. One dead connection to a slow service can stop admission for 4 s. | Open | It is among the known issues. No fix was tried, and no test shows it. |
-| K147 | Nothing slows writers whose rules cannot keep up, so derived facts fall behind with no bound. One large key keeps other keys' rules waiting. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K146 | While long responses wait, their group admits no workflow, and other services' long responses wait too. One dead connection to a slow service can stop admission for 4 s. | Open | No fix was tried. `a_workflow_is_admitted_while_long_…` is expected to fail. |
+| K147 | Nothing slows writers whose rules cannot keep up, so derived facts fall behind with no bound. One large key keeps other keys' rules waiting. | Open | No fix was tried. `a_backlog_has_a_bound_…` is expected to fail. |
 | K148 | In `reach`, a list of over about 22,000 long ids gets 422. | Fixed | 1680 |
-| K149 | In `reach`, a stranger who asks for many pages slows a node's reads for ever. In `poll`, a stranger can fill a poll for good. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K149 | In `reach`, a stranger who asks for many pages slows a node's reads for ever. In `poll`, a stranger can fill a poll for good. | Open | No fix was tried. `pages_that_a_stranger_asks_for_…` and `a_stranger_cannot_fill_a_poll_…` are expected to fail. |
 | K150 | A state with no `limit` that clients can grow answers 422 for ever once it passes the budget. The compiler does not work out whether a route fits. | Open | Not attempted. Rejecting such replies rejects the manual's own programs, and refusing merges breaks keys that are only counted, which the reference promises. |
 | K151 | When no hub works, a cluster that needs hubs is overloaded. | No fault | No answer depends on a hub. A cluster that needs them for its load is overloaded without them, as limits.md says. |
 | K152 | With very slow disks, a leader with little `memory` refuses all checkouts for seconds. | Open | It is among the known issues, with an expected failure. |
 | K153 | Workflows for a very slow shard fill a small `memory`, and others are refused. | Open | It is among the known issues, with an expected failure. |
 | K154 | Outcomes of folds stay on disk for ever. A store had 856 MiB for 5 MB of values, and a node of 64 MiB took 267. | Fixed (disk); Open (memory, not measured) | 1428 |
 | K155 | A store of over a thousand times `memory` outgrows its share for the index. | Open | It is among the known issues, with an expected failure. |
-| K156 | Removal markers grow for ever, which the brief names as a failure. Each key, seal and answer leaves 22 to 25 bytes. The soak gained 23.5 bytes a request, of which 9.9 stay. The aim is 9. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K156 | Removal markers grow for ever, which the brief names as a failure. Each key, seal and answer leaves 22 to 25 bytes. The soak gained 23.5 bytes a request, of which 9.9 stay. The aim is 9. | Open | No fix was tried. `keys_that_have_expired_take_no_room` is expected to fail. |
 | K157 | Memory grew by 11%, 13% and 3.9% in the second halves of three soaks. It should be level. The cause is unknown. | Open | It is among the known issues. No fix was tried, and no test shows it. |
-| K158 | Nodes pass their `memory`. Leaders of 16 MiB took 67 and 74 MiB, and one node 113. Nodes of 512 MiB took 538 and 542. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K158 | Nodes pass their `memory`. Leaders of 16 MiB took 67 and 74 MiB, and one node 113. Nodes of 512 MiB took 538 and 542. | Open | No fix was tried. `the_replicas_of_a_large_value_…` shows one cause, and is expected to fail. A log that hangs did not take a replica's unsynced batches past twice its budget. |
 | K159 | A node needs about five copies of its largest key, and nothing bounds a key with no `limit`. One client can so exhaust all of a shard's replicas. | Open | Not attempted. Rejecting such replies rejects the manual's own programs, and refusing merges breaks keys that are only counted, which the reference promises. |
 | K160 | These are outside the account of memory: the kernel's socket buffers, queues for links, subscriptions, the names of stalled keys, and two long answers. A client that reads nothing holds some MB for each connection. | Open | It is among the known issues. No fix was tried, and no test shows it. |
-| K161 | These also grow for ever: the identities of restocks, the layout and each node's tables with every recut, barred requests, and reservations. About 30 markers of condemned keys were left after a soak. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K161 | These also grow for ever: the identities of restocks, the layout and each node's tables with every recut, barred requests, and reservations. About 30 markers of condemned keys were left after a soak. | Open | No fix was tried. The last three of `remains.rs` are expected to fail. None shows the reservations. |
 | K162 | A role that has ever had an `erase` rewrites its whole store four to eight times in each `within`, for good. A literal `within` can never be raised as the store grows. | Open | The rewriting is the stated price of `within`. Lengthening a literal one is not built: it is a clause, and clauses only grow. `status` fails when the time is missed, and more shards make each store smaller. `an_edit_with_consent_lengthens_…` is expected to fail. |
 | K163 | Expired data frees its space by a merge of all tables only if the disk has room for a copy of the store. So a disk that is over half full may not get it back. | Open | lsm-tree 3.1 can merge only all tables or by its own strategy, so freeing needs room for a copy. |
 | K164 | A cluster that had shrunk was refused when it was to grow again, for want of disk. | No fault | By reading: the refusal is documented, comes before any change, and estimates the margin below which the replicas would refuse writes. The estimate may be high; not measured |
 | K165 | The aims for speed are missed. The rate is level with Redis's, and not twice. Twelve machines pass 800,000 a second in one run of three. Thirty miss 2,000,000. The brief's 600 nodes at full rate were run only on earlier commits. | Left | It is a matter of speed. |
 | K166 | An add's median is about 2 ms slower than in 6791b508. The cause is said to be unknown, but the check for room was measured to cost just that. Expiry costs 4.1% with nothing due, in one run, where the aim is 2%. | Left | It is a matter of speed. |
-| K167 | Plain `status` is healthy with a cut that no request has met. With slow disks it blames the network. After a pause it can report `clock_is_slow` falsely. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K167 | Plain `status` is healthy with a cut that no request has met. With slow disks it blames the network. After a pause it can report `clock_is_slow` falsely. | Open | No fix was tried. `an_idle_link_that_is_cut_…` is expected to fail. No test shows the rest. |
 | K168 | `resolve` or `cancel` can fail although it has counted. An interrupted `cancel` does not name the workflows that went on. | Fixed | 1469 |
 | K169 | `upgrade` does not check a setting that comes from a file or the environment. A bad one leaves the first machine down. | Open | `upgrade` cannot read another machine's files or environment; it stops at the first machine, and the rest serve. Node binaries now have `--check`, which a restart script could run, but nothing makes it |
 | K170 | A backup of `up` with three gateways is restored onto three machines with one gateway. Under `up`, `scale` gives the wrong cause if a retired source is dead. | Fixed | 1567 |

@@ -18,3 +18,4 @@ Such a lifetime takes two edits. One for a state that workflows use only before 
 ## Still open
 The first fix let no such state ever join an `erase` that its role already had, as independent testing found (`merges/state_can_never_become_erasable`): an arm needs a lifetime, and a lifetime joins the `erase`.
 That edit is accepted again. An old workflow whose key is erased while it is in flight then still waits for an operator. The cure is to allow the arm on a state with no lifetime.
+`so_does_one_whose_key_an_edit_has_since_made_erasable`, in `protocols/overtaken_merges.rs`, shows that wait, and is expected to fail.

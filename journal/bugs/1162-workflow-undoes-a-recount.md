@@ -26,3 +26,4 @@ The tests are `each_call_take_seal_and_erasure_needs_its_reconciliation_…` and
 
 No node can do more. Such a request has left nothing on any disk, so its repeat is the same input as a new request, which must take effect.
 That leaves an increment with no `once` that the operator does not send again before the count, and a request that only takes and is not barred. The latter takes only units that the count found unsold.
+The two tests of `protocols/forgotten_requests.rs` show those, and are expected to fail.

@@ -25,3 +25,6 @@ Such a program must move its `once` up at its next edit, and has the bug until t
 ## A wrong guess
 We first gave that 410 to a new request at an erased key too, thinking that it could not be told from a repeat. It denied the merge that had been made. An erased answer leaves a marker, so the two differ, except in a group that has been recovered by force.
 `after_a_merge_only_a_repeat_is_told_410_by_an_erased_key` failed with the first fix.
+
+## Still open
+The two tests of `interpret/tests/served_programs.rs` show what a served program keeps of this bug and of 1301, and are expected to fail.

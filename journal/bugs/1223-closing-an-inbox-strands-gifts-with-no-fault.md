@@ -18,3 +18,4 @@ Digests of the facts would not have done: for a `Max` they cannot tell a greater
 
 ## Cost
 A seal in an erasable state writes its value once more. A merge that is in flight for longer than the copy lasts still waits for an operator.
+`a_gift_ends_however_long_ago_…` shows that, and is expected to fail.

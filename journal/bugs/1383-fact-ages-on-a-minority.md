@@ -22,3 +22,4 @@ With three replicas, a message to one peer for each batch of nominations, and a 
 
 ## Still open
 If every other disk of the shard is replaced within that lifetime, and each takes the early age, the key is early by as much as before.
+`nor_do_two_that_adopt_it_in_turn` shows that, and is expected to fail.

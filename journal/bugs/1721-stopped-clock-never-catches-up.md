@@ -18,3 +18,6 @@ So if a peer of three is away as well, the replica still waits for its clock or 
 
 ## Cost
 None was measured. No format changes.
+
+## Still open
+`the_timers_of_a_replica_whose_clock_…`, in `protocols/slow_clocks.rs`, has one peer away, and is expected to fail.

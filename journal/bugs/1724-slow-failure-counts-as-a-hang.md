@@ -17,3 +17,6 @@ A good call whose last attempt took over a second and got no response, or took o
 
 ## Cost
 A service that fails slowly meets 48 retries at once, and not 32.
+
+## Still open
+`a_good_call_that_has_hung_once_…` is expected to fail: beside 500 calls that hang, 4 of 20 good ones were retried in a minute.

@@ -18,7 +18,7 @@ A tester of the fix repeated the first case once: the worst replica took 267 MiB
 No fix has been tried for these. The memory of the workflows' own replicas is [bug 285](285-folds-grow-past-the-budget.md).
 
 ## Test
-`a_watermark_that_passes_suspended_folds_does_not_copy_their_large_outcomes`, in `protocols/fold_records.rs`, failed before. The test after it shows the outcomes that stay, and is expected to fail.
+`a_watermark_that_passes_suspended_folds_does_not_copy_their_large_outcomes`, in `protocols/fold_records.rs`, failed before. `the_replicas_of_a_large_value_…`, in `protocols/growth.rs`, shows a wave of folds that takes its leader past its memory, and is expected to fail.
 
 ## Cost
 A suspended workflow's fold reads one more key. What is stored changes its meaning, and so the format.

@@ -27,3 +27,4 @@ A request that is held back gets 504 even if it would have ended before its call
 
 ## Test
 `a_rolling_restart_with_an_overwritten_bare_key_is_stopped_at_once_in_its_first_zone`, `a_gateway_whose_bare_secret_or_address_has_changed_alone_…` and `a_leader_that_has_seen_a_call_withheld_admits_no_more_…`.
+`a_request_that_ends_before_its_call_…` shows the needless 504, and is expected to fail.

@@ -255,24 +255,36 @@ fn a_wave_of_workflows_that_need_a_dead_shard_does_not_keep_its_keys_frozen_for_
 #[test]
 #[should_panic(expected = "the folds are outside the budget")]
 fn the_replicas_of_a_large_value_keep_a_wave_of_its_folds_within_their_memory() {
+    const MEMORY: usize = 16 << 20;
+    static HUGE_VALUES: Program = Program {
+        part: Part::Role {
+            role: 2,
+            route: |_, _| unreachable!("it is no front"),
+            workflows: &[],
+            folds: &[(41, 1, |before, _| Some(vec![before.map_or(0, |it| it[0] + 1); 500_000].into()))],
+            rules: &[],
+        },
+        ..ROLES[2]
+    };
     let mut cluster = Cluster::new();
-    cluster.edited_units = Some(&LARGE_VALUES);
-    cluster.tune = Some(|tuning| (tuning.flow_bytes, tuning.cache_bytes) = (BUDGET, BUDGET));
+    cluster.edited_units = Some(&HUGE_VALUES);
+    // These are the shares that a host gives.
+    cluster.tune = Some(|tuning| {
+        (tuning.cache_bytes, tuning.flow_bytes, tuning.log_bytes) = (MEMORY / 8 * 3, MEMORY / 4, MEMORY / 4);
+        (tuning.retained_bytes, tuning.chunk_bytes) = (MEMORY / 16, Tuning::default().chunk_bytes);
+    });
     UNITS.into_iter().for_each(|node| cluster.start(node));
     cluster.quiesce();
-    cluster.disconnect(&FLOWS, &UNITS);
-    (0..500).for_each(|n| _ = cluster.send(&format!("say k{} {n}", n % 10)));
-    cluster.wait(10 * MILLISECOND);
     let leader = cluster.leader(UNITS);
     cluster.hung_logs.extend(UNITS.map(|node| (node, Default::default())));
-    cluster.cut_links.clear();
-    let delayed = std::mem::take(&mut cluster.lost);
-    delayed.iter().for_each(|(from, to, bytes)| cluster.input(*to, Input::Packet { from: *from, bytes }));
-    let mut longest = 0;
+    (0..100).for_each(|n| _ = cluster.send(&format!("say k{} {n}", n % 10)));
+    let mut most = 0;
     for _ in 0..20 {
-        longest = cluster.hung_logs[&leader].iter().map(|(_, batch)| batch.len()).fold(longest, usize::max);
+        cluster.wait(20 * MILLISECOND);
+        cluster.history.clear();
+        let unsynced: usize = cluster.hung_logs[&leader].iter().map(|(_, batch)| batch.len()).sum();
+        most = most.max(unsynced + cluster.figure(leader, "cache_bytes") as usize);
         UNITS.into_iter().for_each(|node| cluster.sync_together(node, cluster.hung_logs[&node].len()));
-        cluster.wait(50 * MILLISECOND);
     }
-    assert!(longest < 2 * BUDGET, "the folds are outside the budget: one batch has {longest} bytes");
+    assert!(most < MEMORY, "the folds are outside the budget: the cache and the log's queue had {most} bytes");
 }

@@ -5,29 +5,42 @@ use becalm_node::*;
 use crate::cluster::{Cluster, Data, GATE, SETS};
 use crate::early_answers::scripted;
 
+const SLOW_SYNC: Micros = 620 * MILLISECOND;
+const CONFIRMED: &str = ":sealed a:took:called:committed";
+
 #[test]
-fn a_checkout_ends_within_ten_seconds_if_each_sync_takes_620_ms() {
-    const SYNC: Micros = 620 * MILLISECOND;
+fn a_checkout_ends_within_ten_seconds_on_slow_disks() {
+    assert_eq!(checkout_if_each_batch_takes(SLOW_SYNC), CONFIRMED);
+}
+
+/// A host syncs the log and then the anchor, unless one sync serves for both.
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the checkout is late")]
+fn so_it_does_if_each_batch_takes_two_syncs() {
+    assert_eq!(checkout_if_each_batch_takes(2 * SLOW_SYNC), CONFIRMED, "the checkout is late");
+}
+
+fn checkout_if_each_batch_takes(span: Micros) -> String {
     let mut cluster = scripted(|_| {});
     assert_eq!(cluster.ask("add k a"), "Done");
     cluster.quiesce();
     cluster.hung_logs.extend((0..GATE).map(|node| (node, Default::default())));
     let mut syncing = [None::<(Micros, usize)>; GATE as usize];
     let buy = cluster.send("run k 0 stcE");
-    let answer = loop {
+    loop {
         cluster.wait(5 * MILLISECOND);
         for (node, sync) in (0..).zip(&mut syncing) {
             if let Some((_, batches)) = sync.take_if(|it| it.0 <= cluster.now) {
                 cluster.sync_together(node, batches);
             }
             let waiting = cluster.hung_logs[&node].len();
-            *sync = sync.or((waiting > 0).then_some((cluster.now + SYNC, waiting)));
+            *sync = sync.or((waiting > 0).then_some((cluster.now + span, waiting)));
         }
         if let Some(answer) = cluster.answer_so_far(buy) {
-            break answer;
+            return answer;
         }
-    };
-    assert_eq!(answer, ":sealed a:took:called:committed");
+    }
 }
 
 // Expected to fail: see docs/known-issues.md.
