@@ -8,11 +8,15 @@ If the volumes outlived the machines, and there was no backup, no node could ope
 ## Cause
 A data folder had only a fingerprint of `hash_seed`, which places every key.
 
-## Fix
-A replica copies the seed into its data folder at each start. The other secrets can be made anew, the cluster's name is in `identity`, and the rest of the cluster file follows from the list of machines and the options.
+## A fix that was undone
+A replica copied the seed into its data folder at each start. That put a secret where the manual promises none (P68), and the audit's runs `strangers` and `strangers-tls` found it. Whoever had a copy of one disk could aim keys at one shard, and a seed cannot be changed.
+
+So the operator keeps a copy of `cluster.secrets` again. Every machine has one, and every backup has the seed. A folder cannot both be enough to open its data, and lack the secret that this takes.
+
+No release wrote the copy. A start leaves one that it finds, since that may be the only one.
+
+## A lost file
+A node refuses to start without the file, and refuses a folder of another seed. But `up` wrote a file with a new seed, which its nodes then refused. It now writes none beside data, and says what is missing.
 
 ## Test
-`data_is_served_again_although_the_file_of_secrets_is_lost`.
-
-## Cost
-Whoever steals a disk now has the seed too, and can aim keys at one shard. They had the data already.
+`no_data_folder_has_the_seed_and_no_node_starts_without_it` and `a_folder_that_has_lost_its_secrets_gets_no_new_seed`. Both failed before.

@@ -205,16 +205,6 @@ impl NodeSetup {
         lifetimes.erased_within(|role| self.layout.hosts(shard, role)).map(std::time::Duration::from_micros)
     }
 
-    /// Copies `hash_seed` into a data folder that has been opened, since that is of no use without it. Only an operator reads this.
-    pub fn keep_seed_in(&self, data: &Path) {
-        let (path, line) = (data.join("hash_seed"), format!("hash_seed = {}\n", self.secrets.hash_seed));
-        if !std::fs::read(&path).is_ok_and(|it| it == line.as_bytes())
-            && let Err(error) = becalm_cluster::write_durably(&path, line.as_bytes(), 0o600)
-        {
-            tracing::warn!(%error, "cannot keep a copy of `hash_seed` in the data folder");
-        }
-    }
-
     /// The value of a setting of the version that is served.
     pub fn served_setting(&self, name: &str) -> Option<String> {
         let schema = self.program.versions().nth(self.served).expect("it is carried").schema;

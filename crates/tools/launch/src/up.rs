@@ -239,6 +239,13 @@ fn furnish(dir: &Path) -> Result<()> {
     ["anchors", "data", "logs", "secrets"].iter().try_for_each(|name| files::private_folder(&dir.join(name)))?;
     let secrets = dir.join(SECRETS_FILE);
     if !secrets.exists() {
+        let mut nodes = dir.join("data").read_dir()?.flatten();
+        if nodes.any(|folder| folder.path().join("identity").exists()) {
+            bail!(
+                "{} is missing, and this folder's data is of no use without its `hash_seed`: put a copy back, or use another --dir",
+                secrets.display()
+            );
+        }
         Secrets::create(&secrets).with_context(|| format!("cannot write {}", secrets.display()))?;
     }
     Ok(())

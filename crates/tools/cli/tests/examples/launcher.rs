@@ -206,6 +206,16 @@ fn a_folder_keeps_its_groups_and_its_fronts_until_told_otherwise() {
 }
 
 #[test]
+fn a_folder_that_has_lost_its_secrets_gets_no_new_seed() {
+    let (program, dir) = (example("poll"), tempdir().unwrap());
+    drop(Cluster::up_with(&program, dir.path(), &[], &[]));
+    let secrets = dir.path().join("cluster.secrets");
+    std::fs::remove_file(&secrets).unwrap();
+    let said = String::from_utf8(up_command(&program, dir.path(), &[]).output().unwrap().stderr).unwrap();
+    assert!(!secrets.exists() && said.contains("cluster.secrets is missing"), "{said}");
+}
+
+#[test]
 fn the_latest_copy_of_a_stopped_folder_is_served_and_an_old_one_is_held_until_it_is_reconciled() {
     let (root, settings) = (tempdir().unwrap(), [format!("admin_token={TOKEN}")]);
     let dir = |name: &str| root.path().join(name);

@@ -244,11 +244,18 @@ fn a_disk_that_is_reverted_in_place_and_serves_is_reported_when_its_witness_retu
 }
 
 #[test]
-fn data_is_served_again_although_the_file_of_secrets_is_lost() {
+fn no_data_folder_has_the_seed_and_no_node_starts_without_it() {
     let fleet = stopped_with_one_behind();
-    let seed = fs::read_to_string(fleet.path("m1/data/desk-1/hash_seed")).unwrap();
-    let keys = ["peer_key", "admin_key"].map(|name| format!("{name} = \"{}\"\n", becalm_cluster::nonce()));
-    fs::write(fleet.path("cluster.secrets"), seed + &keys.concat()).unwrap();
+    let (file, data) = (fleet.path("cluster.secrets"), fleet.path("m1/data/desk-1"));
+    let secrets = fs::read_to_string(&file).unwrap();
+    let seed = Cluster::load(&fleet.path("cluster.toml")).unwrap().load_secrets().unwrap().hash_seed.to_string();
+    for path in fs::read_dir(data).unwrap().map(|entry| entry.unwrap().path()).filter(|path| path.is_file()) {
+        assert!(!String::from_utf8_lossy(&fs::read(&path).unwrap()).contains(&seed), "{path:?} has the seed");
+    }
+    fs::remove_file(&file).unwrap();
+    let said = printed(&fleet.start(1));
+    assert!(said.contains("cluster.secrets") && !file.exists(), "{said}");
+    fs::write(file, secrets).unwrap();
     fleet.start_all();
     assert_nothing_was_lost(&fleet);
 }
