@@ -14,4 +14,9 @@ Every other case is set aside as before.
 `damage_in_an_older_log_file_leaves_the_store_and_the_log_before_it_in_use`, in `disk/leftover_tests.rs`, found no table before.
 
 ## Cost
-Such damage is reported as leftovers, which only an operator deletes. The batches after the gap are still not used, since each may depend on a lost one.
+Such damage leaves leftovers, which only an operator deletes. The batches after the gap are still not used, since each may depend on a lost one.
+
+## The fix hid the damage
+A rerun of bug 27's case found that `becalm_disk_damaged` stayed 0, since that follows the folder `DATA/damaged`, and nothing went there any more.
+A start that keeps the store now logs an error and makes that folder, empty, before it moves any file. The same test asks for that, and failed without it.
+An old backup that is copied over newer data can leave such a gap too, and is then reported as damage, as it was before this bug's fix.

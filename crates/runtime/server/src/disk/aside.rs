@@ -29,6 +29,12 @@ impl Aside {
         self.root().exists()
     }
 
+    /// Has damage reported although the log and the store stay in use.
+    pub fn report(&self, reason: &io::Error) -> io::Result<()> {
+        tracing::error!(%reason, "the log is damaged; keeping the store, and the log up to there");
+        create_folder(&self.root())
+    }
+
     /// Moves the data folder's log and store here, if it has either.
     pub fn take_data(&self, reason: &io::Error, anchor: Option<&Found>) -> io::Result<()> {
         let parts = present(&self.data)?;

@@ -129,4 +129,5 @@ fn damage_in_an_older_log_file_leaves_the_store_and_the_log_before_it_in_use() {
     assert!(first_log.exists() && !snapshot(&machine.path("data/store/tables")).is_empty());
     let kept = snapshot(&machine.path("data/leftovers"));
     assert!(!wanted.is_empty() && wanted.iter().all(|bytes| kept.values().any(|it| it == bytes)));
+    assert!(machine.path("data/damaged").exists(), "the damage is not reported");
 }

@@ -19,6 +19,7 @@ use becalm_node::Position;
 use lsm_tree::{Cache, Checksum, Table};
 
 use super::anchor::Found;
+use super::aside::Aside;
 use super::chain::Chain;
 use super::contents::claims_too_much;
 use super::errors::{is_damage, of_reading};
@@ -45,8 +46,12 @@ impl Leftovers {
         let unlisted = paths_in(&self.data.join("store").join(UNLISTED))?;
         let has_later_tables = unlisted.iter().any(|file| may_be_ahead(file, chain.end.position));
         let has_gap = chain.severed.first().is_some_and(|it| it.first > chain.end.position + 1);
-        if !has_gap || has_later_tables || anchor.is_none_or(|found| found.anchor.position <= chain.end.position) {
-            chain.check_whole(&log)?;
+        if let Err(damage) = chain.check_whole(&log) {
+            if !has_gap || has_later_tables || anchor.is_none_or(|found| found.anchor.position <= chain.end.position) {
+                return Err(damage);
+            }
+            // This comes first, since no start can tell of the damage once the severed files have gone.
+            Aside::of(&self.data).report(&damage)?;
         }
         let strays = chain.take_strays();
         if anchor.is_some_and(|found| chain.segment_at(found.anchor.position) == Some(found.patch.segment))
