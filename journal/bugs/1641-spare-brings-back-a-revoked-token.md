@@ -17,4 +17,10 @@ A node reports a digest of each setting, keyed by `peer_key`, and so does `--che
 ## Cost
 A stale spare replaces nobody until it has the new files, and the planner's log names the setting. A setting cannot have a value of its own on a new machine.
 
-**Still open,** as independent testing of this fix found: a node with no public port gives no digest of a key set. If the only gateway dies, a spare has nothing to be compared with. No fix was tried.
+## The only gateway
+Independent testing of this fix found that a node with no public port gave no digest of a key set. If the only gateway died, a spare had nothing to be compared with.
+
+Every node needs that file to start, so now each reads it again every second, and reports its digest. A replica does nothing else with it, and may be placed with any keys. If no gateway answers, a new one must agree with every node that does.
+If the keys were replaced on some machines only, the spare waits, and the planner's log names the setting and a node. If they were replaced only on the machine that died, nothing that is left knows of it, so the manual asks for every machine.
+
+The tests are `replicas_tell_which_keys_a_gateway_must_have` and `with_no_gateway_left_a_spare_needs_the_keys_of_every_replica`.

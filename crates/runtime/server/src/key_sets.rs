@@ -1,4 +1,6 @@
 //! Reads the files of tokens' keys again while a gateway runs, so that a key which is withdrawn stops working.
+//!
+//! Replicas read them too, but only for their [digests](crate::setting_digests), which may have to speak for a dead gateway.
 
 use std::time::Duration;
 
@@ -28,16 +30,17 @@ pub fn follow(setup: &'static NodeSetup, mailbox: Mailbox) -> std::io::Result<()
         let source = setup.cluster.settings.get(setting.name)?;
         Some(KeySet { index, name: setting.name, source, last_read: None, is_unusable: false })
     }));
-    if sets.is_empty() || !(setup.node().is_gateway() || setup.node().is_front()) {
+    if sets.is_empty() {
         return Ok(());
     }
+    let checks_tokens = setup.node().is_gateway() || setup.node().is_front();
     os::spawn("key-sets", move || {
         let mut reported = 0;
         loop {
             let values = Vec::from_iter(sets.iter_mut().filter_map(|set| Some((set.index, set.new_value()?))));
             values.iter().for_each(|(index, value)| setup.note_reread(schema.settings[*index].name, value));
             let unusable = sets.iter().filter(|set| set.is_unusable).count() as u64;
-            if std::mem::replace(&mut reported, unusable) != unusable || !values.is_empty() {
+            if checks_tokens && (std::mem::replace(&mut reported, unusable) != unusable || !values.is_empty()) {
                 mailbox.post(Report::KeySets { values, unusable });
             }
             std::thread::sleep(READ_EVERY);

@@ -11,7 +11,7 @@ use crate::setup::NodeSetup;
 pub type Reread = Arc<Mutex<BTreeMap<String, String>>>;
 
 impl NodeSetup {
-    /// As they were at the start. A node with no public port does not follow tokens' keys, so it leaves those out.
+    /// As they were at the start. A node with no public port leaves tokens' keys out, since it could run with any.
     pub fn setting_digests(&self) -> BTreeMap<String, String> {
         let schema = self.program.versions().nth(self.served).expect("it is carried").schema;
         let used = schema.settings.iter().filter(|it| it.reader != Reader::Token || self.node().http.is_some());

@@ -69,13 +69,19 @@ impl Fitness<'_> {
         let is_last_resort = |other: &Node| node.http.is_some() && other.http.is_none();
         others.sort_by_key(|(other, _)| (is_last_resort(other), other.role != node.role));
         let mut objection = None;
-        for (other, id) in others {
+        for &(other, id) in &others {
             if is_last_resort(other) && objection.is_some() {
                 break;
             } else if let Some(running) = self.inspector.runs(id) {
                 let Some(difference) = difference(build, &running) else {
                     let (own, stored) = (&build.clauses, &running.clauses);
                     ensure!(own.covers(stored), "it would refuse the cluster's data: {}", own.differences(stored));
+                    // A replica may have keys or secrets that the gateways had given up, so all must agree in their place.
+                    for &(witness, id) in others.iter().filter(|_| is_last_resort(other)) {
+                        if let Some(difference) = self.inspector.runs(id).and_then(|it| other_setting(build, &it)) {
+                            bail!("`{}` {difference}", witness.name);
+                        }
+                    }
                     return Ok(());
                 };
                 objection.get_or_insert(format!("`{}` {difference}", other.name));
@@ -120,8 +126,12 @@ fn difference(build: &Deployed, running: &Deployed) -> Option<String> {
     } else if build.identity != running.identity {
         "has another release of Becalm, or another file of secrets".into()
     } else {
-        let differs = |(name, own): &(&String, &String)| running.settings.get(*name).is_some_and(|it| it != *own);
-        let (name, _) = build.settings.iter().find(differs)?;
-        format!("has another value of the setting `{name}`, or another `peer_key`")
+        other_setting(build, running)?
     })
+}
+
+fn other_setting(build: &Deployed, running: &Deployed) -> Option<String> {
+    let differs = |(name, own): &(&String, &String)| running.settings.get(*name).is_some_and(|it| it != *own);
+    let (name, _) = build.settings.iter().find(differs)?;
+    Some(format!("has another value of the setting `{name}`, or another `peer_key`"))
 }

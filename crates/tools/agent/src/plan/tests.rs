@@ -219,6 +219,44 @@ impl Inspector for AllFit {
     }
 }
 
+/// No gateway answers. The spare and all replicas but one have the old keys, and that one has the `other` keys.
+struct Witnesses<'a> {
+    map: &'a Map,
+    other: &'static str,
+}
+
+fn with_keys(keys: &str) -> Deployed {
+    Deployed { settings: [("keys".into(), keys.into())].into(), ..Deployed::default() }
+}
+
+impl Inspector for Witnesses<'_> {
+    fn would_run(&self, _: &Machine, map: &Map, id: u32) -> anyhow::Result<Deployed> {
+        Ok(map.nodes[id as usize].http.map_or_else(Deployed::default, |_| with_keys("old")))
+    }
+
+    fn runs(&self, id: u32) -> Option<Deployed> {
+        let last = self.map.nodes.iter().rposition(|node| node.keeps_data());
+        let keys = if last == Some(id as usize) { self.other } else { "old" };
+        self.map.nodes[id as usize].keeps_data().then(|| with_keys(keys))
+    }
+
+    fn space(&self, host: &Machine) -> anyhow::Result<Space> {
+        AllFit.space(host)
+    }
+
+    fn taken(&self, host: &Machine, ports: Vec<Port>) -> anyhow::Result<Vec<Port>> {
+        AllFit.taken(host, ports)
+    }
+}
+
+#[test]
+fn with_no_gateway_left_a_spare_needs_the_keys_of_every_replica() {
+    let map = &with_spares(3, "a z0 spare\n");
+    let check = |other| Fitness { inspector: &Witnesses { map, other }, memory: 0 }.check_spare(map, "a");
+    check("old").unwrap();
+    assert!(format!("{:#}", check("new").unwrap_err()).contains("another value of the setting `keys`"));
+}
+
 /// What the planner does when these agents have been silent for so many seconds, and the nodes of these machines are down.
 fn after_silence(map: &mut Map, agents: &[&str], seconds: u64, down: &[&str]) -> Result<Option<String>, String> {
     let (layout, is_down) = (map.layout(), |id: &u32| down.contains(&&*map.nodes[*id as usize].machine));

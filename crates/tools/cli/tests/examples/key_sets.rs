@@ -4,11 +4,13 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use becalm_operate::admin::{Admin, TIMEOUT};
 use serde_json::json;
 
 use crate::chat::{now, signed};
 use crate::client::Client;
 use crate::cluster::{Cluster, up_command};
+use crate::operations::wait_for;
 use crate::service::example;
 
 #[track_caller]
@@ -55,4 +57,28 @@ fn a_withdrawn_key_stops_working_and_a_broken_file_withdraws_none() {
     drop(cluster);
     write(&[&new]);
     assert_eq!(statuses(&Cluster::up(&example("chat"), &folder, &[])), [401, 200], "the file is remembered");
+}
+
+/// An agent compares a spare with the replicas if no gateway answers.
+#[test]
+fn replicas_tell_which_keys_a_gateway_must_have() {
+    let dir = tempfile::tempdir().unwrap();
+    let (file, folder) = (dir.path().join("keys.json"), dir.path().join("cluster"));
+    let write = |letter: &str| {
+        let key = json!({ "kty": "oct", "k": BASE64_URL_SAFE_NO_PAD.encode(letter.repeat(32)) });
+        std::fs::write(&file, json!({ "keys": [key] }).to_string()).unwrap();
+    };
+    write("o");
+    let mut up = up_command(&example("chat"), &folder, &[]);
+    let _running = Cluster::start(up.arg(format!("--set-file=user_keys={}", file.display())), &folder);
+    let cluster = becalm_cluster::Cluster::load(&folder.join("cluster.toml")).unwrap();
+    assert!(cluster.nodes.iter().any(|node| node.http.is_none()));
+    let admin = Admin::new(&cluster, TIMEOUT).unwrap();
+    let common_digest = || {
+        let all = admin.deployed().into_iter().map(|(_, it)| it?.settings.remove("user_keys"));
+        all.reduce(|one, other| one.filter(|it| Some(it) == other.as_ref())).flatten()
+    };
+    let first = wait_for(common_digest);
+    write("n");
+    await_that(|| common_digest().is_some_and(|it| it != first));
 }
