@@ -65,25 +65,35 @@ impl BuildTerms {
         let (name, mut terms) = (format!("{:016x}", self.versions[served].version), Vec::new());
         for other in (0..self.versions.len()).filter(|&other| other != served) {
             let (is_later, their_name) = (served < other, format!("{:016x}", self.versions[other].version));
+            // This version is no way back from one that was rolled back, which may go out again.
+            let may_follow = !is_later || (their_name != name && self.was_rolled_back(self.versions[other].version));
             terms.extend(is_later.then(|| term(successors_of(&their_name) + &name, "", Promise::Credential)));
             for (own, theirs) in of(served).flat_map(|own| of(other).map(move |theirs| (own, theirs))) {
-                let (later, earlier, promise) =
-                    if is_later { (own, theirs, Promise::Credential) } else { (theirs, own, Promise::Nothing) };
-                if later.shuts_out(earlier, &setting) {
-                    let pair = format!(
-                        "credential of {} in {:016x} after {:016x}",
-                        later.route, later.version, earlier.version
-                    );
-                    terms.push(term(pair, &own.request, promise));
+                if is_later && own.shuts_out(theirs, &setting) {
+                    terms.push(term(guard_of_edit(own, theirs), &own.request, Promise::Credential));
                     for owner in [&theirs.first_name, &own.route] {
                         let outdated = format!("{}{name} {owner}", outdated_in(&their_name));
-                        terms.extend(is_later.then(|| term(outdated, &own.request, Promise::Credential)));
+                        terms.push(term(outdated, &own.request, Promise::Credential));
                     }
+                }
+                if may_follow && theirs.shuts_out(own, &setting) {
+                    terms.push(term(guard_of_edit(theirs, own), &own.request, Promise::Nothing));
                 }
             }
         }
         terms
     }
+
+    /// A build lists the version that a rollback returned to on both sides of those that it undid.
+    fn was_rolled_back(&self, version: Version) -> bool {
+        let at = self.versions.iter().position(|it| it.version == version).expect("it is carried");
+        let (later, earlier) = self.versions.split_at(at);
+        later.iter().any(|one| earlier.iter().any(|other| one.version == other.version))
+    }
+}
+
+fn guard_of_edit(later: &Credential, earlier: &Credential) -> String {
+    format!("credential of {} in {:016x} after {:016x}", later.route, later.version, earlier.version)
 }
 
 /// The later and the earlier version, if this is the guard of an edit of a credential.
@@ -111,7 +121,9 @@ impl Guards {
             for (later, request) in self.names_after(&outdated_in(version)).filter_map(|rest| rest.split_once(' ')) {
                 // A successor has compared its routes with these, types and all, and has named each request that is outdated.
                 let is_indirect = version != name;
-                if (is_indirect && successors.contains(later)) || self.descendants(later).contains(&*name) {
+                let is_undone = self.descendants(later).contains(&*name)
+                    && (is_indirect || later == name || !self.has_been_made_again(later, served));
+                if (is_indirect && successors.contains(later)) || is_undone {
                     continue;
                 }
                 let is_outdated = |owner: &str| {
@@ -138,6 +150,15 @@ impl Guards {
         all.sort_by(|one, other| one.term.subject.cmp(&other.term.subject));
         all.dedup_by(|one, other| one.term.subject == other.term.subject);
         all
+    }
+
+    /// Whether an edit from the `served` version to a `later` one stands, although edits have led back. A gateway that is
+    /// built to follow the later version may be undoing it now, so for that one it does not.
+    fn has_been_made_again(&self, later: &str, served: &Terms) -> bool {
+        let name = format!("{:016x}", served.version);
+        let way_back = successors_of(later) + &name;
+        served.all.iter().all(|term| term.guard != way_back)
+            && self.0.keys().any(|guard| versions_of_edit(guard) == Some((later, &name)) && !self.is_lifted(guard))
     }
 
     /// This version, and each to which a chain of edits has led from it.

@@ -95,16 +95,44 @@ fn binaries_that_know_nothing_of_an_edit_do_not_bring_back_the_older_secret() {
     assert!(closed_after(&[&[old], &[new, old], &[next, new], &[old, next], &[old]]).is_empty());
 }
 
+#[test]
+fn nor_do_they_if_the_edit_was_undone_and_then_made_again() {
+    let (old, new) = (PROGRAM, &*edited(PROGRAM, ("bearer staff", "bearer boss")));
+    assert_eq!(closed_after(&[&[old], &[new, old], &[old, new], &[new, old], &[old]]), ["shut"]);
+    assert!(closed_after(&[&[old], &[new, old], &[old, new], &[new, old], &[new]]).is_empty());
+    assert!(closed_after(&[&[old], &[new, old], &[old, new], &[new, old], &[old, new], &[old]]).is_empty());
+}
+
+#[test]
+fn nor_do_they_if_the_edit_had_failed_before_they_were_built() {
+    for (edit, request) in [(("bearer staff", "bearer boss"), "shut"), (("/open\"", "/open\" bearer boss"), "open")] {
+        let (first, new, next) = (PROGRAM, &*edited(PROGRAM, edit), &*format!("{PROGRAM} "));
+        let (failed, other): (&[&str], &[&str]) = (&[new, first], &[next, first, new, first]);
+        let (retried, back): (&[&str], &[&str]) = (&[new, next, first], &[next, new, first]);
+        let mut starts = Vec::new();
+        for start in [(failed, 1), (other, 1), (other, 0), (retried, 1), (retried, 0)] {
+            starts.push(start);
+            assert!(closed_after_serving(&starts).is_empty(), "{edit:?} {}", starts.len());
+        }
+        for served in [0, 1] {
+            let mut closed = closed_after_serving(&[&starts[..], &[(other, served)]].concat());
+            closed.dedup();
+            assert_eq!(closed, [request]);
+        }
+        for start in [(back, 1), (back, 0), (other, 0)] {
+            starts.push(start);
+            assert!(closed_after_serving(&starts).is_empty(), "{edit:?} {}", starts.len());
+        }
+    }
+}
+
 // Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the older secret is back")]
-fn nor_do_they_if_the_edit_was_undone_and_then_made_again() {
+fn nor_do_the_binaries_that_undid_the_edit() {
     let (old, new) = (PROGRAM, &*edited(PROGRAM, ("bearer staff", "bearer boss")));
-    assert_eq!(
-        closed_after(&[&[old], &[new, old], &[old, new], &[new, old], &[old]]),
-        ["shut"],
-        "the older secret is back"
-    );
+    let closed = closed_after(&[&[old], &[new, old], &[old, new], &[new, old], &[old, new]]);
+    assert_eq!(closed, ["shut"], "the older secret is back");
 }
 
 /// The program with these further requests.
