@@ -22,3 +22,9 @@ Another user's scraper gets 401 until it is given the token. Each scrape takes o
 
 ## Test
 `another_user_of_the_nodes_machine_needs_the_token_for_the_metrics`, which failed before. `intruders.rs` and the audit's `forged_commands` ask real processes, through a socket of another user.
+
+## A proxy of the nodes' own user
+An independent check of row K23 found that such a proxy gave the metrics to its clients, who cannot read the key.
+A request with `Forwarded`, `Via`, `X-Real-IP` or any `X-Forwarded-` header now needs the token, whoever owns its socket. `a_client_of_the_own_users_proxy_needs_the_token_for_the_metrics` failed before.
+
+**Still open:** a relay that adds no header sends the bytes that `curl` would, from a socket of the same user. To refuse it is to refuse `curl`, which was tried, as above. `so_does_a_client_of_a_relay_that_adds_no_header` is expected to fail.

@@ -91,6 +91,35 @@ fn another_user_of_the_machine_needs_the_token_for_the_metrics() {
 }
 
 #[test]
+fn a_client_of_the_own_users_proxy_needs_the_token_for_the_metrics() {
+    let fleet = Fleet::running();
+    let key = becalm_cluster::Cluster::load(&fleet.path("cluster.toml")).unwrap().load_secrets().unwrap().admin_key;
+    let status = |headers: &str| exchange(&fleet.admin(1), "GET /metrics", headers, "")[9..12].to_owned();
+    for mark in ["Via: 1.1 proxy", "forwarded: for=192.0.2.1", "X-Forwarded-For: 192.0.2.1", "X-Real-IP: 192.0.2.1"] {
+        let with = |token: &str| status(&format!("{mark}\r\nAuthorization: Bearer {token}"));
+        assert_eq!([status(mark), with("wrong"), with(&key.metrics_token())], ["401", "401", "200"], "{mark}");
+    }
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a relay's client has the metrics")]
+fn so_does_a_client_of_a_relay_that_adds_no_header() {
+    let (fleet, relay) = (Fleet::running(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let (address, node) = (relay.local_addr().unwrap().to_string(), TcpStream::connect(fleet.admin(1)).unwrap());
+    std::thread::spawn(move || {
+        let client = relay.accept().unwrap().0;
+        std::thread::scope(|scope| {
+            scope.spawn(|| std::io::copy(&mut &client, &mut &node));
+            _ = std::io::copy(&mut &node, &mut &client);
+            _ = client.shutdown(std::net::Shutdown::Both);
+        });
+    });
+    let response = exchange(&address, "GET /metrics", "Host: localhost", "");
+    assert!(!response.starts_with("HTTP/1.1 200"), "a relay's client has the metrics");
+}
+
+#[test]
 fn without_tls_a_peer_still_needs_the_key_and_data_still_needs_its_seed() {
     let fleet = Fleet::plan();
     let with_tls = fs::read_to_string(fleet.path("cluster.toml")).unwrap();
