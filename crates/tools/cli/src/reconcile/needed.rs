@@ -43,7 +43,8 @@ fn is_ahead_of_the_data(running: &Running, version: u64, loaded: &Loaded) -> Res
 
 fn upgrade_to(version: u64) -> Needed {
     let advice = format!(
-        "Serve version {version:016x} again, with `becalm upgrade`, since the backup lacks some of its states, lifetimes or tokens. \
+        "The backup lacks some of the states, lifetimes or tokens of version {version:016x}. \
+         If a gateway has served that since the backup, serve it again, with `becalm upgrade`. \
          Then repeat the requests and the counts since the backup"
     );
     let (role, other_workflows) = Default::default();
