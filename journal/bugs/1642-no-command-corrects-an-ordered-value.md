@@ -17,4 +17,10 @@ Reconciliation was built for counters and seals.
 ## What is left
 `resume` does not ask for it. A workflow in flight that is not barred makes its fold on top of the corrected value.
 
-**Still open,** as independent testing of this fix found: one correction must fit in an admin request, so the command stops at a value of 20,000 bytes. No fix was tried.
+## Large values
+Independent testing of this fix found that the command stopped at a value of 20,000 bytes, with the lines before it done. A correction had to fit in one admin request of 64 KB, as JSON.
+
+A longer batch now goes in signed pieces, which name its id, their offset and its length. A node keeps one such batch, for a minute after its latest piece, and carries it out when it is whole. A signature counts once, so no piece can come again.
+A value that is over the program's budget is refused before anything is sent. The node needs about five times the value's size meanwhile, beyond its `memory`.
+
+The test is `an_operator_corrects_a_value_that_fills_many_requests_…`.

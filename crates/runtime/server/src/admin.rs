@@ -40,6 +40,7 @@ pub struct Admin {
     guard: Guard,
     pub orders: Orders,
     pub backup: Backup,
+    long_batch: reconcile::LongBatch,
     program: &'static becalm_node::Program,
     versions: program::Versions,
     /// The digest of the cluster's identity, for each status.
@@ -120,6 +121,7 @@ impl Admin {
             guard,
             orders: Orders::new(setup),
             backup: Backup::default(),
+            long_batch: reconcile::LongBatch::default(),
             program: setup.program,
             versions: program::Versions::of(setup),
             identity: setup.cluster_identity.digest(),
@@ -138,6 +140,7 @@ impl Admin {
         shed: u64,
         disk: Option<&Disk>,
     ) {
+        self.long_batch.expire(now);
         let digests = (self.identity, self.orders.addresses);
         let has_served = self.orders.known_to_have_served();
         let status = |node: Option<&Node>| {
@@ -179,6 +182,10 @@ impl Admin {
                 }
                 ("GET", target) if let Some(rest) = target.strip_prefix("/program") => {
                     self.guard.sign(&request, self.versions.answer(rest, disk, peers.keeper()))
+                }
+                ("POST", target) if let Some(place) = target.strip_prefix("/corrections?piece=") => {
+                    let piece = request.body.unwrap_or_default();
+                    self.guard.sign(&request, self.long_batch.add(now, node.as_deref_mut(), place, piece))
                 }
                 _ if let Some(answer) = self.orders.answer(now, node.as_deref(), &request) => {
                     self.guard.sign(&request, answer)

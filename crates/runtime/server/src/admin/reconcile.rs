@@ -1,8 +1,51 @@
 //! The operator's commands to a cluster that has a held shard.
 
-use becalm_node::{Corrections, Input, Node, Time};
+use becalm_node::{Corrections, Input, Micros, Node, SECOND, Time};
 
 use crate::http::Response;
+
+/// The most bytes of JSON in a batch. That is enough for a value of the greatest budget.
+const LONGEST_BATCH: u64 = 192 << 20;
+const WAIT_FOR_A_PIECE: Micros = 60 * SECOND;
+
+/// A batch of corrections that is too long for one request, and so comes in pieces. A new one displaces it.
+#[derive(Default)]
+pub struct LongBatch(Option<Pieces>);
+
+struct Pieces {
+    id: u64,
+    bytes: Vec<u8>,
+    until: Time,
+}
+
+impl LongBatch {
+    /// `place` has the batch's id, the piece's offset and the batch's length. The last piece has the batch carried out.
+    pub fn add(&mut self, now: Time, node: Option<&mut Node>, place: &str, piece: &[u8]) -> Response<'static> {
+        let numbers = place.split(',').map(|it| it.parse().ok()).collect::<Option<Vec<u64>>>();
+        let Some(&[id, offset, length @ ..=LONGEST_BATCH]) = numbers.as_deref() else {
+            return Response::problem(
+                400,
+                "invalid",
+                "Send piece as an id, an offset and a length of at most 192 MiB.",
+            );
+        };
+        let is_continued = |it: &mut Pieces| (it.id, it.bytes.len() as u64) == (id, offset);
+        let before = if offset == 0 { Some(Vec::new()) } else { self.0.take_if(is_continued).map(|it| it.bytes) };
+        let Some(mut bytes) = before else {
+            return Response::problem(409, "conflict", "This node lacks the pieces before this one.");
+        };
+        bytes.extend(piece);
+        if bytes.len() as u64 >= length {
+            return correct(now, node, &bytes);
+        }
+        self.0 = Some(Pieces { id, bytes, until: now + WAIT_FOR_A_PIECE });
+        done()
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.0.take_if(|it| now >= it.until);
+    }
+}
 
 fn done() -> Response<'static> {
     Response::json(200, &b"{}"[..])

@@ -4,7 +4,7 @@ use super::sheet::{self, Column, Row};
 use crate::load::Loaded;
 use crate::terminal::printable;
 use anyhow::{Context, Result, bail, ensure};
-use becalm_interpret::{Scope, Value};
+use becalm_interpret::{EVENT_BUDGET, Scope, Value};
 use becalm_ir::{Expr, ExprKind, Flow, Op, Program, RoleId, State, StateId, StateKind, Step, Type};
 use becalm_operate::key::{encode, encode_value};
 use becalm_operate::reconcile::{Correction, Reconciliation};
@@ -129,6 +129,10 @@ pub fn values(Loaded { program, .. }: &Loaded, name: &str, file: &Path) -> Resul
         ensure!(
             first.values == row.values,
             "nothing was changed, because lines {one} and {other} give one key two values"
+        );
+        ensure!(
+            row.values[1].size() <= EVENT_BUDGET * program.budget_factor(),
+            "nothing was changed, because line {other} has a value that is over the program's budget"
         );
         let key = bytes(program, &columns[0].ty, &row.values[0]).into();
         let value = encode_value(program, ty, &row.values[1]).into();

@@ -56,3 +56,19 @@ fn an_operator_corrects_an_ordered_value_only_while_it_is_held_and_not_erased() 
     fleet.resume();
     assert!(fleet.client(3).ok("GET /pads/ada/title").to_string().contains("cold"));
 }
+
+#[test]
+fn an_operator_corrects_a_value_that_fills_many_requests_but_none_that_is_over_the_budget() {
+    let fleet = Fleet::plan_named("erasable_pads");
+    fleet.launch();
+    lose_and_recover(&fleet, &["pad"]);
+    let write = |title: &str| fs::write(fleet.path("titles.csv"), format!("pad,title\nada,a\nbob,{title}\ncy,c\n"));
+    let long = String::from_iter((0..40_000).map(|number| format!("{number}.")));
+    write(&long).unwrap();
+    assert_eq!(fleet.ok("reconcile set . title titles.csv").matches("\tset\t").count(), 3);
+    write(&"x".repeat(25 << 20)).unwrap();
+    assert!(fleet.fails("reconcile set . title titles.csv").contains("nothing was changed, because line 3"));
+    fleet.resume();
+    let titles = ["ada", "bob", "cy"].map(|pad| fleet.client(3).ok(&format!("GET /pads/{pad}/title")));
+    assert!(titles == [json!("a"), json!(long), json!("c")]);
+}

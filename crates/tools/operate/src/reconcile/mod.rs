@@ -77,12 +77,16 @@ impl Admin<'_> {
             let (mut items, mut bytes) = (Vec::new(), 0);
             for correction in corrections[done..].iter().take(MOST_IN_A_BATCH) {
                 bytes += serde_json::to_vec(correction)?.len() + 1;
-                if bytes > room {
+                if bytes > room && !items.is_empty() {
                     break;
                 }
                 items.push(correction.clone());
             }
-            ensure!(!items.is_empty(), "the next line has a key or an identity that is too long to send");
+            let without_value = match &items[0] {
+                Correction::Set { key, .. } => serde_json::to_vec(key)?,
+                other => serde_json::to_vec(other)?,
+            };
+            ensure!(without_value.len() < room, "the next line has a key or an identity that is too long to send");
             let batch = Corrections { id: RandomState::new().hash_one(done), held: held.clone(), items };
             let findings = self.findings(through, &batch).context("it is safe to run this again")?;
             (done..).zip(findings).try_for_each(|(index, finding)| report(index, finding))?;
@@ -92,7 +96,16 @@ impl Admin<'_> {
     }
 
     fn findings(&self, through: &Node, batch: &Corrections) -> Result<Vec<Finding>> {
-        self.tell(through, "/corrections", &serde_json::to_string(batch)?)?;
+        let text = serde_json::to_string(batch)?;
+        if text.len() <= MAX_BODY {
+            self.tell(through, "/corrections", &text)?;
+        } else {
+            for (piece, offset) in text.as_bytes().chunks(MAX_BODY).zip((0..).step_by(MAX_BODY)) {
+                let target = format!("/corrections?piece={},{offset},{}", batch.id, text.len());
+                self.send(through, "POST", &target, piece)
+                    .with_context(|| format!("cannot tell `{}`", through.name))?;
+            }
+        }
         let deadline = Instant::now() + TIME_LIMIT;
         loop {
             std::thread::sleep(BETWEEN_LOOKS);
