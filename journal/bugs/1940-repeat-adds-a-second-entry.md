@@ -13,3 +13,6 @@
 **Why the property test missed it.** Its programs merged only into a set and a counter. They now have a map of `Max` and two flags, and both tests of `same_bytes.rs` failed before the fix.
 
 **Cost.** Such an edit needs `--accept-repeats`, or a new request.
+
+**A bug in the fix.** It asked for consent when a new map took the place of one that a rule copies, since the rule's key did not pass for the request's. A loop over the one entry that a request has merged now finds that entry's key.
+`a_map_that_a_rule_copies_takes_the_place_of_the_old_one` failed before that.

@@ -26,6 +26,8 @@ pub struct Knowledge {
     pub is_in_claim: bool,
     /// The one element of each set that has just one.
     pub only_elements: BTreeMap<u64, u64>,
+    /// The key and the value of each map that has just one entry.
+    pub only_entries: BTreeMap<u64, (u64, u64)>,
     /// The lists that the client sent.
     pub lists: BTreeMap<u64, GivenList>,
 }

@@ -52,7 +52,7 @@ pub struct Facts {
     pub fact: u64,
     key: u64,
     /// The keys of the entries on its path.
-    entries: u64,
+    entries: Vec<u64>,
     /// This is 0 for a `Max`, a `Min` or a `Flag`, whose value decides only whether a rule makes an element or an increment.
     value: u64,
 }
@@ -60,7 +60,7 @@ pub struct Facts {
 impl Facts {
     /// The digest of their key and entries.
     pub fn place(&self) -> u64 {
-        node("place", [self.key, self.entries])
+        node("place", self.entries.iter().copied().chain([self.key]))
     }
 
     /// The digest of the loops and tests that decide which facts are made.
@@ -110,7 +110,7 @@ impl<'a> Meanings<'a> {
         Meanings { simplifies: true, old_variants, ..Meanings::new(program) }
     }
 
-    /// What the condition of an `if` always is, given what is absent from the request.
+    /// Whether an `if` or a `let … else` always or never takes its arm, given what is absent from the request.
     pub fn verdict(&self, step: &Step) -> Option<bool> {
         [false, true].into_iter().find(|&value| self.steps[&step.id] == node("if", [truth(value)]))
     }
@@ -160,7 +160,10 @@ impl<'a> Meanings<'a> {
             }
             Op::Narrow { pattern, value } => {
                 let value = self.expr(value);
-                (self.pattern(pattern, value), vec![])
+                let digest = self.pattern(pattern, value);
+                let is_absent = self.simplifies && value == none();
+                let takes_arm = matches!(pattern, Pattern::Variant(1, _));
+                (if is_absent { node("if", [truth(takes_arm)]) } else { digest }, vec![])
             }
             Op::Merge(merge) => {
                 let facts = self.facts(&[], merge);
@@ -193,7 +196,7 @@ impl<'a> Meanings<'a> {
         let (own, (key, entries, value, fact)) = self.under(clauses, |this| {
             let place = [this.expr(&key.value), this.path(path)];
             // Digesting an expression again repeats its risks, which are told apart by their digests alone.
-            let entries = this.exprs(becalm_ir::entry_keys(path));
+            let entries = Vec::from_iter(becalm_ir::entry_keys(path).map(|key| this.expr(key)));
             let mut stored = |part: &Expr| {
                 let digest = this.expr(part);
                 this.as_stored(digest, &part.ty)
@@ -212,13 +215,19 @@ impl<'a> Meanings<'a> {
 
     /// Digests what a rule derives from the elements that a merge gives to a set, which these fields lead to.
     pub fn derived(&mut self, rule: &Rule, from: &Facts, fields: &[usize]) -> Facts {
-        let (mut watched, mut ty) = (node("only", [from.entries, from.value]), &self.program.variables[rule.name].ty);
+        let mut watched = node("only", from.entries.iter().copied().chain([from.value]));
+        let mut ty = &self.program.variables[rule.name].ty;
         (self.variables[rule.key], self.variables[rule.name], self.calls_left) = (from.key, watched, MOST_CALLS);
         for &index in fields {
             let Type::Record(parts) = ty else { break };
             (watched, ty) = (node("field", [watched, text(first_names(self.program, ty)[index])]), &parts[index].1);
         }
         self.known.only_elements.extend(matches!(ty, Type::Set(_)).then_some((watched, from.value)));
+        for &key in &from.entries {
+            let value = node("entry", [watched]);
+            self.known.only_entries.insert(watched, (key, value));
+            watched = value;
+        }
         self.facts(&from.clauses, &rule.merge)
     }
 
@@ -516,6 +525,10 @@ impl<'a> Meanings<'a> {
                 }
                 Clause::Each(name, _) if let Some(&element) = self.known.only_elements.get(&input) => {
                     self.variables[*name] = element
+                }
+                Clause::EachEntry(key, value, _) if let Some(&entry) = self.known.only_entries.get(&input) => {
+                    (self.variables[*key], self.variables[*value]) = entry;
+                    digests.push(node("for", [input]));
                 }
                 Clause::Each(name, _) if let Some(&GivenList { place, item }) = self.known.lists.get(&input) => {
                     self.depth += 1;

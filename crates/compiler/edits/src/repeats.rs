@@ -22,6 +22,8 @@ const OR_ACCEPT: &str = "or, if no client will repeat a request from before this
 struct Effect {
     /// The lattice that it merges into, or the id of the `once`.
     target: u64,
+    /// The digest of that lattice's state's first name.
+    state: Option<u64>,
     /// What it does. Of a `Max`, a `Min` or a `Flag` this has only the place, since of two values there one stays.
     digest: u64,
     /// Only a merge into one of those three has this.
@@ -67,6 +69,8 @@ struct Effects {
     /// What each of the request's own merges stores, and the known [`Meanings::parts`] of that.
     facts: Vec<(Merge, Facts)>,
     parts: BTreeMap<(u64, u64), u64>,
+    /// Each state that any request or rule of the version looks at.
+    states_in_use: BTreeSet<u64>,
     /// The calls to each service, in the order that numbers their idempotency keys.
     calls: BTreeMap<String, Vec<Call>>,
 }
@@ -119,9 +123,8 @@ pub fn hazards(old: &Program, new: &Program, only: impl Fn(&Request) -> bool) ->
         before.follow_rules(old, new, &mut rules);
         after.follow_rules(new, new, &mut rules);
         let changed = Vec::from_iter(changed_once(&before, &after).into_iter().chain(changed_merges(&before, &after)));
-        errors.extend(
-            changed_ways(&before, &after).or_else(|| changed_levels(&before, &after)).filter(|_| changed.is_empty()),
-        );
+        let others = [changed_ways, changed_levels, moved_merge].into_iter().find_map(|find| find(&before, &after));
+        errors.extend(others.filter(|_| changed.is_empty()));
         errors.extend(changed.into_iter().chain(renumbered_calls(&before, &after)));
     }
     errors
@@ -235,6 +238,38 @@ fn changed_levels(before: &Effects, after: &Effects) -> Option<Diagnostic> {
     })
 }
 
+/// An edit may add a merge, or remove one. If it does both, a first try can be in one state and its repeat in another.
+/// That shows only if some version looks at both, so a new state may still take the place of an old one.
+fn moved_merge(before: &Effects, after: &Effects) -> Option<Diagnostic> {
+    let only_in = |own: &Effects, other: &Effects| {
+        let is_made = |one: &Effect| other.merges.iter().any(|it| (it.target, it.digest) == (one.target, one.digest));
+        Vec::from_iter(own.merges.iter().filter(|it| !other.has_once_of(it) && !is_made(it)).cloned())
+    };
+    let uses = |version: &Effects, merge: &Effect| merge.state.is_some_and(|it| version.states_in_use.contains(&it));
+    let takes_over = |new: &Effect, old: &Effect| {
+        (old.is_counted, old.level.is_some()) == (new.is_counted, new.level.is_some())
+            && [before, after].iter().any(|version| uses(version, old) && uses(version, new))
+    };
+    let olds = only_in(before, after);
+    let new = only_in(after, before).into_iter().find(|new| olds.iter().any(|old| takes_over(new, old)))?;
+    let title = "a repeat of this request could take effect in a second place";
+    let error = Diagnostic::new(title, new.span, "the old version merges into another lattice instead")
+        .explain("That one keeps what the first try has put there, and both are in use.");
+    Some(error.hint(format!("{NEW_REQUEST}; {OR_ACCEPT}")))
+}
+
+fn states_in_use(program: &Program) -> BTreeSet<u64> {
+    let looked_at = |step: &Step| match step.op {
+        Op::Read { state, .. } | Op::Close { state, .. } | Op::Seal { state, .. } | Op::Take { state, .. } => {
+            Some(state)
+        }
+        _ => None,
+    };
+    let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
+    let states = steps.filter_map(looked_at).chain(program.rules.iter().map(|rule| rule.state));
+    states.map(|state| text(program.first_name_of_state(state))).collect()
+}
+
 impl Effect {
     /// The effect of a merge of these facts that is on the same way. `digest` stands for them in a set or a counter.
     fn of_merge(self, program: &Program, merge: &Merge, facts: &Facts, digest: u64) -> Effect {
@@ -242,8 +277,9 @@ impl Effect {
             merge.path.iter().map(|it| if let PathPart::Field(index) = it { *index as u64 } else { text("entry") });
         let (target, is_counted) = (node(program.first_name_of_state(merge.state), fields), merge.identity.is_some());
         let level = (!is_counted && !is_into_set(program, merge)).then(|| Level::of(merge, facts, false));
-        let digest = if level.is_some() { facts.place() } else { digest };
-        Effect { target, digest, level, is_counted, kind: kind_of_identity(merge), ..self }
+        let digest = if level.is_some() { node("", [target, facts.place()]) } else { digest };
+        let state = Some(text(program.first_name_of_state(merge.state)));
+        Effect { target, state, digest, level, is_counted, kind: kind_of_identity(merge), ..self }
     }
 
     fn has_guards_of(&self, other: &Effect) -> bool {
@@ -314,11 +350,13 @@ fn renumbered_calls<'a>(before: &'a Effects, after: &'a Effects) -> impl Iterato
 }
 
 fn effects(Declared { program, request }: Declared, meanings: &mut Meanings) -> Effects {
-    let mut effects = Effects { parts: meanings.parts.clone(), ..Effects::default() };
+    let mut effects =
+        Effects { parts: meanings.parts.clone(), states_in_use: states_in_use(program), ..Effects::default() };
     walk(&request.flow, &mut |step, way| {
         let (once, digest, span) = (once_on(way), meanings.steps[&step.id], step.span);
         let effect = Effect {
             target: step.id.into(),
+            state: None,
             digest,
             level: None,
             is_counted: true,

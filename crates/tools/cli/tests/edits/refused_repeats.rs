@@ -43,6 +43,7 @@ fn a_new_step_that_can_refuse_a_repeat_needs_consent() {
         "let part = [cents % n for n in [1, parts]]",
         "let part = any * cents",
         "let part = -any",
+        "let some(tip) = z else => reply {}",
         "let part = sum([any, cents])",
         "if cents / parts < 0 and z != none => reply {}",
         "read seen[\"{cents / parts}\"] as known",
@@ -74,6 +75,7 @@ fn a_new_step_that_no_repeat_can_fail_needs_none() {
         "if any > 0 and (word ?? \"\") == \"stop\" => reply {}",
         "if count(all ?? []) > 9 or any in (all ?? []) => reply {}",
         "if cents > 999 => reply {}",
+        "let none = z else => reply {}",
     ] {
         let is_refused = |after: &String| !refusals(PROGRAM, after, Terms::default()).is_empty();
         refused.extend(with_step(step).iter().any(is_refused).then_some(step));
@@ -225,6 +227,48 @@ fn a_test_that_chooses_between_merges_changes_only_with_consent() {
     ] {
         assert_eq!(edit(merges), "", "{merges}");
     }
+}
+
+#[test]
+fn a_merge_moves_to_another_state_only_with_consent_while_both_are_in_use() {
+    for (lattice, place) in [("Counter", "[user] by id"), ("Set<Int>", "[user]"), ("Map<Text, Max<Int>>", "[user][id]")]
+    {
+        let program = |first: &str, into: &str, read: &[&str]| {
+            let reads = String::from_iter(read.iter().map(|it| format!("|> read {it}[user] as all_{it} ")));
+            format!(
+                r#"role Wallet by user: Text, replicas 3  state credit at Wallet: {lattice}  state cash at Wallet: {lattice}
+                request refund(user: Text, id: Text, cents: Int(1..99)) = POST "/users/{{user}}"
+                request show(user: Text) = GET "/users/{{user}}"
+                refund {first} |> merge cents into {into}{place} |> reply {{}}
+                show {reads} |> reply {{}}"#
+            )
+        };
+        let said = |first, before: &[&str], after: &[&str]| {
+            refusals(&program(first, "credit", before), &program(first, "cash", after), Terms::default())
+        };
+        let (both, once) = (&["credit", "cash"], r#"|> once id at Wallet[user] ordered "the first counts""#);
+        for (before, after) in [(&both[..], &both[..]), (&["credit"], both), (both, &["cash"])] {
+            assert!(said("", before, after).contains("in a second place"), "{lattice} {before:?} {after:?}");
+        }
+        assert_eq!(said("", &["credit"], &["cash"]), "", "{lattice}");
+        assert_eq!(said(once, both, both), "", "{lattice}");
+    }
+}
+
+#[test]
+fn a_map_that_a_rule_copies_takes_the_place_of_the_old_one() {
+    let before = r#"role Club by club: Text, replicas 3  state joined at Club: Map<Text, Map<Text, Flag>>
+        request join(club: Text, team: Text, user: Text) = POST "/{club}"
+        join |> merge true into joined[club][team][user] |> reply {}"#;
+    let said = |entries: &str| {
+        let copy = format!(
+            "state copy at Club: Map<Text, Map<Text, Flag>>
+            watch joined[c] as all |> each team, users in all |> each user, is_in in users |> merge is_in into copy[c]{entries}"
+        );
+        refusals(before, &format!("{} {copy}", before.replace("into joined", "into copy")), Terms::default())
+    };
+    assert_eq!(said("[team][user]"), "");
+    assert!(said("[user][team]").contains("second entry"));
 }
 
 #[test]

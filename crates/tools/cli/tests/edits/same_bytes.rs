@@ -17,7 +17,12 @@ const PARTS: &[&[&str]] = &[
     &[
         "role Fund by fund: Text, replicas 3 state unused at Fund: Bounded state total at Fund: Counter state seen at Fund: Set<Int>\n",
     ],
-    &["state lines at Fund: Map<Int, Max<Int>> state low at Fund: Flag state high at Fund: Map<Int, Flag>\n"],
+    &[
+        "state spare at Fund: Counter state lines at Fund: Map<Int, Max<Int>> state low at Fund: Flag state high at Fund: Map<Int, Flag>\n",
+    ],
+    &[
+        "watch total[key] as sum |> merge sum > 9 into low[key]  watch spare[key] as sum |> merge sum > 9 into low[key]\n",
+    ],
     &[
         "enum Kind { card, cash(Int) }\n",
         "enum Kind { cash(Int), card }\n",
@@ -63,6 +68,8 @@ const PARTS: &[&[&str]] = &[
         "  |> if match kind { cash(n) => n > 3, _ => false } => error 402 \"no\" \"No.\"\n",
         "  |> if match kind { cash(n) => n > 3, gift => true, _ => false } => error 402 \"no\" \"No.\"\n",
         "  |> if extra == some(0) => error 402 \"no\" \"No.\"\n",
+        "  |> let none = extra else => error 402 \"no\" \"No.\"\n",
+        "  |> let some(more) = extra else => error 402 \"no\" \"No.\"\n",
     ],
     &[
         "",
@@ -94,7 +101,7 @@ const PARTS: &[&[&str]] = &[
         "  |> merge cents < 4 into low[fund] |> merge true into high[fund][0] if cents >= 4\n",
         "  |> merge true into low[fund] if cents < 5 |> merge cents >= 5 into high[fund][0]\n",
     ],
-    &["  |> merge 1 into total[fund] by "],
+    &["  |> merge 1 into total[fund] by ", "  |> merge 1 into spare[fund] by "],
     &["id", "slip", "kind", "slip.n", "{ ..slip, n: 0 }", "[it.n for it in slip]"],
     &["\n  |> reply {}\n"],
 ];
