@@ -8,6 +8,7 @@
 mod changes;
 mod clauses;
 mod derived;
+mod effects;
 mod expiry;
 mod identities;
 mod knowledge;

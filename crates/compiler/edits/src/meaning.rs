@@ -11,8 +11,8 @@ use becalm_ir::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::effects::is_into_set;
 use crate::knowledge::{ANY, COUNT, GivenList, Knowledge, Range, Risk, arithmetic, declared, excludes_zero};
-use crate::repeats::is_into_set;
 use crate::shapes::first_names;
 
 pub struct Meanings<'a> {

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use becalm_ir::{Op, Request, RoleId, Step};
 use becalm_syntax::Diagnostic;
 
+use crate::effects::guards;
 use crate::meaning::Meanings;
-use crate::repeats::guards;
 use crate::requests::compared;
 use crate::{Edition, once_on, walk};
 
