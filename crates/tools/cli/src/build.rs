@@ -37,13 +37,16 @@ impl Args {
             &self.dir(loaded),
             becalm_edits::Terms { is_at_once, ..self.consent.terms() },
         )?;
+        let mut order = Vec::new();
         for path in &self.carry {
             let version = load_leniently(path)?;
+            order.push(versions::version_of(&version));
             versions::allow_edit(&version, loaded, versions::BYGONE)?;
             if all.iter().chain([loaded]).all(|it| versions::version_of(it) != versions::version_of(&version)) {
                 all.push(version);
             }
         }
+        versions::list_returns(&mut all, &order);
         Ok(all)
     }
 }
@@ -91,4 +94,19 @@ lose |> once order at Order[order] |> fold stage[order] from old to new = lost o
         args.earlier(&load_leniently(&args.path).unwrap(), false).map(|all| all.len()).ok()
     };
     assert_eq!(["--keep", "--carry"].map(carried), [None, Some(1)]);
+}
+
+#[test]
+fn a_restore_carries_a_version_again_after_those_that_were_rolled_back_to_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let [first, second, third] = [1, 2, 3].map(|edit| {
+        let path = folder.path().join(format!("{edit}.calm"));
+        std::fs::write(&path, format!("request show() = GET \"/\"  show |> reply {edit}")).unwrap();
+        path.display().to_string()
+    });
+    let words = ["build", &third, "--carry", &first, "--carry", &second, "--carry", &first];
+    let command = <Args as clap::Args>::augment_args(clap::Command::new("build"));
+    let args: Args = clap::FromArgMatches::from_arg_matches(&command.get_matches_from(words)).unwrap();
+    let carried = args.earlier(&load_leniently(&args.path).unwrap(), false).unwrap();
+    assert_eq!(Vec::from_iter(carried.iter().map(|it| it.source.text.chars().last().unwrap())), ['1', '2', '1']);
 }

@@ -113,12 +113,9 @@ fn plan(
     let history =
         sources.filter_map(|it| Source { path: it.path.clone(), text: it.text.clone() }.load_quietly()).collect();
     let rolled_back = bygone.iter().filter(|it| it.fate == Fate::RolledBack);
-    let rolled_back = BTreeSet::from_iter(rolled_back.map(|it| version_of(&it.version)));
+    let order = Vec::from_iter([old].into_iter().chain(rolled_back.map(|it| version_of(&it.version))).chain([old]));
     let mut versions = versions::choose(&edited, vec![served], bygone, workflows_in_flight(running.admin)?, terms)?;
-    // Listed on both sides of those, the old version goes on refusing the requests that only they understand.
-    if let Some(last) = versions.iter().rposition(|it| rolled_back.contains(&version_of(it))) {
-        versions.insert(last + 1, running.load(old)?);
-    }
+    versions::list_returns(&mut versions, &order);
     versions.insert(0, edited);
     let own = versions::clauses(&versions[0]);
     for (node, stored) in running.nodes.iter().map(|(node, it)| (node, it.clauses.clone().without_values())) {

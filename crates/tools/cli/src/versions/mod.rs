@@ -2,6 +2,7 @@
 //! finish the workflows that they began.
 
 mod choice;
+mod returns;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use becalm_launch::{CLUSTER_FILE, SERVED_FILE};
 
 use crate::load::{Loaded, Source, load_leniently};
 pub use choice::{Bygone, Fate, choose};
+pub use returns::list_returns;
 use sources::{Sources, read_if_any};
 
 /// So many earlier versions are carried even if no workflow is known to need them. Each makes the build longer.
@@ -61,6 +63,15 @@ pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path, terms: Terms) ->
     let last = stored
         .as_ref()
         .and_then(|stored| noted.or_else(|| sources.built.iter().filter_map(load).find(|it| stored.is_of(it))));
+    // A restore lists a version twice among those that were built, as an operator may among those that are named.
+    let mut orders = vec![
+        Vec::from_iter(served.iter().map(version_of)),
+        Vec::from_iter(sources.built.iter().filter_map(load).map(|it| version_of(&it))),
+    ];
+    if let Some(kept) = served.first().filter(|_| !terms.is_at_once) {
+        let others = sources.add_successor(&kept.source, &present.source).filter_map(load).map(|it| version_of(&it));
+        orders.push([version_of(kept)].into_iter().chain(others).chain([version_of(kept)]).collect());
+    }
     served.iter().rev().for_each(|named| sources.add(&present.source, Some(&named.source)));
     sources.add(&present.source, last.as_ref().map(|it| &it.source));
     served.extend(last);
@@ -79,7 +90,8 @@ pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path, terms: Terms) ->
             .all(|it| given.contains(&it.name)),
         version,
     });
-    let versions = choose(present, served, bygone.collect(), becalm_launch::workflows_in_flight(dir)?, terms)?;
+    let mut versions = choose(present, served, bygone.collect(), becalm_launch::workflows_in_flight(dir)?, terms)?;
+    orders.iter().for_each(|order| list_returns(&mut versions, order));
     stored.iter().try_for_each(|stored| stored.allow(present, dir))?;
     sources.save().map(|()| versions)
 }

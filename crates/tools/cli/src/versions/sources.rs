@@ -17,6 +17,7 @@ use crate::load::Source;
 const BUILT: &str = "built";
 const SERVED: &str = "served";
 const ROLLED_BACK: &str = "rolled-back";
+const SUCCESSORS: &str = "successors";
 
 pub struct Sources {
     folder: PathBuf,
@@ -24,6 +25,8 @@ pub struct Sources {
     pub served: Vec<Source>,
     /// The names of those that have served, and were rolled back.
     rolled_back: BTreeSet<String>,
+    /// The names of those that were built to follow the one that served last.
+    successors: BTreeSet<String>,
 }
 
 impl Sources {
@@ -36,9 +39,21 @@ impl Sources {
             None => (0..).map_while(|age| read_if_any(&folder.join(format!("{age}.calm"))).transpose()).collect(),
         };
         let served = read_if_any(&folder.join(SERVED))?.map_or(Ok(Vec::new()), listed)?;
-        let rolled_back = read_if_any(&folder.join(ROLLED_BACK))?;
-        let rolled_back = rolled_back.iter().flat_map(|list| list.text.lines().map(String::from)).collect();
-        Ok(Sources { built: built?, served, rolled_back, folder })
+        let names = |list: &str| -> Result<_> {
+            Ok(read_if_any(&folder.join(list))?.iter().flat_map(|list| list.text.lines().map(String::from)).collect())
+        };
+        let (rolled_back, successors) = (names(ROLLED_BACK)?, names(SUCCESSORS)?);
+        Ok(Sources { built: built?, served, rolled_back, successors, folder })
+    }
+
+    /// Notes that `present` is built to follow `kept`, before that is [added](Sources::add). Gives the earlier builds that were
+    /// too. Any of them may have been served, and rolled back.
+    pub fn add_successor(&mut self, kept: &Source, present: &Source) -> impl Iterator<Item = &Source> + use<'_> {
+        if self.served.first().is_none_or(|last| last.text != kept.text) {
+            self.successors.clear();
+        }
+        self.successors.insert(name_of(present));
+        self.built.iter().filter(|source| self.successors.contains(&name_of(source)))
     }
 
     pub fn is_rolled_back(&self, source: &Source) -> bool {
@@ -66,9 +81,11 @@ impl Sources {
 
     pub fn save(&self) -> Result<()> {
         private_folder(&self.folder)?;
-        let rolled_back = String::from_iter(self.rolled_back.iter().map(|name| format!("{name}\n")));
-        if !rolled_back.is_empty() || self.folder.join(ROLLED_BACK).exists() {
-            write_durably(&self.folder.join(ROLLED_BACK), rolled_back.as_bytes(), PRIVATE)?;
+        for (list, names) in [(ROLLED_BACK, &self.rolled_back), (SUCCESSORS, &self.successors)] {
+            let names = String::from_iter(names.iter().map(|name| format!("{name}\n")));
+            if !names.is_empty() || self.folder.join(list).exists() {
+                write_durably(&self.folder.join(list), names.as_bytes(), PRIVATE)?;
+            }
         }
         let path = |source: &Source| self.folder.join(name_of(source));
         let mut unlisted = Vec::from_iter(self.built.iter().map(|source| source.path.clone()));

@@ -43,6 +43,15 @@ impl Folder {
         Ok(earlier(&loaded(text), &[], self.0.path(), terms)?.into_iter().map(|it| it.source.text).collect())
     }
 
+    fn build_keeping(&self, text: &str, kept: &[&str]) -> Result<Vec<String>> {
+        let paths = Vec::from_iter((0..kept.len()).map(|index| self.path(&format!("kept-{index}.calm"))));
+        paths.iter().zip(kept).try_for_each(|(path, text)| fs::write(path, text))?;
+        Ok(earlier(&loaded(text), &paths, self.0.path(), Terms::default())?
+            .into_iter()
+            .map(|it| it.source.text)
+            .collect())
+    }
+
     fn up(&self, text: &str, accepts_repeats: bool) -> Result<Vec<String>> {
         let carried = self.build(text, accepts_repeats)?;
         let identity = serde_json::json!({"charter": {"clauses": clauses(&loaded(text))}});
@@ -224,9 +233,7 @@ fn a_rollback_does_not_pass_for_a_consent() {
     assert!(follows(&format!("{first}\n"), Vec::new(), &format!("{first}\n\n")), "a consent is asked for twice");
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the rollback is forgotten")]
 fn a_build_by_hand_remembers_a_rollback() {
     let (folder, second) = (Folder::new(), FUND.to_owned() + PLEDGE);
     fs::write(folder.path("first.calm"), FUND).unwrap();
@@ -234,4 +241,55 @@ fn a_build_by_hand_remembers_a_rollback() {
     let kept = ["first.calm", "second.calm", "first.calm"].map(|name| folder.path(name));
     let carried = earlier(&loaded(&format!("{FUND}\n")), &kept, folder.0.path(), Terms::default()).unwrap();
     assert!(carried.iter().map(|it| &it.source.text).eq([FUND, &second, FUND]), "the rollback is forgotten");
+}
+
+#[test]
+fn so_it_does_if_it_was_only_told_to_keep_the_same_version_again() {
+    let (folder, texts) = (Folder::new(), [0, 1, 2, 3, 4].map(|edit| FUND.to_owned() + &"\n".repeat(edit)));
+    let build = |version: usize, kept: &[usize]| {
+        let carried = folder.build_keeping(&texts[version], &Vec::from_iter(kept.iter().map(|&it| &*texts[it])));
+        Vec::from_iter(carried.unwrap().iter().map(|text| texts.iter().position(|it| it == text).unwrap()))
+    };
+    assert!(build(0, &[]).is_empty());
+    assert_eq!(build(1, &[0]), [0]);
+    assert_eq!(build(2, &[1]), [1, 0]);
+    assert_eq!(build(2, &[1]), [1, 0]);
+    assert_eq!(build(3, &[1, 0]), [1, 2, 1, 0]);
+    assert_eq!(build(4, &[3]), [3, 2, 1]);
+}
+
+#[test]
+fn so_does_a_restored_folder() {
+    let (folder, [first, second, third]) = (Folder::new(), [0, 1, 2].map(|edit| FUND.to_owned() + &"\n".repeat(edit)));
+    fs::create_dir(folder.path("versions")).unwrap();
+    for (age, text) in [&third, &first, &second, &first].into_iter().enumerate() {
+        fs::write(folder.path(&format!("versions/{age}.calm")), text).unwrap();
+    }
+    (0..2).for_each(|_| assert_eq!(folder.build(&third, false).unwrap(), [&*first, &second, &first]));
+}
+
+/// Counts by another identity, if a request has a field that the first version ignores.
+fn with_another_identity(first: &str) -> String {
+    first.replace("id: Int", "id: Int, other: Option<Int>").replace("by id", "by other ?? id")
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the edit is accepted")]
+fn a_build_by_hand_judges_a_version_that_may_have_been_rolled_back() {
+    let (folder, first) = (Folder::new(), FUND.to_owned() + PLEDGE);
+    folder.build_keeping(&with_another_identity(&first), &[&first]).unwrap();
+    assert!(folder.build_keeping(&format!("{first}\n"), &[&first]).is_err(), "the edit is accepted");
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the edit is accepted")]
+fn an_upgrade_from_a_new_folder_knows_of_a_rollback_long_ago() {
+    let (folder, first) = (Folder::new(), FUND.to_owned() + PLEDGE);
+    let history = [&first, &with_another_identity(&first)].map(|text| Bygone::uncarried(loaded(text)));
+    let bygone = with_the_forgotten(folder.0.path(), &loaded(FUND), history.into()).unwrap();
+    let chosen =
+        choose(&loaded(&format!("{first}\n")), vec![loaded(FUND)], bygone, Default::default(), Terms::default());
+    assert!(chosen.is_err(), "the edit is accepted");
 }
