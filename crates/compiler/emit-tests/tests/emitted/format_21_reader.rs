@@ -1,6 +1,6 @@
 //! Reads stored bytes as release 0.4.0 did, so that tests can tell what that had already lost.
 //!
-//! That release could not decode a field of another type than its payload declares. Here, as in the runtime, an outer record gets it.
+//! That release panicked at a field of another type than its payload declares, or read nonsense. Here, as in the runtime, an outer record gets it.
 
 use becalm_interpret::Value;
 use becalm_ir::{Program, Type};
@@ -113,6 +113,7 @@ impl<'a> Reader<'a> {
         let (sign, width) = match self.byte()? {
             first @ 0x08..=0xF7 => return Some(i64::from(first - 0x08)),
             first @ ..0x08 => (-1, 0x08 - first),
+            0xFF if *self.rest.first()? >= 0x80 => return None,
             first => (0, first - 0xF7),
         };
         (0..width).try_fold(sign, |n, _| Some(n << 8 | i64::from(self.byte()?)))

@@ -66,7 +66,10 @@ fn a_value_of_format_21_can_be_read_and_is_whole_unless_its_tags_collide() {
         assert_eq!(read["all"].as_array().unwrap().len(), 1);
         assert!(old.collides || read["all"] == json!([json]), "{json} reads as {read}");
         let former = format_21_reader::read(program, ty, &old.bytes);
-        assert_eq!(read["all"][0], former.value.to_json(ty, program), "{json} does not read as it did");
+        // A set whose fields were taken for others was left in the order of its bytes.
+        let [now, then] = [read["all"][0].clone(), former.value.to_json(ty, program)]
+            .map(|it| if old.is_ambiguous { as_sets(&it, &|_| true) } else { it });
+        assert_eq!(now, then, "{json} does not read as it did");
         // Keys that differ only in a hidden field were one in 0.4.0 too. `former_tags.rs` has that bug.
         if !former.has_merged_keys {
             assert_eq!(without_optional_fields(&read["all"][0]), without_optional_fields(&json));
@@ -81,14 +84,16 @@ fn a_value_of_format_21_can_be_read_and_is_whole_unless_its_tags_collide() {
 
 /// Arrays become sets, since elements that lose fields can change places or become one.
 fn without_optional_fields(value: &Json) -> Json {
+    as_sets(value, &|name| !name.starts_with("extra"))
+}
+
+fn as_sets(value: &Json, keeps_field: &impl Fn(&str) -> bool) -> Json {
     match value {
         Json::Object(fields) => {
-            let ordinary = fields.iter().filter(|(name, _)| !name.starts_with("extra"));
-            ordinary.map(|(name, it)| (name.clone(), without_optional_fields(it))).collect()
+            let kept = fields.iter().filter(|(name, _)| keeps_field(name));
+            kept.map(|(name, it)| (name.clone(), as_sets(it, keeps_field))).collect()
         }
-        Json::Array(items) => {
-            json!(BTreeSet::from_iter(items.iter().map(|it| without_optional_fields(it).to_string())))
-        }
+        Json::Array(items) => json!(BTreeSet::from_iter(items.iter().map(|it| as_sets(it, keeps_field).to_string()))),
         scalar => scalar.clone(),
     }
 }
