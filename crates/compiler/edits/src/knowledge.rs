@@ -28,14 +28,17 @@ pub struct Knowledge {
     pub only_elements: BTreeMap<u64, u64>,
     /// The key and the value of each map that has just one entry.
     pub only_entries: BTreeMap<u64, (u64, u64)>,
-    /// The lists that the client sent.
+    /// The lists, sets, maps and options that the client sent.
     pub lists: BTreeMap<u64, GivenList>,
 }
 
 #[derive(Clone, Copy)]
 pub struct GivenList {
-    /// Where the request has it. That decides its length and its order, whatever fields a version reads of its items.
+    /// What decides its length and its order. For a list or an option that is only where the request has it, whatever fields a
+    /// version reads of its items.
     pub place: u64,
+    /// Only a map has this.
+    pub key: Option<u64>,
     pub item: u64,
 }
 

@@ -472,8 +472,9 @@ impl<'a> Meanings<'a> {
             let part = self.in_loop(part);
             self.parts.insert((own, name), part);
         }
-        if let Some(&GivenList { place, item }) = self.known.lists.get(&value) {
-            let list = GivenList { place: node("given item", [place, self.depth]), item: self.in_loop(item) };
+        if let Some(&GivenList { place, key, item }) = self.known.lists.get(&value) {
+            let (place, key) = (node("given item", [place, self.depth]), key.map(|key| self.in_loop(key)));
+            let list = GivenList { place, key, item: self.in_loop(item) };
             self.known.lists.insert(own, list);
         }
         own
@@ -502,6 +503,10 @@ impl<'a> Meanings<'a> {
 
     fn pattern(&mut self, pattern: &Pattern, value: u64) -> u64 {
         let Pattern::Variant(index, name) = pattern else { return node("any", [value]) };
+        if let Some(&GivenList { place, item, .. }) = self.known.lists.get(&value) {
+            name.iter().for_each(|&id| self.variables[id] = item);
+            return node("payload", [place, *index as u64]);
+        }
         let payload = self.part_of(value, node("payload", [value, *index as u64]));
         name.iter().for_each(|&id| self.variables[id] = payload);
         payload
@@ -530,9 +535,13 @@ impl<'a> Meanings<'a> {
                     (self.variables[*key], self.variables[*value]) = entry;
                     digests.push(node("for", [input]));
                 }
-                Clause::Each(name, _) if let Some(&GivenList { place, item }) = self.known.lists.get(&input) => {
+                Clause::Each(..) | Clause::EachEntry(..)
+                    if let Some(&GivenList { place, key, item }) = self.known.lists.get(&input) =>
+                {
                     self.depth += 1;
-                    self.variables[*name] = self.in_loop(item);
+                    for (id, part) in clause.bound().into_iter().zip(key.into_iter().chain([item])) {
+                        self.variables[id] = self.in_loop(part);
+                    }
                     digests.push(node("for", [place]));
                     self.conditions.push((node("if", [place]), true));
                 }

@@ -4,6 +4,7 @@ use becalm_ir::{Expr, ExprKind, Op, Program, Request, Segment, Step, TextRule, T
 
 use crate::knowledge::{GivenList, declared};
 use crate::meaning::{Meanings, node, none, text};
+use crate::shapes::first_names;
 
 /// A request, as one version declares it.
 #[derive(Clone, Copy)]
@@ -225,7 +226,12 @@ impl<'a> Pair<'a> {
         let mut part = |name: &str, old: Option<&Type>, new: &Type| self.given(meanings, node(name, [place]), old, new);
         let digest = match (old, new) {
             (None, Type::Option(_)) => none(),
-            (Some(Type::Option(old)), Type::Option(new)) => holding("option", part("", Some(old), new), meanings),
+            (Some(Type::Option(old)), Type::Option(new)) => {
+                let item = part("", Some(old), new);
+                let option = holding("option", item, meanings);
+                meanings.known.lists.insert(option, GivenList { place: node("option", [place]), key: None, item });
+                option
+            }
             (Some(_), Type::Option(new)) => {
                 let payload = self.given(meanings, place, old, new);
                 meanings.some(payload)
@@ -233,12 +239,22 @@ impl<'a> Pair<'a> {
             (Some(Type::List(old)), Type::List(new)) => {
                 let item = part("", Some(old), new);
                 let list = meanings.known.draws_on(node("array", [place, item]), [item]);
-                meanings.known.lists.insert(list, GivenList { place, item });
+                meanings.known.lists.insert(list, GivenList { place, key: None, item });
                 list
             }
-            (Some(Type::Set(old)), Type::Set(new)) => holding("set", part("", Some(old), new), meanings),
-            (Some(Type::Map(old_key, old)), Type::Map(key, new)) => {
-                node("map", [part("key", Some(old_key), key), part("", Some(old), new)])
+            (Some(Type::Set(old)), Type::Set(new)) => {
+                let item = part("", Some(old), new);
+                let (set, order) = (holding("set", item, meanings), self.order(meanings, item, new));
+                meanings.known.lists.insert(set, GivenList { place: node("set", [place, order]), key: None, item });
+                set
+            }
+            (Some(Type::Map(old_key, old)), Type::Map(key_type, new)) => {
+                let (key, item) = (part("key", Some(old_key), key_type), part("", Some(old), new));
+                // Of two values for one key the greater is kept, so their order counts too.
+                let orders = [place, self.order(meanings, key, key_type), self.order(meanings, item, new)];
+                let map = node("map", [key, item]);
+                meanings.known.lists.insert(map, GivenList { place: node("map", orders), key: Some(key), item });
+                map
             }
             (Some(Type::Record(old)), Type::Record(fields)) => {
                 let values = Vec::from_iter(fields.iter().map(|(name, ty)| part(name, named(old, name), ty)));
@@ -261,6 +277,16 @@ impl<'a> Pair<'a> {
         };
         meanings.known.given.extend(old.map(|_| digest));
         meanings.whole(digest)
+    }
+
+    /// Digests how a given value of the new type compares with others. A field that is always absent has no say in that.
+    fn order(self, meanings: &Meanings, value: u64, ty: &Type) -> u64 {
+        let Type::Record(fields) = ty else { return value };
+        let field = |(name, (_, ty)): (&str, &(String, Type))| match meanings.parts.get(&(value, text(name))) {
+            Some(&part) => (part != none()).then(|| self.order(meanings, part, ty)),
+            None => Some(value),
+        };
+        node("order", first_names(self.new.program, ty).into_iter().zip(fields).filter_map(field))
     }
 }
 

@@ -300,13 +300,23 @@ fn an_absent_option_in_a_list_or_a_sum_needs_none() {
     }
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "it needs consent")]
 fn so_does_one_in_a_set() {
-    let program = r#"role Fund by fund: Text, replicas 3  state raised at Fund: Counter
-        request give(fund: Text, gifts: Set<{ id: Text }>) = POST "/{fund}"
-        give |> merge 1 into raised[fund] by gift.id for gift in gifts |> reply {}"#;
-    let after = edited(program, ("id: Text", "id: Text, note: Option<Text>"));
-    assert_eq!(refusals(program, &after, Terms::default()), "", "it needs consent");
+    for (ty, steps) in [
+        ("Set<Gift>", "merge count(gifts) into raised[fund] by gift.id for gift in gifts"),
+        ("Option<Gift>", "merge 1 into raised[fund] by gift.id for gift in gifts"),
+        ("Option<Gift>", "let some(gift) = gifts else => reply {} |> merge 1 into raised[fund] by gift.id"),
+        ("Map<Text, Gift>", "merge count(name) into raised[fund] by gift.id for name, gift in gifts"),
+    ] {
+        let program = format!(
+            r#"role Fund by fund: Text, replicas 3  state raised at Fund: Counter  type Gift = {{ id: Text, to: Text }}
+            request give(fund: Text, gifts: {ty}) = POST "/{{fund}}"
+            give |> {steps} |> reply {{}}"#
+        );
+        let said = |edit| refusals(&program, &edited(&program, edit), Terms::default());
+        assert_eq!(said(("to: Text", "to: Text, note: Option<Text>")), "", "{steps}");
+        assert!(said(("gift.id", "gift.to")).contains("counted twice"), "{steps}");
+        // Without a field, other items are equal, or are the greatest under their key.
+        assert_eq!(said((", to: Text", "")).is_empty(), ty.starts_with("Option"), "{steps}");
+    }
 }

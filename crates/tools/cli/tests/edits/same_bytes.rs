@@ -102,7 +102,7 @@ const PARTS: &[&[&str]] = &[
         "  |> merge true into low[fund] if cents < 5 |> merge cents >= 5 into high[fund][0]\n",
     ],
     &["  |> merge 1 into total[fund] by ", "  |> merge 1 into spare[fund] by "],
-    &["id", "slip", "kind", "slip.n", "{ ..slip, n: 0 }", "[it.n for it in slip]"],
+    &["id", "slip", "kind", "slip.n", "{ ..slip, n: 0 }", "[it.n for it in slip]", "count(slip)"],
     &["\n  |> reply {}\n"],
 ];
 
