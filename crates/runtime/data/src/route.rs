@@ -172,7 +172,8 @@ impl Route {
         let gives_no_field =
             |text: &str| !text.contains('\0') && self.fields.iter().all(|(name, _)| !text.contains(name));
         match body.trim_ascii() {
-            [b'{', ..] => false,
+            // An object that was cut short, or has an escape, may have a field whose name does not show.
+            object @ [b'{', ..] if !object.ends_with(b"}") || object.contains(&b'\\') => false,
             b"null" => true,
             _ => body.is_empty() || self.takes_any_body && str::from_utf8(body).is_ok_and(gives_no_field),
         }

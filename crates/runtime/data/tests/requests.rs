@@ -210,11 +210,11 @@ fn a_version_reads_more_of_a_request_only_if_the_other_would_refuse_it_or_ignore
 
 #[test]
 fn a_route_that_has_gained_its_first_field_still_ignores_a_body_that_does_not_name_it() {
-    for body in ["[]", "\"\"", "0", " ", "undefined", "submit=Pay"] {
+    for body in ["[]", "\"\"", "0", " ", "undefined", "submit=Pay", "{pay:1}", "{'pay': 1}"] {
         check(&format!("POST /grown {body}"), "null");
     }
     check(r#"POST /grown {"note": "hi"}"#, r#""hi""#);
-    for body in ["note=hi", r#"[{"note": "hi"}]"#, r#"{"no"#, "n\0o\0t\0e\0"] {
+    for body in ["note=hi", r#"[{"note": "hi"}]"#, r#"{"no"#, "{note:hi}", r#"{"n\u006fte": 1,}"#, "n\0o\0t\0e\0"] {
         check(&format!("POST /grown {body}"), "400");
     }
 }
