@@ -56,11 +56,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load_sparing(&args.path, |_| true)?;
     let dir = args.dir(&loaded);
     let earlier = args.earlier(&loaded, false)?;
+    let history = versions::history(&loaded, &earlier, &dir)?;
     let source = |loaded| args.optimise.apply(loaded);
     let accepts_expiry = args.consent.terms().accepts_expiry;
     let consent = accepts_expiry.then(|| Guards::default().fresh_consent(becalm_emit::version(loaded.to_emit())));
-    let binaries =
-        becalm_launch::build(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &[], consent, &dir)?;
+    let [carried, history] = [&earlier, &history].map(|all| Vec::from_iter(all.iter().map(source)));
+    let binaries = becalm_launch::build(source(&loaded), &carried, &history, consent, &dir)?;
     eprintln!("The emitted Rust is in {}", dir.join("rust").display());
     eprintln!("This is {}", versions::describe(&loaded));
     earlier.iter().for_each(|version| eprintln!("It also carries {}", versions::describe(version)));

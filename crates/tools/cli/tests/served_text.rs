@@ -42,3 +42,20 @@ fn a_race_is_still_rejected_in_a_text_that_cannot_have_served() {
     assert!(!is_compiled("up", OVERLOOKED, ""));
     assert!(!is_compiled("build", &OVERLOOKED.replace(" if cents > 0", ""), ""));
 }
+
+#[test]
+fn a_build_by_hand_keeps_the_texts_that_it_no_longer_carries_for_a_later_upgrade() {
+    let home = tempfile::tempdir().unwrap();
+    for edit in 0..6 {
+        let text = format!(r#"request show() = GET "/"  show |> reply "edit number {edit}""#);
+        fs::write(home.path().join(format!("p{edit}.calm")), text).unwrap();
+    }
+    for edit in 1..6 {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_becalm"));
+        command.args(format!("build p{edit}.calm --keep p{}.calm --dir dir", edit - 1).split(' ')).current_dir(&home);
+        command.env("BECALM_CACHE", "cache").env("CARGO", "/no/cargo").output().unwrap();
+    }
+    let files = fs::read_dir(home.path().join("dir/rust/src")).unwrap();
+    let mut texts = files.filter_map(|file| fs::read_to_string(file.unwrap().path()).ok());
+    assert!(texts.any(|text| text.contains("edit number 0")));
+}

@@ -96,6 +96,14 @@ pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path, terms: Terms) ->
     sources.save().map(|()| versions)
 }
 
+/// The versions that have served before this one, as far as `dir` knows, and that its build does not carry.
+pub fn history(present: &Loaded, carried: &[Loaded], dir: &Path) -> Result<Vec<Loaded>> {
+    let is_carried = |version: &Loaded| carried.iter().chain([present]).any(|it| version_of(it) == version_of(version));
+    let (own, served) = (clauses(present), Sources::read(dir)?.served.into_iter().filter_map(Source::load_quietly));
+    // Other clusters may be built for in the same folder.
+    Ok(served.filter(|it| !is_carried(it) && own.covers(&clauses(it))).collect())
+}
+
 /// Adds to the versions that a cluster's nodes carry those that they carried at an earlier upgrade from this folder.
 pub fn with_the_forgotten(dir: &Path, served: &Loaded, mut bygone: Vec<Bygone>) -> Result<Vec<Bygone>> {
     let (mut sources, stored) = (Sources::read(dir)?, clauses(served));
