@@ -33,3 +33,18 @@ fn a_negative_amount_gets_the_same_answer_whatever_has_arrived() {
     machine.ask(r#"POST /give {"cents": 1}"#);
     assert_eq!(machine.ask(add), first, "a final answer has changed");
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a final answer has changed")]
+fn the_budget_gives_the_same_answer_whatever_has_arrived() {
+    let program = r#"role Club by club: Int, replicas 3  state members at Club: Set<Int>
+        request join(ids: Set<Int>) = POST "/join"
+        request look() = POST "/look"
+        join |> merge id into members[0] for id in ids |> reply {}
+        look |> read members[0] as all |> let trios = [a for a in all for b in all for c in all] |> reply {}"#;
+    let mut machine = Machine::new(load(program));
+    let first = machine.ask("POST /look");
+    machine.ask(&format!(r#"POST /join {{"ids": {:?}}}"#, Vec::from_iter(0..200)));
+    assert_eq!(machine.ask("POST /look"), first, "a final answer has changed");
+}
