@@ -52,3 +52,4 @@ On its own processes, a map of four entries read as three straight after the wri
 To keep both entries, their keys would have to show the hidden field. That is the first fix, which the review undid.
 
 The test was wrong to expect that entry. It now compares every value with `emitted/format_21_reader.rs`, which reads as 0.4.0 did, and misses an entry only where that does.
+That comparison first failed for two seeds, both times by a fault of the reader's. It sorted a misread set, which 0.4.0 and the runtime leave in the order of its bytes. And it took a tag for a number, as 0.4.0 did, where the runtime now gives the field that was written.

@@ -19,4 +19,4 @@ a product of ranged fields, an amount that an earlier `if` had tested, and a fie
 
 **Still open.** An overflow that needs a huge parameter or stored number, a negative amount among growing facts, and the budget.
 No check can remove the first or the last and keep the language: two counters can always overflow their sum, and any loop over a key with no `limit` can pass any finite budget.
-To saturate would change what running programs compute, and their workflows' replays. The tests in `any_order/runtime_errors.rs` are expected to fail.
+To saturate would change what running programs compute, and their workflows' replays. No further fix was tried. The three tests in `any_order/runtime_errors.rs` are expected to fail.

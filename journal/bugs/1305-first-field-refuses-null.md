@@ -13,7 +13,9 @@
 **Other bodies.** If a version in the build has no fields on a route, the others ignore any text there that is no JSON object and has no field's name in it. So no form's field is dropped in silence.
 To do that on every route would hide its clients' mistakes for good. The tests are `a_route_that_has_gained_its_first_field_…` and `only_a_route_that_had_no_fields_…`.
 
-**Still open.** A body that is no text, or is a broken JSON object, is refused, since it may be a new request whose field would be lost. So is any such text once no version in the build lacks the fields.
+**Malformed objects.** One that ends with its brace, has no escape and names no field, such as `{pay:1}`, can hide no field. So it is ignored too. The new cases of the first of those tests failed before.
+
+**Still open.** A body that is no text, or is an object that was cut short, is refused, since it may be a new request whose field would be lost. So is any such text once no version in the build lacks the fields.
 The same bytes may be either, so a gateway cannot serve both. `so_does_it_ignore_a_broken_object` is expected to fail.
 
 **With the fix taken out,** `odd_bodies_get_the_documented_answers` and the two later tests fail.

@@ -13,5 +13,7 @@
 **The rest.** An upgrade from a folder that lacked `builds/versions` knew only what the nodes carried. So `upgrade` now puts the other sources into the binaries, and fetches them from the nodes. That costs their length in each binary.
 A build by hand now remembers each version that `--keep` has named in its folder. The tests are `an_upgrade_from_another_folder_judges_…`, on real processes, and `a_build_by_hand_judges_each_version_…`. Both fail with the fix taken out.
 
-**Still open.** A build by hand in a new folder is given no cluster and no history, so it cannot know more than it is told. Its binaries have no older sources for a later `upgrade` either.
+A build by hand also puts the older sources of its folder into its binaries. `a_build_by_hand_keeps_the_texts_…` failed before that.
+
+**Still open.** A build by hand in a new folder is given no cluster and no history, so it cannot know more than it is told.
 To have `upgrade` ask for `--accept-repeats` whenever a source is missing was dropped: that would waive the check of the edit itself, at every upgrade. `so_does_a_build_by_hand_in_a_new_folder` is expected to fail.

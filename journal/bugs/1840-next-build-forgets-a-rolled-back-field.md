@@ -14,4 +14,12 @@
 
 **Rejected on paper.** Asking every carried version would give 503 to clients that still send a parameter which was removed long ago. Asking for consent would hold back the edit that closes a route after its rollback.
 
-**Left.** `becalm build`, by hand or in a restore, lists each version once, so it does not know what was rolled back.
+**By hand, and in a restore.** `becalm build` listed each version once, so a restore dropped that form, and a build by hand never had it. One function now gives it to every build:
+
+- A version that `--keep`, `--carry` or a restored folder lists twice stays so.
+- A folder notes which versions were built to follow the one that `--keep` names first. If that one is kept again, any of them may have been rolled back, so it is listed again after them.
+
+The tests are `a_build_by_hand_remembers_a_rollback`, the two after it, and `a_restore_carries_a_version_again_…`. Each failed without its part. The cost is that a second build for one served version compiles that version twice.
+
+**Left.** A build by hand judges the edit against such a version only if `--keep` names it. Its folder cannot tell a version that was rolled back from a draft that never ran.
+To judge both was dropped on paper: each corrected draft would need `--accept-repeats`, which waives the check against the served version too. `a_build_by_hand_judges_a_version_that_may_…` is expected to fail.

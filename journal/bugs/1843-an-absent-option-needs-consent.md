@@ -10,4 +10,7 @@
 
 **Test.** `an_absent_option_in_a_list_or_a_sum_needs_none`.
 
-**Left.** The records of a `Set` or a `Map` parameter, or inside an `Option`, still go by all their fields. `so_does_one_in_a_set` is expected to fail.
+**Sets, maps and options.** Their loops and counts, and the patterns of an option, went by all the fields of their records too. They now go by their place, and for a set or a map by the fields that decide its order. A field that is always absent decides nothing.
+`so_does_one_in_a_set` failed before.
+
+**Left.** An option that is compared, or unwrapped with `??`, still goes by all its fields. So does a set whose items have such a record inside a collection. `so_does_one_behind_a_default` is expected to fail.

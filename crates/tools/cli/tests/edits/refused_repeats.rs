@@ -320,3 +320,14 @@ fn so_does_one_in_a_set() {
         assert_eq!(said((", to: Text", "")).is_empty(), ty.starts_with("Option"), "{steps}");
     }
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it needs consent")]
+fn so_does_one_behind_a_default() {
+    let program = r#"role Fund by fund: Text, replicas 3  state raised at Fund: Counter
+        request give(fund: Text, gift: Option<{ id: Text }>, other: { id: Text }) = POST "/{fund}"
+        give |> merge 1 into raised[fund] by (gift ?? other).id |> reply {}"#;
+    let after = program.replace("id: Text", "id: Text, note: Option<Text>");
+    assert_eq!(refusals(program, &after, Terms::default()), "", "it needs consent");
+}
