@@ -5,7 +5,7 @@ use std::fmt::{Display, Formatter};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use becalm_node::{Correction, Finding, NodeId, WaitsFor};
+use becalm_node::{Correction, Finding, NodeId, OpenTake, Partition, WaitsFor, WorkflowSummary};
 
 use super::{HeldShard, held_shards};
 use crate::admin::{Admin, Answer, TIMEOUT};
@@ -191,39 +191,82 @@ impl Admin<'_> {
 
     /// A held shard gives no new take, so these only grow fewer.
     fn workflows_in_the_way(&self, held: &[HeldShard]) -> Result<Vec<Obstacle>> {
-        let (mut takers, mut found) = (BTreeMap::new(), BTreeMap::new());
+        let mut search = Search::default();
         // A list misses a workflow that is suspended between two of its pages.
         for _ in 0..2 {
             let listing = self.listing()?;
             ensure!(listing.leaderless.is_empty(), "{}", Obstacle::NotReady);
-            for (leader, it) in listing.workflows.iter().filter(|(_, it)| it.is_changing_a_counter) {
-                let obstacle = Obstacle::ChangeUnderWay { leader: leader.name.clone(), workflow: it.workflow };
-                found.insert((&leader.name, it.workflow), obstacle);
-            }
-            for (leader, it) in
-                listing.workflows.into_iter().filter(|(_, it)| !it.open_takes.is_empty() && !it.is_changing_a_counter)
-            {
+            for (leader, workflow) in listing.workflows {
                 let is_leader = |&id: &NodeId| self.cluster.nodes[id as usize].name == leader.name;
-                let is_held = held.iter().any(|shard| shard.replicas.iter().any(is_leader));
-                // A held shard commits only what a call has paid for.
-                let may_commit = it.waits_for != WaitsFor::Operator && !(is_held && it.calls.is_empty());
-                takers.insert((&leader.name, it.workflow), (it.waits_for, may_commit, it.open_takes));
+                search.note(&leader.name, held.iter().any(|shard| shard.replicas.iter().any(is_leader)), workflow);
             }
         }
-        let takes = takers.iter().flat_map(|(&taker, (.., takes))| takes.iter().map(move |take| (taker, take)));
-        let (owners, questions): (Vec<_>, Vec<_>) = takes.map(|it| (it.0, Correction::LookFor(it.1.clone()))).unzip();
+        let (owners, questions): (Vec<_>, Vec<_>) = search.questions().unzip();
         self.correct(held, &questions, |index, finding| {
-            let (owner, (waits_for, may_commit, _)) = (owners[index], &takers[&owners[index]]);
-            let (leader, workflow, waits_for) = (owner.0.clone(), owner.1, *waits_for);
-            match finding {
-                Finding::Forgotten => _ = found.insert(owner, Obstacle::UncountedTake { leader, workflow, waits_for }),
-                Finding::Remembered if *may_commit => {
-                    found.entry(owner).or_insert(Obstacle::SaleUnderWay { leader, workflow, waits_for });
-                }
-                _ => {}
-            }
+            search.judge(owners[index], finding);
             Ok(())
         })?;
-        Ok(found.into_values().collect())
+        Ok(search.found.into_values().collect())
     }
+}
+
+/// A workflow's leader, number and partition. After a merge of shards, one leader can have several with one number.
+type Owner<'a> = (&'a str, u64, Partition);
+
+/// The search for the workflows that are obstacles.
+#[derive(Default)]
+struct Search<'a> {
+    /// What each that has open takes waits for, whether it may commit them, and those takes.
+    takers: BTreeMap<Owner<'a>, (WaitsFor, bool, Vec<OpenTake>)>,
+    found: BTreeMap<Owner<'a>, Obstacle>,
+}
+
+impl<'a> Search<'a> {
+    fn note(&mut self, leader: &'a str, is_held: bool, it: WorkflowSummary) {
+        let owner = (leader, it.workflow, it.partition);
+        if it.is_changing_a_counter {
+            self.found.insert(owner, Obstacle::ChangeUnderWay { leader: leader.into(), workflow: it.workflow });
+        } else if !it.open_takes.is_empty() {
+            // A held shard commits only what a call has paid for.
+            let may_commit = it.waits_for != WaitsFor::Operator && !(is_held && it.calls.is_empty());
+            self.takers.insert(owner, (it.waits_for, may_commit, it.open_takes));
+        }
+    }
+
+    /// Asks of each open take whether its counter remembers it.
+    fn questions(&self) -> impl Iterator<Item = (Owner<'a>, Correction)> {
+        let takes = self.takers.iter().flat_map(|(&owner, (.., takes))| takes.iter().map(move |take| (owner, take)));
+        takes.map(|(owner, take)| (owner, Correction::LookFor(take.clone())))
+    }
+
+    fn judge(&mut self, owner: Owner<'a>, finding: Finding) {
+        let (leader, workflow, &(waits_for, may_commit, _)) = (owner.0.into(), owner.1, &self.takers[&owner]);
+        match finding {
+            Finding::Forgotten => _ = self.found.insert(owner, Obstacle::UncountedTake { leader, workflow, waits_for }),
+            Finding::Remembered if may_commit => {
+                self.found.entry(owner).or_insert(Obstacle::SaleUnderWay { leader, workflow, waits_for });
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_forgotten_take_is_not_hidden_by_another_workflow_with_the_same_number() {
+    let mut search = Search::default();
+    for (partition, key) in [(3, [1]), (9, [2])] {
+        let summary = serde_json::json!({
+            "workflow": 7, "partition": partition, "group": 0, "version": 0, "key": "", "identity": "00", "waits_for": "data",
+            "open_takes": [{ "id": { "sender": [0, 0, 0], "number": 1 }, "table": 0, "key": key }],
+            "holds": 1, "units": [], "suspended": false, "calls": [], "effects": [], "takes": [], "seals": [],
+            "may_be_cancelled": true, "may_be_abandoned": false,
+        });
+        search.note("heir", true, serde_json::from_value(summary).unwrap());
+    }
+    for (owner, question) in Vec::from_iter(search.questions()) {
+        let is_forgotten = serde_json::json!(question)["LookFor"]["key"][0] == 1;
+        search.judge(owner, if is_forgotten { Finding::Forgotten } else { Finding::Remembered });
+    }
+    let found = Vec::from_iter(search.found.into_values());
+    assert!(matches!(found[..], [Obstacle::UncountedTake { workflow: 7, .. }]), "the forgotten take is not listed");
 }
