@@ -20,17 +20,16 @@ If most machines boot and one stays dead, no map changes and no spare is called 
 Machines that came back from a boot with new addresses could no longer have made a majority with one that stayed. They now leave their addresses with it, find each other there, and vote all together.
 
 ## The first map
-Before it, no ledger has a number that others know, so a lost or reverted ledger counted. Each agent now says whether it may have forgotten a vote. It has not if, under its ledger's present number, it has
-
-- seen every agent answer with no vote and no map; or
-- made that ledger beside used data folders in which no agent has left a note, as when agents are added to a running cluster.
+Before it, no ledger has a number that others know, so a lost or reverted ledger counted. Each agent now says whether it may have forgotten a vote. It has not if, under its ledger's present number, it has seen every agent answer with no vote and no map.
 
 Any other vote counts only if all agents answer, or under `--trust-disks`. To need all agents for every first map would have been simpler, but a cluster's first change may be to remove a dead machine.
-It costs each agent one request to every other at its start, repeated while any is silent and there is no map. On a machine with no replica, a new agent has no vote beside a dead machine.
+It costs each agent one request to every other at its start, repeated while any is silent and there is no map.
+
+At first a new ledger also counted beside used data folders in which no agent had left a note, as when agents are added to a running cluster. Independent testing showed that a snapshot from before the agents looks the same, as does a lost disk that `start` has rebuilt.
+That case is gone. So if agents are first started while a machine is dead, the first change needs `--trust-disks`.
 
 ## What is left
-A machine whose memory is reverted with its disk. And a lost disk whose replicas are rebuilt by `start`, with no agent, in the middle of the first change: that machine is then exactly like one that never had an agent.
-Independent testing showed the same with a snapshot from before the agents. Dropping the second case above would fix both, and has not been tried.
+A machine whose memory is reverted with its disk.
 
 ## Tests
-`a_ledger_keeps_its_number_through_a_restart_unless_it_has_been_reverted_in_place`, and the simulation's votes in two halves. On real processes, `a_ledger_that_was_reverted_in_place_makes_no_majority_…` and `an_agent_that_has_lost_its_vote_for_the_first_map_helps_to_choose_no_other`.
+`a_ledger_keeps_its_number_through_a_restart_unless_it_has_been_reverted_in_place`, `a_new_ledger_may_lack_a_first_vote_…`, which failed before, and the simulation's votes in two halves. On real processes, `a_ledger_that_was_reverted_in_place_makes_no_majority_…` and `an_agent_that_has_lost_its_vote_for_the_first_map_helps_to_choose_no_other`.

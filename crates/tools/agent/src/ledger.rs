@@ -12,9 +12,8 @@ use becalm_node::NodeId;
 use becalm_server::WriteStamp;
 use serde::{Deserialize, Serialize};
 
+use crate::Setup;
 use crate::agreement::{Acceptor, unproven_successor};
-use crate::leftovers::History;
-use crate::{Setup, folders};
 
 /// The file that an agent keeps locked while it runs.
 pub const LOCK_FILE: &str = "agent.lock";
@@ -56,7 +55,6 @@ impl Ledger {
         let lock = File::options().write(true).create(true).truncate(false).mode(0o600).open(dir.join(LOCK_FILE))?;
         lock.try_lock().ok().with_context(|| format!("another agent is running in {}", dir.display()))?;
         let (path, file) = (dir.join("agent.ledger"), lock.metadata()?);
-        let mut is_the_first = false;
         let entries: Entries = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 // The agent would take this for what a move has left behind.
@@ -68,10 +66,6 @@ impl Ledger {
                 if let Some(node) = nodes().find(is_foreign).filter(|_| !hosts_all) {
                     bail!("{} has the data of `{}`, which is not on `{}`", dir.display(), node.name, machine.name);
                 }
-                // An agent notes the history in each folder. So data with no note shows that the disk is not new, and had no agent.
-                let histories = Vec::from_iter(nodes().map(|node| folders::history(&Storage::under(dir, &node.name))));
-                is_the_first = histories.iter().any(|it| matches!(it, Ok(History::Unknown)))
-                    && histories.iter().all(|it| matches!(it, Ok(History::Unknown | History::Blank)));
                 Entries { machine: machine.name.clone(), ..Entries::default() }
             }
             bytes => serde_json::from_slice(&bytes?)
@@ -89,10 +83,7 @@ impl Ledger {
         let is_proven = *hosts_all || last_write.as_ref().is_some_and(|it| it.is_last(entries.stamp));
         let mut ledger = Ledger { entries, path, last_write, _lock: lock };
         if ledger.origin != origin {
-            ledger.record(|entries| {
-                (entries.id, entries.origin) = (nonce(), origin);
-                entries.complete_as = is_the_first.then(|| entries.id.clone());
-            })?;
+            ledger.record(|entries| (entries.id, entries.origin, entries.complete_as) = (nonce(), origin, None))?;
         } else if !is_proven {
             let id = unproven_successor(&ledger.id, &nonce());
             // An agent must be able to start on a full disk. Its first vote then saves the number.
@@ -143,9 +134,7 @@ impl std::ops::Deref for Ledger {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_ledger_keeps_its_number_through_a_restart_unless_it_has_been_reverted_in_place() {
-        let home = tempfile::tempdir().unwrap();
+    fn setup_in(home: &tempfile::TempDir) -> Setup {
         let setup = Setup {
             cluster: Cluster::default(),
             machine: becalm_operate::place::machine_at("127.0.0.1").unwrap(),
@@ -158,6 +147,26 @@ mod tests {
             log: std::sync::Mutex::new(Box::new(std::io::sink())),
         };
         own_folder(&setup.dir).unwrap();
+        setup
+    }
+
+    /// The disk may have been reverted to before an agent ran there, and voted.
+    #[test]
+    fn a_new_ledger_may_lack_a_first_vote_although_no_agent_has_left_a_note_in_the_data() {
+        let home = tempfile::tempdir().unwrap();
+        let mut setup = setup_in(&home);
+        let cluster = Cluster { nodes: crate::plan::tests::founded(3, 3, 1).placed(), ..Cluster::default() };
+        let node = cluster.nodes.iter().find(|it| it.keeps_data()).unwrap();
+        setup.machine.name.clone_from(&node.machine);
+        let log = Storage::under(&setup.dir, &node.name).data.join("log");
+        fs::create_dir_all(&log).and_then(|()| fs::write(log.join("1"), "batch")).unwrap();
+        assert!(!Ledger::open(&setup, &[&cluster]).unwrap().has_every_first_vote());
+    }
+
+    #[test]
+    fn a_ledger_keeps_its_number_through_a_restart_unless_it_has_been_reverted_in_place() {
+        let home = tempfile::tempdir().unwrap();
+        let setup = setup_in(&home);
         let mut ledger = Ledger::open(&setup, &[]).unwrap();
         let (id, path, snapshot) = (ledger.id.clone(), ledger.path.clone(), fs::read(&ledger.path).unwrap());
         ledger.record(|entries| entries.acceptor.version = 7).unwrap();
