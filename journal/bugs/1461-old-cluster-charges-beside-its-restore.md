@@ -14,12 +14,17 @@ No command tried the addresses that the backup has.
 At first only replicas were tried. An independent tester split the old cluster after its backup, which gave every replica new ports (`recoveries/old_cluster_hides_behind_a_split`), so gateways are tried too.
 A restored folder also took the addresses of its stopped cluster, which then started unseen on others (`recoveries/up_misses_its_old_cluster_at_other_ports`). It now has its own, unless both are given one `--host`.
 
-For that case the user's cache lists each cluster's restores (`launch/succession.rs`). An original that starts beside a held restore adds its new addresses to that one's `old_nodes`. Once the restore is resumed, `up` refuses the original,
-until the user gives `--moved`, after which it refuses the restore. A restore that is deleted, never resumed, or resumed with `--waive old-cluster` keeps nothing out. The first design had a restore do so from its first start, so a copy for tests would have stopped the real cluster.
+For that case the user's cache lists each cluster with its restores (`launch/succession.rs`). Once a restore is resumed, `up` refuses the original,
+until the user gives `--moved`, after which it refuses the restore. A restore that is never resumed, or is resumed with `--waive old-cluster`, keeps nothing out. The first design had a restore do so from its first start, so a copy for tests would have stopped the real cluster.
 
-## What is still open under `up`
-Independent testing found three gaps. A restore that is renamed is taken for deleted, so its original starts: the cache should keep that it was resumed.
-And addresses are announced only when the earlier cluster starts, so a restore misses an earlier restore, or an original that had started first: the later one should fetch them. Neither fix has been tried.
+## Three gaps under `up`
+Independent testing found that a renamed restore was taken for deleted, so its original started. And a restore missed an earlier restore, or an original that had started at new addresses before it.
+
+The list had only paths. Whether a restore was resumed was kept in its folder, and an earlier cluster wrote its addresses into the later ones' folders when it started. Both depended on where a folder was, or on the order of starts.
+Now the list itself has each member's last addresses, and whether it has taken over. `reconcile`, `resume` and `status` read it when they run, and look for all earlier members. A restore's folder has the list's path, since those commands may have another cache than `up`.
+
+The tests are `a_restore_finds_an_original_that_started_elsewhere_before_it`, `a_second_restore_finds_the_first` and `a_resumed_restore_keeps_its_original_out_under_another_name`. All three failed before.
+A deleted restore cannot be told from a renamed one, so if it had been resumed, its original needs `--moved` once. Every cluster of `up` now has a list.
 
 ## What cannot be fixed
 Take two runs. In one, every machine loses power and returns. In the other, the same happens, and meanwhile a backup is restored and resumed elsewhere. Until a message from the restore arrives, the old nodes have the same disks and inputs in both.

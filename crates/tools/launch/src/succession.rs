@@ -1,103 +1,126 @@
 //! Which of a cluster and its restores is the one that serves, on this computer.
 //!
 //! A restore has other keys than its cluster, so neither hears of the other, and both would sell and charge. The user's cache
-//! lists a cluster's restores, oldest first. `up` starts no cluster that a later one has replaced, and tells those that are
-//! still held where to look for it. A drill calls no service, and takes no part.
+//! lists them, oldest first, each with its addresses and whether it has taken the place of those before it. `up` starts none
+//! whose place has been taken, and the commands that resume a restore look for all that come before it. Nothing in that
+//! depends on where a folder is, or on which started first. A drill calls no service, and takes no part.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use becalm_cluster::{Cluster, Node};
 use serde::{Deserialize, Serialize};
 
 use crate::cache::Cache;
-use crate::{CLUSTER_FILE, files, latest};
+use crate::{files, latest};
 
-/// The file, beside a restore's cluster file, which says that this has taken the place of the cluster that was backed up.
-const REPLACED_FILE: &str = "replaces-its-original";
+/// The file, beside a restore's cluster file, with the path of its list. Other commands may have another cache than `up`.
+const LIST_FILE: &str = "listed-in.json";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 struct Member {
     /// The cluster that was never restored has none.
+    restore: Option<String>,
+    /// Where it last started.
+    folder: PathBuf,
+    /// The admin ports of that start.
+    addresses: Vec<String>,
+    /// Whether it has taken the place of those before it.
+    has_taken_over: bool,
+}
+
+pub struct Succession {
+    /// The file that lists the members, unless this is a drill.
+    path: Option<PathBuf>,
     restore: Option<String>,
     folder: PathBuf,
 }
 
-pub struct Succession {
-    /// The file that lists the members, unless this is a drill. A cluster that it lacks comes before them all.
-    path: Option<PathBuf>,
-    own: Member,
-}
-
 /// Notes that a restore has been resumed in the place of its original, if `dir` is its folder of `up`.
 pub fn replace_original(cluster: &Cluster, dir: &Path) -> Result<()> {
-    match &cluster.restore {
-        Some(id) if !cluster.drill && dir.join(latest::STAMP_FILE).exists() => {
-            files::write_durably(&dir.join(REPLACED_FILE), &serde_json::to_vec(id)?, files::ORDINARY)
-        }
-        _ => Ok(()),
-    }
+    Succession::of_restore(cluster, dir)?.change(|members, own| members[own].has_taken_over = true)
+}
+
+/// The addresses of the clusters that a restore would serve beside, if `dir` is its folder of `up`.
+pub fn addresses_of_predecessors(cluster: &Cluster, dir: &Path) -> Result<Vec<String>> {
+    let (members, own) = Succession::of_restore(cluster, dir)?.members()?;
+    Ok(members.into_iter().take(own).flat_map(|it| it.addresses).collect())
 }
 
 impl Succession {
     pub fn of(cluster: &Cluster, dir: &Path, cache: &Cache) -> Succession {
         let path = (!cluster.drill).then(|| cache.count_of(&cluster.name).with_added_extension("restores"));
-        Succession { path, own: Member { restore: cluster.restore.clone(), folder: dir.into() } }
+        Succession { path, restore: cluster.restore.clone(), folder: dir.into() }
+    }
+
+    fn of_restore(cluster: &Cluster, dir: &Path) -> Result<Succession> {
+        let takes_part = cluster.restore.is_some() && !cluster.drill;
+        let path = if takes_part { latest::read::<PathBuf>(&dir.join(LIST_FILE))? } else { None };
+        Ok(Succession { path: path.filter(|it| it.exists()), restore: cluster.restore.clone(), folder: dir.into() })
     }
 
     /// Fails if another has taken this cluster's place.
     pub fn check(&self) -> Result<()> {
-        for Member { restore, folder } in self.later()? {
-            // The original comes after a restore only if the user has gone back to it.
-            ensure!(
-                restore.is_some() && latest::read(&folder.join(REPLACED_FILE))? != restore,
-                "the cluster in {} has taken the place of this one. Both could sell and charge for the same things, so nothing \
-                 was started. Only if that one is stopped for good, and none of its requests count, add --moved, once",
-                folder.display()
-            );
-        }
-        Ok(())
+        let (members, own) = self.members()?;
+        let Some(successor) = members[own + 1..].iter().rfind(|it| it.has_taken_over) else { return Ok(()) };
+        bail!(
+            "the cluster that last ran in {} has taken the place of this one. Both could sell and charge for the same things, so \
+             nothing was started. Only if that one is stopped for good, and none of its requests count, add --moved, once",
+            successor.folder.display()
+        )
     }
 
-    /// Adds this cluster's addresses to those at which each later one looks for it before it is resumed.
+    /// Notes the addresses at which each later one looks for this cluster.
     pub fn announce(&self, cluster: &Cluster) -> Result<()> {
         let nodes = cluster.map.as_ref().map_or(&cluster.nodes, |map| &map.nodes);
         let machine_of = |node: &Node| {
             let member = cluster.map.as_ref().and_then(|map| map.member(&node.machine));
             member.map_or_else(|| cluster.machine_of(node), |it| &it.machine)
         };
-        for Member { restore, folder } in self.later()? {
-            let path = folder.join(CLUSTER_FILE);
-            let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-            let Some(mut theirs) = Cluster::parse(&text).ok().filter(|it| it.restore == restore) else { continue };
-            let living = nodes.iter().filter(|node| !node.is_retired);
-            theirs.old_nodes.extend(living.map(|node| machine_of(node).endpoint(node.admin_port)));
-            theirs.old_nodes.sort();
-            theirs.old_nodes.dedup();
-            files::write_durably(&path, theirs.to_toml().as_bytes(), files::PRIVATE)?;
-        }
-        Ok(())
+        let living = nodes.iter().filter(|node| !node.is_retired);
+        let addresses = living.map(|node| machine_of(node).endpoint(node.admin_port)).collect();
+        self.change(|members, own| members[own].addresses = addresses)
     }
 
     /// Notes where this cluster now is. If the user has just vouched for it, it becomes the latest.
     pub fn enter(&self, is_vouched: bool) -> Result<()> {
-        let (mut members, Member { restore, folder }) = (self.members()?, &self.own);
-        let Some(path) = self.path.as_ref().filter(|_| restore.is_some() || !members.is_empty()) else { return Ok(()) };
-        members.iter_mut().filter(|it| it.restore == *restore).for_each(|it| it.folder.clone_from(folder));
-        if is_vouched {
-            members.retain(|it| it.restore != *restore);
-            members.push(Member { restore: restore.clone(), folder: folder.clone() });
+        if let Some(path) = self.path.as_ref().filter(|_| self.restore.is_some()) {
+            files::write_durably(&self.folder.join(LIST_FILE), &serde_json::to_vec(path)?, files::ORDINARY)?;
         }
+        self.change(|members, own| {
+            members[own].folder.clone_from(&self.folder);
+            if is_vouched {
+                // A restore takes over when it is resumed, and the original when the user goes back to it.
+                members[own].has_taken_over |= self.restore.is_none() && own + 1 < members.len();
+                members[own..].rotate_left(1);
+            }
+        })
+    }
+
+    /// `edit` is given the list, and this cluster's place in it.
+    fn change(&self, edit: impl FnOnce(&mut [Member], usize)) -> Result<()> {
+        let Some(path) = &self.path else { return Ok(()) };
+        let folder = path.parent().context("a file is in a folder")?;
+        files::private_folder(folder)?;
+        let lock = File::open(folder).and_then(|it| it.lock().map(|()| it));
+        let _lock = lock.with_context(|| format!("cannot lock {}", folder.display()))?;
+        let (mut members, own) = self.members()?;
+        edit(&mut members, own);
         files::write_durably(path, &serde_json::to_vec(&members)?, files::ORDINARY)
     }
 
-    /// Those that come after this one, and have not been deleted.
-    fn later(&self) -> Result<Vec<Member>> {
-        let later = self.members()?.into_iter().rev().take_while(|it| it.restore != self.own.restore);
-        Ok(later.filter(|it| it.folder != self.own.folder && it.folder.join(CLUSTER_FILE).exists()).collect())
-    }
-
-    fn members(&self) -> Result<Vec<Member>> {
-        Ok(self.path.as_deref().map(latest::read).transpose()?.flatten().unwrap_or_default())
+    /// The list, and this cluster's place in it. One that it lacks is as early as can be, but no restore is older than its original.
+    fn members(&self) -> Result<(Vec<Member>, usize)> {
+        let mut members: Vec<Member> =
+            self.path.as_deref().map(latest::read).transpose()?.flatten().unwrap_or_default();
+        let own = members.iter().position(|it| it.restore == self.restore).unwrap_or_else(|| {
+            let at = usize::from(members.first().is_some_and(|it| it.restore.is_none() && !it.has_taken_over));
+            members
+                .insert(at, Member { restore: self.restore.clone(), folder: self.folder.clone(), ..Member::default() });
+            at
+        });
+        Ok((members, own))
     }
 }

@@ -46,6 +46,61 @@ impl Desk {
         assert!(output.status.success(), "becalm {words}: {}", printed(&output));
         printed(&output)
     }
+
+    /// Has the program and a backup of its cluster in `old`, which is stopped.
+    fn with_a_backup() -> Desk {
+        let desk = Desk(tempfile::tempdir().unwrap());
+        fs::write(desk.path("notes.calm"), NOTES).unwrap();
+        let _original = Cluster::up(&desk.path("notes.calm"), &desk.path("old"), &[]);
+        desk.ok("backup old --to place");
+        desk
+    }
+
+    fn restore(&self, dir: &str) -> Cluster {
+        self.ok(&format!("restore folder --from place --dir {dir}"));
+        Cluster::up_with(&self.path("notes.calm"), &self.path(dir), &[], &["--quiet-seconds", "1"])
+    }
+
+    /// What `resume` says, with all waived but the old cluster.
+    fn resume(&self, dir: &str) -> String {
+        let listed = self.ok(&format!("reconcile list {dir}"));
+        let mut resume = Command::new(env!("CARGO_BIN_EXE_becalm"));
+        resume.args(listed.split_once("run: becalm ").unwrap().1.split_whitespace()).args(["--waive", "bar:print"]);
+        printed(&resume.current_dir(&self.0).output().unwrap())
+    }
+}
+
+#[test]
+fn a_restore_finds_an_original_that_started_elsewhere_before_it() {
+    let desk = Desk::with_a_backup();
+    let elsewhere = format!("127.232.{}.{}", fastrand::u8(1..255), fastrand::u8(1..255));
+    let _original = Cluster::up_with(&desk.path("notes.calm"), &desk.path("old"), &[], &["--host", &elsewhere]);
+    let _restore = desk.restore("new");
+    let said = desk.resume("new");
+    assert!(said.contains(&format!("still answers at {elsewhere}")), "{said}");
+}
+
+#[test]
+fn a_second_restore_finds_the_first() {
+    let desk = Desk::with_a_backup();
+    let _both = (desk.restore("first"), desk.restore("second"));
+    desk.ok("reconcile calls first");
+    assert!(desk.resume("first").contains("No shard is held."));
+    let said = desk.resume("second");
+    assert!(said.contains("still answers"), "{said}");
+}
+
+#[test]
+fn a_resumed_restore_keeps_its_original_out_under_another_name() {
+    let desk = Desk::with_a_backup();
+    let mut restore = desk.restore("new");
+    desk.ok("reconcile calls new");
+    assert!(desk.resume("new").contains("No shard is held."));
+    assert!(restore.stop("TERM").success());
+    fs::rename(desk.path("new"), desk.path("live")).unwrap();
+    let mut up = up_command(&desk.path("notes.calm"), &desk.path("old"), &[]);
+    let said = printed(&up.env("CARGO", "/no/cargo").output().unwrap());
+    assert!(said.contains("has taken the place of this one"), "{said}");
 }
 
 #[test]
