@@ -12,7 +12,7 @@ A key's replicas can lack its erasure or its seal while the group that decided i
 5. An erased key gets its tombstone. A sealed one gets a *seal with no note*, since the group has neither the sealed value nor the note.
 6. A state is erasable from when any node serves a version that says so, which nodes learn from the guards before any packet. An erasure logs all such states. A group answers an audit only after a commit. So each erasure either names a state, or is in its audit.
 7. Ordered values are in the deciding group itself, which looks for the marker at each use.
-8. An erasure of format 23 or earlier is [left out](bugs/1380-erased-key-comes-back.md). After a recovery, the tombstones of [expired keys](bugs/1600-recovery-reopens-an-expired-key.md) are copied too.
+8. An erasure of format 23 or earlier is [left out](bugs/1380-erased-key-comes-back.md). After a recovery, the tombstones of [expired keys](bugs/1600-recovery-reopens-an-expired-key.md), open or sealed, are copied too.
 
 ## A seal with no note
 It lies between frozen and sealed. It had no fence, so its copies may differ, and are joined by union: no acknowledged fact is lost. A true seal replaces it, also within one read.

@@ -20,4 +20,15 @@ About 36 bytes for good at the deciding role, for each open key that expires. Th
 A key still comes back if the disks are lost between storing its tombstone and the group's logging their replies. The earlier marker, which condemns the key, cannot serve: a recovery may have come between the fence and that marker, and facts have been acknowledged since.
 Keys that expired before format 24 have no such marker.
 
-Independent testing of the fix found that a sealed key that had expired comes back too, until it expires again (`recoveries/recovery_brings_back_an_expired_sealed_key`). Its replicas let it go without telling the group. A stamp in the group's marker of the seal would show that it is due. That has not been tried.
+## Sealed keys
+Independent testing of the fix found that a sealed key that had expired came back too, until it expired again. Its replicas let it go without telling the group.
+
+A replica now tells the group, once the tombstone is on its disk. If the group remembers the seal, it keeps a copy of the tombstone in a second marker, which the audit hands out like the first. The seal's own marker stays, since it bars a second payment.
+`a_forced_recovery_brings_back_no_sealed_key_that_has_expired` read `sealed a` before. It costs a message, and about 36 bytes for good, for each sealed key that expires. Where every visit makes a cart that goes, expiry now adds 17.2% to the bytes that are logged, so that test's bound rose from 16.6% to 18%.
+
+The notice is sent once. So a sealed key can still come back if it expires while its group has no leader, or over 4,096 notices wait there, or if no one role decides on its state's keys. `nor_a_sealed_one_…` is expected to fail.
+
+| Not built | Why |
+| --- | --- |
+| The replica waits for the group's word | Idle keys do that, and do not expire while their leader is busy. Every paid cart would then stay for as long as the load did. |
+| A stamp in the seal's marker | The marker names no state, and so no lifetime. The group's time also lags the replicas'. |

@@ -1,7 +1,7 @@
 //! A replica's part in expiry: it stamps keys with its sure time, and sweeps for those that have been the same for long enough.
 //!
-//! A sealed key never changes, so any one replica may let it go. An open key may be gaining a fact elsewhere, or be about to be
-//! sealed. So the replica only *nominates* it, and [the group that decides its seals](crate::leader) does the rest.
+//! A sealed key never changes, so any one replica may let it go. It then tells [the group that decides its seals](crate::leader).
+//! An open key may be gaining a fact elsewhere, or be about to be sealed. So the replica only *nominates* it, and that group does the rest.
 //! A nomination needs a majority, since a fact may have been on one replica for long before it could be acknowledged.
 
 use std::collections::BTreeMap;
@@ -108,6 +108,7 @@ impl Replica {
             }
         }
         if !gone.is_empty() {
+            tell_groups(env, &gone);
             tell_peers(env, gone);
         }
         support(env, Supporters::default(), nominations);
@@ -179,6 +180,30 @@ fn tell_peers(env: &mut Env, gone: Entries) {
     peers.for_each(|&node| env.outbox.send_durably(node, &message));
 }
 
+/// A group then keeps each tombstone, in case a forced recovery loses it. This is not sent again, so that expiry waits for no leader.
+fn tell_groups(env: &mut Env, gone: &Entries) {
+    let notices = gone.iter().map(|(stored, _)| {
+        let (table, key) = split(Space::Lattice, stored).expect("it is a lattice's key");
+        Nomination { table, key: key.into(), digest: Nomination::GONE }
+    });
+    let layout = env.config.layout.clone();
+    for (group, keys) in by_group(env, notices) {
+        let message = Message::Idle(group.index, keys);
+        layout.replicas(group.shard).iter().for_each(|&node| env.outbox.send_durably(node, &message));
+    }
+}
+
+/// Sorts these by the groups that decide on their keys. It leaves out the states that have no such role.
+fn by_group(env: &Env, keys: impl IntoIterator<Item = Nomination>) -> BTreeMap<GroupId, Vec<Nomination>> {
+    let mut by_group = BTreeMap::<_, Vec<_>>::new();
+    for nomination in keys {
+        if let Some(role) = env.known_table(nomination.table).sealed_at {
+            by_group.entry(env.config.layout.group_of(role, &nomination.key)).or_default().push(nomination);
+        }
+    }
+    by_group
+}
+
 /// Whether a stamp is from before this data began to count its time.
 fn is_adopted(stamp: Option<Stamp>) -> bool {
     stamp < Some(Stamp(0))
@@ -209,12 +234,7 @@ fn pass_on(env: &mut Env, mut supporters: Supporters, keys: Vec<Nomination>) {
         let unasked = next.filter(|index| supporters.mask & 1 << index == 0);
         return unasked.for_each(|index| env.outbox.send(replicas[index], &message));
     }
-    let mut by_group = BTreeMap::<GroupId, Vec<Nomination>>::new();
-    for nomination in keys {
-        let role = env.known_table(nomination.table).sealed_at.expect("some role decides on idle keys");
-        by_group.entry(layout.group_of(role, &nomination.key)).or_default().push(nomination);
-    }
-    for (group, keys) in by_group {
+    for (group, keys) in by_group(env, keys) {
         let message = Message::Idle(group.index, keys);
         layout.replicas(group.shard).iter().for_each(|&node| env.outbox.send(node, &message));
     }

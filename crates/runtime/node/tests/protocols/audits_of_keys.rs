@@ -209,6 +209,44 @@ fn a_forced_recovery_reopens_no_key_that_has_expired() {
     assert_eq!(["read old", "add new b", "add unused a"].map(|it| cluster.ask(it)), ["Expired", "Expired", "Done"]);
 }
 
+/// The survivor has the seal of `old`, but its time stands still. It never hears of `new`.
+fn with_a_survivor_that_stops_after_a_seal() -> Cluster {
+    let mut cluster = cluster_of(&EXPIRING);
+    assert_eq!(["add old a", "run old 1 sC"].map(|it| cluster.ask(it)), ["Done", ":sealed a:committed"]);
+    cluster.wait(SECOND);
+    cluster.kill(SURVIVOR);
+    assert_eq!(["add new a", "run new 1 sC"].map(|it| cluster.ask(it)), ["Done", ":sealed a:committed"]);
+    cluster
+}
+
+#[test]
+fn a_forced_recovery_brings_back_no_sealed_key_that_has_expired() {
+    let cluster = &mut with_a_survivor_that_stops_after_a_seal();
+    cluster.wait(crate::expiry::LATEST);
+    assert_eq!(["add late a", "run late 1 sC"].map(|it| cluster.ask(it)), ["Done", ":sealed a:committed"]);
+    assert_eq!(["read old", "read new"].map(|it| cluster.ask(it)), ["Expired"; 2]);
+    SETS[..2].iter().for_each(|&node| cluster.kill(node));
+    cluster.start(SURVIVOR);
+    recover(cluster);
+    assert_eq!(["read old", "read new", "add new b"].map(|it| cluster.ask(it)), ["Expired"; 3]);
+    assert_eq!(cluster.ask("read late"), "500", "a seal that has not expired stays");
+}
+
+#[test]
+#[should_panic(expected = "an expired key is back")]
+fn nor_a_sealed_one_that_expired_while_its_deciding_group_was_away() {
+    let cluster = &mut with_a_survivor_that_stops_after_a_seal();
+    cluster.disconnect(&SETS, &FLOWS);
+    cluster.wait(crate::expiry::LATEST);
+    assert_eq!(cluster.ask("read old"), "Expired");
+    cluster.cut_links.clear();
+    cluster.wait(10 * SECOND);
+    SETS[..2].iter().for_each(|&node| cluster.kill(node));
+    cluster.start(SURVIVOR);
+    recover(cluster);
+    assert_eq!(cluster.ask("read old"), "Expired", "an expired key is back");
+}
+
 #[test]
 #[should_panic(expected = "an expired key is back")]
 fn nor_one_whose_leader_had_yet_to_hear_that_its_tombstone_was_stored() {

@@ -66,6 +66,6 @@ fn expiry_adds_under_a_tenth_to_the_standard_traffic_when_every_key_goes() {
 }
 
 #[test]
-fn expiry_adds_under_a_sixth_when_every_visit_makes_a_key_that_goes() {
-    assert!(assert_adds_at_most(16.6, |_| 16, ALL_NEW) >= ALL_NEW.carts as u64);
+fn expiry_adds_under_18_percent_when_every_visit_makes_a_key_that_goes() {
+    assert!(assert_adds_at_most(18.0, |_| 16, ALL_NEW) >= ALL_NEW.carts as u64);
 }

@@ -9,6 +9,8 @@
 //!
 //! The marker is the only journal, and shares an entry with whatever else the group does. If the leader is lost before that, the key
 //! is an orphan, and is thawed. If it is lost after, the key stays frozen, and whoever would fence or thaw it takes step 4 first.
+//!
+//! A sealed key needs no decision, but the group is told when one has gone, and keeps a copy of that tombstone too.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -32,6 +34,8 @@ const FENCE_TIME: Micros = 2 * SECOND;
 pub struct IdleKeys {
     /// Each majority sends a key's nomination, and one attempt serves them all.
     nominated: BTreeMap<LockKey, u128>,
+    /// The sealed keys that have gone, and whose tombstones have yet to be copied.
+    gone: Vec<LockKey>,
     /// Each has its key's lock, and a number of its own. An inherited token may be another shard's.
     attempts: BTreeMap<u64, (Fence, Stage)>,
     /// When each fence is given up, soonest first.
@@ -51,6 +55,31 @@ impl IdleKeys {
             self.nominated.insert((nomination.table, nomination.key), nomination.digest);
         }
     }
+
+    pub fn note_gone(&mut self, notice: Nomination) {
+        if self.gone.len() < MOST_NOMINATED {
+            self.gone.push((notice.table, notice.key));
+        }
+    }
+
+    pub fn keep_tombstones(&mut self, cx: &mut Context) {
+        while cx.proposer.has_room()
+            && let Some(key) = self.gone.pop()
+        {
+            if !was_sealed(cx, cx.disk.keys.partition(&key.1), key.0, &key.1) {
+                continue;
+            }
+            let tombstone = cx.disk.keys.tombstone(&cx.disk.keys.lattice(key.0, &key.1));
+            cx.elapsed.begin(cx.proposer);
+            cx.put_marker(&end_of_seal(cx, &key), Marker::of_tombstone(&tombstone));
+            cx.proposer.may_end_entry(cx.env);
+        }
+    }
+}
+
+/// The stored key whose marker says that a lattice's sealed key has expired. That of its seal stays, since it bars another.
+pub(super) fn end_of_seal(cx: &Context, (table, key): &LockKey) -> Key {
+    Name::Value(key).key(cx.disk, *table)
 }
 
 /// The stored key whose marker says what the group has decided of a lattice's key.

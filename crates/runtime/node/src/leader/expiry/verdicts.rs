@@ -2,6 +2,7 @@
 //!
 //! Each is made from the store, after a commit. So it has every erasure that began before the question came, under any leader.
 
+use super::idle_keys::end_of_seal;
 use crate::bytes::{decode, encode, try_decode};
 use crate::crdt::verdict_of_seal;
 use crate::leader::Context;
@@ -21,7 +22,9 @@ impl Context<'_> {
             LeaderRequest::AuditKey { table, key } if self.is_key_erased(table, &key) => Outcome::Expired,
             LeaderRequest::AuditKey { table, key } if self.has_expired(table, &key) => Outcome::Late,
             LeaderRequest::AuditKey { table, key } => {
-                if was_sealed(self, self.disk.keys.partition(&key), table, &key) {
+                if self.marker(&end_of_seal(self, &(table, key.clone()))).is_some() {
+                    Outcome::Late
+                } else if was_sealed(self, self.disk.keys.partition(&key), table, &key) {
                     Outcome::Sealed
                 } else {
                     Outcome::Done
