@@ -2,9 +2,10 @@
 
 use super::log::Log;
 use super::{Group, Resident};
-use crate::bytes::{decode, encode};
+use crate::bytes::{decode, decode_all, encode};
 use crate::storage::key::hashes;
 use crate::storage::{Disk, GroupRecord, Meta, UndoState};
+use crate::stored::Change;
 use crate::wire::{LogEnd, RaftEntry, SnapshotMeta};
 use crate::{Bytes, Term};
 
@@ -53,6 +54,13 @@ impl Saved {
             }
             GroupRecord::Undo(undo) => self.undo = undo,
         }
+    }
+
+    /// Whether the log shows a forced recovery of the group.
+    pub fn has_been_forced(&self) -> bool {
+        let entries = self.log.unapplied().map(RaftEntry::of).filter(|it| !it.membership);
+        self.resident.forced_in > Term::default()
+            || entries.flat_map(|entry| decode_all(entry.data)).any(|change| matches!(change, Change::Forced(_)))
     }
 
     /// Whether there is a log, present or former, from which the group could be founded.

@@ -519,18 +519,46 @@ fn the_repeat_of_a_refunded_request_is_not_confirmed_although_it_has_no_bar() {
     assert_ne!(cluster.ask("order k 1"), "Done", "a refunded order is confirmed");
 }
 
-#[test]
-#[should_panic(expected = "it is not held")]
-fn a_shard_that_was_recovered_under_format_18_is_held() {
+/// Restarts the shard on its data, less the record of the hold, which format 18 lacks.
+fn restart_as_from_format_18(cluster: &mut Cluster) {
     const HELD: [u8; 2] = [0, 66];
-    let mut cluster = with_a_forgotten_payment();
     FLOWS.into_iter().for_each(|node| cluster.input_once(node, Input::Checkpoint));
     cluster.wait(SECOND);
+    FLOWS.into_iter().for_each(|node| cluster.kill(node));
     for node in FLOWS {
         let mut data = cluster.data(node);
         data.store.remove(&HELD[..]).unwrap();
         cluster.restart_with(node, data);
     }
+    cluster.cut_off.clear();
     cluster.wait(3 * SECOND);
-    assert!(cluster.status(cluster.leader(FLOWS)).held.is_some(), "it is not held");
+}
+
+fn are_held(cluster: &Cluster) -> [bool; 3] {
+    FLOWS.map(|node| cluster.status(node).held.is_some())
+}
+
+#[test]
+fn a_shard_that_was_recovered_under_format_18_is_held() {
+    let cluster = &mut running(&TWO_WAYS);
+    restart_as_from_format_18(cluster);
+    assert_eq!(are_held(cluster), [false; 3], "it was never recovered");
+
+    let cluster = &mut with_a_forgotten_payment();
+    restart_as_from_format_18(cluster);
+    assert_eq!(are_held(cluster), [true; 3], "it is not held");
+    resume(cluster);
+    FLOWS.into_iter().for_each(|node| cluster.start(node));
+    assert_eq!(are_held(cluster), [false; 3], "one `resume` is enough");
+}
+
+#[test]
+#[should_panic(expected = "it is not held")]
+fn so_is_one_with_a_replica_that_has_yet_to_fetch_its_log() {
+    let cluster = &mut with_a_forgotten_payment();
+    cluster.restart_with(FLOWS[0], Data::default());
+    cluster.run_until(|cluster| !cluster.status(FLOWS[0]).data_missing);
+    cluster.cut_off.insert(FLOWS[0]);
+    restart_as_from_format_18(cluster);
+    assert_eq!(are_held(cluster), [true; 3], "it is not held");
 }
