@@ -50,8 +50,8 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K42 | Two requests are both told that they sealed one key. It takes a recovery from a deposed leader, a key's shard that forgot the other seal, and no mark. | Impossible | No surviving disk has the other seal. `resume` now needs the marks or their waiver (1460). By reading. |
 | K43 | A commit that was really made is answered 500 `abandoned` after a recovery, if its counter has dropped the record or its workflow was suspended. | No fault | 500 `abandoned` says that effects may remain, and is given only on an operator's `--abandon`. By reading. |
 | K44 | A request that paid in what was forgotten, and is not barred, gets 409 `cart_sealed` for its own order, for good. | Fixed, given the bars | Its answer waits for `resume`, which needs the bars (1460). A payment that the file omits still gets the 409. By reading. |
-| K45 | A refund that is made with no bar lets the client's repeat confirm an order with no money. | Open | Not built. No node hears of a refund, so to halt at a replayed response would halt every honest repeat of a forgotten payment too. `resume` needs the bars first (1460). `the_repeat_of_a_refunded_…` is expected to fail. |
-| K46 | `reconcile lower` takes away an increment that was stored and never acknowledged. An old file that is run after a newer one can take away a restock. At a counter that is not held, a sale since the count looks like a missing unit. | Fixed in part; the rest Impossible | 426 for the old file. `lower` is given only a total, so it cannot tell an increment that the count lacks from a sale that the count has. A counter that is not held is never changed. |
+| K45 | A refund that is made with no bar lets the client's repeat confirm an order with no money. | Open | Not built (321). No node hears of a refund, so to halt at a replayed response would halt every honest repeat of a forgotten payment too. `resume` needs the bars first (1460). `the_repeat_of_a_refunded_…` is expected to fail. |
+| K46 | `reconcile lower` takes away an increment that was stored and never acknowledged. An old file that is run after a newer one can take away a restock. At a counter that is not held, a sale since the count looks like a missing unit. | Fixed in part | 426, for the old file and the counter that is not held. The rest needs a count that names its increments, which was not built. `an_increment_that_the_count_lacks_…` is expected to fail. |
 | K47 | If holds that a recount refuses cannot be ended, the manual says to accept that their units may be sold twice. | Fixed in part; the rest Open | 1467. A holder that has called can be resolved. One that can be neither ended nor resolved keeps units that the forgotten time has sold too, and only an operator can choose between those buyers. Not attempted. |
 | K48 | A pending take is not among the open takes that a recount waits for. It matters when two shards are recovered and a workflow waits at one of them. | Fixed | 1468, reproduced. |
 | K49 | After a split or a merge, nobody looks for forgotten takes that have the names of formats 18 and 19. After a merge, the search asks about only one key of a take in each group. Units can stay held unlisted, or sell twice. | Partly fixed | 1602. Open: a take with an old name, after a split. |
@@ -65,7 +65,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K57 | Damage in an older log file sets a replica's whole store aside, so it offers nothing to a forced recovery. The log is checked only at a start, so such damage can lie unseen on several replicas. | Fixed | 1601. 1345 bounds unseen rot to an hour. |
 | K58 | A node on a blank folder overwrites any anchor that it is given, even another node's. An operator can also `prepare` a bare mount point. | No fault (by reading) | An overwritten anchor counts as blank, so its owner waits and catches up, and `status` says so; nothing is answered wrongly. It is one bad disk, made by the operator. |
 | K59 | A false `replaces=` or `account=`, and `prepare --moved` on a backup, are believed. A false `replaces=` charged four carts twice. | Partly fixed; the rest impossible | A false `--moved` is now repaired by the peers that run (protocols/reboots.rs). Beside an absent peer, or for a whole shard, nothing can check it; nor `replaces=`, which only the provider knows. An original that is started again is left to its witnesses (no receipt was built). |
-| K60 | A shard that was forced to recover under 0.1.0 is not held after the upgrade. Going back to an earlier release loses all writes since, and its copies know nothing of later calls. | Open; going back is impossible | To hold such a shard is not built: it would stop a cluster at its upgrade, for a recovery after which 0.1.0 has already served. `a_shard_that_was_recovered_under_…` is expected to fail. An old release can neither read later writes nor be changed, so upgrades.md advises a backup as the way back. |
+| K60 | A shard that was forced to recover under 0.1.0 is not held after the upgrade. Going back to an earlier release loses all writes since, and its copies know nothing of later calls. | Fixed in part; going back is impossible | 1902. An old release can neither read later writes nor be changed, so upgrades.md advises a backup as the way back. |
 | K61 | A machine that is resumed from an image of its memory gives stale answers until a witness speaks to it. If its clock went back too, nothing is promised. | Impossible | A process whose memory and disk went back has no sign of it but a pause, and to distrust each pause would break "a pause beside a dead peer goes on". The contract names this case. |
 | K62 | A call is charged twice if two clocks of a shard are wrong, or if a leader is paused for longer than the provider's margin just before it sends. | Impossible, now loud | 1431. A pause can fall between any check and the send, and two wrong clocks of three outvote the right one; the pause is now logged, the two clocks cannot be told. |
 

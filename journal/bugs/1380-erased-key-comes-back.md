@@ -32,4 +32,7 @@ Counting old states as audited would have lasted only until the next new disk. S
 If a shard is recovered from a replica that has lagged since before the upgrade, only `reconcile erase` brings back the old erasures that it missed, as in 0.4.0. Formats 22 and 23 wrote the old marker too, so their erasures no longer reach further states.
 
 ## Still open
-Independent testing of that fix showed that an old erasure also spares a state which becomes erasable after the upgrade (`recoveries/edit_keeps_what_an_earlier_release_erased`). To tell the two apart, a group would have to store which states were erasable at its upgrade. That has not been tried.
+Independent testing of that fix showed that an old erasure also spares a state which becomes erasable after the upgrade (`recoveries/edit_keeps_what_an_earlier_release_erased`). To tell the two apart, a group would have to store which states were erasable at its upgrade.
+
+Two ways with no new stored type were worked through, and neither holds. A replica knows which states it has seen become erasable, and could ask for the old markers then. But a verdict names a role's key and no state, so it would also take the key from the states that were spared, with facts that have been acknowledged since.
+And a group could widen its old markers at such an edit if no state had been spared, but nothing records whether one was. So the fix needs a verdict for each state, which is a new disk format. Until then `reconcile erase` takes those keys.

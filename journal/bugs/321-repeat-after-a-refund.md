@@ -15,3 +15,7 @@ The procedure now bars first, and refunds last. A recovered shard starts no repe
 
 ## Cost
 One stored key for each barred request, for ever, and the look-ups of [bug 320](320-recovered-stock-is-sold-twice.md#cost). A barred request that did pay is answered with 500, and is delivered by hand.
+
+## A refund with no bar (open)
+It was proposed to halt a workflow of a recovered shard whose first attempt gets a replayed response. That was not built, since it does not remove the cause. If the response to that attempt is lost, or its leader dies, the retry is replayed whether or not the request had been paid for before.
+A program also names the header of a replay only for its refusals, and never for its success. And each honest repeat of a forgotten payment would wait for an operator, where today it is confirmed. `the_repeat_of_a_refunded_…` is expected to fail.

@@ -30,3 +30,14 @@ An increment that was stored and never acknowledged is in `seen`, and is taken a
 ## An old file
 That last case is now fixed (K46). A counter remembers whether it has been lowered since `reconcile counters` showed it, and then takes no other line that would lower it. The test is `an_older_count_takes_away_no_restock_…`.
 It costs one stored key for each lowered counter. An old file that is run after a later `counters` which showed the same units is the very same input as a new count.
+
+## A counter that is not held
+`lower` showed its units whatever had happened since the count, and the manual had the operator add the rest. It now shows no number unless that is `seen`, and says to count again. The result stays `not_held`, which later steps go by.
+`a_counter_that_is_not_held_is_compared_with_a_count_only_if_it_has_not_changed` tests that.
+
+## An increment that the count lacks (open)
+Take a counter with 4 units, of which 1 came by an increment whose answer was lost, and the line `seen` 4, `unsold` 3. In one run the count has that increment, and a sale was forgotten. In the other it lacks it, and none was.
+The nodes have the same disks and the same line in both. The increment's repeat must add nothing in the first, or a unit is sold twice, and must add 1 in the second. So no fix can go by today's line.
+
+The count would have to name its increments, or their sum. A counter stores no sum, and its receipts are spread over its partition with no bound on their number, so `counters` would have to page through those. Every file that the manual has described would then be refused, and a count of a shelf has no such sum.
+That was not built. Only too few units can follow. `an_increment_that_the_count_lacks_counts_at_its_repeat` is expected to fail.

@@ -42,6 +42,19 @@ fn an_older_count_takes_away_no_restock_although_that_has_made_its_units_true_ag
     assert_eq!((seen(&mut cluster), lower(&mut cluster, 3, 1)), (3, Finding::Lowered { from: 3 }));
 }
 
+/// Its sender never heard that `unheard` was stored, so the count has only the first three units.
+#[test]
+#[should_panic(expected = "an acknowledged increment is lost")]
+fn an_increment_that_the_count_lacks_counts_at_its_repeat() {
+    let mut cluster = stocked(3);
+    cluster.ask("increment u unheard");
+    recover_and_hold(&mut cluster, &[UNITS]);
+    assert_eq!((seen(&mut cluster), lower(&mut cluster, 4, 3)), (4, Finding::Lowered { from: 4 }));
+    resume(&mut cluster);
+    assert_eq!(cluster.ask("increment u unheard"), "Done");
+    assert_eq!(seen(&mut cluster), 4, "an acknowledged increment is lost");
+}
+
 #[test]
 fn a_line_that_found_too_few_units_is_refused_once_more_have_been_added() {
     let mut cluster = stocked(1);

@@ -317,6 +317,12 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
             "too_many_held",
             format!("workflows hold {held}, and nothing else is left: end or bar some, and run this again"),
         ),
+        // A sale since the count would look like a missing unit, which the operator would add.
+        (Finding::NotHeld { units }, Correction::Lower { seen, .. }) if units != *seen => (
+            "not_held",
+            "it has changed, so add nothing by this count: run `becalm reconcile counters`, and then count it again"
+                .into(),
+        ),
         (Finding::NotHeld { units }, _) => {
             ("not_held", format!("it has {units}, and only a held counter can be lowered"))
         }
@@ -329,4 +335,12 @@ fn a_request_that_was_abandoned_is_reported_like_one_whose_outcome_was_forgotten
     let result = |status, body: &str| describe(&bar, Finding::Answered { status, body: body.into() }).0;
     assert_eq!(result(500, r#"{"status":500,"code":"abandoned","detail":"Some of this"#), "barred");
     assert_eq!(result(200, r#"{"code":"abandoned"}"#), "answered");
+}
+
+#[test]
+fn a_counter_that_is_not_held_is_compared_with_a_count_only_if_it_has_not_changed() {
+    let line = Correction::Lower { table: 0, key: Default::default(), seen: 5, to: 5 };
+    let detail = |units| describe(&line, Finding::NotHeld { units }).1;
+    assert!(detail(5).contains("it has 5"), "{}", detail(5));
+    assert!(detail(4).contains("add nothing") && !detail(4).contains('4'), "{}", detail(4));
 }
