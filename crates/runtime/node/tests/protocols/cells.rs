@@ -175,3 +175,17 @@ fn a_group_asks_only_some_of_many_senders_for_their_watermarks_each_second_and_c
     records.dedup();
     assert_eq!(records, [80, 16, 0]);
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the majority refuses")]
+fn adds_go_on_with_a_zone_cut_off_although_another_replica_is_low_on_space() {
+    let mut cluster = Cluster::new();
+    cluster.cut_off.extend([SETS[0], FLOWS[0], UNITS[0]]);
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.input(SETS[1], becalm_node::Input::DiskSpace { low: true });
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.ask("read k"), "open a");
+    assert_eq!(cluster.ask("add k b"), "Done", "the majority refuses");
+}
