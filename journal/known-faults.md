@@ -111,7 +111,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K66 | Some damaged packets make nodes exchange packets without end. It was not traced or fixed. The fuzz target drops packets after 12,000. | Open, not reproduced | 7,786 runs of the fuzz target's schedule with random damage (no coverage guidance) never passed 8,000 packets. Such damage is a lie by an authenticated peer, which the assumptions exclude. The target still drops packets after 12,000. |
 | K67 | Clients that hold more connections than a gateway has files reconnect as fast as they are refused. On machines of one core the service did not recover. This was not measured again after bugs 53 and 75. | No fault | Not reproduced. One core, 1,024 files, 4,000 clients that redial at once (7,000 accepted a second): 5,600 and 6,500 answers of 200 a second in two runs, and a median of 2 ms a second after. About half of newcomers were refused at once meanwhile. |
 | K68 | A cluster that starts at its full rate is overloaded for 5 to 20 s by cold keys. Near its limit it does not recover. | Open | No fix was tried. `a_cached_key_is_served_while_…` is expected to fail. It shows the waiting behind cold keys, and not a failure to recover. |
-| K69 | With a zone cut off, 2 of 10 cells refused much of their traffic, although each had a majority. The brief promises that adds go on. Two causes are fixed, one cell is unexplained, and it was not measured again. | Open | No fix was tried, and no test shows it. It takes machines that are fully loaded, and the scripted cluster does not charge for CPU. |
+| K69 | With a zone cut off, 2 of 10 cells refused much of their traffic, although each had a majority. The brief promises that adds go on. Two causes are fixed, one cell is unexplained, and it was not measured again. | Open | No fix was tried. `adds_go_on_with_a_zone_cut_off_…` has a replica that is low on space, and is expected to fail. No test shows the want of CPU, for which the scripted cluster does not charge. |
 | K70 | If most agents fail during a split or a merge, the shard's keys get 503 until they are back. P119 is not kept. | Open | 940. Not attempted: replicas would have to decide recuts and start their own heirs |
 | K71 | If two machines lose their sources after a recut's votes, the heirs need a forced recovery. If most agents lose their ledgers, no map can change until every voter answers again. | No fault | Two lost disks of a shard are beyond the guarantees. With most ledgers lost, a silent voter may hold the only record of an agreed map, so waiting is needed; `scale` says so and names the way on (tested) |
 | K72 | `scale` moves a replica to a machine with stale binaries, and then waits with the shard one replica short. It also counts dead gateways as started. A plan that then removes the old gateways was not tried. | Fixed | 921 |
@@ -143,7 +143,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K98 | An export waits at some frozen keys, and gives up after 60 s. So one stuck payment or key in doubt can keep all orders from being exported. | Fixed in part | 1471. The frozen key itself is not exported, so FILE stays `.partial`. |
 | K99 | A workflow at a threshold that never comes, with no deadline, is never freed. In `becalm run` it stays in memory. | No fault | A wait with no deadline is what its program asks for. It is kept on disk, listed, and can be cancelled. |
 | K100 | With 672 nodes on eight cores, `init` gave up after two minutes. | No fault | By reading: `init` gives up when its `--wait` is over, says so, and is safe to run again. The limits on time assume machines that are not starved. |
-| K101 | An accepted program may still overflow `rustc`'s stack, or take it very long. The fix was a larger constant. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K101 | An accepted program may still overflow `rustc`'s stack, or take it very long. The fix was a larger constant. | Open | 1960, for the time. No overflow was reproduced. |
 | K102 | A group whose Raft term reaches 2^27 never has a leader again. That takes an election a second for four years. | Open | It needs an election a second for four years. No fix was tried. |
 | K103 | A split under load overloaded the cluster for 29 s. About a million attempts were refused, and 16,698 adds got no final answer. P117 says that clients see only a wait. The cause is a guess. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K104 | In a split or a merge, adds waited up to 3.1 s and checkouts 2.6 s. The limits are 1 s and 2 s. No merge has been timed since the last changes. The pause grows with suspended workflows, although the manual says that more data does not lengthen it. | Open | It is among the known issues. No fix was tried, and no test shows it. |

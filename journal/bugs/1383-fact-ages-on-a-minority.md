@@ -23,3 +23,6 @@ With three replicas, a message to one peer for each batch of nominations, and a 
 ## Still open
 If every other disk of the shard is replaced within that lifetime, and each takes the early age, the key is early by as much as before.
 `nor_do_two_that_adopt_it_in_turn` shows that, and is expected to fail.
+
+A fix is left to try: a new disk takes the least of all its peers' ages, and none where one lacks the key. That must be done at the first replacement, since by the last both peers have the early age.
+Ages come only with entries, so it would copy each key from every peer, or need a new message. It was not built. To take no age would keep a key for as long as disks are replaced.
