@@ -27,3 +27,7 @@ The test is `a_merge_that_was_read_is_not_told_expired_if_…`, which got `Expir
 ## Still open
 If a gateway's clock stands still for a whole lifetime, its merge passes for young. `nor_is_one_whose_gateways_clock_stands_still_…` is expected to fail.
 To doubt every merge that meets an expiry would end that, but would leave a workflow to an operator whenever it races with one.
+
+**An attempt.** A gateway was made to trust no clock: if its check had found the key open, any later tombstone left its merge in doubt. The 37 tests of expiry in `protocols` passed, but it was undone.
+It did not cure the test, whose state has no check, so every add to an expiring state would need one more round trip. And with no fault at all, an add at the last moment would get 504, where the reference promises that it renews its key or gets 410.
+A stopped clock shows the gateway nothing, so to keep both promises the replicas would have to time the merge themselves. That changes what nodes store and send.
