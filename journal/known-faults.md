@@ -28,7 +28,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K20 | Another user of a machine can swap binaries or keys through `--bin`, the cluster file's folder or a parent folder, if those are writable. Their owners are not checked. | Open | 1095 covers --bin, the cluster file and their folders. Folders further up are still trusted. Refusing those was not tried, since it would refuse every installation under a volume of mode 777, as containers often have. |
 | K21 | A client's parameter `../x` is sent to a service as `..%2Fx`, with the service's secret. A server that decodes before it splits the path runs the call on another path. | Fixed | 1121, 1524 |
 | K22 | Only the part of an address before its first parameter is compared. A setting after it, as in `/orders/{id}?account={account}`, can change without the secret being withheld. | No fault | The key goes to the host that it is for, and a workflow keeps its settings, so no retry changes its account. By reading. |
-| K23 | A proxy that runs as the nodes' user lets its clients read `/metrics` with no token. With `trust_network`, the token and all packets travel in the clear, unsigned. | No fault | The nodes' own user can read `cluster.secrets`, so a proxy of that user is trusted with far more than metrics. `trust_network` is off by default, and names this very risk. |
+| K23 | A proxy that runs as the nodes' user lets its clients read `/metrics` with no token. With `trust_network`, the token and all packets travel in the clear, unsigned. | Fixed in part | 436. A request with a proxy's header needs the token. A relay that adds none cannot be told from `curl`, and its test is expected to fail. `trust_network` is off by default, and names this very risk. |
 | K24 | Erased bytes outlast `within` on a replica that is away, in a held shard, in a workflow that has not ended, in `damaged` and `leftovers`, and in backups. They also do if a disk has no room for a copy of its store. | Fixed in part | 1382: `damaged`, `leftovers`, a held shard and a disk with no room are purged or fail `status`. A disk that is away cannot be erased (status fails as it is down); a workflow that has not ended, and backups, stay Open and unreported. |
 | K25 | The data of a retired state is never deleted. That includes a state that 0.3.0 retired although it had a lifetime, and answers that were retired before a sweep had stamped them. | Open | A retired state had no lifetime that a build still knows, so deleting it needs a consent, which is a new command. Not attempted. `the_keys_of_a_retired_state_…` is expected to fail. |
 | K26 | The names in an operator's bars outlive their answers' lifetime, unless the key is erased. | Fixed | 1385 |
@@ -89,7 +89,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | c15 | The numbered steps copy `cluster.secrets`, which "gives full control", to the machine that faces clients. Certificates never expire, and cannot be revoked. | Open | Not attempted: a read-only key and revocation are new features |
 | c16 | Gateways and the written HAProxy file serve clear text. The admin token, users' tokens and carts' ids, which are secrets, cross the network unencrypted. | No fault | TLS for clients needs a certificate for the operator's own name, so no default can give it. Gateways and HAProxy both take one. |
 | c17 | Whoever can read the bucket has every cart's id, every order and `hash_seed`. Only a folder is kept to its owner. | Left | As K18. |
-| c18 | Intact disks cannot be used. | Fixed | 1643 |
+| c18 | Intact disks cannot be used. | Impossible | A folder cannot both be enough to open its data and lack the secret seed. A copy in each was tried, and undone (1643). Every machine and every backup has the seed. |
 | c19 | The drill resumes the copy, and replaces only the secrets. No step replaces the provider's address, so a trial checkout may reach the real provider, with a made-up key. | Fixed | 1462 |
 | c20 | The option is believed. Old data votes, or two copies of a node run. | Partly fixed; the rest impossible | A false `--moved` is now repaired by the peers that run (protocols/reboots.rs). Beside an absent peer, or for a whole shard, nothing can check it; nor `replaces=`, which only the provider knows. An original that is started again is left to its witnesses (no receipt was built). |
 | c21 | The documents name no guard, and do not say what happens. | Fixed | 1566 |
@@ -204,7 +204,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K159 | A node needs about five copies of its largest key, and nothing bounds a key with no `limit`. One client can so exhaust all of a shard's replicas. | Open | Not attempted. Rejecting such replies rejects the manual's own programs, and refusing merges breaks keys that are only counted, which the reference promises. |
 | K160 | These are outside the account of memory: the kernel's socket buffers, queues for links, subscriptions, the names of stalled keys, and two long answers. A client that reads nothing holds some MB for each connection. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K161 | These also grow for ever: the identities of restocks, the layout and each node's tables with every recut, barred requests, and reservations. About 30 markers of condemned keys were left after a soak. | Open | No fix was tried. The last three of `remains.rs` are expected to fail. None shows the reservations. |
-| K162 | A role that has ever had an `erase` rewrites its whole store four to eight times in each `within`, for good. A literal `within` can never be raised as the store grows. | Open | The rewriting is the stated price of `within`. Lengthening a literal one is not built: it is a clause, and clauses only grow. `status` fails when the time is missed, and more shards make each store smaller. `an_edit_with_consent_lengthens_…` is expected to fail. |
+| K162 | A role that has ever had an `erase` rewrites its whole store four to eight times in each `within`, for good. A literal `within` can never be raised as the store grows. | Open | The rewriting is the stated price of `within`. Lengthening a literal one is not built: it is a clause, and clauses only grow. Bug 1382 has what that would take. `status` fails when the time is missed, and more shards make each store smaller. `an_edit_with_consent_lengthens_…` is expected to fail. |
 | K163 | Expired data frees its space by a merge of all tables only if the disk has room for a copy of the store. So a disk that is over half full may not get it back. | Open | lsm-tree 3.1 can merge only all tables or by its own strategy, so freeing needs room for a copy. |
 | K164 | A cluster that had shrunk was refused when it was to grow again, for want of disk. | No fault | By reading: the refusal is documented, comes before any change, and estimates the margin below which the replicas would refuse writes. The estimate may be high; not measured |
 | K165 | The aims for speed are missed. The rate is level with Redis's, and not twice. Twelve machines pass 800,000 a second in one run of three. Thirty miss 2,000,000. The brief's 600 nodes at full rate were run only on earlier commits. | Left | It is a matter of speed. |

@@ -43,3 +43,9 @@ A new leader counts that time afresh. With its version missing, only a workflow'
 ## Still open
 No node knows what a place of backups still has, and deleting a backup for an erasure could delete the only one. `erased_bytes_leave_a_place_of_backups_…` is expected to fail.
 A drill cannot know of erasures that came after its backup.
+
+No edit lengthens a literal `within` (row K162), and `an_edit_with_consent_lengthens_a_literal_within` is expected to fail. A fix was worked out on paper, and not built.
+The guards could hold the shorter time until a consent, as they do for a setting. But the time is also a stored clause, so three more things would have to change:
+`Clauses::covers` would ignore that clause's value, a node would stop keeping to the `within` of the older versions that it carries, and the checker would take the consent.
+The first changes what stored clauses mean. `upgrade` tells a version that never served from one that was rolled back by those clauses, and could then no longer do so for an edit that only shortens `within`.
+It would also withdraw the manual's word that no edit can lengthen it. Meanwhile `status` fails when the time is missed, and a split makes each store smaller.
