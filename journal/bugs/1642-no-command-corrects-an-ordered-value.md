@@ -15,7 +15,7 @@ Reconciliation was built for counters and seals.
 `an_operator_corrects_an_ordered_value_only_while_it_is_held_and_not_erased`.
 
 ## What is left
-`resume` does not ask for it. A workflow in flight that is not barred makes its fold on top of the corrected value.
+`resume` asks for it only where [a value says what is sold](1901-barred-booking-stays-booked.md). A workflow in flight that is not barred makes its fold on top of the corrected value.
 
 ## Large values
 Independent testing of this fix found that the command stopped at a value of 20,000 bytes, with the lines before it done. A correction had to fit in one admin request of 64 KB, as JSON.

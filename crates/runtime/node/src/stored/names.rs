@@ -102,7 +102,7 @@ pub enum Reconciliation {
     Bars(StepId),
     /// The keys of this state that were sealed.
     Marks(TableId),
-    /// The units of this state that were sold.
+    /// The units of this state that were sold; or, if it is ordered, its values that say so.
     Counts(TableId),
     /// The keys of this role that were erased.
     Erasures(crate::RoleId),

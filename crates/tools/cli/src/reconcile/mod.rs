@@ -185,21 +185,26 @@ fn counters(bulk: &Bulk) -> Result<()> {
     Ok(out.flush()?)
 }
 
-/// Replaces `Ordered` values, and prints a row for each line.
+/// Replaces `Ordered` values, and prints a row for each line. The held shards get the receipt of a count of that state.
 fn set(bulk: &Bulk) -> Result<()> {
     let cluster = bulk.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
-    let lines =
-        corrections::values(&crate::deployed::program(&admin, bulk.program.as_deref())?, &bulk.name, &bulk.file)?;
+    let loaded = crate::deployed::program(&admin, bulk.program.as_deref())?;
+    let lines = corrections::values(&loaded, &bulk.name, &bulk.file)?;
+    let state = loaded.program.states.iter().find(|it| it.name == bulk.name).expect("its values have been read");
+    let (held, receipt) = (held_shards(&admin.ask_all()), Reconciliation::Counts(state.table));
+    admin.look_for_old_cluster(&held)?;
+    admin.checklists(&held, Some(ChecklistChange::Begin(receipt)))?;
     let corrections = Vec::from_iter(lines.iter().map(|line| line.correction.clone()));
     let (mut out, mut failed) = (std::io::stdout().lock(), 0);
     writeln!(out, "line\tvalues\tresult\tdetail")?;
-    admin.correct(&held_shards(&admin.ask_all()), &corrections, |index, finding| {
+    admin.correct(&held, &corrections, |index, finding| {
         let Line { number, shown, correction, .. } = &lines[index];
         failed += usize::from(matches!(finding, Finding::NotHeld { .. }));
         let (result, detail) = describe(correction, finding);
         Ok(writeln!(out, "{number}\t{}\t{result}\t{detail}", printable(shown))?)
     })?;
+    admin.checklists(&held, Some(ChecklistChange::Finish(receipt)))?;
     ensure!(failed == 0, "some lines could not be carried out ({failed}). Each says why, and all others are done");
     Ok(())
 }

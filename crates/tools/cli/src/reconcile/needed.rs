@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use becalm_cluster::guards::{Consents, Memory};
-use becalm_ir::{Op, Program, RoleId, StateKind};
+use becalm_ir::{Flow, Op, Program, RoleId, State, StateId, StateKind, Step};
 use becalm_operate::admin::Admin;
 use becalm_operate::reconcile::{Needed, Reconciliation};
 
@@ -72,6 +72,15 @@ fn by_program(program: &Program) -> Vec<Needed> {
             let reconciliation = Some(reconciliation);
             all.push(Needed { reconciliation, role, name, advice, is_for_open_takes, other_workflows })
         };
+        // Such a value may say that units are sold, and a later request may give them back, although a count had them as unsold.
+        let takes = request.flow.all_steps().into_iter().any(|step| matches!(step.op, Op::Take { .. }));
+        for state in folded_before_a_commit(&request.flow).into_iter().filter(|_| takes) {
+            let State { name, table, role, .. } = &program.states[state];
+            let advice = format!(
+                "Make the values that barred requests may have folded agree with your count, with `becalm reconcile set CLUSTER {name} FILE`"
+            );
+            need(Reconciliation::Counts(*table), *role, format!("set:{name}"), advice, false);
+        }
         let onces = onces(&request.flow);
         for (once, number) in onces.iter().zip(1..) {
             let adds = once.later.iter().any(|step| matches!(&step.op, Op::Merge(it) if is_recounted(it.state)));
@@ -117,6 +126,23 @@ fn by_program(program: &Program) -> Vec<Needed> {
         }
     }
     all
+}
+
+fn folded_before_a_commit(flow: &Flow) -> Vec<StateId> {
+    let commits = |step: &Step| {
+        let in_arms = step.arms.iter().flat_map(|arm| arm.flow.all_steps());
+        [step].into_iter().chain(in_arms).any(|it| matches!(it.op, Op::Commit { .. }))
+    };
+    let mut found = Vec::new();
+    for (index, step) in flow.steps.iter().enumerate() {
+        if let Op::Fold { state, .. } = step.op
+            && flow.steps[index..].iter().any(commits)
+        {
+            found.push(state);
+        }
+        found.extend(step.arms.iter().flat_map(|arm| folded_before_a_commit(&arm.flow)));
+    }
+    found
 }
 
 /// Whether the lines of this reconciliation come from the records of services, which may lack a call that is still on its way.

@@ -23,6 +23,8 @@ struct Business {
     requests: fn(usize) -> [String; 2],
     /// The names of those requests, the columns by which both are barred, and a customer's line.
     bars: ([&'static str; 2], &'static str, fn(usize) -> String),
+    /// The `Ordered` state that says what is sold, if there is one.
+    sales: Option<&'static str>,
 }
 
 #[test]
@@ -37,6 +39,7 @@ fn seats_that_are_restored_by_the_manual_are_neither_sold_twice_nor_lost() {
             [book, format!("{} /bookings/b{n}", if n % 2 == 0 { "DELETE" } else { "GET" })]
         },
         bars: (["book", "cancel"], "booking", |n| format!("b{n}")),
+        sales: Some("status"),
     });
 }
 
@@ -62,6 +65,7 @@ fn a_ledger_that_is_restored_by_the_manual_neither_makes_nor_loses_money() {
             ]
         },
         bars: (["transfer", "deposit"], "from,account,id", |n| format!("a{0},a{0},n{n}", n % 7)),
+        sales: None,
     });
 }
 
@@ -70,7 +74,7 @@ fn json_lines(text: &str) -> Vec<Value> {
 }
 
 fn restore_under_load(
-    Business { example: name, settings, counters: [state, key], openings, requests, bars }: Business,
+    Business { example: name, settings, counters: [state, key], openings, requests, bars, sales }: Business,
 ) {
     let desk = Desk(tempfile::tempdir().unwrap());
     let up = |dir| Cluster::up_with(&example(name), &desk.path(dir), &settings, &["--quiet-seconds=1"]);
@@ -102,6 +106,7 @@ fn restore_under_load(
         outcome.unwrap();
     });
     let (counted, customers) = (units("old"), 0..customers.into_inner());
+    let sold = sales.map(|sales| (sales, json_lines(&desk.ok(&format!("export old {sales}")))));
     assert!(old.stop("TERM").success());
 
     desk.ok("restore folder --from place --dir new");
@@ -120,6 +125,17 @@ fn restore_under_load(
     let fill_in = |line: &str| Some(format!("\n{line}{}", counted.get(line.split(',').next()?)?));
     write("counts.csv", format!("{key},seen,unsold{}", String::from_iter(seen.lines().filter_map(fill_in))));
     desk.ok(&format!("reconcile lower new {state} counts.csv"));
+    assert_eq!(
+        listed.contains("--waive set:"),
+        sales.is_some(),
+        "`resume` needs what is sold to be corrected: {listed}"
+    );
+    if let Some((sales, lines)) = &sold {
+        let cell = |value: &Value| value.as_str().map_or(value.to_string().replace('"', "\"\""), str::to_owned);
+        let rows = lines.iter().map(|it| format!("\n{},\"{}\"", cell(&it["key"]), cell(&it["value"])));
+        write("values.csv", format!("{},{sales}{}", bars.1, String::from_iter(rows)));
+        desk.ok(&format!("reconcile set new {sales} values.csv"));
+    }
     let waiver = if listed.contains("bar:reserve") { " --waive bar:reserve" } else { "" };
     desk.ok(&format!("{}{waiver}", listed.split_once("run: becalm ").unwrap().1.trim()));
     wait_for(|| {
@@ -143,4 +159,8 @@ fn restore_under_load(
     );
     customers.flat_map(requests).for_each(|request| _ = Client(new.address).send(&request));
     assert_eq!(units("new"), expected);
+    if let Some((sales, lines)) = sold {
+        let by_key = |lines: Vec<Value>| BTreeMap::from_iter(lines.into_iter().map(|it| (it["key"].to_string(), it)));
+        assert_eq!(by_key(json_lines(&desk.ok(&format!("export new {sales}")))), by_key(lines));
+    }
 }
