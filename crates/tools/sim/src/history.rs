@@ -60,8 +60,18 @@ pub enum Entry<'s> {
     MetDoubt(Run),
     /// The operator has set about ending the workflow, since its leader lacks its version.
     Stranded(Run),
-    /// Some clock is set, or runs at a wrong rate, from now until this time.
-    ClockUpset(Micros),
+    /// This node's clock is set, or runs at a wrong rate, from now until this time.
+    ClockUpset(NodeId, Micros),
+    /// This node starts with a clock that is so far ahead of the one that it had.
+    ClockLeapt(NodeId, Micros),
+    /// A peer gets a packet that an earlier process of this node sent at this time, and so an old reading of its clock.
+    HeardLate(NodeId, Micros),
+    /// A leader begins a merge, which the clocks of these replicas will time. It had last read one of them at `read_at`.
+    MergeTimed {
+        run: Run,
+        replicas: Vec<NodeId>,
+        read_at: Micros,
+    },
     /// Every node says that nothing is in flight, so no finished workflow still holds anything.
     Quiescent,
     /// The liveness phase begins. From here until any targeted scenario, a majority of every shard is in good health.

@@ -1,13 +1,13 @@
 //! Whether keys expire as the single program lets them: never early, never under a hold, and for good.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use becalm_ir::StateKind;
 use becalm_node::{Expiring, Micros, Op, Outcome, Trace};
 
 use super::lattices::sealed_values;
 use super::ledger::{Fate, LatticeLog, Ledger, NEVER, Sealing, Span, StateKey};
+use super::overtaken::Timings;
 use super::{Judge, require};
 use crate::Violation;
 use crate::history::{Entry, History, Moment};
@@ -21,10 +21,7 @@ pub const FOR_GOOD: &str = "what has expired never returns";
 pub struct Timeline {
     /// The true time of each moment.
     pub times: Vec<Micros>,
-    /// When any shard was founded.
-    pub foundings: Vec<Moment>,
-    /// The times during which some clock was set, or ran at a wrong rate.
-    pub upset_clocks: Vec<Range<Micros>>,
+    pub timings: Timings,
     /// When anyone first began to seal each key, even a leader whose log was lost.
     first_fences: BTreeMap<(becalm_node::TableId, becalm_node::Bytes), Moment>,
     /// When each version was first served, by its number.
@@ -42,14 +39,8 @@ impl Timeline {
             _ => None,
         });
         let first_served = edits.chain([(0, 0)]).collect();
-        let upset_clocks = history.iter().filter_map(|(time, entry)| match entry {
-            Entry::ClockUpset(until) => Some(*time..*until),
-            _ => None,
-        });
-        let foundings = (0..history.len()).filter(|&moment| matches!(history[moment].1, Entry::Founded(_))).collect();
         Timeline {
-            foundings,
-            upset_clocks: upset_clocks.collect(),
+            timings: Timings::of(history),
             first_served,
             times: history.iter().map(|it| it.0).collect(),
             first_fences: fences.collect(),

@@ -1,11 +1,14 @@
 //! Whether each merge that was left in doubt by the end of its key had a reason to be. `journal/overtaken-merges.md` has those.
 
-use becalm_ir::StateKind;
-use becalm_node::{Expiring, Micros, Run, SECOND};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use super::ledger::{Ledger, Span, StateKey};
+use becalm_ir::StateKind;
+use becalm_node::{Expiring, Micros, NodeId, Op, Run, SECOND, Shard, Trace};
+
+use super::ledger::{Ledger, Seal, Span, StateKey};
 use super::{Judge, require};
-use crate::history::Moment;
+use crate::history::{Entry, History, Moment};
 use crate::world::DRIFT;
 use crate::{Counts, Violation};
 
@@ -13,6 +16,73 @@ use crate::{Counts, Violation};
 const SEALED_VALUE_KEPT: Micros = 3600 * SECOND;
 /// Once the key is erased, the group may drop that value at this share of `within`.
 const SHARES_OF_WITHIN: Micros = 8;
+
+/// What the world has done to the clocks by which merges are timed.
+#[derive(Default)]
+pub struct Timings {
+    /// For each run: when some node took up a merge, the nodes whose clocks it goes by, and the time of its oldest reading.
+    starts: BTreeMap<Run, Vec<(Moment, Vec<NodeId>, Micros)>>,
+    upsets: Vec<(NodeId, Range<Micros>)>,
+    /// When each clock leapt ahead at a restart, and by how much.
+    leaps: Vec<(NodeId, Micros, Micros)>,
+    /// When an old reading of each clock arrived, and when it was sent.
+    late_readings: Vec<(NodeId, Micros, Micros)>,
+    foundings: Vec<(Shard, Moment)>,
+}
+
+impl Timings {
+    pub fn of(history: &History) -> Timings {
+        let mut all = Timings::default();
+        for (moment, &(time, ref entry)) in history.iter().enumerate() {
+            match *entry {
+                Entry::Traced(by, Trace::Began { run: run @ Run::Request(_), op: Op::Merge { .. }, .. }) => {
+                    all.starts.entry(run).or_default().push((moment, vec![by.node], time))
+                }
+                // The step's own entry comes next.
+                Entry::MergeTimed { run, ref replicas, read_at } => {
+                    all.starts.entry(run).or_default().push((moment + 1, replicas.clone(), read_at))
+                }
+                Entry::ClockUpset(node, until) => all.upsets.push((node, time..until)),
+                Entry::ClockLeapt(node, by) => all.leaps.push((node, time, by)),
+                Entry::HeardLate(node, sent) => all.late_readings.push((node, time, sent)),
+                Entry::Founded(shard) => all.foundings.push((shard, moment)),
+                _ => {}
+            }
+        }
+        all
+    }
+
+    fn has_recovery_before(&self, moment: Moment) -> bool {
+        let mut founded = BTreeSet::new();
+        self.foundings.iter().any(|&(shard, at)| at < moment && !founded.insert(shard))
+    }
+
+    /// Why a merge that is younger than a `lifetime` may not seem so. The greatest age by any of its own clocks counts.
+    fn why_it_may_look_old(&self, merge: Span, times: &[Micros], lifetime: Micros) -> Option<&'static str> {
+        let (run, moments, ended) = (merge.run?, merge.began..merge.ended, times[merge.ended]);
+        let starts = Vec::from_iter(self.starts.get(&run)?.iter().filter(|it| moments.contains(&it.0)));
+        let (clocks, read_at) = (&starts.first()?.1, starts.iter().map(|it| it.2).min()?);
+        let late = self.late_readings.iter().filter(|it| clocks.contains(&it.0) && (read_at..=ended).contains(&it.1));
+        let read_at = late.map(|it| it.2).fold(read_at, Micros::min);
+        let passed = ended - read_at + (ended - read_at) / 1000 * DRIFT;
+        let leaps_of = |node| self.leaps.iter().filter(move |it| it.0 == node && (read_at..=ended).contains(&it.1));
+        let leap = clocks.iter().map(|&node| leaps_of(node).map(|it| it.2).sum::<Micros>()).max()?;
+        let is_upset = |(node, upset): &(NodeId, Range<Micros>)| {
+            clocks.contains(node) && upset.start <= ended && read_at <= upset.end
+        };
+        let is_recovered = |&(founded, moment): &(Shard, Moment)| {
+            matches!(run, Run::Workflow { shard, .. } if shard == founded) && moments.contains(&moment)
+        };
+        let reasons = [
+            (passed >= lifetime, "was timed from the last word of a silent peer"),
+            (passed.saturating_add(leap) >= lifetime, "was timed by a clock that leapt at a restart"),
+            (self.upsets.iter().any(is_upset), "was timed by a wrong clock"),
+            (starts.iter().any(|it| it.1 != *clocks), "was timed by the clocks of two shards"),
+            (self.foundings.iter().any(is_recovered), "had lost its age in a forced recovery"),
+        ];
+        reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
+    }
+}
 
 pub fn check(judge: &Judge, ledger: &Ledger, counts: &mut Counts) -> Result<(), Violation> {
     for (span, keys) in &ledger.merges_in_doubt {
@@ -36,18 +106,15 @@ fn reason_for_doubt(judge: &Judge, ledger: &Ledger, merge: Span, key: &StateKey)
     if has_lasted(merge.began, lifetime) {
         return Some("had lasted a lifetime");
     }
-    // The greatest age by any of a shard's clocks counts, and a peer's reading takes a while to arrive.
-    let [began, ended] = [merge.began, merge.ended].map(|moment| judge.timeline.times[moment]);
-    if judge.timeline.upset_clocks.iter().any(|upset| upset.start <= ended && began <= upset.end + SECOND) {
-        return Some("was timed by a wrong clock");
+    if let Some(reason) = judge.timeline.timings.why_it_may_look_old(merge, &judge.timeline.times, lifetime) {
+        return Some(reason);
     }
-    // A leader counts from its last reading of each peer's clock, and the history does not say how old that is.
-    if matches!(merge.run, Some(Run::Workflow { .. })) && judge.variant.is_short_lived {
-        return Some("may have been timed from the last word of a silent peer");
-    }
-    let was_founded = judge.timeline.foundings.iter().any(|moment| (merge.began..merge.ended).contains(moment));
-    if was_founded && matches!(merge.run, Some(Run::Workflow { .. })) {
-        return Some("had lost its age in a forced recovery");
+    // An expired seal leaves no mark, and a group that was ever recovered cannot tell that from an erasure that it forgot.
+    let may_be_erased = judge.variant.versions().any(|it| it.program.erasures().next().is_some());
+    let mut seals = ledger.lattices.get(key).into_iter().flat_map(|log| &log.seals);
+    let has_expired = |seal: &Seal| seal.ending.committed.is_some() && has_lasted(seal.ending.span.began, lifetime);
+    if may_be_erased && seals.any(has_expired) && judge.timeline.timings.has_recovery_before(merge.ended) {
+        return Some("had met an expired seal after a forced recovery");
     }
     ledger.erasures.get(key)?.iter().find(|erasure| erasure.began < merge.ended)?;
     if let (Some(Run::Request(_)), StateKind::Lattice { limit: Some(_), .. }) = (merge.run, &state.kind) {

@@ -19,8 +19,8 @@ use crate::trace::name;
 pub struct Runs<'h> {
     pub attempts: BTreeMap<RequestId, Attempt<'h>>,
     pub workflows: BTreeMap<Run, Workflow<'h>>,
-    /// The workflows that may have had effects which a forced recovery forgot.
-    pub in_doubt: BTreeSet<Run>,
+    /// The workflows that may have had effects which a forced recovery forgot, and from when that could be known.
+    pub in_doubt: BTreeMap<Run, Moment>,
     /// When a shard that had been founded was first founded again.
     pub first_recovery: Moment,
     pub settled: Vec<Moment>,
@@ -208,13 +208,13 @@ impl<'h> Runs<'h> {
                 }
                 Entry::Founded(founded) => {
                     let is_there = |run: &&Run| matches!(run, Run::Workflow { shard, .. } if shard == founded);
-                    runs.in_doubt.extend(performed.keys().filter(is_there));
+                    performed.keys().filter(is_there).for_each(|run| _ = runs.in_doubt.entry(*run).or_insert(moment));
                     if !founded_shards.insert(founded) {
                         runs.first_recovery = runs.first_recovery.min(moment);
                     }
                 }
                 Entry::Stranded(run) => _ = stranded.insert(run),
-                Entry::MetDoubt(run) => _ = runs.in_doubt.insert(*run),
+                Entry::MetDoubt(run) => _ = runs.in_doubt.entry(*run).or_insert(moment),
                 Entry::Quiescent => runs.settled.push(moment),
                 Entry::LivenessPhase => runs.liveness_requests.start = moment,
                 Entry::TargetedScenario => runs.liveness_requests.end = moment,
@@ -222,7 +222,10 @@ impl<'h> Runs<'h> {
                 | Entry::Traced(_, Trace::DeadlineSet { .. })
                 | Entry::Served { .. }
                 | Entry::FirstServed(_)
-                | Entry::ClockUpset(_)
+                | Entry::ClockUpset(..)
+                | Entry::ClockLeapt(..)
+                | Entry::HeardLate(..)
+                | Entry::MergeTimed { .. }
                 | Entry::Remark(_) => {}
             }
         }

@@ -25,6 +25,7 @@ impl Ledger<'_> {
             let tally = Tally { span, op, outcome, refused, ending };
             return self.retired.entry(table).or_default().enter(&judge.newest_with(table).0, tally);
         }
+        let is_retired = |table| judge.is_retired(table);
         let state_key = |table: &TableId, key: &Bytes| (judge.state(*table), key.clone());
         let fate = match outcome {
             Some(Outcome::Done) => Fate::Acknowledged,
@@ -75,12 +76,12 @@ impl Ledger<'_> {
                 *last = span.began.max(*last);
             }
             (Op::Erase { key, tables, .. }, _) => {
-                for state_key in
-                    tables.iter().filter(|&&table| !judge.is_retired(table)).map(|table| state_key(table, key))
-                {
-                    self.erasures.entry(state_key.clone()).or_default().push(span);
+                for &table in tables {
+                    let (judge, state) = judge.newest_with(table);
+                    let ledger = if is_retired(table) { self.retired.entry(table).or_default() } else { &mut *self };
+                    ledger.erasures.entry((state, key.clone())).or_default().push(span);
                     if outcome.is_some() {
-                        self.find_gone(judge, span, vec![state_key]);
+                        ledger.find_gone(&judge, span, vec![(state, key.clone())]);
                     }
                 }
             }

@@ -12,7 +12,7 @@ use becalm_node::TableId;
 use super::ledger::Ledger;
 use super::rules::Derivable;
 use super::wire::Wire;
-use super::{Judge, bounds, expiry, lattices};
+use super::{Judge, bounds, expiry, lattices, overtaken};
 use crate::history::Moment;
 use crate::release::Release;
 use crate::under_test::state_of;
@@ -55,7 +55,7 @@ impl<'s> Judge<'s> {
     }
 }
 
-/// Judges each retired lattice by the last version that has it, unless a rule merges into it.
+/// Judges each retired state by the last version that has it. If a rule merges into it, only the ends of its keys are judged.
 pub fn check_retired(judge: &Judge, ledger: &mut Ledger, counts: &mut Counts) -> Result<(), Violation> {
     for (&table, ledger) in &mut ledger.retired {
         let ((judge, state), derivable) = (judge.newest_with(table), Derivable::default());
@@ -64,8 +64,9 @@ pub fn check_retired(judge: &Judge, ledger: &mut Ledger, counts: &mut Counts) ->
             bounds::check_outcomes(&judge, ledger)?;
             lattices::attribute_rejections(&judge, ledger, &derivable)?;
             lattices::check(&judge, ledger, &derivable)?;
-            expiry::check(&judge, ledger)?;
         }
+        overtaken::check(&judge, ledger, counts)?;
+        expiry::check(&judge, ledger)?;
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Machines' clocks, and the ways in which they go wrong. A process's time never goes back.
 
-use becalm_node::{MILLISECOND, Micros, NodeId, SECOND};
+use becalm_node::{MILLISECOND, Micros, Node, NodeId, Op, Run, SECOND, Trace};
 
 use super::World;
 use super::machine::Machine;
@@ -65,6 +65,29 @@ impl Machine {
 }
 
 impl World<'_> {
+    /// Notes by which clocks a workflow's merge is timed, and from when. A peer that is unheard may have any old reading.
+    pub(super) fn note_timing_of_merge(&mut self, leader: NodeId, trace: &Trace) {
+        let Trace::Began { run: run @ Run::Workflow { .. }, op: Op::Merge { .. }, .. } = *trace else { return };
+        let (shard, _) = self.layout.shard_and_index(leader).expect("a leader is a replica");
+        let (replicas, heard) = (self.layout.replicas(shard).to_vec(), &self.machines[leader as usize].heard);
+        // A replica that lacks its data may not be listened to.
+        let is_a_member = |peer: NodeId| self.machines[peer as usize].node.as_ref().is_none_or(Node::has_its_data);
+        let reading = |&peer: &NodeId| heard.get(&peer).filter(|it| it.1.is_some() && is_a_member(peer));
+        let readings = replicas.iter().filter(|&&it| it != leader).map(|peer| reading(peer).map_or(0, |it| it.0));
+        let read_at = readings.fold(self.now, Micros::min);
+        self.record(Entry::MergeTimed { run, replicas, read_at });
+    }
+
+    /// A node cannot tell which of a peer's processes is the later, so a packet of an old one sets its reading back.
+    pub(super) fn note_late_reading(&mut self, from: NodeId, to: NodeId, sent: Micros) {
+        let shard_of = |node| self.layout.shard_and_index(node).map(|(shard, _)| shard);
+        let is_late = sent < self.machines[from as usize].started_at
+            && self.machines[to as usize].heard.get(&from).is_some_and(|it| sent < it.0);
+        if is_late && shard_of(from).is_some() && shard_of(from) == shard_of(to) {
+            self.record(Entry::HeardLate(from, sent));
+        }
+    }
+
     /// The runtime allows for one wrong clock in a shard, so the fault goes to that one if there is one.
     pub(super) fn clock_that_may_be_wrong(&self, victim: NodeId) -> NodeId {
         let layout = &self.layout;
@@ -98,7 +121,7 @@ impl World<'_> {
         };
         let machine = &mut self.machines[node as usize];
         (machine.clock, machine.wrong_clock, machine.clock_wrong_until) = (wrong, Some(wrong), Micros::MAX);
-        self.record(Entry::ClockUpset(until));
+        self.record(Entry::ClockUpset(node, until));
         self.wake(node, now);
         name
     }

@@ -4,8 +4,9 @@
 //! the reason that a node gives.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use becalm_node::{Bytes, MILLISECOND, Micros, NodeId, Op, Run, Shard, StepId, TableId, Term, Trace};
+use becalm_node::{Bytes, MILLISECOND, Micros, NodeId, Op, Run, SECOND, Shard, StepId, TableId, Term, Trace};
 
 use super::World;
 use crate::Violation;
@@ -13,9 +14,16 @@ use crate::history::{Entry, Process};
 
 /// Time enough for two replicas that have ended their probation to exchange heartbeats.
 const TIME_TO_MEET: Micros = 500 * MILLISECOND;
+/// Two replicas that hear nothing of each other for this long have lost a heartbeat.
+const BREAK_IN_CONTACT: Micros = 400 * MILLISECOND;
+/// Time enough for a replica that has rebooted, and is in contact with all its peers, to get what they have. On the worst
+/// networks that has taken 6 s.
+const TIME_TO_CONFIRM: Micros = 10 * SECOND;
 
 #[derive(Default)]
 pub struct Doubts {
+    /// By sender and receiver, of which one has rebooted: the latest time during which packets came with no break.
+    contact: BTreeMap<(NodeId, NodeId), Range<Micros>>,
     /// The shards that have had each workflow after recuts.
     moved: BTreeMap<Run, BTreeSet<Shard>>,
     /// The greatest number of a workflow that has begun a step, in each shard.
@@ -139,6 +147,26 @@ impl Doubts {
 }
 
 impl World<'_> {
+    pub(super) fn note_contact(&mut self, from: NodeId, to: NodeId) {
+        if [from, to].iter().any(|&node| self.machines[node as usize].has_rebooted) {
+            let contact = self.doubts.contact.entry((from, to)).or_insert(self.now..self.now);
+            let is_broken = self.now > contact.end + BREAK_IN_CONTACT;
+            *contact = if is_broken { self.now } else { contact.start }..self.now;
+        }
+    }
+
+    /// For how long nothing has kept the peers of a replica that has rebooted from confirming its disk.
+    fn chance_to_confirm(&self, node: NodeId, replicas: &[NodeId]) -> Micros {
+        let links = replicas.iter().filter(|&&peer| peer != node).flat_map(|&peer| [(node, peer), (peer, node)]);
+        let in_contact_from = links.map(|link| {
+            let contact = self.doubts.contact.get(&link).filter(|it| self.now <= it.end + BREAK_IN_CONTACT);
+            contact.map_or(self.now, |it| it.start)
+        });
+        let machines = replicas.iter().map(|&replica| &self.machines[replica as usize]);
+        let fit_from = machines.flat_map(|it| [it.started_at, it.paused_until, it.stalled_until, it.clock_wrong_until]);
+        self.now.saturating_sub(in_contact_from.chain(fit_from).fold(0, Micros::max))
+    }
+
     /// Notes which replicas are intact, now that these are losing their anchors.
     pub(super) fn note_survivors(&mut self, losers: &[NodeId]) {
         let Some((shard, _)) = self.layout.shard_and_index(losers[0]) else { return };
@@ -149,8 +177,10 @@ impl World<'_> {
         };
         let was_in_a_majority = |node: NodeId| {
             let met = replicas.iter().filter(|&&peer| peer == node || has_met(node, peer)).count();
-            // A replica that has rebooted is in none until its disk is confirmed.
-            let is_unconfirmed = machine(node).has_rebooted && self.status(node).is_some_and(|it| it.disk_unconfirmed);
+            // A replica that has rebooted is in none until its disk is confirmed. Its word for that is taken only for a while.
+            let is_unconfirmed = machine(node).has_rebooted
+                && self.chance_to_confirm(node, replicas) < TIME_TO_CONFIRM
+                && self.status(node).is_some_and(|it| it.disk_unconfirmed);
             met > replicas.len() / 2 && !is_unconfirmed
         };
         // A machine that is down already names the process that will follow, which will not be a survivor.

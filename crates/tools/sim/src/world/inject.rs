@@ -147,7 +147,7 @@ impl World<'_> {
                 machine.clock = machine.clock.ahead(*by);
                 machine.clock_wrong_until = Micros::MAX;
                 machine.clock_jumped += by;
-                self.record(Entry::ClockUpset(self.now));
+                self.record(Entry::ClockUpset(node, self.now));
                 self.wake(node, self.now);
                 "fault: clock jump"
             }

@@ -206,6 +206,7 @@ impl World<'_> {
         let machine = &mut self.machines[id as usize];
         machine.heard.clear();
         let profile = &self.fault_phase.profile;
+        let shown_before = machine.clock.read(self.now);
         machine.set_clock(self.now, Clock::roughly_right(random, profile.skew));
         if self.in_fault_phase && profile.start_latency > 0 {
             machine.paused_until = self.now + random.between(0, profile.start_latency);
@@ -217,6 +218,9 @@ impl World<'_> {
         machine.recording = is_recorded.then(|| Recording::begin(now, program, config.clone(), &machine.disk));
         let disk = is_replica.then(|| machine.disk.recover());
         machine.node = Some(Node::start(Time(now), program, config, disk));
+        if machine.process.starts > 0 && now > shown_before {
+            self.record(Entry::ClockLeapt(id, now - shown_before));
+        }
         self.perform_effects(id);
         self.wake(id, self.now);
     }
@@ -425,6 +429,7 @@ impl World<'_> {
                 self.note_builds(id, &trace);
                 self.follow_seals(&trace);
                 self.trigger_faults(id, &trace);
+                self.note_timing_of_merge(id, &trace);
                 self.record(Entry::Traced(process, trace))
             }
             Effect::Trace(_) => {}

@@ -61,7 +61,8 @@ pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result
     for (run, workflow) in &runs.workflows {
         let mut answer = replay.workflow(*run, workflow).map_err(|violation| violation.at(name(*run)))?;
         // Unless it had answered before the recovery, its runtime error is no refusal.
-        if runs.in_doubt.contains(run) && answer.as_ref().is_some_and(is_fault) {
+        let is_in_doubt = runs.in_doubt.get(run).is_some_and(|&since| since < replay.told_at(workflow));
+        if is_in_doubt && answer.as_ref().is_some_and(is_fault) {
             let told = replay.told.iter().find(|it| it.1.identity() == workflow.admission.identity());
             if told.is_some_and(|it| it.2.status == 500) {
                 answer = Some(Answer::partly_done());
@@ -385,8 +386,15 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         };
         let mut resumed = translated.map_or(Resumed::Impossible, |outcome| event.resume(outcome));
         // Another version may have ended a key that this one would keep for ever. The ledger judges whether it could.
-        let has_a_key = performed.op.table().is_some() && !self.judge.variant.edits.is_empty();
-        if resumed == Resumed::Impossible && *outcome == Outcome::Expired && has_a_key {
+        let is_judged = matches!(
+            performed.op,
+            Op::Merge { .. } | Op::Read { .. } | Op::LeaderRead { .. } | Op::Seal { .. } | Op::Fold { .. }
+        );
+        if resumed == Resumed::Impossible
+            && *outcome == Outcome::Expired
+            && is_judged
+            && !self.judge.variant.edits.is_empty()
+        {
             match action {
                 Action::Merge { facts, .. } if facts.len() > 1 => event.fail_in_doubt(),
                 _ => event.fail(Fault::Expired),
