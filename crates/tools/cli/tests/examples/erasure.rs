@@ -162,16 +162,21 @@ fn an_edit_gives_old_keys_a_lifetime_only_with_its_flag_and_a_rollback_revives_n
     assert!(!roll(fleet, "upgrade . edited --accept-expiry", "exit 1").0);
     let written = Instant::now();
     fill(fleet.client(1));
-    let (is_done, said) = roll(fleet, "upgrade . edited --accept-expiry", "");
-    assert!(is_done, "{said}");
     let all = ["GET /pads/kept-open", "GET /pads/kept-long", "GET /pads/kept-open/title", "GET /pads/kept-long/title"];
-    let mut alive = all.to_vec();
-    while !alive.is_empty() {
-        alive.retain(|request| client.send(request).0 != 410);
-        assert!(alive.len() == all.len() || written.elapsed().as_secs() >= 20, "something went early");
-        assert!(written.elapsed().as_secs() < 300, "{alive:?} never go");
-        std::thread::sleep(Duration::from_millis(500));
-    }
+    // The keys are watched during the rollout too, since that may outlast their 20 s.
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut alive = all.to_vec();
+            while !alive.is_empty() {
+                alive.retain(|request| client.attempt(request).0 != 410);
+                assert!(alive.len() == all.len() || written.elapsed().as_secs() >= 20, "something went early");
+                assert!(written.elapsed().as_secs() < 300, "{alive:?} never go");
+                std::thread::sleep(Duration::from_millis(500));
+            }
+        });
+        let (is_done, said) = roll(fleet, "upgrade . edited --accept-expiry", "");
+        assert!(is_done, "{said}");
+    });
     let (is_done, said) = roll(fleet, "rollback .", "");
     assert!(is_done, "{said}");
     all.into_iter().for_each(|request| assert_eq!(client.send(request).0, 410, "{request}"));
