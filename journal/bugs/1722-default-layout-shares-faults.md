@@ -15,7 +15,7 @@ To contain more panics would not have done: a process that is killed, or runs ou
 Machines with `cores=N` still share their nodes unless `--separate` is given, since cells and routing by key were built and measured on that layout.
 
 ## Test
-`by_default_a_roles_merges_outlive_every_node_of_the_other_roles`, in `cli/tests/examples/tiers.rs`.
+`by_default_a_roles_merges_outlive_every_node_of_the_other_roles`, in `cli/tests/examples/tiers.rs`. With shared nodes as the default again, it failed: its merge got 503 for a minute.
 
 ## Cost
 A new cluster of `up` with no option takes about a quarter more CPU for each request, by [the earlier runs](../tiers.md#what-it-gains-by-itself). That was not measured again.

@@ -19,7 +19,7 @@ A restore serves the backup's version, and nothing asked for the later one.
 One more step after such a restore. Nothing can tell of an edit that the binaries do not carry, or of a later value of a setting, so the manual asks for those.
 
 ## Review
-Independent testing of this fix found that it missed a route's new `bearer` secret, which has no such guard. It now also asks whether a rollback would open a route. The test's case for that was not seen to fail.
+Independent testing of this fix found that it missed a route's new `bearer` secret, which has no such guard. It now also asks whether a rollback would open a route. With that question taken out, the test's first case failed: `resume` succeeded.
 
 ## A version whose upgrade had failed
 It is asked for too, and needs the waiver. That cannot be fixed. Let an upgrade fail in its first pass, roll it back, and take a backup. Then either lose the cluster at once, or retry the upgrade, serve it, and lose the cluster.
