@@ -82,7 +82,7 @@ class Cells(Lifetimes):
                 for thread in threads:
                     os.sched_setaffinity(thread, {core})
             began, queued = time.monotonic(), sum(map(seconds_queued, threads))
-            self.soon(lambda: max(map(waited, starved)) >= 45, "a starved replica says so")
+            self.soon(lambda: min(map(waited, starved)) >= 45, "every starved replica says so")
             share = (sum(map(seconds_queued, threads)) - queued) / len(threads) / (time.monotonic() - began)
             print(f"they waited for a core {share:.0%} of the time, and said {dict(scraped)}", flush=True)
             self.soon(lambda: (now := leaders()) and not now & starved, "leaders leave a starved machine", 30)

@@ -174,9 +174,16 @@ class Reconciling(Strangers):
         columns, (_, seen, _) = csv.reader(self.reconcile("counters", "units", str(items)).stdout.splitlines())
         results = self.correct("lower", "units", columns, [(sku, seen, sum(RESTOCKS.values()) - len(kept & set(carts)))])
         self.expect(results == ["lowered"], f"the counter had units that were sold: {results}")
+        waiting = {(row["partition"], row["workflow"]) for row in c.workflows(tries=3)}
         with c.change("resumed"):
             self.expect(c.command("resume", *foundings), f"`resume` takes the foundings that `reconcile list` gave: {foundings}")
         self.soon(lambda: self.tend_workflows(set()) and c.healthy(), "`status` passes after `resume`", 90)
+
+        def have_ended() -> bool:
+            self.tend_workflows(set())
+            return waiting.isdisjoint((row["partition"], row["workflow"]) for row in c.workflows(tries=3))
+
+        self.soon(have_ended, f"the {len(waiting)} workflows that were in flight before `resume` end", 90)
         self.judge_sales(carts, sku, refunded)
 
     ALL: list[Any] = [*Strangers.ALL, reconciled_sales]
