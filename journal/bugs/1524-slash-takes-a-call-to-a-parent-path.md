@@ -25,3 +25,8 @@ Behind a real nginx, both of the script's codes now get 422.
 
 ## Cost
 A program that sends `a/b` or an empty text in a path must now declare that, and such a call that is in flight at the upgrade waits for an operator. Speed was not measured.
+
+## A path that is decoded twice
+Independent testing of clients then sent the name `%2e%2e%2Fadmin`. Behind an nginx that passes a captured path on, it is decoded twice, and reached `/admin/avatar` with the secret.
+The test of an address had decoded it once, and two of our tests even demanded that `%2F` and `%2e%2e` be sent. It now decodes until no escape is left, in one pass, so the number of proxies does not matter. `100%` and `a%20b` are still sent.
+`a_parameter_stays_in_its_segment_however_often_the_path_is_decoded` failed before that. Each call now copies its path once. That was not timed.

@@ -19,3 +19,5 @@ A request that stores or logs anything gets no more, since the budget is what bo
 **Test.** `a_request_that_only_reads_can_return_a_key_of_any_size`, and `reach_lists_all_that_a_node_reaches_in_one_reply`, which was expected to fail. The first fails with the fix taken out. On real processes, the script's read now gets all 41 comments.
 
 **Cost.** Such a read goes through its value once more, and a stranger who has grown a key can ask for as long an answer. Quillmart has no such read. Speed was not measured. The gateway's memory still bounds what can be read, and the budget what can be computed from it.
+
+**Through a `let`.** Independent testing of clients still got 422 if the value reached the reply through a `let`, since only the reply's own variables were looked at. Those that they come from now count too, and the bound is still the size of what was read. The first test has that case, which failed before.

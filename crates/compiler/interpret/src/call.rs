@@ -1,6 +1,7 @@
 //! Calls to external services: what is sent, and what a response means.
 
 use becalm_ir::{Answer, BodyTest, Encoding, Expr, Method, ServiceId, Type, VarId};
+use percent_encoding::percent_decode_str;
 
 use crate::{Context, Fault, JsonText, Outcome, Scope, Value};
 
@@ -55,11 +56,13 @@ impl ExternalCall {
             service.params.iter().zip(&args).for_each(|(&param, value)| apart.bind(param, value.clone()));
             count(&url) > apart.eval(&allowed).map_or(0, |address| count(address.text()))
         };
-        let leaves_its_path = has_dot_segment(&url)
-            || exceeds(escaped_slashes, service.address_with_allowed(b"/", context.program))
-            || exceeds(escaped_ends, service.address_with_allowed(b"?#", context.program))
-            || exceeds(gaps, service.address_with_allowed_gaps(context.program));
-        if url.len() > 8000 || leaves_its_path || length > 8000 || !is_printable {
+        let leaves_its_path = || {
+            has_dot_segment(&url)
+                || exceeds(escaped_slashes, service.address_with_allowed(b"/", context.program))
+                || exceeds(escaped_ends, service.address_with_allowed(b"?#", context.program))
+                || exceeds(gaps, service.address_with_allowed_gaps(context.program))
+        };
+        if url.len() > 8000 || leaves_its_path() || length > 8000 || !is_printable {
             return Err(Fault::BadAddress);
         }
         let (content_type, body) = match service.encoding {
@@ -115,15 +118,21 @@ fn read(context: Context, it: VarId, condition: Option<&Expr>, body: &[u8]) -> O
     Some((value, condition.map_or(Ok(true), |condition| scope.eval(condition).map(|it| it.bool()))))
 }
 
-fn path(url: &str) -> String {
-    url.split(['?', '#']).next().unwrap_or_default().to_ascii_uppercase()
+fn path(url: &str) -> &str {
+    url.split(['?', '#']).next().unwrap_or_default()
 }
 
-/// The segments that a server could find behind a proxy that decodes the path.
+/// The path behind any number of proxies that decode it.
+fn decoded_path(url: &str) -> String {
+    let decode =
+        |path: &String| Some(percent_decode_str(path).decode_utf8_lossy().into_owned()).filter(|it| it != path);
+    std::iter::successors(Some(path(url).to_owned()), decode).last().unwrap_or_default()
+}
+
+/// The segments that a server could find there.
 fn segments(url: &str) -> Vec<String> {
-    let escapes = [("%2E", "."), ("%2F", "/"), ("%5C", "\\"), ("%3B", ";"), ("%3F", "?"), ("%23", "#")];
-    let path = escapes.iter().fold(path(url), |path, (escape, plain)| path.replace(escape, plain));
-    path.split(['/', '\\']).map(|segment| segment.split([';', '?', '#']).next().unwrap_or_default().into()).collect()
+    let cut = |segment: &str| segment.split([';', '?', '#']).next().unwrap_or_default().into();
+    decoded_path(url).split(['/', '\\']).map(cut).collect()
 }
 
 fn has_dot_segment(url: &str) -> bool {
@@ -131,12 +140,12 @@ fn has_dot_segment(url: &str) -> bool {
 }
 
 fn escaped_slashes(url: &str) -> usize {
-    path(url).replace("%5C", "%2F").matches("%2F").count()
+    segments(url).len() - path(url).split(['/', '\\']).count()
 }
 
 /// At each of these, a proxy that decodes the path may end it.
 fn escaped_ends(url: &str) -> usize {
-    path(url).replace("%23", "%3F").matches("%3F").count()
+    decoded_path(url).matches(['?', '#']).count()
 }
 
 /// How many segments are empty, besides the one within `://`.

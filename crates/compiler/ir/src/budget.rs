@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Expr, Lattice, Op, Program, State, StateKind, Step, VarId};
+use crate::{Expr, Lattice, Op, Pattern, Program, State, StateKind, Step, VarId};
 
 impl Program {
     /// How many times the ordinary budget each event, and each update of a fold, has.
@@ -28,7 +28,16 @@ impl Program {
         };
         let queries =
             self.requests.iter().map(|request| request.flow.all_steps()).filter(|steps| steps.iter().all(only_reads));
-        queries.flatten().filter_map(of_a_large_key).filter(|&name| body.variables().any(|it| it == name)).collect()
+        let (steps, mut used) = (Vec::from_iter(queries.flatten()), BTreeSet::from_iter(body.variables()));
+        // A variable is bound before it is used, so one pass backwards finds all that the body comes from.
+        for step in steps.iter().rev() {
+            if let Op::Let { name, value } | Op::Narrow { pattern: Pattern::Variant(_, Some(name)), value } = &step.op
+                && used.contains(name)
+            {
+                used.extend(value.variables());
+            }
+        }
+        steps.into_iter().filter_map(of_a_large_key).filter(|name| used.contains(name)).collect()
     }
 }
 

@@ -99,6 +99,7 @@ fn a_request_that_only_reads_can_return_a_key_of_any_size() {
         assert_eq!(twins.post("/jots", json!({ "note": format!("{number:60000}") })).status, 200);
     }
     assert_eq!(twins.post("/lists", json!({})).body["copies"].as_array().map(Vec::len), Some(40));
+    assert_eq!(twins.post("/pages", json!({})).body["notes"].as_array().map(Vec::len), Some(40));
     assert_eq!(twins.post("/echoes-notes", json!({})).status, 422, "a large key pays for no other work");
     assert_eq!(twins.post("/files", json!({})).status, 422);
 }
@@ -129,7 +130,7 @@ fn dots_that_a_parameter_makes_with_what_is_beside_it_are_a_fault_in_both_forms(
     }
     assert_eq!(status(["x/.", "/y", "0", "d"]), 422);
     assert_eq!(status(["a", "b", "f..", "d"]), 422);
-    assert_eq!(["a..b", "..c", "%2e%2e"].map(|d| status(["a", "b", "0", d])), [200; 3]);
+    assert_eq!(["a..b", "..c", "%2e%2e%2e"].map(|d| status(["a", "b", "0", d])), [200; 3]);
     for good in [["a", "b", "0", "d"], ["..", "b", "e..", "..."], ["", "b", "0", "d;.."]] {
         assert_eq!(status(good), 200, "{good:?}");
     }
@@ -144,7 +145,17 @@ fn a_parameter_that_adds_a_segment_or_leaves_one_empty_is_a_fault_in_both_forms(
         assert_eq!(status(name), 422, "{name}");
     }
     assert_eq!(["a#", "a?", "a?b"].map(status), [422; 3], "a proxy could end the path there");
-    assert_eq!(["a", "%2F", "a;b"].map(status), [200; 3]);
+    assert_eq!(["a", "%2G", "a;b"].map(status), [200; 3]);
+}
+
+#[test]
+fn a_parameter_stays_in_its_segment_however_often_the_path_is_decoded() {
+    let status = |name: &str| twins!(costs).post("/queues", json!({ "name": name })).status;
+    let deep = format!("a%{}2Fb", "25".repeat(1000));
+    for name in ["a%2Fb", "a%5cb", "%2e%2e", ".%2E", "a%3F", "a%23", "%3Ba", "a%252Fb", "a%%32%46b", &deep] {
+        assert_eq!(status(name), 422, "{name}");
+    }
+    assert_eq!(["100%", "%25", "a%20b", "%%2", "%2e%2e%2e"].map(status), [200; 5]);
 }
 
 #[test]
