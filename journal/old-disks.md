@@ -42,4 +42,4 @@ of that many peers that count, or else of all its peers, which must have their d
 - A machine whose memory went back with its disk, and a majority of a shard that went back with all who knew better. No node can see these.
 - An operator's false word. Witnesses then expose the replica as before, with the gaps of [337](bugs/337-machine-from-a-snapshot.md).
 - A volume that has run on another machine, or whose copy has, and that is put back exactly as this one left it, within one boot.
-- A write that reaches its second replica only after the first has rebooted, been reverted and pulled, while its sender is cut off from that first one. Anti-entropy then repairs it.
+- In a shard of five, by reading: a Raft leader that is cut off from the reverted replica, and so gives it no word, keeps its old acknowledgement of an entry that reaches a third member only afterwards. Votes for lattices [no longer outlive their disks](bugs/2020-vote-outlives-a-reverted-disk.md).

@@ -21,6 +21,7 @@ pub use reserving::Reserver;
 use super::peers::Peers;
 use super::{Merger, Probe, Responder};
 use crate::env::Env;
+use crate::eras::EraChanges;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
     CorrelationId, Decider, Forwarded, Incarnations, KeyRef, Message, Nomination, Phase, SealPayload, Suppliers,
@@ -45,7 +46,9 @@ pub struct Quorum {
     incarnations: Incarnations,
     /// The incarnations that this node had heard of when the exchange began.
     first_incarnations: Incarnations,
-    /// How often the exchange has started again, because a supplier had ended.
+    /// What this node had heard of eras before it sent the present round. A vote from a later era starts another.
+    known_eras: EraChanges,
+    /// How often the exchange has started again, as when a supplier had ended.
     round: u32,
     /// The replicas that have been asked in any round, by this node or on its behalf, as a mask of replica indexes. The
     /// next six fields are such masks too.
@@ -136,6 +139,7 @@ impl Quorum {
             probed: Phase::default(),
             incarnations,
             first_incarnations: incarnations,
+            known_eras: env.eras.changes(),
             round: 0,
             asked: 0,
             allowed: u8::MAX,
@@ -237,6 +241,9 @@ impl Quorum {
     }
 
     pub fn begin(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId) {
+        if self.asked == 0 {
+            self.known_eras = env.eras.changes();
+        }
         self.first_incarnations = match self.stage {
             Stage::Fence { .. } => peers.witnessed(env, self.shard),
             _ => peers.incarnations(env, self.shard),
@@ -429,7 +436,7 @@ impl Quorum {
         self.send(env, correlation_id, !self.votes);
     }
 
-    /// Begins a new round without what a supplier that has ended had said, since no replica would take that from it now.
+    /// Begins a new round without anything that the replicas have said, since one of them may have lost it.
     fn start_again(&mut self, env: &mut Env, correlation_id: CorrelationId) {
         covered("exchange started again");
         if let Stage::Sealed { before, .. } = &mut self.stage {
@@ -454,7 +461,7 @@ impl Quorum {
             _ => unreachable!("no other stage has suppliers"),
         };
         (self.votes, self.flagged, self.frozen, self.suppliers) = (0, 0, 0, 0);
-        self.round += 1;
+        (self.round, self.known_eras) = (self.round + 1, env.eras.changes());
         self.send(env, correlation_id, u8::MAX);
     }
 

@@ -53,6 +53,10 @@ pub struct Lifecycle {
     /// The boot id, which tells this unbroken run of the process from others, and the log position at which the run
     /// began.
     boot: (u32, Position),
+    /// See [`crate::eras`]. It begins at random, and counts the processes that have pulled.
+    pub era: u32,
+    /// The boot id under which each peer last pulled from this process, by replica index.
+    pullers: [Option<u32>; MAX_REPLICAS],
     /// The position that makes this incarnation durable. Until then the replica sends nothing, since a peer that learnt
     /// of an incarnation which a crash then undid would count on a member that never comes.
     begins_at: Position,
@@ -111,6 +115,8 @@ impl Lifecycle {
             is_anchored: anchor.is_some(),
             start: disk.position(),
             boot,
+            era: boot.0,
+            pullers: Default::default(),
             begins_at: Position(0),
             trusted_at: Position(0),
             witnesses: Witnesses::new(env, boot.0),
@@ -180,6 +186,13 @@ impl Lifecycle {
     /// reuse log positions that peers have already seen. A new boot id lets them detect that.
     pub fn renew_boot_id(&mut self, env: &mut Env, disk: &Disk) {
         self.boot = (env.random() as u32, if self.may_resume_probation(disk) { self.boot.1 } else { disk.appended() });
+    }
+
+    /// Must be called before a peer's pull is answered.
+    pub fn note_puller(&mut self, replica_index: usize, boot_id: u32) {
+        if self.pullers[replica_index].replace(boot_id) != Some(boot_id) {
+            self.era = self.era.wrapping_add(1);
+        }
     }
 
     /// The latest incarnation of this replica's that the sender of a packet knows of.

@@ -31,6 +31,7 @@ impl Node {
             // The reply's header shows the sender its last-seen position, from which it can tell if it was rolled back.
             return self.env.outbox.send(node, &Message::Hello);
         }
+        self.env.eras.observe(node, header.era);
         if self.is_waiting() || header.offer.is_some() {
             let believed = messages.filter(|it| {
                 is_recall(it) || matches!(it, Message::Peer(it) if matches!(**it, PeerMessage::Heartbeat(_)))

@@ -260,6 +260,7 @@ impl StorageNode {
             // This answers an earlier incarnation, whose facts may not be spread before they are vetted.
             PeerMessage::Compared { .. } if catch_up.is_some() => {}
             PeerMessage::Pull { incarnation, number, first, digests } if incarnation == their_incarnation => {
+                lifecycle.note_puller(from.replica_index, from.header.progress.boot_id);
                 let pulled = replica.pull(env, disk, lifecycle, first, &digests);
                 env.outbox.send_durably(from.node, &Message::from(PeerMessage::Pulled { number, pulled }));
             }

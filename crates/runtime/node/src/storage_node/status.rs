@@ -16,6 +16,7 @@ impl StorageNode {
         let absent_peers = absent.fold(0, |mask, &(replica_index, _)| mask | 1 << replica_index);
         let mut header = Header {
             incarnations: self.lifecycle.identity.incarnations,
+            era: self.lifecycle.era,
             serving: self.lifecycle.is_serving() && !self.recut.is_retired(),
             is_held: env.held.is_some(),
             absent_peers,

@@ -17,6 +17,9 @@ pub struct Header {
     /// The latest cut of a backup that the sender has heard of.
     pub cut: BackupCut,
     pub incarnations: Incarnations,
+    /// See [`crate::eras`].
+    #[serde(with = "postcard::fixint::le")]
+    pub era: u32,
     /// Whether the sender counts towards majorities.
     pub serving: bool,
     /// Whether the sender's shard is held after a forced recovery, so that nothing irreversible may rest on its word.

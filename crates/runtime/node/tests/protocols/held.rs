@@ -140,7 +140,7 @@ fn merge_across_a_second_fence([loser, other, holder]: [NodeId; 3]) -> [String; 
 
 #[test]
 fn a_second_fence_does_not_let_a_replica_acknowledge_what_the_seal_missed() {
-    ROTATIONS.into_iter().for_each(|it| assert_eq!(merge_across_a_second_fence(it), ["504", "sealed a"]));
+    ROTATIONS.into_iter().for_each(|it| assert_eq!(merge_across_a_second_fence(it), ["Sealed", "sealed a"]));
 }
 
 /// The commit reaches one replica. Gives the answer to `request` from that one and a second, and then a read of the
@@ -177,5 +177,8 @@ fn each_of_these_schedules_goes_wrong_with_its_mistake() {
     plant(Some(Bug::OneSealedReplicaSuffices));
     assert_eq!(ask_as_the_commit_arrives(SETS, "read k"), ["sealed a", "open a"]);
     assert_eq!(ask_as_the_commit_arrives(SETS, "add k b"), ["Sealed", "open a"]);
+    // The replica itself must refuse, even where a caller would not ask again for its new era.
+    plant(Some(Bug::EndedIncarnationKeepsItsVote));
+    ROTATIONS.into_iter().for_each(|it| assert_eq!(merge_across_a_second_fence(it), ["504", "sealed a"]));
     plant(None);
 }

@@ -90,7 +90,7 @@ fn a_late_acknowledgement_from_a_disk_that_has_been_lost_does_not_count() {
         cluster.cut_from_gateway.remove(&second);
         let merges = cluster.figure(second, "merges");
         cluster.wait(500 * MILLISECOND);
-        assert_eq!(cluster.figure(second, "merges"), merges + 1, "one live replica has acknowledged it");
+        assert_eq!(cluster.figure(second, "merges"), merges + 2, "one live replica has acknowledged it, in two rounds");
         cluster.deliver_again(late);
         assert_eq!(cluster.answer(add), "504");
     }

@@ -1,6 +1,6 @@
 //! After a boot a replica cannot tell an intact disk from a reverted one, and counts only once its peers or an operator have.
 
-use becalm_node::{Continuity, Input, MILLISECOND, NodeId, SECOND};
+use becalm_node::{Continuity, Input, MILLISECOND, NodeId, RequestId, SECOND};
 
 use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 
@@ -142,4 +142,61 @@ fn a_log_that_is_damaged_after_a_forced_recovery_does_not_take_its_replica_into_
         cluster.wait(5 * SECOND);
         assert!(!cluster.status(node).another_history && cluster.status(node).ready);
     }
+}
+
+/// `bad` alone is reached by `callers`, which then lose it. Its disk goes back to before `request`, and its peers confirm it.
+fn revert_a_voter(cluster: &mut Cluster, callers: &[NodeId], request: &str, bad: NodeId) -> RequestId {
+    let (peers, outsiders) = (SETS.map(|it| if it == bad { NodeId::MAX } else { it }), Vec::from_iter(FLOWS[0]..=GATE));
+    cluster.wait(100 * MILLISECOND);
+    let (data, anchor) = (cluster.data(bad), cluster.anchors[&bad]);
+    cluster.disconnect(&[bad], &peers);
+    cluster.disconnect(callers, &peers);
+    cluster.disconnect(&[bad], &Vec::from_iter(outsiders.into_iter().filter(|it| !callers.contains(it))));
+    let id = cluster.send(request);
+    cluster.wait(100 * MILLISECOND);
+    // A gateway's add must first pass its check for room.
+    if callers == [GATE] {
+        cluster.deliver_lost(GATE, SETS[1]);
+    }
+    assert_ne!(cluster.anchors[&bad].position, anchor.position, "{bad} has voted");
+    cluster.kill(bad);
+    cluster.cut_links.clear();
+    cluster.disconnect(callers, &SETS);
+    cluster.anchors.insert(bad, anchor);
+    cluster.put_data(bad, data);
+    reboot(cluster, [bad]);
+    cluster.run_until(|cluster| cluster.status(bad).ready);
+    assert_eq!(cluster.anchors[&bad].incarnation, anchor.incarnation, "nobody has exposed it");
+    SETS.into_iter().for_each(|it| cluster.disconnect(&[it], &SETS));
+    id
+}
+
+#[test]
+fn a_vote_for_a_fence_does_not_outlive_the_disk_that_gave_it() {
+    for is_restarted in [false, true] {
+        let ([bad, late, other], mut cluster) = (SETS, Cluster::new());
+        assert_eq!([cluster.ask("increment u 1"), cluster.ask("add k a")], ["Done"; 2]);
+        let buy = revert_a_voter(&mut cluster, &FLOWS, "buy k 1", bad);
+        cluster.cut_from_gateway.insert(late);
+        assert_eq!(cluster.ask("add k b"), "Done", "{bad} and {other} have it");
+        if is_restarted {
+            cluster.start(late);
+        }
+        cluster.cut_links.retain(|&(from, to)| !(FLOWS.contains(&from) && to == late));
+        cluster.wait(SECOND);
+        cluster.cut_links.clear();
+        cluster.cut_from_gateway.clear();
+        cluster.answer(buy);
+        cluster.quiesce();
+        assert!(cluster.ask("read k").ends_with(" ab"), "{}", cluster.ask("read k"));
+    }
+}
+
+#[test]
+fn nor_does_a_vote_for_a_merge() {
+    let ([bad, late, _], mut cluster) = (SETS, Cluster::new());
+    assert_eq!(cluster.ask("add k a"), "Done");
+    let add = revert_a_voter(&mut cluster, &[GATE], "add k b", bad);
+    cluster.cut_links.remove(&(GATE, late));
+    assert_eq!(cluster.answer(add), "504", "only {late} has it");
 }

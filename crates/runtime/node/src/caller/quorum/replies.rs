@@ -5,7 +5,7 @@ use std::mem::replace;
 use super::{Quorum, Stage};
 use crate::caller::{Merger, Probe, Purpose, Responder, SubRequestStatus};
 use crate::env::Env;
-use crate::sim_hooks::covered;
+use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{CorrelationId, FromReplica, Phase, SealPayload, ToReplica};
 use crate::{FactsRef, Outcome, Reserved};
 
@@ -25,6 +25,11 @@ impl Quorum {
             return SubRequestStatus::Waiting;
         }
         if correlation_id.round != self.round {
+            return SubRequestStatus::Waiting;
+        }
+        if env.eras.has_changed_since(from.node, self.known_eras) && !planted(Bug::EndedIncarnationKeepsItsVote) {
+            covered("reply from a later era");
+            self.start_again(env, correlation_id);
             return SubRequestStatus::Waiting;
         }
         let voter = 1 << from.replica_index;

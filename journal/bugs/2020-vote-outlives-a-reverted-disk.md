@@ -1,0 +1,26 @@
+# 2020. A vote outlived the disk that gave it, and an order lacked an acknowledged add
+
+## How it showed
+Independent testing of the core found it on real processes, in five runs of five. A checkout's fence reached one replica, which voted. That machine then booted with a reverted disk, and its peers confirmed it.
+It acknowledged an add together with a second replica. The checkout then reached the third, counted that vote with the first, and was charged for a cart without the add. Only one disk was bad.
+
+## Cause
+An [unconfirmed replica](../old-disks.md) keeps its incarnation, and a caller dropped a vote only when an incarnation ended. Confirmation recovers what a peer has *already* stored.
+We had seen the same gap for a merge, and wrongly judged that anti-entropy repairs it. For a fence nothing does.
+
+## Fix
+Each header names its sender's *era* (`eras.rs`). A replica begins a new one at each start, and before it answers the first pull of a peer's process. A reply from an era that the caller had not heard of when it asked starts the exchange again.
+So either the second voter stored the request before the pull, and passed it on, or its reply makes the caller ask the first again. The same holds among five, since any three peers include one of the other two voters.
+
+| Other option | Why not |
+| --- | --- |
+| A number for each confirmation, which peers log and name as they do incarnations | It must be ordered, and so agreed, by a replica that may have forgotten the last one |
+| Name each peer's boot id in every header | Boot ids have no order, so a peer that is cut off would void a restarted replica's votes for as long |
+| Use the boot id as the era | A pause renews it, and a starved replica would then start exchanges again and again |
+| Let votes time out | A paused caller's clock bounds nothing that it can rely on |
+
+## Test
+`a_vote_for_a_fence_does_not_outlive_the_disk_that_gave_it` and `nor_does_a_vote_for_a_merge`, in `protocols/reboots.rs`. Both fail with the rule taken out.
+
+## Cost
+Four bytes in each packet, and wire format 25. An exchange that is in flight when one of its replicas starts, or is pulled from, takes another round trip or two.
