@@ -23,4 +23,4 @@ So either the second voter stored the request before the pull, and passed it on,
 `a_vote_for_a_fence_does_not_outlive_the_disk_that_gave_it` and `nor_does_a_vote_for_a_merge`, in `protocols/reboots.rs`. Both fail with the rule taken out.
 
 ## Cost
-Four bytes in each packet, and wire format 25. An exchange that is in flight when one of its replicas starts, or is pulled from, takes another round trip or two.
+Four bytes in each packet, and wire format 25. In the simulator a checkout now sends 5,881 bytes and allocates 276.8 times, where the limits were 5,830 and 276. An exchange that is in flight when one of its replicas starts, or is pulled from, takes another round trip or two.
