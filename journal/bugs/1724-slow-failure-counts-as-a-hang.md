@@ -20,3 +20,9 @@ A service that fails slowly meets 48 retries at once, and not 32.
 
 ## Still open
 `a_good_call_that_has_hung_once_…` is expected to fail: beside 500 calls that hang, 4 of 20 good ones were retried in a minute.
+
+Independent testing of this fix found that calls which always fail after 1 to 10 s fill the 48 places in the same way. Beside 2,000 that fail after 9 s, 2 of 20 good calls were retried in a minute.
+`so_is_one_that_has_failed_slowly_…` shows that, and is expected to fail.
+
+To count a second slow failure as a hang was tried, and it was still 2 of 20: calls that have each failed once look alike, and 48 places try only 320 of those in a minute. It would also put a good call that fails slowly twice behind those that hang.
+A cure needs more places for a service that is failing, which is what the limit is there to prevent.

@@ -226,3 +226,32 @@ fn a_good_call_that_has_hung_once_is_retried_within_a_minute_beside_many_that_al
     }
     assert_eq!(attempts_for(&cluster, "good"), 40, "good calls wait behind those that hang");
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "good calls wait behind those that fail slowly")]
+fn so_is_one_that_has_failed_slowly_beside_many_that_always_do() {
+    let fail = |cluster: &mut Cluster| {
+        for (node, id) in std::mem::take(&mut cluster.hanging) {
+            cluster.input(node, Input::Called { id, response: Ok(CallResponse::without_headers(503, [])) });
+        }
+    };
+    let mut cluster = roomy();
+    (cluster.stuck, cluster.hangs) = (Some(""), true);
+    (0..2000).for_each(|n| _ = cluster.send(&format!("run bad{n} 0 ec")));
+    cluster.wait(9 * SECOND);
+    assert_eq!(cluster.hanging.len(), 2000);
+    fail(&mut cluster);
+    cluster.wait(5 * SECOND);
+    start(&mut cluster, "good", 20, "ec");
+    cluster.wait(1500 * MILLISECOND);
+    assert_eq!(attempts_for(&cluster, "good"), 20);
+    cluster.stuck = Some("bad");
+    for _ in 0..7 {
+        fail(&mut cluster);
+        cluster.wait(9 * SECOND);
+        cluster.history.clear();
+    }
+    let retried = attempts_for(&cluster, "good") - 20;
+    assert_eq!(retried, 20, "good calls wait behind those that fail slowly");
+}
