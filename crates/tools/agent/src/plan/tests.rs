@@ -259,17 +259,21 @@ fn with_no_gateway_left_a_spare_needs_the_keys_of_every_replica() {
 
 /// What the planner does when these agents have been silent for so many seconds, and the nodes of these machines are down.
 fn after_silence(map: &mut Map, agents: &[&str], seconds: u64, down: &[&str]) -> Result<Option<String>, String> {
+    after_silence_beside(Standing::default(), map, agents, seconds, down)
+}
+
+/// Each replica that runs is ready, and otherwise stands as `others` says.
+fn after_silence_beside(
+    others: Standing,
+    map: &mut Map,
+    agents: &[&str],
+    seconds: u64,
+    down: &[&str],
+) -> Result<Option<String>, String> {
     let (layout, is_down) = (map.layout(), |id: &u32| down.contains(&&*map.nodes[*id as usize].machine));
     let standing = |id| {
         let peers = layout.shard_and_index(id).map_or(&[][..], |(shard, _)| layout.replicas(shard));
-        (
-            id,
-            Standing {
-                is_ready: true,
-                lagging: peers.iter().copied().filter(is_down).collect(),
-                ..Standing::default()
-            },
-        )
+        (id, Standing { is_ready: true, lagging: peers.iter().copied().filter(is_down).collect(), ..others.clone() })
     };
     let nodes = (0..map.nodes.len() as u32).filter(|id| !is_down(id)).map(standing).collect();
     let report = Report { stamp: Stamp::of(Some(map)), is_tidy: true, nodes, ..Report::default() };
@@ -321,6 +325,18 @@ fn two_dead_machines_of_a_shard_of_five_can_be_removed_and_three_cannot() {
     // The first blank replica cannot catch up without every peer.
     after_silence(&mut map, &["m3"], 10, &["m3", "m9"]).unwrap();
     assert_eq!(Vec::from_iter(replicas_by_machine(&map).into_keys()), ["m0", "m1", "m2", "m8", "m9"]);
+}
+
+/// `resume` needs every replica, so the replacement cannot wait for that.
+#[test]
+fn a_dead_machine_of_a_held_shard_is_replaced_if_an_operator_removes_it() {
+    let held = |map: &mut Map| {
+        after_silence_beside(Standing { is_held: true, ..Standing::default() }, map, &["m1"], 999, &["m1"])
+    };
+    assert!(held(&mut with_spares(3, "a z1 spare")).unwrap_err().contains("is not healthy either"));
+    let mut map = wish(&list([0, 2, 4], 3)).apply(&founded(3, 3, 1)).unwrap();
+    held(&mut map).unwrap();
+    assert_eq!(Vec::from_iter(replicas_by_machine(&map).into_keys()), ["m0", "m2", "m4"]);
 }
 
 #[test]
