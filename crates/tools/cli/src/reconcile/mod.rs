@@ -328,6 +328,12 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
             "it has changed, so add nothing by this count: run `becalm reconcile counters`, and then count it again"
                 .into(),
         ),
+        (Finding::NotHeld { units }, Correction::Lower { to, .. }) if units > *to => (
+            "not_held",
+            format!(
+                "it has {units}, so your count lacks an increment: if a barred request made that, count its takes as sold"
+            ),
+        ),
         (Finding::NotHeld { units }, _) => {
             ("not_held", format!("it has {units}, and only a held counter can be lowered"))
         }
@@ -347,5 +353,7 @@ fn a_counter_that_is_not_held_is_compared_with_a_count_only_if_it_has_not_change
     let line = Correction::Lower { table: 0, key: Default::default(), seen: 5, to: 5 };
     let detail = |units| describe(&line, Finding::NotHeld { units }).1;
     assert!(detail(5).contains("it has 5"), "{}", detail(5));
+    let lacking = Correction::Lower { table: 0, key: Default::default(), seen: 5, to: 4 };
+    assert!(describe(&lacking, Finding::NotHeld { units: 5 }).1.contains("lacks an increment"));
     assert!(detail(4).contains("add nothing") && !detail(4).contains('4'), "{}", detail(4));
 }
