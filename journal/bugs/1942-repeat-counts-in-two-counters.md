@@ -14,4 +14,4 @@
 
 **Dropped.** To ignore whether the old state is still read would refuse the manual's way to change a type, which is to declare a new state.
 
-**Left.** A move between kinds, as from a counter to a set that no rule counts, is still taken for two changes. To refuse it would refuse nearly every pair of such edits.
+**Left.** A move between kinds, as from a counter to a set that no rule counts, is still taken for two changes. To refuse it would refuse nearly every pair of such edits. `a_merge_moves_to_another_kind_…` is expected to fail.

@@ -331,3 +331,17 @@ fn so_does_one_behind_a_default() {
     let after = program.replace("id: Text", "id: Text, note: Option<Text>");
     assert_eq!(refusals(program, &after, Terms::default()), "", "it needs consent");
 }
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the edit is accepted")]
+fn a_merge_moves_to_another_kind_of_lattice_only_with_consent() {
+    let before = r#"role Wallet by user: Text, replicas 3
+        state credit at Wallet: Counter  state refunds at Wallet: Set<{ id: Text, cents: Int }>
+        request refund(user: Text, id: Text, cents: Int(1..99)) = POST "/users/{user}"
+        request show(user: Text) = GET "/users/{user}"
+        refund |> merge cents into credit[user] by id |> reply {}
+        show |> read credit[user] as total |> read refunds[user] as all |> reply so far { total, all }"#;
+    let after = edited(before, ("cents into credit[user] by id", "{ id, cents } into refunds[user]"));
+    assert_ne!(refusals(before, &after, Terms::default()), "", "the edit is accepted");
+}
