@@ -21,7 +21,7 @@ pub struct Constants {
     /// The version of each workflow, by its `once`.
     versions: Module<StepId>,
     /// The same numbers, each with the one that formats 18 to 21 gave its workflow.
-    stored_versions: BTreeMap<StepId, [u64; 2]>,
+    stored_versions: BTreeMap<StepId, Vec<u64>>,
     /// Each of `steps`, with its request, its words and the offset of its text.
     step_names: Vec<(StepId, String, String, usize)>,
 }
@@ -35,18 +35,16 @@ impl Constants {
             settings: Module::new("setting", quote!(usize)),
             steps: Module::new("step", quote!(becalm_node::StepId)),
             versions: Module::new("version", quote!(becalm_node::Version)),
-            stored_versions: BTreeMap::new(),
+            stored_versions: fingerprint::stored_versions(program),
             step_names: Vec::new(),
         };
         program.roles.iter().enumerate().for_each(|(id, it)| all.roles.add(id, &it.name, number(id)));
         program.states.iter().enumerate().for_each(|(id, it)| all.tables.add(id, &it.name, print::id(it.table)));
         program.settings.iter().enumerate().for_each(|(id, it)| all.settings.add(id, &it.name, number(id)));
         plan.gateway.iter().for_each(|handler| all.add_steps(plan, &handler.request.name, &handler.body));
-        let (versions, former) = (fingerprint::versions(program), fingerprint::former_versions(program));
         for workflow in plan.roles.iter().flat_map(|role| &role.workflows) {
             let (once, name) = (workflow.once.id, &workflow.request.name);
-            all.versions.add(once, name, hexadecimal(versions[&once]));
-            all.stored_versions.insert(once, [versions[&once], former[&once]]);
+            all.versions.add(once, name, hexadecimal(all.stored_versions[&once][0]));
         }
         all
     }
@@ -97,9 +95,9 @@ impl Constants {
 
     /// Each version under which a journal may know this workflow. One that is `yielded` becomes 0, which no journal has.
     pub fn stored_versions(&self, once: &Step, yielded: &[u64]) -> Vec<TokenStream> {
-        let [present, former] = self.stored_versions[&once.id];
-        let former = (former != present).then(|| (former, hexadecimal(former).into_token_stream()));
-        let all = [(present, self.version(once))].into_iter().chain(former);
+        let versions = &self.stored_versions[&once.id];
+        let former = versions[1..].iter().map(|&it| (it, hexadecimal(it).into_token_stream()));
+        let all = [(versions[0], self.version(once))].into_iter().chain(former);
         all.map(|(number, tokens)| if yielded.contains(&number) { quote!(0) } else { tokens }).collect()
     }
 

@@ -142,11 +142,11 @@ fn fieldless_requests(program: &Program) -> impl Iterator<Item = String> {
 /// A node takes the first program that has a version.
 fn yielded_versions(source: Source, next: &[Source]) -> Vec<u64> {
     let (own, mut yielded) = (source.edition(), Vec::new());
-    let (present, former) = (fingerprint::versions(source.program), fingerprint::former_versions(source.program));
+    let (stored, former) = (fingerprint::stored_versions(source.program), fingerprint::former_versions(source.program));
     for other in next {
         let (edition, theirs) = (other.edition(), workflow_versions(other.program));
         let misread = former.iter().filter(|&(_, &it)| !own.has_variants_of(&edition, it));
-        let versions = misread.flat_map(|(once, &it)| [present[once], it]);
+        let versions = misread.flat_map(|(once, _)| stored[once].iter().copied());
         yielded.extend(versions.filter(|&version| theirs.iter().any(|it| it.1 == version)));
     }
     yielded
@@ -172,13 +172,13 @@ pub fn settings_of_replicas(program: &Program) -> Vec<becalm_ir::SettingId> {
     Uses::new(program).settings_of_rules().into_iter().chain(of_expiry).collect()
 }
 
-/// The version of each workflow, with the name of its request. If formats 18 to 21 gave it another, that follows.
+/// The version of each workflow, with the name of its request. If earlier releases gave it others, those follow.
 pub fn workflow_versions(program: &Program) -> Vec<(&str, u64)> {
-    let (versions, former) = (fingerprint::versions(program), fingerprint::former_versions(program));
+    let versions = fingerprint::stored_versions(program);
     let steps = program.requests.iter().flat_map(|it| it.flow.all_steps().into_iter().map(move |step| (it, step)));
     let onces = steps.filter(|(_, step)| matches!(step.op, Op::Once { .. }));
     let mut all = Vec::from_iter(
-        onces.flat_map(|(request, once)| [&versions, &former].map(|it| (request.name.as_str(), it[&once.id]))),
+        onces.flat_map(|(request, once)| versions[&once.id].iter().map(|&it| (request.name.as_str(), it))),
     );
     all.dedup();
     all

@@ -61,7 +61,7 @@ impl<'a> Emitter<'a> {
             let (table, role) = (self.constants.table(state), self.constants.role(role));
             quote!((#table, #role))
         });
-        let steps = self.constants.named_steps(text);
+        let (steps, budget_factor) = (self.constants.named_steps(text), number(program.budget_factor()));
         quote! {
             pub static SCHEMA: Schema = Schema {
                 name: #name,
@@ -69,6 +69,7 @@ impl<'a> Emitter<'a> {
                 edition: becalm_node::Edition {
                     clauses: &[#(#clauses),*],
                     rules: #rules,
+                    budget_factor: #budget_factor,
                     global_seals: &[#(#global_seals),*],
                     values_read: |request| becalm_data::values_read(gateway::ROUTES, request),
                     source: #text,

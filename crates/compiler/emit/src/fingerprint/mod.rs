@@ -18,6 +18,7 @@
 //! Every struct here is taken apart without `..`, and every enum is matched without `_`. So nothing can be added to
 //! `becalm_ir` until someone has decided here whether it may be edited.
 
+mod exchanged;
 mod expr;
 mod flow;
 mod ways;
@@ -50,8 +51,24 @@ pub fn of(program: &Program, checked: &Checked) -> Fingerprint {
 /// The version of each workflow, by its `once`.
 ///
 /// A journal has only the numbers of variants. An enum that a state has can only gain some, so its name is enough, and a
-/// workflow goes on under the code that knows them. Any other is covered whole.
+/// workflow goes on under the code that knows them, unless it is [`exchanged`] with a service. Any other is covered whole.
 pub fn versions(program: &Program) -> BTreeMap<StepId, u64> {
+    versions_with(program, unstored_enums(program), true)
+}
+
+/// Each version under which a journal may know each workflow: the present one, and then any other that formats 22 to 24, and
+/// 18 to 21, gave it.
+pub fn stored_versions(program: &Program) -> BTreeMap<StepId, Vec<u64>> {
+    let all = [versions(program), versions_with(program, unstored_enums(program), false), former_versions(program)];
+    let of = |once: &StepId| {
+        let mut versions = Vec::from_iter(all.iter().map(|it| it[once]));
+        versions.dedup();
+        (*once, versions)
+    };
+    all[0].keys().map(of).collect()
+}
+
+fn unstored_enums(program: &Program) -> BTreeSet<EnumId> {
     let mut unstored = BTreeSet::from_iter(0..program.enums.len());
     let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
     let identities =
@@ -65,16 +82,20 @@ pub fn versions(program: &Program) -> BTreeMap<StepId, u64> {
             false
         });
     }
-    versions_with(program, unstored)
+    unstored
 }
 
 /// The versions in journals of formats 18 to 21, which have only the names of enums.
 pub fn former_versions(program: &Program) -> BTreeMap<StepId, u64> {
-    versions_with(program, BTreeSet::new())
+    versions_with(program, BTreeSet::new(), false)
 }
 
-fn versions_with(program: &Program, whole_enums: BTreeSet<EnumId>) -> BTreeMap<StepId, u64> {
-    let mut digester = Digester { whole_enums, ..Digester::new(program, Cover::Everything) };
+fn versions_with(
+    program: &Program,
+    whole_enums: BTreeSet<EnumId>,
+    covers_exchanged_enums: bool,
+) -> BTreeMap<StepId, u64> {
+    let mut digester = Digester { whole_enums, covers_exchanged_enums, ..Digester::new(program, Cover::Everything) };
     digester.declarations();
     digester.workflows
 }
@@ -92,6 +113,8 @@ struct Digester<'a> {
     cover: Cover,
     /// The enums whose variants are covered wherever their names are.
     whole_enums: BTreeSet<EnumId>,
+    /// Whether a service covers the other enums that it is sent, or answers with.
+    covers_exchanged_enums: bool,
     /// Whether a `?` field counts only where it is read or written, and not as part of its record's type.
     skips_optional_fields: bool,
     /// What stands for each variable: the digest of its value if a `let` binds it, and otherwise of where it is bound.
@@ -117,6 +140,7 @@ impl<'a> Digester<'a> {
             program,
             cover,
             whole_enums,
+            covers_exchanged_enums: false,
             skips_optional_fields: false,
             variables,
             bound_at,
@@ -240,7 +264,8 @@ impl<'a> Digester<'a> {
             let provisos = answers.iter().zip(0..).filter_map(|(answer, index)| this.provisos(index, answer));
             list(sent.into_iter().chain(headers).chain(provisos))
         });
-        node(name, [text(method.name()), self.bearer(*bearer), variant(encoding), *retry_seconds, fits, sent])
+        let parts = [text(method.name()), self.bearer(*bearer), variant(encoding), *retry_seconds, fits, sent];
+        node(name, parts.into_iter().chain(self.exchanged_enums(service).filter(|_| self.covers_exchanged_enums)))
     }
 
     fn provisos(&mut self, index: u64, answer: &Answer) -> Option<u64> {

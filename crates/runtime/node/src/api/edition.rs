@@ -8,6 +8,8 @@ pub struct Edition {
     pub clauses: &'static [(&'static str, &'static str, Bound, u64)],
     /// A digest of the rules, or 0 if there are none.
     pub rules: u64,
+    /// How many times the ordinary budget each event has.
+    pub budget_factor: usize,
     /// The states whose seals are all decided at one constant key, each with the role of that.
     pub global_seals: &'static [(TableId, RoleId)],
     /// Where this version finds values in a request's body or query, or `None` if it refuses it for anything but its token.
@@ -32,8 +34,15 @@ type Places = std::collections::BTreeSet<Vec<&'static str>>;
 
 impl Edition {
     /// For a program that no compiler wrote.
-    pub const NONE: Edition =
-        Edition { clauses: &[], rules: 0, global_seals: &[], values_read: |_| None, source: "", steps: &[] };
+    pub const NONE: Edition = Edition {
+        clauses: &[],
+        rules: 0,
+        budget_factor: 1,
+        global_seals: &[],
+        values_read: |_| None,
+        source: "",
+        steps: &[],
+    };
 
     /// Whether this version accepts a request which the `other` would refuse, or of which it would ignore some value.
     pub fn reads_more_than(&self, other: &Edition, request: &Request) -> bool {

@@ -147,11 +147,7 @@ impl Gateway {
         let cx = Cx::of_request(self.settings.clone(), env.clocks.wall(env.now));
         if self.is_for_a_newer_version(request) {
             covered("request was for a newer version");
-            return respond(
-                env,
-                id,
-                Reply::refused("This request is for a version that is not served here. Nothing was stored."),
-            );
+            return respond(env, id, for_a_newer_version());
         }
         let routed = match (self.route)(cx.clone(), request) {
             Ok(routed) if self.closed.iter().any(|name| name == routed.name) => {
@@ -269,6 +265,13 @@ impl Gateway {
         let next = task.flow.resume(outcome);
         let is_partly_done = task.has_stored && (is_denied || matches!(next, Next::RuntimeError(_)));
         let (step, op) = match next {
+            // This may be the repeat of a request that has taken effect within a larger budget.
+            Next::RuntimeError(reply)
+                if self.newer.iter().any(|it| it.budget_factor > self.served.budget_factor)
+                    && reply == Reply::over_budget() =>
+            {
+                return task.give_up(env, caller, id, for_a_newer_version);
+            }
             Next::Reply(reply) | Next::RuntimeError(reply) => {
                 task.stop(env, caller);
                 return task.respond(env, id, if is_partly_done { Reply::partly_done() } else { reply });
@@ -514,6 +517,10 @@ fn closed() -> Reply {
     Reply::refused(
         "This node cannot check this route's token as the service requires. Nothing was stored; try another.",
     )
+}
+
+fn for_a_newer_version() -> Reply {
+    Reply::refused("This request is for a version that is not served here. Nothing was stored.")
 }
 
 fn too_late() -> Reply {

@@ -58,6 +58,8 @@ pub struct Cluster {
     /// What the nodes of `FLOWS` run, if it is not the usual program.
     pub edited: Option<&'static Program>,
     pub edited_gateway: Option<&'static Program>,
+    /// The version that nodes serve, if it is not their newest.
+    pub served: Option<u64>,
     /// What the nodes of `UNITS` run, if it is not the usual program.
     pub edited_units: Option<&'static Program>,
     /// What the nodes of `SETS` run, if it is not the usual program.
@@ -187,7 +189,7 @@ impl Cluster {
             cluster,
             settings: vec![self.settings.clone(); program.versions().count()],
             front: self.fronts,
-            version: None,
+            version: self.served,
             seed,
             tuning,
             bare_addresses: self.bare_addresses.clone(),

@@ -1,6 +1,6 @@
-//! Replicas that restart with a new rule, or with a higher limit.
+//! Replicas that restart with a new rule, or with a higher limit, and gateways whose budget an edit has raised.
 
-use becalm_node::{Edition, Program, SECOND, Schema, Table, TableKind};
+use becalm_node::{Edition, Part, Program, Reply, Routed, SECOND, Schema, Table, TableKind};
 
 use crate::cluster::{Cluster, GATE, SETS};
 use crate::deltas::WATCHED_SETS;
@@ -87,4 +87,29 @@ fn a_reservation_that_was_granted_outlasts_a_raised_limit_although_the_key_fills
     cluster.cut_links.clear();
     assert_eq!(cluster.ask("pay k 1"), "Done");
     assert!(cluster.ask("read k").ends_with("paid"));
+}
+
+static OVER_BUDGET: Program = Program {
+    part: Part::Gateway {
+        route: |_, _| Ok(Routed { name: "", durable: true, flow: Box::pin(async { Err(Reply::over_budget()) }) }),
+    },
+    ..GATEWAY
+};
+static WITH_THE_SAME_BUDGET: Program =
+    Program { schema: &Schema { version: 2, ..SCHEMA }, earlier: &[&OVER_BUDGET], ..OVER_BUDGET };
+static WITH_A_LARGER_BUDGET: Program = Program {
+    schema: &Schema { version: 2, edition: Edition { budget_factor: 3, ..Edition::NONE }, ..SCHEMA },
+    ..WITH_THE_SAME_BUDGET
+};
+
+#[test]
+fn a_request_is_not_refused_for_its_cost_while_a_newer_version_may_have_afforded_it() {
+    let cases =
+        [(&WITH_A_LARGER_BUDGET, 1, "503"), (&WITH_A_LARGER_BUDGET, 2, "422"), (&WITH_THE_SAME_BUDGET, 1, "422")];
+    for (program, served, status) in cases {
+        let mut cluster = Cluster::new();
+        (cluster.edited_gateway, cluster.served) = (Some(program), Some(served));
+        cluster.start(GATE);
+        assert_eq!(cluster.ask("pay k 1"), status);
+    }
 }

@@ -76,10 +76,6 @@ fn a_state_that_a_workflow_uses_after_a_call_gets_its_lifetime_in_two_edits() {
 
 #[test]
 fn a_workflows_version_has_the_whole_of_each_enum_that_no_state_has() {
-    let versions = |text: &str| {
-        let program = becalm_resolve::resolve(text).unwrap();
-        Vec::from_iter(becalm_emit::workflow_versions(&program).into_iter().map(|it| it.1))
-    };
     for variants in ["cancel, ship, hold, refund", "ship, hold", "ship, hold, refund(Int)"] {
         assert!(!versions(&edited(PROGRAM, ("ship, hold, refund", variants))).contains(&versions(PROGRAM)[0]));
     }
@@ -106,4 +102,73 @@ fn of_two_carried_programs_with_one_version_of_a_workflow_the_one_with_more_vari
         code.matches("version::VISIT,|cx").count() + code.matches("version::VISIT,fold_").count()
     };
     assert_eq!(["src/earlier_1.rs", "src/earlier_2.rs"].map(entries), [0, 2]);
+}
+
+const CARDS: &str = r#"
+role Desk by user: Text, replicas 3
+enum Brand { visa }
+enum Method { cash, card({ digits: Text, brand: Brand }) }
+enum Reason { funds }
+enum Status { succeeded, failed(Reason) }
+state methods at Desk: Ordered<Method> = Method.cash
+state statuses at Desk: Set<Status>
+service charge(method: Method) = POST "http://bank/charge" {
+  json { method } retry for 23 hours answer 200 paid: { status: Status } answer 200 odd: {}
+}
+request buy(user: Text, id: Text) = PUT "/{user}/{id}"
+buy
+  |> once id at Desk[user]
+  |> read methods[user] as method ordered "any"
+  |> call charge(method) as receipt else odd => reply 0
+  |> merge receipt.status into statuses[user]
+  |> reply 1
+"#;
+
+/// Edits of [`CARDS`] that change what its call sends, or what a response means.
+const CHANGED_CALLS: [(&str, &str); 4] = [
+    ("digits: Text", "number was digits: Text"),
+    ("{ visa }", "{ blue was visa }"),
+    ("failed(Reason)", "failed(Reason), refunded"),
+    ("{ funds }", "{ funds, fraud }"),
+];
+
+/// The first is the one under which it admits workflows.
+fn versions(text: &str) -> Vec<u64> {
+    let program = becalm_resolve::resolve(text).unwrap();
+    Vec::from_iter(becalm_emit::workflow_versions(&program).into_iter().map(|it| it.1))
+}
+
+#[test]
+fn an_edit_of_a_stored_enum_that_changes_a_call_takes_over_no_workflow() {
+    for edit in CHANGED_CALLS {
+        let after = edited(CARDS, edit);
+        assert!(!versions(&after).contains(&versions(CARDS)[0]), "{edit:?}");
+        assert!(!versions(CARDS).contains(&versions(&after)[0]), "{edit:?}");
+        assert_eq!(refusals(CARDS, &after, at_once()), "", "{edit:?}");
+    }
+    assert!(versions(CARDS).contains(&0xd680_eb97_aa40_dd44), "journals of formats 18 to 24 have this version");
+}
+
+#[test]
+fn a_stored_enum_that_is_only_sent_gains_a_variant_in_one_edit() {
+    let grown = edited(CARDS, ("brand: Brand })", "brand: Brand }), bank({ iban: Text })"));
+    assert_eq!(versions(&grown), versions(CARDS));
+}
+
+#[test]
+#[should_panic = "an earlier release's workflow is taken over"]
+fn nor_is_a_workflow_that_an_earlier_release_admitted_taken_over() {
+    let (former, after) = (*versions(CARDS).last().unwrap(), edited(CARDS, CHANGED_CALLS[0]));
+    assert!(!versions(&after).contains(&former), "an earlier release's workflow is taken over");
+}
+
+#[test]
+fn retiring_a_state_lowers_no_budget() {
+    let factor = |text: &str| becalm_resolve::resolve(text).unwrap().budget_factor();
+    for (role, replicas) in [("Desk", 3), ("Wide", 5)] {
+        let others = format!("{CARDS} role Wide by id: Text, replicas 5\n");
+        assert_eq!(factor(&others), 1);
+        assert_eq!(factor(&format!("{others} state tags at {role}: Set<Text> limit 9 ordered \"any\"")), replicas);
+        assert!(factor(&format!("{others} retired state tags")) >= replicas);
+    }
 }
