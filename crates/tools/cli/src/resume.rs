@@ -33,7 +33,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let waivers =
         Waivers { open_takes: args.takes.open_takes_are_sold, unpromoted_reservations: args.keys_stay_frozen };
-    let resumed = admin.resume(&args.foundings, waivers, &needed::by_cluster(&admin)?, &args.waive)?;
+    let resumed = admin.resume(&args.foundings, waivers, &needed::by_cluster(&args.cluster, &admin)?, &args.waive)?;
     resumed.iter().for_each(|shard| println!("The shard of {} is resumed.", admin.names(&shard.replicas)));
     if resumed.iter().any(|shard| shard.is_drill) {
         println!("{}", becalm_launch::restored::DRILL);

@@ -133,6 +133,19 @@ pub fn check_settings(cluster: &Cluster, versions: &[Loaded], served: u64) -> Re
 /// Begins the line of a cluster file that names the version from before the last upgrade, whether or not that has got anywhere.
 const WAY_BACK: &str = "# Served before the last `becalm upgrade`: ";
 
+/// Begins the line that names the newest version of a restored cluster's binaries. An upgrade to an earlier one builds others.
+const AWAITED: &str = "# To be served before `becalm resume`: ";
+
+fn noted(cluster: &Existing, start: &str) -> Result<Option<u64>> {
+    let text = becalm_cluster::read_text(cluster.file()?)?;
+    Ok(text.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(start)?, 16).ok()))
+}
+
+/// The version that a restored cluster has yet to serve again, by an earlier upgrade's note.
+pub fn awaited(cluster: &Existing, running: &Running) -> Result<Option<u64>> {
+    Ok(noted(cluster, AWAITED)?.filter(|version| !running.served().contains(version)))
+}
+
 impl Args {
     /// A rollout must reach every machine, so it needs the map that the nodes follow.
     pub fn load_cluster(&self) -> Result<Cluster> {
@@ -141,15 +154,22 @@ impl Args {
     }
 
     pub fn note_way_back(&self, version: u64) -> Result<()> {
+        self.note(WAY_BACK, Some(version))
+    }
+
+    pub fn note_awaited(&self, version: Option<u64>) -> Result<()> {
+        self.note(AWAITED, version)
+    }
+
+    fn note(&self, start: &str, version: Option<u64>) -> Result<()> {
         self.rewrite(|text| {
-            let others = text.split_inclusive('\n').filter(|line| !line.starts_with(WAY_BACK));
-            format!("{WAY_BACK}{version:016x}\n{}", String::from_iter(others))
+            let others = text.split_inclusive('\n').filter(|line| !line.starts_with(start));
+            version.map(|it| format!("{start}{it:016x}\n")).unwrap_or_default() + &String::from_iter(others)
         })
     }
 
     pub fn way_back(&self) -> Result<Option<u64>> {
-        let text = becalm_cluster::read_text(self.cluster.file()?)?;
-        Ok(text.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(WAY_BACK)?, 16).ok()))
+        noted(&self.cluster, WAY_BACK)
     }
 
     fn rewrite(&self, change: impl Fn(&str) -> String) -> Result<()> {

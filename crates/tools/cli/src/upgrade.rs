@@ -10,6 +10,7 @@ use becalm_edits::Terms;
 use becalm_operate::admin::{Admin, TIMEOUT};
 
 use crate::load::{Loaded, Source, load_sparing};
+use crate::reconcile::needed;
 use crate::rollout::{self, Running, check_settings};
 use crate::versions::{self, Bygone, Fate, REMEMBERED, version_of};
 
@@ -59,6 +60,11 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
     check_new_roles(&cluster, &versions[0])?;
     becalm_launch::terms::refuse(&shortfalls)?;
     old.iter().try_for_each(|&old| rollout.note_way_back(old))?;
+    if cluster.restore.is_some() {
+        let is_held = admin.ask_all().iter().flatten().any(|status| status.held.is_some());
+        let awaited = is_held.then(|| needed::later_version(&rollout.cluster, &running)).transpose()?;
+        rollout.note_awaited(awaited.flatten())?;
+    }
     let build = rollout.build(&versions, &history, consent)?;
     if let Some(old) = old.filter(|_| !running.served().contains(&new)) {
         println!("Giving every node version {new:016x}, while {old:016x} is served");
@@ -153,7 +159,13 @@ fn bygone(running: &Running, served: &Loaded) -> Result<Vec<Bygone>> {
         })
     };
     let mut all = others.enumerate().map(describe).collect::<Result<Vec<_>>>()?;
-    all.extend(running.history()?.into_iter().filter(|it| seen.insert(version_of(it))).map(Bygone::uncarried));
+    // A restore can bring back the workflows of a version that has been dropped since.
+    let uncarried = |version: Loaded| {
+        let needed = becalm_launch::needed_when_carried(&version.program);
+        let has_its_settings = needed.iter().all(|it| running.admin.cluster.settings.contains_key(&it.name));
+        Bygone { has_its_settings, ..Bygone::uncarried(version) }
+    };
+    all.extend(running.history()?.into_iter().filter(|it| seen.insert(version_of(it))).map(uncarried));
     // The first node may have an older build than the others.
     all.sort_by_key(|it| it.fate != Fate::RolledBack);
     Ok(all)

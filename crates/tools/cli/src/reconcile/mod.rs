@@ -142,7 +142,7 @@ fn list(existing: &Existing) -> Result<()> {
     }
     obstacles.all.iter().try_for_each(|obstacle| writeln!(out, "{obstacle}"))?;
     ensure!(obstacles.all.is_empty(), "finish what is listed, and run this again");
-    for omission in admin.omissions(&obstacles.held, &needed::by_cluster(&admin)?)? {
+    for omission in admin.omissions(&obstacles.held, &needed::by_cluster(existing, &admin)?)? {
         writeln!(out, "Before you resume: {}", omission.words)?;
     }
     let foundings = Vec::from_iter(obstacles.held.iter().map(|shard| founding::name(shard.founding))).join(" ");

@@ -5,25 +5,43 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use becalm_cluster::guards::{Consents, Memory};
 use becalm_ir::{Flow, Op, Program, RoleId, State, StateId, StateKind, Step};
+use becalm_launch::terms::route_of;
 use becalm_operate::admin::Admin;
 use becalm_operate::reconcile::{Needed, Reconciliation};
 
 use super::corrections::onces;
+use crate::cluster::Existing;
 use crate::load::Loaded;
-use crate::rollout::Running;
+use crate::rollout::{self, Running};
 use crate::versions;
 
 /// Those of each version that a node serves, and of each node's newest, which the forgotten time may have had too.
-pub fn by_cluster(admin: &Admin) -> Result<Vec<Needed>> {
+pub fn by_cluster(existing: &Existing, admin: &Admin) -> Result<Vec<Needed>> {
     let (running, mut all) = (Running::even_while_moving(admin)?, BTreeMap::new());
-    let newest = running.nodes.iter().filter_map(|(_, it)| it.carries.first().copied());
-    for version in BTreeSet::from_iter(newest.chain(running.served())) {
-        let loaded = running.load(version)?;
-        let is_forgotten = admin.cluster.restore.is_some() && is_ahead_of_the_data(&running, version, &loaded)?;
-        let needed = by_program(&loaded.program).into_iter().chain(is_forgotten.then(|| upgrade_to(version)));
-        all.extend(needed.map(|it| (it.reconciliation, it)));
+    for version in BTreeSet::from_iter(newest(&running).into_iter().chain(running.served())) {
+        all.extend(by_program(&running.load(version)?.program).into_iter().map(|it| (it.reconciliation, it)));
     }
-    Ok(all.into_values().collect())
+    Ok(later_version(existing, &running)?.map(upgrade_to).into_iter().chain(all.into_values()).collect())
+}
+
+fn newest(running: &Running) -> BTreeSet<u64> {
+    running.nodes.iter().filter_map(|(_, it)| it.carries.first().copied()).collect()
+}
+
+/// The version that a restored cluster may have served after its backup, and must serve again.
+pub fn later_version(existing: &Existing, running: &Running) -> Result<Option<u64>> {
+    if running.admin.cluster.restore.is_none() {
+        return Ok(None);
+    }
+    if let Some(version) = rollout::awaited(existing, running)? {
+        return Ok(Some(version));
+    }
+    for version in newest(running) {
+        if is_ahead_of_the_data(running, version, &running.load(version)?)? {
+            return Ok(Some(version));
+        }
+    }
+    Ok(None)
 }
 
 /// Whether a version that no node serves stores or promises something that the cluster's data knows nothing of.
@@ -36,14 +54,24 @@ fn is_ahead_of_the_data(running: &Running, version: u64, loaded: &Loaded) -> Res
     let mut is_known =
         memory.guards == running.guards() && running.nodes.iter().any(|(_, it)| it.clauses.covers(&clauses));
     for served in running.served() {
-        is_known &= crate::rollback::reopened(running.admin.cluster, loaded, &running.load(served)?).is_empty();
+        let served = running.load(served)?;
+        is_known &= crate::rollback::reopened(running.admin.cluster, loaded, &served).is_empty()
+            && !has_removed_a_route(&loaded.program, &served.program);
     }
     Ok(!is_known && !running.served().contains(&version))
 }
 
+/// To remove a request shuts every client out of it, as when one with a token takes its place.
+fn has_removed_a_route(later: &Program, earlier: &Program) -> bool {
+    earlier.requests.iter().any(|was| {
+        let has_its_name = |now| later.first_name_of_request(now) == earlier.first_name_of_request(was);
+        !later.requests.iter().any(|now| has_its_name(now) || route_of(now) == route_of(was))
+    })
+}
+
 fn upgrade_to(version: u64) -> Needed {
     let advice = format!(
-        "The backup lacks some of the states, lifetimes or tokens of version {version:016x}. \
+        "The backup lacks some of the states, lifetimes, tokens or closed routes of version {version:016x}. \
          If a gateway has served that since the backup, serve it again, with `becalm upgrade`. \
          Then repeat the requests and the counts since the backup"
     );

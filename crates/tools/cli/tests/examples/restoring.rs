@@ -259,6 +259,55 @@ fn a_restore_is_not_resumed_without_an_edit_since_the_backup_that_stores_or_prom
     }
 }
 
+const RESTART: &str = r#"--restart 'becalm stop --dir machine-$BECALM_ADDRESS &&
+    becalm start "$BECALM_CLUSTER" --machine $BECALM_ADDRESS --bin "$BECALM_BIN" --dir machine-$BECALM_ADDRESS'"#;
+
+#[test]
+fn nor_is_it_after_only_the_first_of_two_edits_if_the_second_removes_a_route() {
+    let fleet = Fleet::plan_named("two_edits");
+    fleet.launch();
+    let terminal = Terminal::open(&fleet, "new");
+    terminal.run("becalm backup $CLUSTER --to $PLACE");
+    [1, 2, 3].into_iter().for_each(|machine| fleet.stop(machine));
+    terminal.run(
+        "mkdir v1 v2 v3 && cp ../program.calm v1/two_edits.calm && sed 's/reply 1/reply 2/' v1/* > v2/two_edits.calm
+         grep -v show v2/* > v3/two_edits.calm
+         becalm build v3 --keep v2 --keep v1 --dir built && ln -sfn $PWD/built/bin ../bin",
+    );
+    restore_on_three_machines(&fleet, &terminal);
+    let resume = terminal.run("becalm reconcile list .").split_once("run: ").unwrap().1.trim().to_owned();
+    for version in ["v2", "v3"] {
+        assert!(terminal.run(&format!("! {resume}")).contains("--waive later-version"));
+        terminal.run(&format!("becalm upgrade . {version} {RESTART}"));
+    }
+    terminal.run(&resume);
+}
+
+#[test]
+fn a_repeated_upgrade_carries_the_dropped_version_that_the_backups_workflows_need() {
+    let fleet = Fleet::plan_named("two_edits");
+    fleet.launch();
+    let (old, new) = (Terminal::open(&fleet, "old"), Terminal::open(&fleet, "new"));
+    let upgrade = |n| {
+        let restart = RESTART.replace("machine-$BECALM_ADDRESS", "../m${BECALM_ADDRESS##*.}");
+        old.run(&format!(
+            "mkdir ../v{n} && sed 's/reply true/reply {n}/' ../program.calm > ../v{n}/two_edits.calm
+             becalm upgrade $CLUSTER ../v{n} --accept-repeats {restart}"
+        ))
+    };
+    fleet.client(1).assert_waits("PUT /pads/a/wait {}");
+    upgrade(2);
+    old.run("becalm backup $CLUSTER --to $PLACE");
+    fleet.client(1).ok(r#"POST /pads/a {"note": "a"}"#);
+    wait_for(|| fleet.workflows().is_empty().then_some(()));
+    (3..=5).for_each(|n| _ = upgrade(n));
+    [1, 2, 3].into_iter().for_each(|machine| fleet.stop(machine));
+    new.run(r#"ln -sfn "$(dirname "$(ls -t ../builds/*/built | head -1 | xargs realpath)")/bin" ../bin"#);
+    restore_on_three_machines(&fleet, &new);
+    assert!(new.run("! becalm reconcile calls .").contains("the binaries lack its code"));
+    new.run(&format!("becalm upgrade . ../v3 --accept-repeats {RESTART} && becalm reconcile calls ."));
+}
+
 // Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the old cluster serves beside its restore")]

@@ -30,7 +30,16 @@ impl Admin<'_> {
     pub fn restored_calls(&self, patience: Duration, mut report: impl FnMut(u64)) -> Result<Vec<StuckCall>> {
         let deadline = Instant::now() + patience;
         loop {
-            let listed = self.examined_workflows().map(|all| {
+            let workflows = self.examined_workflows();
+            if let Some((_, it)) = workflows.iter().flatten().find(|it| it.1.waits_for == WaitsFor::Program) {
+                bail!(
+                    "workflow {} may have a call that cannot be listed, since the binaries lack its code, {:016x}. Repeat each \
+                     `becalm upgrade` since the backup, or restart the nodes on a build that was given that version with `--keep`",
+                    it.workflow,
+                    it.version
+                );
+            }
+            let listed = workflows.map(|all| {
                 Vec::from_iter(
                     all.into_iter().filter_map(|it| it.1.stuck_call).filter(|call| call.may_have_been_decided),
                 )
