@@ -71,7 +71,7 @@ class LargeCarts(Courtesy):
         if len(c.gateways) != c.replicas or len(c.shards["cart"]) > 1:
             raise SystemExit("overfull_carts needs gateways, and one shard of carts")
         c.wanted.append("views of sealed carts that are past their limit")
-        sides = list(zip(c.gateways, c.shards["cart"][0]))
+        sides, sizes = list(zip(c.gateways, c.shards["cart"][0])), []
 
         async def work(shop, rng):
             cart = shop.new_cart()
@@ -97,7 +97,7 @@ class LargeCarts(Courtesy):
             await adds
             await asyncio.to_thread(self.heal, 7)
             lines = (await shop.insist(rng, "view", cart, {}))["reply"].get("lines", [])
-            c.notes.append(f"racing adds left {len(lines)} lines in a cart")
+            sizes.append(len(lines))
             await shop.insist(rng, "add", cart, shop.longest_line(10**6))
             await shop.insist(rng, "checkout", cart, shop.order(rng, declines=1))
             await shop.insist(rng, "checkout", cart, shop.order(rng, declines=0))
@@ -108,6 +108,7 @@ class LargeCarts(Courtesy):
         for _ in range(2):
             time.sleep(3)
             self.visit(work, GatedClient)
+        self.expect(max(sizes, default=0) > 2 * FULL, f"racing adds leave a cart with over twice its limit: {sizes} lines")
 
     def just_filled(self) -> None:
         """A replica misses a cart's last facts, for too short a time to be missed itself, and no peer can repair it. New lines
