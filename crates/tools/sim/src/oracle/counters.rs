@@ -71,8 +71,9 @@ impl CounterLog {
     /// The beginning of the span, and each moment within it at which what is known of the counter changes.
     fn instants(&self, span: Span) -> impl Iterator<Item = Instant<'_>> {
         let increments = self.increments.iter().flat_map(|it| [it.span.began, it.span.ended]);
-        let takes =
-            self.takes.iter().flat_map(|it| [it.span.began, it.span.ended, it.ending.span.began, it.ending.gone]);
+        let takes = self.takes.iter().flat_map(|it| {
+            [it.span.began, it.span.ended, it.ending.span.began, it.ending.withdrawn_commit, it.ending.gone]
+        });
         let within = increments.chain(takes).filter(move |at| span.began < *at && *at < span.ended);
         [span.began].into_iter().chain(within).map(move |at| Instant { log: self, of: span, at })
     }
@@ -100,7 +101,8 @@ impl Instant<'_> {
     }
 
     fn fewest_untaken(&self) -> i128 {
-        self.acknowledged() - self.units(|take| take.is_committed() && take.ending.span.began <= self.at)
+        let has_begun = |take: &Take| take.is_committed() && take.ending.span.began <= self.at;
+        self.acknowledged() - self.units(|take| has_begun(take) || take.ending.withdrawn_commit <= self.at)
     }
 
     /// Each increment and each take that is in doubt counts in full or not at all.
@@ -125,7 +127,9 @@ impl Instant<'_> {
     }
 
     fn may_be_out(&self, take: &Take) -> bool {
-        self.may_be_held(take) || take.is_committed() && take.span.began <= self.at
+        self.may_be_held(take)
+            || take.is_committed() && take.span.began <= self.at
+            || take.ending.withdrawn_commit <= self.at
     }
 
     fn may_be_held(&self, take: &Take) -> bool {

@@ -113,6 +113,8 @@ pub struct Ending {
     pub span: Span,
     /// The note, if it was committed.
     pub committed: Option<Bytes>,
+    /// When a commit began that a forced recovery then left to an operator, or `NEVER`. It may have reached the counter.
+    pub withdrawn_commit: Moment,
     /// The moment by which every counter knows how the hold ended: the workflow is over, or the whole cluster has been
     /// quiescent.
     pub gone: Moment,

@@ -487,7 +487,12 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         let gone = settled.min(workflow.map_or(NEVER, |workflow| workflow.finished));
         // What is given back is back before the answer.
         let gone = if committed.is_none() { gone.min(told_at) } else { gone };
-        Ending { span: Span { run: Some(run), began, ended }, committed, gone }
+        // An operator's release gives nothing back if a commit from before the recovery has reached the counter.
+        let recovered = self.runs.in_doubt.get(&run).copied().unwrap_or(0);
+        let unlogged = workflow.filter(|it| it.is_abandoned).into_iter().flat_map(|it| &it.unexpected_steps);
+        let commits = unlogged.filter_map(settles).filter(|it| it.2.is_some() && it.0 < recovered);
+        let withdrawn_commit = commits.map(|it| it.0).min().unwrap_or(NEVER);
+        Ending { span: Span { run: Some(run), began, ended }, committed, withdrawn_commit, gone }
     }
 }
 
