@@ -1271,6 +1271,48 @@ The fixture `recovered` is back in the test of recuts. The older `MaybeMerged` i
 | K204 | Mended. `verify/upgrade/run` was left out until 21f66a47. |
 | K181 | **Still loose.** The argument holds for a workflow that had told 422. But one that wrongly tells 500 passes if its shard is recovered at any later time. Mend: allow the 500 only if it was first told after that founding. |
 | K187 | **Still loose,** as its row says. No answer is at stake. |
-| K177, K178, K184, K190, K192, K193, K198, K201 to K203, K205, K209, K212 to K217, K219 | **Open,** as their rows say. |
+| K177, K178, K184, K190, K192, K193, K198, K201 to K203, K205, K209, K212 to K217, K219 | **Open** at that reading. See [below](#the-rows-that-were-left). |
 
 After that reading, `_recounts.py` was made to demand its recount, and to waive an empty list. It was not run.
+
+## After 175a6a4e
+These are their author's accounts.
+
+### The simulator's excuses
+Each planted bug was taken out again.
+
+| Excuse | Now | Evidence |
+| --- | --- | --- |
+| `Expired` in a run with edits | Only for the steps whose ends the ledger judges. That now includes a rule's retired target. | A false `Expired` for a take was caught before too, since the emitted code panics at it. No program has a retired target, so that part was **not seen to fail.** |
+| K181: 500 where the reference has 422 | Only if it was first told after the founding, or after its seal met a key in doubt. | With a wrong 500 planted for one key in 16, three more of 300 seeds of `half_done` fail. A wrong 500 that is stored before a recovery, and first told after it, still passes. |
+| `MaybeMerged` | Short lifetimes excuse nothing. The world notes which clocks time each merge, and how old its leader's readings are. Only those clocks, and only that shard's founding, count. A recovery elsewhere counts only for an expired seal, in a program that erases. | With every overtaken merge of a workflow doubted, two more of 150 seeds of `expiring` fail. With every merge doubted that the runtime takes for old, all 1,204 had a reason. |
+| A replica's word that its disk is unconfirmed | It is not believed once the replica has been in unbroken contact with all its peers for 10 s. | The longest that we saw in 900 seeds was 6 s. **Not seen to fail:** a replica that is never confirmed already broke "replicas converge". Within the 10 s its word is still taken. |
+
+The narrower rule for merges failed seed 71 of `answers_kept`, whose merge was 0.3 s old. A packet from a peer's earlier process had arrived 5 s late, and that peer's clock had been set ahead at its restart.
+A node cannot tell which of two processes is the later, so it took the old reading, and its merge looked 830 s old. That errs on the safe side, as [the rule](overtaken-merges.md) says, and the world now notes such packets.
+
+### The rows that were left
+| Row | Test | Outcome |
+| --- | --- | --- |
+| K177 | `restoring.rs` exports only after `resume` | No change. A workflow in mid-step keeps its key frozen while its shard is held, so the old demand cannot hold under load. Each restore in `backups.rs` is exported while it is held. |
+| K178 | `starved_machine` | Put back: every starved replica must say so. In one run both did, with 91% and 100%. That run had one timed finding, an unhealthy `status` at a load of 190. Each replica still gets a core for its scrape. |
+| K184 | A watermark that passes suspended folds | Traced, and unchanged. With the default memory, 20 to 40 of its 40 workflows are being looked at, at each of 70 moments, and no watermark passes those. Their folds are sent again and logged, which would hide the copies that the test looks for. |
+| K187 | Bounds on allocations | **Not put back.** A view allocates 17.1 times and a checkout 275.6, where the old bounds were 16.5 and 274. Each bound is within 0.5 of its count, so one more allocation fails. |
+| K190 | The run `reconciled` | The old wait was wrong, since shoppers always have calls. Each workflow that is in flight before `resume` must now end. One run held, but had no such workflow. |
+| K192 | The 20 s of an edit | Stricter. The keys are watched during the rollout too. They count from the writes, as the language says. |
+| K193 | The race for a cart's limit | Stricter. A cart must pass twice its limit. Three runs held: their carts had 2,456 to 2,640 lines with three replicas, and 4,258 and 5,120 with five. |
+| K198 | The limit of `narrow.py` | No change. It is a benchmark, which judges at both 100 ms and 400 ms, and names the limit beside each result. |
+| K201 | Twice the budget, and 32 MiB | **Still loose.** The manual promises no hard limit, so there is no other figure to hold it to. |
+| K202 | The audit's excuses for 503 and for holds | **Still loose,** as [its README](../verify/audit/README.md#not-checked) says. No client can see a refusal's cause, or a cart's shard. |
+| K203 | Deadlines get 10 s in `parcels` | Unchanged. The scripted tests in `protocols/deadlines.rs` allow 7 s with no fault, and 40 s after restarts and leaps of a clock. **Early answers are still not timed** there. |
+| K205 | CI's short audit | Unchanged. The whole check wants a quiet machine, and does not fit in CI's time. It is run by hand, and the fuzz targets are too. |
+| K209 | The fuzzer's bound on packets | No change. Its damage can forge a lie, after which only the lack of a panic is promised. The simulator demands rest after every seed. |
+| K212 | The oracle judges keys apart, and shares the reference | **Open.** The language has no step on several keys at once, so the first is right. Only the audit judges without the reference. |
+| K213 | Leads that move under load | Commands outlast a move. Why leads move is still **not traced.** |
+| K214, K215 | The runs `rush` and `sick-disks` | **Open,** and [known issues](../docs/known-issues.md#overload). |
+| K216, K217 | Runs that miss their case, or are late, on a busy machine | **Not traced.** We had no quiet machine. |
+| K219 | Tests of draining | Unchanged. A starved node rightly refuses requests, so a machine that starves them can still fail them. |
+| K225 | What the simulator lacks | **Open.** It still has no moves and no exports, and never loses the map. Those are tested on real processes, and in a simulation of the agents. |
+
+### Stored data
+Formats 22, 23 and 24 now have fixtures and backups, each made by the commit that the manual names. The backups were made by the steps of `RECORD_BACKUP`, from a script. All opened whole at the first try. A format adds 14 to 24 s to the test.
