@@ -1316,3 +1316,18 @@ A node cannot tell which of two processes is the later, so it took the old readi
 
 ### Stored data
 Formats 22, 23 and 24 now have fixtures and backups, each made by the commit that the manual names. The backups were made by the steps of `RECORD_BACKUP`, from a script. All opened whole at the first try. A format adds 14 to 24 s to the test.
+### The other tests that changed
+| Test | Old, and new | Why |
+| --- | --- | --- |
+| The oracle's counters | **One new excuse.** A take may stay taken if some leader began its commit before a founding, no log has that commit's end, and an operator then abandoned the workflow. The oracle does not work out whether that commit arrived. | Seed 4 of `deadlines`, with backups, failed. The commit had reached its counter, so the operator's release rightly returned nothing. |
+| `allocations` | **Looser.** A checkout may allocate 277 times, where it had 276, and send 5,890 bytes, where it had 5,830. Expiry may add 18%, where it had 16.6%. | These are the costs of the fixes of 2020 and 1600: 276.8, 5,881 and 17.2%. |
+| `held.rs` | An add across a second fence gets `sealed`, where it got 504. The old assertion stays, with eras planted out. | A new era makes it ask again (2020). |
+| `quorums.rs`; the planted `EndedIncarnationKeepsItsVote` | A live replica stores the merge in two rounds, and the verdict is still 504. The planted bug also switches eras off. | Eras would mask it (2020). |
+| `budget.rs` | `%2e%2e` and `%2F` in a path's parameter get 422, where they were sent. | 1524. |
+| `round_trips.rs`, for format 21 | Each value must be what that release read. An entry of a map must survive unless that reader merged its key. | 0.4.0 lost the entry too. An expected failure keeps that loss. |
+| `refused_repeats.rs`, `same_bytes.rs` | To move a flag's entry needs consent. The random programs have more parts, so their seeds give other programs, and flags need only nest. | 1940. |
+| `fixtures/check.py` | It resumes a held shard, and demands that only format 18's `recovered` has one. | 1902. |
+| `restored_counts.rs`, `_recounts.py` | The first also runs `reconcile set`, and compares every booking. The second waives that. | 1901. |
+| `data_is_served_again_although_the_file_of_secrets_is_lost` | Deleted. A new test demands that no data folder has the seed. | Its fix was undone (1643). |
+| `data/tests/requests.rs` | The lists of bodies that are ignored and refused have changed. | They follow the reading of a route's first field (1305). |
+| Five expected failures | They must now pass. That of format 18's recovery now stops all its replicas before any restarts, as an upgrade does. | Their bugs are fixed. |
