@@ -27,7 +27,7 @@ fn every_mistake_planted_in_an_edit_is_caught() {
         (programs::new_field_ignored(), "no request is served in part"),
         (programs::new_rule_not_swept(), "rules reach their fixed point"),
     ] {
-        let failures = survey(&under_test, 0..200, &rolling_out(), programs::cores()).failures;
+        let failures = survey(&under_test, 0..2000, &rolling_out(), programs::cores()).failures;
         assert_eq!(failures.first().map(|(_, violation)| violation.promise), Some(promise), "{failures:?}");
     }
 }
