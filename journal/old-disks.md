@@ -11,8 +11,8 @@ After a boot, every byte that the replica can read is the same whether its disk 
 between the two is *proven*. One that is behind is an old disk, which waits for a new incarnation. One that is ahead has run on another machine, and proves nothing. An agent writes the file for an heir or a moved replica.
 The first version still proved an original whose copy had been adopted on the same machine, as after a move to a larger disk. Adoption now clears the original's file; `an_original_is_no_longer_proven_…` failed before that.
 
-**Without proof, a replica is unconfirmed.** That is logged in the start's first batch, so a restart, a move and an heir all keep it. Each write that the replica acknowledged is also on one of any majority that leaves it out. So it takes the word
-of that many peers that count, or else of all its peers, which must have their data and may be unconfirmed themselves ([1346](bugs/1346-two-reverted-disks-of-five.md)):
+**Without proof, a replica is unconfirmed.** That is logged in the start's first batch, so a restart, a move and an heir all keep it. It takes the word of all its peers,
+which must have their data and may be unconfirmed themselves. A majority was tried, twice ([1346](bugs/1346-two-reverted-disks-of-five.md), [2020](bugs/2020-vote-outlives-a-reverted-disk.md)):
 
 - It pulls their lattices by digests, as in catching up, and with them their fences and reservations.
 - Its Raft members start once it knows where their logs end, and their terms. They vote in none of those terms, and elect nobody whose log ends before the furthest.
@@ -32,7 +32,7 @@ of that many peers that count, or else of all its peers, which must have their d
 | Read the identity of an LVM, RAID, ZFS or btrfs volume | It is no longer needed. Any old volume is behind the memory anchor, or has none. |
 
 ## The cost
-- **After a boot, a replica of three needs both peers once,** and one of five needs all four, or three that count. If one machine is dead and another reboots, their shards refuse requests until the first is back or an operator runs `trust-disk`. So do they
+- **After a boot, a replica of three needs both peers once,** and one of five needs all four. If one machine is dead and another reboots, their shards refuse requests until the first is back or an operator runs `trust-disk`. So do they
   after a power cut that kills a machine or damages a disk, and no spare is called up meanwhile. They used to go on within a second.
 - A new pod or container has a new `/dev/shm`, so it is as after a boot. So is the first start of this release, and a start after systemd-logind has cleared the files of a user who has logged out.
 - A separate volume for anchors no longer spares that wait.
@@ -42,4 +42,3 @@ of that many peers that count, or else of all its peers, which must have their d
 - A machine whose memory went back with its disk, and a majority of a shard that went back with all who knew better. No node can see these.
 - An operator's false word. Witnesses then expose the replica as before, with the gaps of [337](bugs/337-machine-from-a-snapshot.md).
 - A volume that has run on another machine, or whose copy has, and that is put back exactly as this one left it, within one boot.
-- In a shard of five, by reading: a Raft leader that is cut off from the reverted replica, and so gives it no word, keeps its old acknowledgement of an entry that reaches a third member only afterwards. Votes for lattices [no longer outlive their disks](bugs/2020-vote-outlives-a-reverted-disk.md).

@@ -9,3 +9,5 @@
 **Fix.** A start that upgrades its folder deletes the memory anchor, so the replica is unconfirmed, as after a boot.
 
 **Test.** `a_folder_that_went_back_to_an_earlier_release_…` in `disk/history_tests.rs`. It fails with the fix taken out.
+
+**A kill in between.** Independent testing of the core killed that start after its rename and before the deletion, with slow syncs, and all three replicas waited again. The memory anchor is now deleted before the rename, and the test ends a start just there.

@@ -10,7 +10,7 @@ We had seen the same gap for a merge, and wrongly judged that anti-entropy repai
 
 ## Fix
 Each header names its sender's *era* (`eras.rs`). A replica begins a new one at each start, and before it answers the first pull of a peer's process. A reply from an era that the caller had not heard of when it asked starts the exchange again.
-So either the second voter stored the request before the pull, and passed it on, or its reply makes the caller ask the first again. The same holds among five, since any three peers include one of the other two voters.
+So either the second voter stored the request before the pull, and passed it on, or its reply makes the caller ask the first again.
 
 | Other option | Why not |
 | --- | --- |
@@ -19,8 +19,13 @@ So either the second voter stored the request before the pull, and passed it on,
 | Use the boot id as the era | A pause renews it, and a starved replica would then start exchanges again and again |
 | Let votes time out | A paused caller's clock bounds nothing that it can rely on |
 
+**Raft, among five.** The same testing then lost a committed entry. A paused leader kept the reverted replica's acknowledgement, and three other peers confirmed that replica without the leader's log. A candidate could keep a lost vote likewise.
+Raft's replies carry no round, so eras do not serve there. A replica now needs the word of every peer, as it always did among three, and the exception for a majority is deleted.
+
 ## Test
-`a_vote_for_a_fence_does_not_outlive_the_disk_that_gave_it` and `nor_does_a_vote_for_a_merge`, in `protocols/reboots.rs`. Both fail with the rule taken out.
+`nor_does_an_acknowledgement_that_only_a_leader_of_five_remembers` failed before that. So did
+`a_vote_for_a_fence_does_not_outlive_the_disk_that_gave_it`, before eras. `nor_does_a_vote_for_a_merge` is beside them, in `protocols/reboots.rs`.
 
 ## Cost
 Four bytes in each packet, and wire format 25. In the simulator a checkout now sends 5,881 bytes and allocates 276.8 times, where the limits were 5,830 and 276. An exchange that is in flight when one of its replicas starts, or is pulled from, takes another round trip or two.
+In a shard of five, a replica that reboots beside a dead or blank peer counts only after `trust-disk`. The other three go on.

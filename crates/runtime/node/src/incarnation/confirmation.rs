@@ -2,9 +2,10 @@
 //!
 //! A disk that is reverted in place has an anchor that agrees with its data, so after a boot it looks just like an intact one.
 //! Nor is it enough that no peer contradicts it, since a peer that has lost power may remember no later position. But each
-//! acknowledged write is also on one of any majority that leaves this replica out. So an *unconfirmed* replica pulls the
-//! lattices from such a majority, and elects no leader whose log ends before any of theirs. It keeps its incarnation, because
-//! after a power cut every replica is unconfirmed, and none could admit another.
+//! acknowledged write is also on some peer. So an *unconfirmed* replica pulls the lattices from all of them, and elects no
+//! leader whose log ends before any of theirs. A majority would not do, since a peer that is left out may still be counting
+//! a lost acknowledgement or vote. It keeps its incarnation, because after a power cut every replica is unconfirmed, and
+//! none could admit another.
 //!
 //! No timeout ends this, but an operator may vouch for the disk. `journal/old-disks.md` has the reasons and the cost.
 
@@ -28,8 +29,6 @@ pub struct Confirmation {
 /// What a peer that has its data has told this process.
 pub struct PeerWord {
     incarnation: Incarnation,
-    /// Whether the peer counted itself. Otherwise its disk may have gone back too.
-    is_confirmed: bool,
     log_ends: PerGroup<LogEnd>,
     pub terms: PerGroup<Term>,
     /// The buckets before this one have been pulled from the peer.
@@ -59,24 +58,13 @@ impl Lifecycle {
     /// Takes a peer's word, if it has its data and has heard from this process. An earlier heartbeat may be older than the
     /// writes that this replica has lost.
     pub(super) fn take_word(&mut self, env: &mut Env, peer: usize, header: &Header, heartbeat: &Heartbeat) {
-        let lacks_words = !self.are_enough(self.words());
         let is_usable = !self.is_waiting() && heartbeat.founding.is(&self.identity.founding);
         let Some(confirmation) = self.confirmation.as_mut().filter(|_| is_usable) else { return };
         let (word, incarnation) = (&mut confirmation.words[peer], header.incarnations[peer]);
-        let is_new = word.as_ref().is_none_or(|word| {
-            word.incarnation != incarnation || lacks_words && heartbeat.caught_up && !word.is_confirmed
-        });
+        let is_new = word.as_ref().is_none_or(|word| word.incarnation != incarnation);
         if is_new && heartbeat.has_its_data && header.last_seen.boot_id == self.boot.0 {
             let (log_ends, terms, number) = (heartbeat.log_ends, heartbeat.terms, env.random());
-            *word = Some(PeerWord {
-                incarnation,
-                is_confirmed: heartbeat.caught_up,
-                log_ends,
-                terms,
-                bucket: 0,
-                number,
-                send_at: env.now,
-            });
+            *word = Some(PeerWord { incarnation, log_ends, terms, bucket: 0, number, send_at: env.now });
         }
     }
 
@@ -84,13 +72,6 @@ impl Lifecycle {
     pub fn words(&self) -> impl Iterator<Item = &PeerWord> {
         let all = self.confirmation.iter().flat_map(|it| it.words.iter().flatten());
         all.filter(|word| self.identity.incarnations[word.incarnation.replica_index()] == word.incarnation)
-    }
-
-    /// Whether one of these peers has each write that this replica acknowledged, unless most of the shard has gone back. Two
-    /// reverted disks of five must not confirm each other.
-    fn are_enough<'a>(&self, words: impl Iterator<Item = &'a PeerWord>) -> bool {
-        let (all, confirmed) = words.fold((0, 0), |sums, word| (sums.0 + 1, sums.1 + usize::from(word.is_confirmed)));
-        all == self.peers.len() || self.is_majority(confirmed)
     }
 
     /// Whether a peer may pull from this replica. One that has lost its data must not go on from what may be an old disk.
@@ -102,21 +83,19 @@ impl Lifecycle {
     pub fn least_log_end(&self, group: u8) -> Option<LogEnd> {
         let furthest =
             self.words().filter_map(|word| word.log_ends.get(usize::from(group)).copied()).max().unwrap_or_default();
-        (self.confirmation.is_none() || self.are_enough(self.words())).then_some(furthest)
+        (self.confirmation.is_none() || self.words().count() == self.peers.len()).then_some(furthest)
     }
 
-    /// Ends the confirmation if this replica has pulled from enough peers, and its logs, which end at `log_ends`, reach theirs.
+    /// Ends the confirmation if this replica has pulled from all peers, and its logs, which end at `log_ends`, reach theirs.
     pub fn confirm_if_due(&mut self, env: &mut Env, disk: &mut Disk, log_ends: impl Iterator<Item = LogEnd>) {
         let Some(vouched_from) = self.confirmation.as_ref().map(|it| it.vouched_from) else { return };
         let can_confirm = |peer: usize| !self.is_silent(env.now, peer) && self.heard[peer].heartbeat.has_its_data;
-        let has_enough_peers =
-            self.peers.iter().all(|it| can_confirm(it.0)) || self.is_majority(self.peers_caught_up(env.now));
-        if env.now >= vouched_from && !has_enough_peers {
+        if env.now >= vouched_from && !self.peers.iter().all(|it| can_confirm(it.0)) {
             return self.trust_disk(env, disk);
         }
         let pulled = self.words().filter(|word| word.bucket >= disk.keys.buckets());
         let reaches = |(end, group)| self.least_log_end(group).is_some_and(|least| end >= least);
-        if self.are_enough(pulled) && log_ends.zip(0..).all(reaches) {
+        if pulled.count() == self.peers.len() && log_ends.zip(0..).all(reaches) {
             covered("confirmed by its peers");
             env.notice("has all that its peers have, and counts again");
             self.end_confirmation(env, disk);

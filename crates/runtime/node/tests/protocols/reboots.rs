@@ -69,7 +69,7 @@ fn a_reverted_member_elects_no_leader_that_lacks_what_it_had_acknowledged() {
 }
 
 #[test]
-fn two_reverted_disks_of_five_do_not_confirm_each_other_and_three_live_peers_confirm_one() {
+fn two_reverted_disks_of_five_do_not_confirm_each_other_and_all_four_peers_confirm_one() {
     let five = [SETS[0], SETS[1], SETS[2], GATE + 1, GATE + 2];
     let mut cluster = Cluster::with_shards(1, vec![vec![five.into()], vec![FLOWS.into()], vec![UNITS.into()]]);
     cluster.kill(five[4]);
@@ -87,6 +87,9 @@ fn two_reverted_disks_of_five_do_not_confirm_each_other_and_three_live_peers_con
     cluster.quiesce();
     cluster.kill(five[4]);
     reboot(&mut cluster, [five[0]]);
+    cluster.wait(3 * SECOND);
+    assert_eq!((cluster.status(five[0]).disk_unconfirmed, cluster.ask("read k").as_str()), (true, "open a"));
+    cluster.start(five[4]);
     cluster.wait(3 * SECOND);
     assert_eq!((cluster.status(five[0]).ready, cluster.ask("read k").as_str()), (true, "open a"));
 }
@@ -199,4 +202,40 @@ fn nor_does_a_vote_for_a_merge() {
     let add = revert_a_voter(&mut cluster, &[GATE], "add k b", bad);
     cluster.cut_links.remove(&(GATE, late));
     assert_eq!(cluster.answer(add), "504", "only {late} has it");
+}
+
+#[test]
+fn nor_does_an_acknowledgement_that_only_a_leader_of_five_remembers() {
+    let five = [UNITS[0], UNITS[1], UNITS[2], GATE + 1, GATE + 2];
+    let mut cluster = Cluster::with_shards(1, vec![vec![SETS.into()], vec![FLOWS.into()], vec![five.into()]]);
+    let [leader, bad, late, b, c] = five;
+    assert_eq!((cluster.ask("increment u 1").as_str(), cluster.leader(UNITS)), ("Done", leader));
+    cluster.wait(SECOND);
+    let (data, anchor) = (cluster.data(bad), cluster.anchors[&bad]);
+    cluster.disconnect(&[bad], &Vec::from_iter((0..=c).filter(|&it| it != leader)));
+    cluster.disconnect(&[leader], &[late, b, c]);
+    let increment = cluster.send("increment u 2");
+    cluster.wait(MILLISECOND);
+    cluster.kill(bad);
+    cluster.anchors.insert(bad, anchor);
+    cluster.put_data(bad, data);
+    cluster.pause(leader, |cluster| {
+        cluster.cut_links.retain(|link| link.0 != bad);
+        cluster.disconnect(&[late, b, c], &[late, b, c]);
+        cluster.disconnect(&[bad], &[b, c]);
+        reboot(cluster, [bad]);
+        cluster.wait(900 * MILLISECOND);
+    });
+    cluster.disconnect(&[bad], &[leader]);
+    cluster.disconnect(&[leader], &[bad]);
+    cluster.deliver_lost(leader, late);
+    assert_eq!(cluster.answer(increment), "Done");
+    cluster.kill(leader);
+    cluster.cut_links.clear();
+    cluster.cut_off.insert(late);
+    cluster.wait(10 * SECOND);
+    cluster.cut_off.clear();
+    cluster.start(leader);
+    cluster.quiesce();
+    assert_eq!(cluster.ask("count u"), "Units([2])");
 }

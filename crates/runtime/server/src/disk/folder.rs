@@ -15,22 +15,21 @@ use super::aside::Aside;
 use super::errors::{damage, is_damage};
 use super::files::{make_private, paths_in, read_durably, sync, sync_parents, unless_missing};
 use super::identity::{self, Identity, Label};
-use super::image;
 use super::manifest::UNLISTED;
+use super::origin::Origin;
 use super::segment::Segment;
+use super::{image, memory_anchor};
 
 pub struct Folder {
     path: PathBuf,
     label: Mutex<Label>,
     pub aside: Aside,
-    /// Whether an earlier release was the last to use the folder.
-    pub was_upgraded: bool,
     _lock: File,
 }
 
 impl Folder {
     /// Locks a folder that exists, refuses it if someone else has written to it, and upgrades it if its format is older.
-    pub fn open(path: &Path, identity: &Identity) -> Result<Folder> {
+    pub fn open(path: &Path, identity: &Identity, anchor: Option<&Origin>) -> Result<Folder> {
         let name = path.display();
         let open_lock = || File::options().write(true).create(true).truncate(false).open(path.join(LOCK_FILE));
         let lock = sync_parents(path).and_then(|()| make_private(path)).and_then(|()| open_lock());
@@ -42,11 +41,10 @@ impl Folder {
         if image::is_in(path).with_context(|| format!("cannot read the data folder {name}"))? {
             bail!("{name} holds an image that has not been installed, so it is no data folder. Nothing was changed");
         }
-        let mut folder = Folder {
+        let folder = Folder {
             path: path.into(),
             label: Mutex::new(identity.first_label()),
             aside: Aside::of(path),
-            was_upgraded: false,
             _lock: lock,
         };
         let label = match folder.read_label() {
@@ -70,7 +68,11 @@ impl Folder {
             if label.format() == DISK && writer.is_none() {
                 return Ok(folder);
             }
-            folder.was_upgraded = label.format() < DISK;
+            // An earlier release has not kept the memory anchor, which may be from an upgrade that was taken back. After
+            // the rename, nothing would show that.
+            if let Some(origin) = anchor.filter(|_| label.format() < DISK) {
+                memory_anchor::delete(folder.owner(), origin);
+            }
             // Every format since the oldest has only added to it, so this one rename is the whole upgrade.
             tracing::info!(from = label.format(), to = DISK, "upgrading the disk format of the data folder");
         }

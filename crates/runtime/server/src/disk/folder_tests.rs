@@ -49,7 +49,7 @@ fn with_checksum(json: &str) -> String {
 }
 
 fn start(folder: &Path) -> anyhow::Result<()> {
-    Folder::open(folder, &identity())?.recover(None, |_| Ok(()))
+    Folder::open(folder, &identity(), None)?.recover(None, |_| Ok(()))
 }
 
 fn write_data(folder: &Path, contents: &str) {
@@ -79,7 +79,7 @@ fn a_folder_of_format_18_keeps_its_data_and_its_owner() {
 fn a_stored_owner_is_never_computed_again() {
     let folder = scratch();
     fs::write(folder.path().join("identity"), with_checksum(&upgraded(7))).unwrap();
-    assert_eq!(Folder::open(folder.path(), &identity()).unwrap().owner(), 7);
+    assert_eq!(Folder::open(folder.path(), &identity(), None).unwrap().owner(), 7);
 }
 
 #[test]
@@ -115,7 +115,10 @@ fn setting_data_aside_keeps_what_was_set_aside_before() {
     for contents in ["first", "second"] {
         write_data(folder.path(), contents);
         let error = std::cell::Cell::new(Some(damage("a wrong checksum")));
-        Folder::open(folder.path(), &identity()).unwrap().recover(None, |_| error.take().map_or(Ok(()), Err)).unwrap();
+        Folder::open(folder.path(), &identity(), None)
+            .unwrap()
+            .recover(None, |_| error.take().map_or(Ok(()), Err))
+            .unwrap();
     }
     // As if the process had been killed between moving the log and moving the store.
     fs::rename(folder.path().join("damaged/2/store"), folder.path().join("store")).unwrap();
@@ -138,9 +141,9 @@ fn a_folder_is_nobodys_until_something_is_written_to_it() {
             Tree::open_within(&path.join("store"), options.memory, options.open_tables)?;
             Log::recover(&path.join("log"), Mark::origin(1), options.segment_bytes).map(drop)
         };
-        Folder::open(data, &stranger).unwrap().recover(None, open).unwrap();
+        Folder::open(data, &stranger, None).unwrap().recover(None, open).unwrap();
         let Some(file) = written.map(|it| data.join(it)) else {
-            Folder::open(data, &identity()).unwrap().recover(None, open).unwrap();
+            Folder::open(data, &identity(), None).unwrap().recover(None, open).unwrap();
             assert_eq!(fs::read_to_string(data.join("identity")).unwrap(), with_checksum(&upgraded(first_owner())));
             assert!(!data.join("damaged").exists());
             continue;

@@ -381,6 +381,9 @@ fn a_folder_that_went_back_to_an_earlier_release_is_not_held_to_the_abandoned_up
     let label = fs::read_to_string(machine.path("data/identity")).unwrap();
     let label = label.lines().next().unwrap().replace(&format!(r#""format":{}"#, becalm_node::DISK), r#""format":21"#);
     fs::write(machine.path("data/identity"), super::identity::with_checksum(label.as_bytes())).unwrap();
+    // The start that upgrades the folder is killed just after that.
+    let origin = super::Origin::of(&machine.1.storage.anchor).unwrap();
+    drop(super::Folder::open(&machine.1.storage.data, &machine.1.identity, Some(&origin)).unwrap());
     assert_eq!(machine.run(|node| node.continuity), Continuity::Unknown);
     assert!(machine.is_trusted());
 }
