@@ -799,3 +799,189 @@ All are on real processes, at `0259394b`. Each showed in 2 of 2 runs, and its co
 - In those runs `reconcile list` named only 18 to 22 of the 25 workflows whose calls were being retried. In a fourth run, 25 workflows had 23 distinct numbers, and it printed 23 lines. `workflows_in_the_way` keys them by leader and number, without the partition, so one overwrites another. By reading, a harmless workflow can then hide one whose take is forgotten. No wrong answer was shown.
 - By reading, the second find also applies to other keys or another audience.
 - Not tried: a merge of which only one source had forgotten a take, and an increment in flight across a recount.
+
+## Format 24, and the fixes of format 25
+These testers tried 175a6a4e, and then the fixes of what they had found. [The bugs](bugs/README.md) have each outcome.
+
+### The core, at 175a6a4e
+The core at `175a6a4e`, on real processes. The machine's load reached 237 on 32 cores, so lateness is weak evidence. A boot was a kill and the deletion of the memory anchors.
+
+#### Finds
+1. **A confirmed order lacks an acknowledged add** (P3, P11, P213). `reverted_replica_keeps_its_vote.py`: 5 of 5 runs, and 0 of 3 in the control.
+   A checkout's fence reaches one replica. That replica boots with its disk reverted, out of the checkout's reach, and its peers confirm it. It acknowledges an add. The checkout then counts the old vote with a second replica's.
+   A confirmed replica keeps its incarnation, and `learn_incarnations` in `caller/quorum.rs` drops only the votes of ended ones. One of the five had a boot of 20 s, with the checkout's nodes paused. `status` reports the rollback afterwards, but the order is final.
+   `old-disks.md` admits this for a merge, and says that anti-entropy repairs it. The known issues have neither form.
+2. **With five replicas, a committed entry of Raft is lost in the same way** (P3, P22, P63, P72). `reverted_replica_of_five_keeps_its_match.py`: 4 of 4, and 0 of 3 in the control.
+   A `once` got 200, and its repeat got another answer. `are_enough` in `incarnation/confirmation.rs` takes three peers of four, so the leader need not be asked. It then commits with the old acknowledgement.
+3. **A kill during a second upgrade brings back bug 1347** (P294). `kill_in_a_second_upgrade_stalls.py`: 3 of 3 with syncs of 0.2 s, 0 of 1 with fast ones, and 0 of 1 in the control.
+   `Folder::open` renames the label before `Disk::recover` deletes the memory anchor. Three intact replicas wait as old disks, and `status` offers a forced recovery.
+4. **Slow failures keep a good call from its retry** (P50, P292). It is a hole in the fix of 1724. `slow_failures_starve_a_call.py`: 2 of 2, and 0 of 1 in the control.
+   Beside 2,000 calls that got 503 after 9 s, 41 and 45 of 50 good ones had no retry in 90 s. `Failures::note` gives one urgency to all failures of 1 to 10 s.
+
+#### What held
+Twelve records of Quillmart had 3,427,229 attempts and 94,880 orders, and **no wrong answer**. Their random faults did not hit finds 1 and 2.
+They had 20 empty disks, 10 old ones, 18 reverted in place, 15 damaged, 16 boots, 16 power cuts, 65 wrong clocks, 66 spells of slow syncs and 5 of failing ones.
+They also had 88 kills, 42 pauses, 45 cuts or lossy networks, 54 runs of `scale`, 2 upgrades, 9 backups and 10 exports. Layouts had separate and shared roles, groups, fronts and five replicas.
+Of 36 lies that were planted in one record, 27 were caught, and 9 had no place in it.
+
+| Promises | Cases judged |
+| --- | --- |
+| P1 to P5, P7, P8, P33, P34, P79, P212 to P214, P218, P219 | 1,106,155 reads; 7,670 writes with no majority |
+| P6 | 6,323 refusals |
+| P9, P75 | 3,951 answers of 413; 2,887 lines sent to full carts |
+| P11 to P15, P20, P27, P220 to P223 | 94,880 orders |
+| P21, P96, P224 | 111,788 checkouts that called |
+| P22, P23, P42, P57, P82 | 48,451 repeated checkouts; 298,415 requests settled; 149 checks of recovery |
+| P19, P24, P32, P40, P225 | 125,152 rejections. Only 263 of 15,264 `contended` had no fault near, and were judged |
+| P25, P29 to P31, P35, P227 | 403,913 prices; 448,324 sales; 3,005 final counts; 117,687 reads of stock |
+| P36 to P39, P43 (from 2 s on) | 250,523, 30,417 and 4,538 adds and reads; 3,559 checkouts. Three adds for a cart's last place got 504 beside a slow replica, as in bug 37 |
+| P41, P44, P103, P217, P228 | 2,459,962 deadlines; 3,370,681 answers |
+| P53, P216 | 415 logs; two losses of two disks |
+| P115, P127, P133, P299 | 59,570 exported keys; 29,902 keys in 5 drills |
+| P60, P63, P116, P118, P124 | All the rows above |
+
+Three rules were corrected after a first run. They now allow the errors that a damaged or failing disk logs, late answers from a gateway whose clock has stopped, and `unavailable` for a sealed cart.
+
+| Change | What was tried |
+| --- | --- |
+| 1720 | Three catch-ups with syncs of 2 s, among kills, and 19,325 writes of 16 KB. All 1,200 keys were right each time. The new replica led in only one of those checks |
+| 1721 | Five new disks with stopped clocks were ready, in 1 to 26 s |
+| 1722 | With separate roles, adds went on through 5 pauses of every checkout and stock node. `up` was not run |
+| 1723 | A join of a key with itself, and `reach`, on three shards under 43 faults. All 226,661 facts were exact |
+| 1724 | Beside 1,000 calls that hung, 50 good ones were retried within 4 s |
+| 1850, 1851 | Five turns of one secret, and a route split off. Both unsafe rollbacks were refused, and a safe one worked. Old binaries closed a route that was dropped and later protected |
+| 1569 | 17 moves were given `--cancel` while an agent was down, and nothing was lost. No two disks were lost beside a staged copy |
+| 1347 | The second upgrade worked with no kill |
+
+**Not tried:** P10 and P16 to P18 have no rule of their own. Nor do P26, P45, P54, P56, P58, P211, P226, P229 and P230. Bugs 38 and 67 were met only by chance, and 248 not at all.
+Also untried were scale and overload (P46 to P49, P51, P52, P200 to P210), security, TLS, HTTP/2, hubs, cells and balancers, the other examples, forced recovery, `resolve` and `cancel`, accounts,
+expiry (but for clocks that leapt by up to 3,000 days, with no 410), erasure, deadlines, tokens, spares and full disks. So was every promise that this report does not name.
+
+#### Leads
+- During `scale`, with no other fault near, 242 of 72,411 requests got 503 or 504, and 4 checkouts got `unavailable` (P55, P117, P120). Most came in one second of a run with separate roles. The machine was starved, and this was not traced.
+- By reading, find 1 applies to any quorum in flight: merges, reservations and write-backs. Find 2 should also let a replica of five vote twice in one term.
+- A clock that crawls, but does not stop, gets no help from the fix of 1721. This was not run.
+- After an election every call is `Unproven`, so good calls may again wait behind those that hang. This was not run.
+
+### Clients, edits and workflows' versions, at 175a6a4e
+#### Finds
+Each script failed in 2 of 2 runs, and passed once with `--control`. All but the last run real clusters. No edit in the first seven needed consent.
+
+| Script | What was seen | Promise | Cause |
+| --- | --- | --- | --- |
+| `repeat_adds_a_second_entry_to_a_map` | An edit changed the key of a `Map<Text, Max<Int>>`. A repeated add made a second line, and 500 was charged as 1,000. | P124 | `Effect::of_merge` gives the digest 0 to a `Max`, a `Min` or a `Flag`, even under a map's entries. |
+| `repeat_counts_in_two_counters` | An edit sent an increment to another state. A refund and its repeat credited both. | P124 | `changed_merges` compares only merges with one target. |
+| `repeat_sets_another_flag_that_a_rule_counts` | An edit changed the test that chooses between two flags. One review was counted as good and as bad. | P124; bug 1842 | `follow_rules` leaves out the request's own `if` clauses, and the flag's value. |
+| `renamed_payload_changes_a_call_in_flight` | A field in a stored enum's payload was renamed. One idempotency key was sent with two bodies. | P21, P60 | A workflow's version has only the name of a stored enum. |
+| `new_variant_rereads_a_logged_response` | A stored enum gained a variant, so a logged response fitted another answer. The order got 504 for all 70 s, and awaited its version. | P60 | The same. A renamed payload in a logged response did this too, in one run. |
+| `retired_limit_strands_a_paid_workflow` | An unused state, the last with a `limit`, was retired. A paid order got 504 for all 90 s, and awaited its version. | P23, P60 | `budget_factor` is in no version, so the replay had 8 MiB in place of 24. |
+| `rollback_refuses_a_paid_repeat_by_its_budget` | An edit that added a `limit` was rolled back. The repeat of a paid order got 422. | P101, P124 | The same factor, before the `once`. No check of an edit looks at it. |
+| `percent_takes_a_call_to_another_path` | Behind an nginx that passes a captured path on, `%2e%2e%2Fadmin` reached `/admin/avatar` with the secret. | language.md; bug 1524 | `DecodedPath::of` decodes once, and a parameter may have `%`. |
+| `large_key_cannot_be_returned_through_a_let` | A read of 2.4 MB got 422, since its value went through a `let`. | language.md; bug 1680 | `free_in_reply` looks only at the reply's own variables. |
+| `pattern_on_a_new_option_needs_consent` | `let none = tip else`, on a new `Option` parameter, needs consent. | edits.md | `Meanings::verdict` decides only an `if`. |
+
+#### What held
+- **Four upgrades and three rollbacks under load,** which added rules and took them away. Clients used HTTP/1.1, HTTP/2 and the written HAProxy, with odd keys and extreme numbers.
+  There were 5,047 requests at 300 keys, and every repeat had its first answer. Folds, counters and both rules were exact.
+- **`export`.** Seven exports during that load lacked no acknowledged write. At the end all 300 lines equalled their reads. Keys of 3, 10 and 20 MB were exported.
+- **Expiry, and a rollback to a version with none.** Ten kinds of request got 410 before and after it. No node panicked.
+
+| Fix | On real processes | Result |
+| --- | --- | --- |
+| 1301 | No: `check`, on 46 programs | Six kinds of wait that a claim decides were rejected, before a `once` and before a counter. |
+| 1524 | Yes | See the finds. |
+| 1525 | Yes, once each | One connection flooded forged tokens of P-384, pipelined or in 1,000 streams. Another client's 403 writes all got 200, and the slowest took 43 ms. |
+| 1526 | Yes, with a silent socket for the peer | 1,500 connections from one address did not displace it. See the leads. |
+| 1640 | Only `prepare --once`, by hand | With its note, it made nothing in place of a missing volume. |
+| 1680 | Yes | Five forms of reply returned keys of 3, 10 and 20 MB, and `run` agreed. They did so after a seal too. See the finds. |
+| 1842 | Yes | See the finds. |
+
+#### Leads
+- 1526, seen once: during a flood from one address, one connection from a second displaced the oldest caller of a third. So two addresses may do what the fix says takes eight, and peers may displace each other.
+- 1640: the agent's unit has another note than the nodes' units. With a second note, `prepare --once` made a missing volume's folders again. So the change to agents prepares once more.
+- `check` accepts an unmarked claim before a `once` in a product that can overflow, and as the keys of a read that can pass 2 MiB. The known issue names only divisors. Neither was run.
+- `check --against` accepts an edit that replaces an increment by a `once` and a fold, and one that changes the key of a `Max`. Neither was run.
+- A value that was folded under a budget of 24 MiB should get 422 at its next fold under one of 8.
+- A space or a line break in a path's parameter may change the request that a capturing nginx sends on.
+- Replicas with a `memory` of 128 MiB peaked at 235 MiB, with two keys of 20 MB.
+- Not tried: TLS, erasure, deadlines across edits, wrong clocks, and operators' files in other encodings.
+
+### The operator's tools, at 175a6a4e
+All runs used real processes on loopback. The provider was a mock, and the quiet time was 1 s. The scripts belong in verify/bugs/operators.
+
+#### Finds
+Each showed in at least 2 runs, and in every run. Each control passed once.
+
+| Script | What happens | Cause |
+| --- | --- | --- |
+| `barred_booking_is_cancelled_for_seats_that_it_never_took` | `seats` loses two disks under load, and is reconciled by the manual. Barred bookings still read as `booked`. Their clients get 500, and cancel. There are then 2 to 117 more seats than were opened (P92). | The fold is stored, or the bar makes it, and step 14 releases the take. `reconcile set` is optional, `resume` does not ask for it, and it is refused by step 14. The list does show the fold. |
+| `barred_transfer_keeps_its_credit_in_another_shard` | One of two shards of `ledger` is recovered. Unanswered transfers had credited payees in the other. The accounts end with 47 to 58 cents more than was deposited. | The count has only transfers that were told 201, and the bar stops the repeat that would debit the payer. `not_held` shows the surplus, but the manual speaks only of fewer. No command names the payers, and `resume` succeeds. |
+| `first_of_two_upgrades_hides_the_second_from_resume` | Two edits came after the backup. Once the first is repeated, `resume` no longer asks for the second. A stranger reads the route that it had protected. | `by_cluster` in reconcile/needed.rs looks only at the newest version of each build (1802). |
+| `restore_is_resumed_without_a_route_that_replaced_an_open_one` | An edit replaced an open request by one with a secret, another name and another path. `resume` asks for nothing, and a stranger reads 40 of 40 pads. | `reopened` ignores an open route that the later version has removed (1802). |
+| `restore_strands_the_workflows_of_an_uncarried_version` | The last binaries no longer carry the version of the backup's workflows. `reconcile calls` lists 0 of 5 calls, and succeeds. `reconcile list` fails, even after each upgrade is repeated. `status` names the missing version. | `restored_calls` leaves those calls out. `choose` never carries a `Bygone::uncarried`. The manual says to use those binaries. |
+| `dead_machine_blocks_both_scale_and_resume` | A machine dies while a restore is held. `resume` needs its replica. `scale` has not replaced it after 90 s, and says only that a running replica "is not healthy either". | A held replica counts as unhealthy. A new machine under the dead one's name got past it, in one run. |
+
+These are not as the manual says:
+
+- backups.md says that a file may have no lines. Such a file is refused, since 17e81475.
+- For that reason `second_restore_is_resumed_beside_the_first` cannot tell. `_ups.py` gives such a file.
+- backups.md never mentions `reconcile set`.
+- `restore plan` gave no hubs to a backup that had two, and did not say so.
+
+#### What held
+- **Quillmart:** 10 restores and 2 forced recoveries, in 5 histories with 42,452 requests and 5,535 charges. Nobody paid twice, and the stock was exact.
+  One history had TLS, a spare, and an upgrade while it was held. It had hubs at first. One had five replicas.
+  Three began under 0.4.0: its backup after a split and a merge, its half-reconciled restore with an upgrade in place, and a place with backups of both releases.
+- **`ledger`:** 6 restores and 4 forced recoveries of all shards, with 19,888 requests. **`seats`:** 3 restores, with 5,697.
+  Each cluster was lost under load, and was counted from its clients' records. All counters were exact, also after every repeat.
+  Nodes were killed between the steps of most restores. Three had a change of shards that was begun while they were held.
+- **Backups of `up` under 0.4.0:** `ledger` and `seats` each worked as a drill and as a real restore. A reservation in flight was confirmed afterwards.
+
+| Fix | On real processes | Result |
+| --- | --- | --- |
+| 1468 | Yes | 30 pending takes in 3 runs had a part forgotten. None of their units was sold twice. None was suspended. |
+| 1473 | No | The code was read. `cancel --partition` ended some hundreds of workflows. |
+| 1567 | In part | Nine plans from backups of `up` had the right gateways, and served 40 of 40 keys. They had fronts, five replicas and splits. The message of `scale` was not tried. |
+| 1802 | Yes | `resume` asked for 10 of 11 kinds of edit. See the finds. |
+
+#### Leads
+These come from reading.
+- Once the first of two upgrades is repeated, the bars and recounts that only the second needs should drop out too.
+- A version that was rolled back before the backup, and served again after it, is not asked for. Its counter's restocks should get 503, as in 1802.
+- `reconcile abandon` takes any cluster that was ever restored for one that has just been. After a later forced recovery it may release sold takes.
+- After a restore of `seats` by backups.md alone, a kept booking reads as `unbooked`, so its cancellation should return nothing. A forgotten freeze in `ledger` is not repeated either.
+- Not tried: S3, partitions during the steps, a kill during `resume`, and large data.
+
+### The fixes of restores, secrets and recounts, at 08a6f436
+The fixes from 175a6a4e to 08a6f436 were read, and tried on real processes.
+
+#### Finds
+Each repeated, and passes with `--control`.
+
+| Script | What showed | Cause | At 175a6a4e |
+| --- | --- | --- | --- |
+| `recount_misses_a_return_and_a_sale` | The manual's recount led to 12 seats booked of 10. A return and a sale cancelled out at a counter that was not held. | `describe` takes equal units for no change. | Not tried |
+| `moved_restore_lets_its_original_start` | A restore was resumed under another cache, and moved to its original's. The original started beside it. | Only the other cache has `has_taken_over`. The folder used to say so. | Passes |
+| `restored_original_is_resumed_beside_its_restore` | `up --restored` and `resume` put an original beside its running restore, with no refusal. | `--restored` skips `Succession::check`, and an original looks for no other cluster. | Fails too |
+| `resumed_restore_is_overtaken_by_an_earlier_start` | An original was tried with `--restored` while its restore was held. After `resume` the original started, and the restore was refused. | `replace_original` leaves the restore's place in the list. | Fails too |
+| `undone_edit_closes_its_route_after_a_rollback` | An upgrade took a `bearer` secret away again and succeeded. All gateways gave 503 on that route. | `of_credentials` keeps to the guard of a version that was rolled back, even if that had served. | Passes |
+| `set_takes_a_value_that_no_request_can_use` | `reconcile set` stored 6 MB. After `resume`, reads and folds of the key got 422. | It allows the whole budget, and a program can store a quarter. | Not tried |
+
+#### What held
+- **1461.** One run had three restores, a rename, a restore of a restore, a drill and `--moved`. Every start and `resume` was rightly allowed or refused.
+- **1600.** All 9,300 expired keys got 410 after four forced recoveries. The survivors lacked the facts, the seal or the tombstone. One run split and merged the deciding role first.
+- **1902.** A shard that had been recovered and resumed was not held again after a new disk, a split, a merge or a move. One of the two runs began under 0.4.0.
+- **1564.** A disk from before its agent had no vote. With a machine dead from the start, the first change was refused, and then went through with `--trust-disks`.
+- **1900.** `reconcile list` named all 60 workflows that had 29 numbers, and all 120 that had 99.
+- **1643.** No data folder had the seed. `up` refused a folder without its secrets, and served all 40 keys once they were back.
+- **1601.** One flipped bit in an older log file was reported by `status`. All 600 writes were read afterwards.
+- **1641.** A spare waited until every replica had its keys. Stale keys at replicas held up neither a move of the only gateway, nor a spare for a replica.
+- **1306.** Old binaries gave 503 after a retried edit. Of 47 upgrades, failed upgrades and rollbacks, 45 left the route right. The other two led to the find above.
+- **The metrics token.** Four proxy headers each got 401. Through HAProxy the metrics needed the token, and were served with it.
+- **1642.** Values of up to 1.9 MB were set, read and folded. One of 9 MB was refused, and nothing was sent.
+
+#### Leads
+- Data of format 18 was not tried. Its hold was only read.
+- A list of restores from 175a6a4e has no `has_taken_over`, and nothing reads `replaces-its-original` now. By the code, a restore that was resumed then no longer keeps its original out.
+- If `resume` is killed after the last shard has resumed, a second run resumes nothing. By the code, it then never notes that the restore has taken over.
+- `reconcile set` prints each value whole, even one of megabytes.

@@ -194,7 +194,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 310 | [A workflow's merge into several keys brought facts to a full key that was frozen](310-frozen-full-key-takes-a-workflows-facts.md) | Fixed |
 | 311 | [Repairs copied heavy values into the cache past their room](311-repairs-copy-heavy-values-past-their-room.md) | Fixed |
 | 320 | [After a forced recovery stock was sold twice, and `status` was healthy](320-recovered-stock-is-sold-twice.md) | Fixed, as far as the operator reconciles |
-| 321 | [A request that was sent again after its refund was confirmed with no money](321-repeat-after-a-refund.md) | Fixed |
+| 321 | [A request that was sent again after its refund was confirmed with no money](321-repeat-after-a-refund.md) | Partly fixed |
 | 335 | [Behind a cache, a cart was read without its acknowledged add](335-answers-may-be-cached.md) | Fixed |
 | 336 | [Carts' ids crossed the network in the clear, and anyone could read the metrics](336-admin-port-in-the-clear.md) | Fixed |
 | 337 | [A machine that booted from a snapshot lost an add, and nothing ever said so](337-machine-from-a-snapshot.md) | Fixed |
@@ -224,7 +224,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 423 | [A frozen key with a reservation kept a shard held for ever](423-frozen-key-keeps-a-shard-held.md) | Fixed |
 | 424 | [A take that had been released in what was forgotten was committed, and its unit sold twice](424-released-take-is-committed.md) | Fixed |
 | 425 | [The manual had an operator add units that a workflow held](425-held-units-are-added-again.md) | Fixed |
-| 426 | [A recount is wrong if requests change its counter meanwhile](426-recount-races-with-requests.md) | Fixed |
+| 426 | [A recount is wrong if requests change its counter meanwhile](426-recount-races-with-requests.md) | Partly fixed |
 | 427 | [A shard could be resumed although a counter had not been lowered](427-resume-after-a-refused-count.md) | Fixed |
 | 428 | [A commit that only a deposed leader had logged sold units twice](428-forced-commit-goes-on.md) | Fixed |
 | 429 | [A workflow found its own forgotten seal, and refused a request that had paid](429-own-seal-is-a-refusal.md) | Fixed |
@@ -234,7 +234,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 433 | [A replica with a new disk can send a bare secret to another provider](433-new-disk-forgets-a-bare-secrets-address.md) | **Partly open** |
 | 434 | [`becalm up` serves an old copy of its folder as if nothing were lost](434-up-believes-an-old-copy.md) | Fixed |
 | 435 | [A changed setting can make a retry store a second fact, or be refused](435-setting-before-once.md) | Fixed |
-| 436 | [Any user of a node's machine can read its metrics](436-local-users-read-metrics.md) | Fixed |
+| 436 | [Any user of a node's machine can read its metrics](436-local-users-read-metrics.md) | Partly fixed |
 | 437 | [After a forced recovery, a checkout of a sealed cart was told `contended`](437-contended-for-a-sealed-cart.md) | Fixed |
 | 450 | [A take of which half a snapshot had kept a part passed for remembered](450-half-a-hold-passes-for-whole.md) | Fixed |
 | 451 | [A repeated take was told that it held counters which half a snapshot had dropped](451-repeated-take-passes-for-held.md) | Fixed |
@@ -445,7 +445,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1561 | [One broken connection fails a backup to S3](1561-broken-connection-fails-a-backup.md) | Fixed |
 | 1562 | [A late copy of a manifest lists a backup that was dropped](1562-late-manifest-lists-a-dropped-backup.md) | Fixed |
 | 1563 | [A machine whose disk is full cannot be removed](1563-full-disk-cannot-be-removed.md) | Fixed |
-| 1564 | [An agent whose disk is reverted in place can vote twice](1564-reverted-ledger-votes-twice.md) | Partly fixed |
+| 1564 | [An agent whose disk is reverted in place can vote twice](1564-reverted-ledger-votes-twice.md) | Fixed |
 | 1565 | [A fast clock lets an answer out of a backup's cut](1565-fast-clock-lets-an-answer-out-of-a-cut.md) | Partly fixed |
 | 1566 | [An upgrade misses the machines that `scale` adds meanwhile](1566-upgrade-misses-what-scale-adds.md) | Fixed |
 | 1567 | [A backup of `up` is restored with too few gateways, and `scale` names the wrong node](1567-restore-of-up-loses-gateways.md) | Fixed |
@@ -457,7 +457,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1640 | [A unit prepared a bare mount point](1640-unit-prepares-a-bare-mount-point.md) | Fixed |
 | 1641 | [A spare brought back a revoked token](1641-spare-brings-back-a-revoked-token.md) | Fixed |
 | 1642 | [No command corrected an `Ordered` value](1642-no-command-corrects-an-ordered-value.md) | Fixed |
-| 1643 | [Intact data was of no use without the file of secrets](1643-data-is-useless-without-the-seed.md) | Fixed |
+| 1643 | [Intact data was of no use without the file of secrets](1643-data-is-useless-without-the-seed.md) | Undone, since the fix leaked the seed |
 | 1680 | [A key with no `limit` took facts until no request could return them](1680-large-key-cannot-be-returned.md) | Fixed |
 | 1681 | [A blank line at the end of a file became part of its setting](1681-blank-line-joins-a-setting.md) | Fixed |
 | 1720 | [A snapshot never ended on a disk whose syncs were slow](1720-snapshot-waits-for-each-slow-sync.md) | Partly fixed |
@@ -467,10 +467,27 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1724 | [One slow failure put a call behind all those that hang](1724-slow-failure-counts-as-a-hang.md) | Partly fixed |
 | 1800 | [A fact aged on a replica that did not count](1800-fact-ages-on-a-replica-that-does-not-count.md) | Fixed |
 | 1801 | [After a merge of shards, an erased key's sealed value stayed](1801-merge-keeps-an-erased-seal.md) | Fixed |
-| 1802 | [A restore was resumed without the edits since its backup](1802-restore-forgets-a-later-edit.md) | Fixed |
+| 1802 | [A restore was resumed without the edits since its backup](1802-restore-forgets-a-later-edit.md) | Partly fixed |
 | 1840 | [After a rollback, the next upgrade's first pass counted a repeat twice](1840-next-build-forgets-a-rolled-back-field.md) | Partly fixed |
 | 1841 | [A rollback passed for `--accept-repeats`](1841-rollback-passes-for-a-consent.md) | Partly fixed |
 | 1842 | [A repeat counted twice, through a rule that watches a `Flag`](1842-repeat-counts-twice-through-a-flag.md) | Fixed |
 | 1843 | [Edits that only added an `Option` needed `--accept-repeats`](1843-an-absent-option-needs-consent.md) | Partly fixed |
 | 1850 | [A rollback opened a protected route that had been split off an open one](1850-rollback-opens-a-route-that-was-split-off.md) | Fixed |
 | 1851 | [An edit of a secret that was undone and made again closed its route](1851-edit-made-again-closes-its-route.md) | Fixed |
+| 1900 | [After a merge of shards, `reconcile list` missed workflows](1900-one-workflow-hides-another.md) | Fixed |
+| 1901 | [A barred booking stayed booked, although its seats were counted as unsold](1901-barred-booking-stays-booked.md) | Fixed |
+| 1902 | [A shard that 0.1.0 had forced to recover was not held after the upgrade](1902-old-recovery-is-not-held.md) | Partly fixed |
+| 1903 | [A machine that died while its shard was held could not be removed](1903-held-shard-keeps-a-dead-machine.md) | Fixed |
+| 1904 | [A forgotten transfer keeps its credit in a shard that was not recovered](1904-barred-transfer-keeps-its-credit.md) | Open |
+| 1920 | [The first of two repeated upgrades hid the second from `resume`](1920-first-upgrade-hides-the-second.md) | Fixed |
+| 1921 | [A restore was resumed with a route that an edit had removed](1921-restore-reopens-a-removed-route.md) | Fixed |
+| 1922 | [A restore stranded the workflows of a version that the last binaries had dropped](1922-restore-strands-a-dropped-version.md) | Fixed |
+| 1940 | [After an edit, a repeat added a second entry to a map, and was charged twice](1940-repeat-adds-a-second-entry.md) | Fixed |
+| 1941 | [After an edit, a repeat set another flag, and rules counted both](1941-repeat-sets-another-flag.md) | Fixed |
+| 1942 | [After an edit, a repeat counted in a second counter](1942-repeat-counts-in-two-counters.md) | Partly fixed |
+| 1943 | [`let none = tip else` needed `--accept-repeats`, although `tip` was new](1943-pattern-on-a-new-option-needs-consent.md) | Fixed |
+| 1960 | [An accepted program took too long to build](1960-accepted-program-takes-long-to-build.md) | Open |
+| 2000 | [An edit of a stored enum changed a call in flight, or the meaning of its logged response](2000-edited-enum-changes-a-call-in-flight.md) | Partly fixed |
+| 2001 | [Retiring the last state with a `limit` stranded a paid workflow](2001-retired-limit-lowers-the-budget.md) | Fixed |
+| 2002 | [After a rollback, the repeat of a paid request got 422](2002-rollback-refuses-a-repeat-by-its-budget.md) | Fixed |
+| 2020 | [A vote outlived the disk that gave it, and an order lacked an acknowledged add](2020-vote-outlives-a-reverted-disk.md) | Fixed |
