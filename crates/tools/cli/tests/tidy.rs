@@ -99,15 +99,8 @@ fn what_is_stored_names_nothing_above_it() {
 }
 
 /// Besides `stored` and `wire`, these have the plain values that both are made of, and what is never stored.
-const OTHER_ENCODED: &[&str] = &[
-    "bytes.rs",
-    "facts.rs",
-    "api/numbers.rs",
-    "api/layout.rs",
-    "api/release.rs",
-    "api/status.rs",
-    "last_seen.rs",
-];
+const OTHER_ENCODED: &[&str] =
+    &["bytes.rs", "facts.rs", "api/numbers.rs", "api/layout.rs", "api/release.rs", "api/status.rs", "last_seen.rs"];
 
 #[test]
 fn every_type_that_a_node_encodes_is_in_stored_or_wire() {
