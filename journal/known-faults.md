@@ -89,7 +89,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | c15 | The numbered steps copy `cluster.secrets`, which "gives full control", to the machine that faces clients. Certificates never expire, and cannot be revoked. | Open | Not attempted: a read-only key and revocation are new features |
 | c16 | Gateways and the written HAProxy file serve clear text. The admin token, users' tokens and carts' ids, which are secrets, cross the network unencrypted. | No fault | TLS for clients needs a certificate for the operator's own name, so no default can give it. Gateways and HAProxy both take one. |
 | c17 | Whoever can read the bucket has every cart's id, every order and `hash_seed`. Only a folder is kept to its owner. | Left | As K18. |
-| c18 | Intact disks cannot be used. | Impossible | A folder cannot both be enough to open its data and lack the secret seed. A copy in each was tried, and undone (1643). Every machine and every backup has the seed. |
+| c18 | Intact disks cannot be used. | Open | A copy of the seed in each folder was tried, and undone (1643). Every machine and every backup has the seed. [A fix is left to try](#a-third-independent-check). |
 | c19 | The drill resumes the copy, and replaces only the secrets. No step replaces the provider's address, so a trial checkout may reach the real provider, with a made-up key. | Fixed | 1462 |
 | c20 | The option is believed. Old data votes, or two copies of a node run. | Partly fixed; the rest impossible | A false `--moved` is now repaired by the peers that run (protocols/reboots.rs). Beside an absent peer, or for a whole shard, nothing can check it; nor `replaces=`, which only the provider knows. An original that is started again is left to its witnesses (no receipt was built). |
 | c21 | The documents name no guard, and do not say what happens. | Fixed | 1566 |
@@ -149,7 +149,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K104 | In a split or a merge, adds waited up to 3.1 s and checkouts 2.6 s. The limits are 1 s and 2 s. No merge has been timed since the last changes. The pause grows with suspended workflows, although the manual says that more data does not lengthen it. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K105 | A cell that has only fronts gives 503 for a second or two at every split or merge. | Open | No fix was tried. `some_front_of_a_shard_is_ready_…` is expected to fail. No front is ready from the decision until the heirs are, though a request that reaches one is still served. |
 | K106 | Under `up`'s default, roles share nodes. Adds then no longer outlive checkout and stock, and share their memory and disk. P37, P50 and P63 are weakened. | Fixed in part | As K64. |
-| K107 | The brief says that a write which cannot reach two replicas is refused. For the first 2 s it may get 504, and take effect later. | No fault | The contract allows that 504, which says that the write may be stored. No gateway can know sooner that a silent replica is cut off. |
+| K107 | The brief says that a write which cannot reach two replicas is refused. For the first 2 s it may get 504, and take effect later. | Impossible | The contract allows that 504, which says that the write may be stored. No gateway can know sooner that a silent replica is cut off. |
 | K108 | A payment with no answer keeps its cart frozen and its units held with no bound. Adds then fail although a majority is up. After a replica's restart, views of that cart can wait too. | No fault | The contract keeps a cart while its charge is unsettled. To let go could charge for an order that is not made. |
 | K109 | Carts stay frozen for over 10 s before the provider hears of them. It takes a burst of one window, and a provider that accepts connections slowly. Bug 760 counts as fixed. | Open | No fix was tried. `a_slower_service_hears_…` is expected to fail. |
 | K110 | An add that loses the race for a cart's last place gets 504, and not 413, if a replica goes silent just then. | Impossible without reserving | The silent replica may have stored the add, so 413 could be untrue; 504 is true. Only a reservation before every add (two more syncs) would decide it. Not attempted. |
@@ -264,3 +264,18 @@ The same reader checked each "Impossible" and "No fault" that is new or changed 
 | K107 | Yes, as "Impossible" | A cut can come after a write has left its gateway, which then cannot know whether it was stored. |
 | K60, for going back; c9; c26 | Yes | |
 | K99, K126, K127, K129, K151 | Yes | None loses data or gives a wrong answer. Only their rows were read, and not the pages that those cite. |
+
+## A third independent check
+Another independent reader checked each "Impossible" and "No fault" that is new or changed since 175a6a4e, and [the contradictions](contradictions.md) as they were at 5b476912. Nothing was run.
+
+| Row | Does it hold? | Why, and the fix that is left to try |
+| --- | --- | --- |
+| c18 | **Not as "Impossible"** | It holds for one folder, but the case is that the volumes survive. Give each replica a share of the seed, so that one folder tells nothing and a majority gives it back. The row also says nothing of the map, which c18 names too. |
+| K100 | Yes | `init` gives up after `--wait`, and may be run again. [The guarantees](../docs/guarantees.md) promise no time on starved machines. That the want of CPU was the only cause was not measured. |
+| K60, for going back | Yes | Its argument is unchanged. |
+| The rest of [1802](bugs/1802-restore-forgets-a-later-edit.md) | **Only for today's retry** | The two cases are alike because a retry uses the same binaries, which is a choice. Have each attempt stamp its binaries, and the backup note the stamp. Ask only if they differ. That costs a retry a restart of every node. One needless waiver is at stake, and no answer. |
+| "The stronger promise stands in each" | **No** | The text gave way in b10, in b13 for a wrong clock, in b15 for the minute, and in b19 after a boot. Each row admits it. A weaker promise is no fix. |
+| b26 | **In part** | Bug 436 is open again, for a relay that adds no header. It is under P145. |
+| b2 | Yes | K107's row still said "No fault", and now agrees. |
+| b11, b14, b16, b18, b21 to b24 | Yes | The pages and the code say what the rows do. The contract's "every request gets 410" still has its exception three lines below. |
+| b1, b3 to b9, b12, b17, b20, b25 | Yes | They agree with the rows and the known issues that they cite. Their code was not read. |

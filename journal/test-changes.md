@@ -1339,3 +1339,43 @@ Eras (2020) moved every seed's schedule, and three more tests of the simulator t
 | The overloads of `seats` | Seed 0 kept 338 of 483 requests a second, just under the 70% that is asked. It is now one of the seeds of that open bug's expected failure, which still judges its answers. | **Looser, after a failure.** The system was not mended. Three of that example's first 19 seeds miss a target. |
 | The expected failure of 152 | Its three seeds no longer showed the bug. They stay, beside new ones that do. | As strict. The bug is not fixed. |
 | The mistakes that are planted in edits | A rule that is not swept was no longer caught in 200 seeds. The search may now go on to 2,000. | As strict for the system. That mistake is caught only rarely. |
+
+## The independent check after 175a6a4e
+An independent reader who wrote none of it read each change to an existing test, oracle or check from 175a6a4e to 5b476912. Nothing was run.
+
+### Looser
+| Change | Was the old test wrong? | Why it is looser, and the mend |
+| --- | --- | --- |
+| Seed 0 of `overload::seats` | No | **This breaks the rule at the top of this page.** A fault test failed after the fix of 2020, and its seed was taken out. The system was not mended. To keep that fix is right, and the miss is a known issue, but neither makes the test as strict. `seats` now has no surge that must pass. Seed 0 may miss other targets, or need an allowance. Nobody traced whether eras cost capacity, or only moved the schedule. Only a fix of the system cures this. |
+| The expected failure that took that seed | No | Its floor of 55% is on the sum of its seeds. So seed 0 can fall far unseen, and it lifts the other four. It also comes first, so it alone can give the expected panic. Mend: give it a test of its own, with a floor of 69%. |
+| The search for planted edits, from 200 seeds to 2,000 | No | A limit was raised after a failure, for all five mistakes. The test of the real system has only 150 seeds, so it would probably miss a rule that is not swept. `edited_states.rs` has a scripted case of that. Mend: keep 200 for the other four, and make that case common again. |
+| The limits in `allocations` | No | They rose by 1 allocation, 60 bytes and 1.4 points. They bound costs and judge no fault, and the costs of 2020 and 1600 are recorded. So this is allowed. The first two are within 0.2% of their counts. Expiry has 0.8 points of slack. |
+| The oracle's `withdrawn_commit` | Yes. [The manual](../docs/operations/workflows.md) says that to release a committed take returns nothing. | The excuse is narrow: one take, in full or not at all, of an abandoned workflow whose commit began before it was in doubt. But it holds even if that commit never arrived, so a release that loses those units passes. Mend: ask whether the counter's group applied the commit. |
+| `round_trips.rs`, for format 21 (1001) | No. The entry is lost, though 0.4.0 lost it too. | If any map in a value has merged keys, the whole value escapes the old comparison. The loss is a known issue with an expected failure. Everywhere else the test is stricter, since each value must equal the old reading. But that reader is no copy of 0.4.0: it was twice changed after a failure, once to follow today's runtime. |
+| `reboots.rs`, among five | Yes. It demanded the shortcut that lost an entry (2020). | Three live peers no longer have to confirm a disk. The test now demands that they do not, that reads go on, and that four do. That is stricter for safety, and its cost is recorded. Its author's list left it out. |
+| `data_is_served_again_although_…`, deleted | It demanded a fix that broke P68. | Its successor is strict about the seed. Nothing now shows the data that cannot be opened. See [c18](known-faults.md#a-third-independent-check). |
+
+### Stricter, or as strict
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `held.rs` | As strict | `Sealed` is true, since the seal lacks the add. The old assertion still runs with eras off, so the replica's own refusal is still tested. |
+| `quorums.rs` | As strict in its answer | The count is still exact, and the add must still get 504. But the late reply is now of an old round, which alone drops it. So the test no longer shows that its ended incarnation would. |
+| The planted `EndedIncarnationKeepsItsVote` | As strict for the system | It now takes out two guards at once. So it does not show that the loss of one is caught. |
+| The expected failure of 152 | As strict | It gained one seed, and lost none. Its floor is on the sum, which now has three seeds that pass. |
+| The oracle's `Expired`, its 500 after a recovery, retired states and unconfirmed disks | Stricter | Each excuse gained a condition, and more keys are judged. |
+| The oracle's `MaybeMerged` | Stricter on the whole | Two wide excuses are gone. The narrow ones that replace them also cover a gateway's clock that leapt, and an expired seal after an earlier recovery, which had none. |
+| `budget.rs`, `data/tests/requests.rs` | Stricter | The old demands to send `%2F` and `%2e%2e` were wrong, and both must now be refused. The lists of bodies only grew. |
+| `refused_repeats.rs` | As strict | One edit now needs consent, and a new test demands that. The old one still denies that it counts twice. |
+| `same_bytes.rs` | Stricter | Only flags may nest, and it had no flags. All that it compared must still be equal, and its floor is the same. Its seeds give other programs. |
+| The five expected failures that must now pass | Stricter | Each keeps its case. That of format 18 stops all replicas first, as the manual demands. |
+| `erasure.rs`, `restored_counts.rs`, `history_tests.rs`, `leftover_tests.rs`, `fixtures/check.py` | Stricter | Each has one more demand or fault. `check.py` resumes only the one shard that must be held. |
+| The audit's `cells.py`, `large_carts.py` and `reconciling.py` | Stricter | Every starved replica must say so, a cart must pass twice its limit, and held workflows must end. |
+| `_recounts.py` | As strict | It waives a new step, and compares the same counters. |
+| `tidy.rs`, the snapshot, `grow.py`, `make.py`, `in_flight.rs`, `expiry.rs`, `cluster.rs`, and the tests of folders, plans and ledgers | As strict | They follow new names and arguments, or share a helper. |
+| Eight scripts of `verify/bugs`, deleted | Not compared | Their bugs' cargo tests stand for them. |
+
+### Earlier changes that nobody had read
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `rollback.rs`, `limits.rs` and `remounted.rs`, from 6d93ae45 to 175a6a4e | As strict | Tests became `pub`. No other line changed. |
+| The repeated signal in `balancer.rs` (c24a9cc4) | As strict | A reload must still take effect, and the idle connection must still be answered, now at least 3 s later. The test no longer needs HAProxy to obey its first signal, which was never its subject. |
