@@ -1,6 +1,6 @@
 # The contradictions of 0.4.0, judged
 
-An independent reading of the documents at 901701b5 found 26 places where two of them disagreed. The stronger promise stands in each.
+An independent reading of the documents at 901701b5 found 26 places where two of them disagreed. The stronger promise stands in most. In b10, b13, b15 and b19 the text gave way in part, as their rows say.
 Where the product does not keep it, the outcome is *Open*, and [the known issues](../docs/known-issues.md) list it. Rows K and c are in [the known faults](known-faults.md). These outcomes come from reading, except where they name a bug's test.
 
 | | The stronger promise | What stood against it | Outcome |
@@ -30,4 +30,4 @@ Where the product does not keep it, the outcome is *Open*, and [the known issues
 | b23 | `cluster` separates roles by default. | The manual said to give `--separate`. | The manual has one table of the defaults. |
 | b24 | A lasting effect includes an erasure and an early answer. | The glossary left them out. | The three pages agree. |
 | b25 | Every repeat gets the first answer. | A narrower range gave a repeat 400. | Fixed: that edit needs consent (c11). |
-| b26 | The list of promises had three fixed bugs as open, and a wait at most a minute late. | Bug 51 has no such bound. | The three are gone from it. For bug 51, see P76. |
+| b26 | The list of promises had three fixed bugs as open, and a wait at most a minute late. | Bug 51 has no such bound. | Two are gone from it, and the rest of 436 is under P145. For bug 51, see P76. |

@@ -22,6 +22,6 @@ One more step after such a restore. Nothing can tell of an edit that the binarie
 Independent testing of this fix found that it missed a route's new `bearer` secret, which has no such guard. It now also asks whether a rollback would open a route. With that question taken out, the test's first case failed: `resume` succeeded.
 
 ## A version whose upgrade had failed
-It is asked for too, and needs the waiver. That cannot be fixed. Let an upgrade fail in its first pass, roll it back, and take a backup. Then either lose the cluster at once, or retry the upgrade, serve it, and lose the cluster.
+It is asked for too, and needs the waiver. We found no fix that keeps a retry's binaries. Let an upgrade fail in its first pass, roll it back, and take a backup. Then either lose the cluster at once, or retry the upgrade, serve it, and lose the cluster.
 The retry uses the binaries that the nodes have already, so both leave the same backup and the same binaries. Not to ask would bring this bug back in the second case. Only the operator knows which it was, so the advice now begins with that question.
 [Its test](../../verify/bugs/operators/restore_asks_for_a_version_that_never_served.py) is expected to fail.
