@@ -11,7 +11,7 @@ A data folder had only a fingerprint of `hash_seed`, which places every key.
 ## A fix that was undone
 A replica copied the seed into its data folder at each start. That put a secret where the manual promises none (P68), and the audit's runs `strangers` and `strangers-tls` found it. Whoever had a copy of one disk could aim keys at one shard, and a seed cannot be changed.
 
-So the operator keeps a copy of `cluster.secrets` again. Every machine has one, and every backup has the seed. A folder cannot both be enough to open its data, and lack the secret that this takes.
+So the operator keeps a copy of `cluster.secrets` again. Every machine has one, and every backup has the seed. An independent reader has a fix left to try: give each folder a share of the seed, so that it takes two.
 
 No release wrote the copy. A start leaves one that it finds, since that may be the only one.
 

@@ -260,6 +260,19 @@ fn no_data_folder_has_the_seed_and_no_node_starts_without_it() {
     assert_nothing_was_lost(&fleet);
 }
 
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "intact data is of no use")]
+fn data_is_served_again_although_the_file_of_secrets_is_lost() {
+    let fleet = stopped_with_one_behind();
+    fs::remove_file(fleet.path("cluster.secrets")).unwrap();
+    assert!(
+        MACHINES.map(|machine| fleet.start(machine)).iter().all(|it| it.status.success()),
+        "intact data is of no use"
+    );
+    assert_nothing_was_lost(&fleet);
+}
+
 #[test]
 fn a_whole_cluster_that_has_moved_to_new_disks_goes_on_when_it_is_told_so() {
     let fleet = stopped_with_one_behind();
