@@ -24,3 +24,6 @@ A longer batch now goes in signed pieces, which name its id, their offset and it
 A value that is over the program's budget is refused before anything is sent. The node needs about five times the value's size meanwhile, beyond its `memory`.
 
 The test is `an_operator_corrects_a_value_that_fills_many_requests_…`.
+
+Later testing stored 6 MB, and every read and fold of that key then got 422. The command allowed the whole budget, but a fold pays four times the size of what it stores. It now allows a quarter.
+`no_value_is_set_that_is_larger_than_a_fold_can_store` failed before. A smaller value can still be too much for a costly request, as can one that another request has stored.

@@ -65,8 +65,9 @@ impl BuildTerms {
         let (name, mut terms) = (format!("{:016x}", self.versions[served].version), Vec::new());
         for other in (0..self.versions.len()).filter(|&other| other != served) {
             let (is_later, their_name) = (served < other, format!("{:016x}", self.versions[other].version));
-            // This version is no way back from one that was rolled back, which may go out again.
-            let may_follow = !is_later || (their_name != name && self.was_rolled_back(self.versions[other].version));
+            // This version is no way back from an edit of a credential that has failed, and may go out again.
+            let may_follow =
+                !is_later || (their_name != name && self.is_a_failed_edit(self.versions[other].version, &setting));
             terms.extend(is_later.then(|| term(successors_of(&their_name) + &name, "", Promise::Credential)));
             for (own, theirs) in of(served).flat_map(|own| of(other).map(move |theirs| (own, theirs))) {
                 if is_later && own.shuts_out(theirs, &setting) {
@@ -84,11 +85,15 @@ impl BuildTerms {
         terms
     }
 
+    /// Whether this version was rolled back to one that it shuts out. No rollback does that once it has been served.
+    ///
     /// A build lists the version that a rollback returned to on both sides of those that it undid.
-    fn was_rolled_back(&self, version: Version) -> bool {
+    fn is_a_failed_edit(&self, version: Version, setting: &impl Fn(&str) -> Option<String>) -> bool {
+        let of = |version: Version| self.credentials.iter().filter(move |it| it.version == version);
         let at = self.versions.iter().position(|it| it.version == version).expect("it is carried");
         let (later, earlier) = self.versions.split_at(at);
-        later.iter().any(|one| earlier.iter().any(|other| one.version == other.version))
+        let returned_to = later.iter().filter(|one| earlier.iter().any(|other| one.version == other.version));
+        returned_to.flat_map(|it| of(it.version)).any(|kept| of(version).any(|own| own.shuts_out(kept, setting)))
     }
 }
 

@@ -130,9 +130,12 @@ pub fn values(Loaded { program, .. }: &Loaded, name: &str, file: &Path) -> Resul
             first.values == row.values,
             "nothing was changed, because lines {one} and {other} give one key two values"
         );
+        // A fold pays 4 times the size of what it stores.
+        let (size, most) = (row.values[1].size(), EVENT_BUDGET * program.budget_factor() / 4);
         ensure!(
-            row.values[1].size() <= EVENT_BUDGET * program.budget_factor(),
-            "nothing was changed, because line {other} has a value that is over the program's budget"
+            size <= most,
+            "nothing was changed, because line {other} has a value of size {size}, and the program's budget lets no request \
+             store more than {most}"
         );
         let key = bytes(program, &columns[0].ty, &row.values[0]).into();
         let value = encode_value(program, ty, &row.values[1]).into();
@@ -266,4 +269,25 @@ settle
     assert!(bar(0).is_err_and(|it| it.contains("--once 2, on line 6: |> once id")) && bar(3) == bar(0), "{:?}", bar(0));
     assert!(bar(1).is_err_and(|it| it.contains("no column `refund`")));
     assert_eq!(bar(2), Ok(1));
+}
+
+#[test]
+fn no_value_is_set_that_is_larger_than_a_fold_can_store() {
+    let folder = tempfile::tempdir().unwrap();
+    let (program, file) = (folder.path().join("pads.calm"), folder.path().join("titles.csv"));
+    let text = r#"
+role Pad by pad: Text, replicas 3
+state title at Pad: Ordered<Text> = ""
+request show(pad: Text) = GET "/pads/{pad}"
+show |> read title[pad] as now ordered "others are writing" |> reply now
+"#;
+    std::fs::write(&program, text).unwrap();
+    let loaded = crate::load::load(&program).unwrap();
+    let set = |length: usize| {
+        std::fs::write(&file, format!("pad,title\nada,{}\n", "x".repeat(length))).unwrap();
+        values(&loaded, "title", &file).map(|lines| lines.len()).map_err(|it| it.to_string())
+    };
+    let longest = (2 << 20) - 32;
+    assert_eq!(set(longest), Ok(1));
+    assert!(set(longest + 1).is_err_and(|it| it.contains("nothing was changed, because line 2")));
 }

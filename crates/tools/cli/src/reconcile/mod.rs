@@ -334,6 +334,15 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
                 "it has {units}, so your count lacks an increment: if a barred request made that, count its takes as sold"
             ),
         ),
+        // Such a counter moves both ways, and keeps no total that would show it.
+        (Finding::NotHeld { units }, Correction::Lower { to, .. }) if units < *to => (
+            "not_held",
+            format!(
+                "it may lack {}, or an increment and a sale have cancelled out: add those only if every request that adds to it \
+                 has been stopped since before `becalm reconcile counters`. Otherwise stop them, and count it again",
+                to - units
+            ),
+        ),
         (Finding::NotHeld { units }, _) => {
             ("not_held", format!("it has {units}, and only a held counter can be lowered"))
         }
@@ -356,4 +365,11 @@ fn a_counter_that_is_not_held_is_compared_with_a_count_only_if_it_has_not_change
     let lacking = Correction::Lower { table: 0, key: Default::default(), seen: 5, to: 4 };
     assert!(describe(&lacking, Finding::NotHeld { units: 5 }).1.contains("lacks an increment"));
     assert!(detail(4).contains("add nothing") && !detail(4).contains('4'), "{}", detail(4));
+}
+
+#[test]
+fn equal_units_are_no_proof_that_a_counter_which_is_not_held_lacks_any() {
+    let line = Correction::Lower { table: 0, key: Default::default(), seen: 8, to: 10 };
+    let (result, detail) = describe(&line, Finding::NotHeld { units: 8 });
+    assert!(result == "not_held" && detail.contains("may lack 2") && detail.contains("only if"), "{detail}");
 }

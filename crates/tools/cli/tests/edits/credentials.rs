@@ -126,6 +126,32 @@ fn nor_do_they_if_the_edit_had_failed_before_they_were_built() {
     }
 }
 
+#[test]
+fn an_edit_can_be_undone_although_a_later_one_was_rolled_back() {
+    for edit in [("bearer staff", "bearer boss"), ("/open\"", "/open\" bearer boss")] {
+        let (first, second) = (PROGRAM, &*edited(PROGRAM, edit));
+        let third = &*edited(second, ("open |> reply {}", "open |> reply 3"));
+        let builds: [&[&str]; 3] = [&[second, first], &[third, second, first], &[first, second, third, second]];
+        let mut starts = Vec::new();
+        for (build, served) in [(0, 1), (0, 0), (1, 1), (1, 0), (1, 1), (2, 1), (2, 0)] {
+            starts.push((builds[build], served));
+            assert!(closed_after_serving(&starts).is_empty(), "{edit:?} {}", starts.len());
+        }
+    }
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the route is closed")]
+fn so_it_can_if_it_was_replaced_and_then_failed_to_go_out_again() {
+    let (first, new, next) = (PROGRAM, &*edited(PROGRAM, ("bearer staff", "bearer boss")), &*format!("{PROGRAM} "));
+    let closed_at = |last: &str| {
+        closed_after_serving(&[(&[new, first], 0), (&[next, new], 0), (&[new, next], 1), (&[last, next, new, next], 0)])
+    };
+    assert!(closed_at(&format!("{first}  ")).is_empty());
+    assert!(closed_at(first).is_empty(), "the route is closed");
+}
+
 // Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the older secret is back")]
