@@ -115,10 +115,10 @@ class Desk(Shop):
     def resume(self):
         self.reconcile("calls")
         self.reconcile("takes")
-        resume = re.search(r"becalm (resume.*)", self.reconcile("list"))[1].split()
-        for step, name in (("bar", "hold"), ("lower", "units"), ("erase", "Desk")):
-            self.reconcile(step, name, self.sheet("none.csv", ["pad", "user", "seen", "unsold"], []))
-        self.f.must(*resume)
+        listed = self.reconcile("list")
+        # Nothing was forgotten, so these would have no lines.
+        waivers = [f"--waive={name}" for name in re.findall(r"--waive ((?:bar|lower|erase):\w+)", listed)]
+        self.f.must(*re.search(r"becalm (resume.*)", listed)[1].split(), *waivers)
         self.open()
 
     def restore(self):
