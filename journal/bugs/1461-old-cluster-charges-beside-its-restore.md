@@ -26,6 +26,20 @@ Now the list itself has each member's last addresses, and whether it has taken o
 The tests are `a_restore_finds_an_original_that_started_elsewhere_before_it`, `a_second_restore_finds_the_first` and `a_resumed_restore_keeps_its_original_out_under_another_name`. All three failed before.
 A deleted restore cannot be told from a renamed one, so if it had been resumed, its original needs `--moved` once. Every cluster of `up` now has a list.
 
+## Three more, in that fix
+Independent testing of the fix found these.
+
+| What showed | Cause | Test |
+| --- | --- | --- |
+| A restore was resumed under another cache and moved here, and its original started. This was a regression. | Only the other cache knew of the `resume`. | `a_restore_that_was_resumed_under_another_cache_keeps_its_original_out` |
+| An original was started with `--restored` and resumed beside its restore. | It took over at its start, and looked for nobody. | `a_restored_original_takes_over_only_when_it_is_resumed_after_its_restore_has_stopped` |
+| An original ran while its restore was held. Once that was resumed, the original started and the restore did not. | `resume` left the restore's place in the list. | `a_restore_that_is_resumed_last_keeps_out_an_original_that_ran_while_it_was_held` |
+
+Now a cluster takes over when it is resumed, and not when it starts held. Before that it also looks for each that has taken its place, and afterwards it comes behind them all. A restore's folder says so again, as well as the list. All three tests failed before.
+
+`up --restored` is not refused, since an old copy of the original could then start only with `--moved`, which holds nothing. Nor does a cluster look for a later restore that has not taken over: that is held, or its user gave the waiver, and it looks for the earlier ones itself.
+The cost is that a replaced folder needs `--restored` at each start until it is resumed.
+
 ## What cannot be fixed
 Take two runs. In one, every machine loses power and returns. In the other, the same happens, and meanwhile a backup is restored and resumed elsewhere. Until a message from the restore arrives, the old nodes have the same disks and inputs in both.
 In the first run they must retry their calls with no operator. So they do in the second, and no message need ever arrive. Only what both depend on can tell them apart: the services, by a revoked key; or a witness outside the cluster, as the cache is for `up`.

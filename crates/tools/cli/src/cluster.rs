@@ -98,16 +98,13 @@ impl Existing {
         }
     }
 
-    /// If there is a map beside the file, the agents are asked for a later one. `old_nodes` gains what `up` knows, unless the
-    /// operator has deleted it.
+    /// If there is a map beside the file, the agents are asked for a later one. `old_nodes` gains what `up` knows.
     pub fn load(&self) -> Result<Cluster> {
         let mut cluster = Cluster::load(&self.file()?)?;
-        if !cluster.old_nodes.is_empty() {
-            let known = becalm_launch::addresses_of_predecessors(&cluster, &self.file()?.with_file_name(""))?;
-            cluster.old_nodes.extend(known);
-            cluster.old_nodes.sort();
-            cluster.old_nodes.dedup();
-        }
+        let known = becalm_launch::addresses_of_rivals(&cluster, &self.file()?.with_file_name(""))?;
+        cluster.old_nodes.extend(known);
+        cluster.old_nodes.sort();
+        cluster.old_nodes.dedup();
         let may_be_stale = cluster.map.as_ref().is_some_and(|map| !map.is_on_one_host);
         let latest = may_be_stale.then(|| becalm_agent::Agents::new(&cluster).ok()?.latest(&cluster)).flatten();
         Ok(latest.map_or(Ok(cluster.clone()), |map| cluster.following(map.into()))?)

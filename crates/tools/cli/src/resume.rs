@@ -39,7 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         println!("{}", becalm_launch::restored::DRILL);
     }
     if !resumed.is_empty() && !args.waive.iter().any(|name| name == OLD_CLUSTER) {
-        becalm_launch::replace_original(&cluster, &args.cluster.file()?.with_file_name(""))?;
+        becalm_launch::take_over(&cluster, &args.cluster.file()?.with_file_name(""))?;
     }
     println!("No shard is held.");
     Ok(())

@@ -43,7 +43,7 @@ pub use latest::Provenance;
 pub use layout::Endpoints;
 pub use nodes::CLUSTER_FILE;
 pub use settings::{needed_when_carried, new_cluster_name};
-pub use succession::{addresses_of_predecessors, replace_original};
+pub use succession::{addresses_of_rivals, take_over};
 pub use up::{Options, SERVED_FILE, up};
 pub use usable::{Values, usable};
 

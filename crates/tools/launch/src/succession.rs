@@ -2,8 +2,9 @@
 //!
 //! A restore has other keys than its cluster, so neither hears of the other, and both would sell and charge. The user's cache
 //! lists them, oldest first, each with its addresses and whether it has taken the place of those before it. `up` starts none
-//! whose place has been taken, and the commands that resume a restore look for all that come before it. Nothing in that
-//! depends on where a folder is, or on which started first. A drill calls no service, and takes no part.
+//! whose place has been taken, unless it starts held. One takes over when it is resumed, and before that the commands look for
+//! those that could serve beside it. Nothing in that depends on where a folder is, or on which started first. A drill calls no
+//! service, and takes no part.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -13,10 +14,13 @@ use becalm_cluster::{Cluster, Node};
 use serde::{Deserialize, Serialize};
 
 use crate::cache::Cache;
-use crate::{files, latest};
+use crate::files;
+use crate::latest::{self, Provenance};
 
-/// The file, beside a restore's cluster file, with the path of its list. Other commands may have another cache than `up`.
+/// The file, beside a cluster file, with the path of its list. Other commands may have another cache than `up`.
 const LIST_FILE: &str = "listed-in.json";
+/// The file, beside a restore's cluster file, which has its id once it has taken over. It tells a cache that the folder moves to.
+const REPLACED_FILE: &str = "replaces-its-original";
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -38,15 +42,26 @@ pub struct Succession {
     folder: PathBuf,
 }
 
-/// Notes that a restore has been resumed in the place of its original, if `dir` is its folder of `up`.
-pub fn replace_original(cluster: &Cluster, dir: &Path) -> Result<()> {
-    Succession::of_restore(cluster, dir)?.change(|members, own| members[own].has_taken_over = true)
+/// Notes that a cluster has been resumed in the place of all others, if `dir` is its folder of `up`.
+pub fn take_over(cluster: &Cluster, dir: &Path) -> Result<()> {
+    if let Some(id) = cluster.restore.as_ref().filter(|_| !cluster.drill && dir.join(latest::STAMP_FILE).exists()) {
+        files::write_durably(&dir.join(REPLACED_FILE), &serde_json::to_vec(id)?, files::ORDINARY)?;
+    }
+    Succession::of_folder(cluster, dir)?.change(|members, own| {
+        members[own].has_taken_over = true;
+        // It passes no more than it must, so a later restore that is still held can start again.
+        let last = members.iter().rposition(|it| it.has_taken_over).unwrap_or(own);
+        members[own..=last].rotate_left(1);
+    })
 }
 
-/// The addresses of the clusters that a restore would serve beside, if `dir` is its folder of `up`.
-pub fn addresses_of_predecessors(cluster: &Cluster, dir: &Path) -> Result<Vec<String>> {
-    let (members, own) = Succession::of_restore(cluster, dir)?.members()?;
-    Ok(members.into_iter().take(own).flat_map(|it| it.addresses).collect())
+/// The addresses of the clusters that this one would serve beside, if `dir` is its folder of `up`. Those are the ones that have
+/// taken its place, and those before it unless the operator has deleted `old_nodes`.
+pub fn addresses_of_rivals(cluster: &Cluster, dir: &Path) -> Result<Vec<String>> {
+    let (members, own) = Succession::of_folder(cluster, dir)?.members()?;
+    let earlier = members[..own].iter().filter(|_| !cluster.old_nodes.is_empty());
+    let successors = members[own + 1..].iter().filter(|it| it.has_taken_over);
+    Ok(earlier.chain(successors).flat_map(|it| it.addresses.clone()).collect())
 }
 
 impl Succession {
@@ -55,9 +70,8 @@ impl Succession {
         Succession { path, restore: cluster.restore.clone(), folder: dir.into() }
     }
 
-    fn of_restore(cluster: &Cluster, dir: &Path) -> Result<Succession> {
-        let takes_part = cluster.restore.is_some() && !cluster.drill;
-        let path = if takes_part { latest::read::<PathBuf>(&dir.join(LIST_FILE))? } else { None };
+    fn of_folder(cluster: &Cluster, dir: &Path) -> Result<Succession> {
+        let path = if cluster.drill { None } else { latest::read::<PathBuf>(&dir.join(LIST_FILE))? };
         Ok(Succession { path: path.filter(|it| it.exists()), restore: cluster.restore.clone(), folder: dir.into() })
     }
 
@@ -84,15 +98,18 @@ impl Succession {
         self.change(|members, own| members[own].addresses = addresses)
     }
 
-    /// Notes where this cluster now is. If the user has just vouched for it, it becomes the latest.
-    pub fn enter(&self, is_vouched: bool) -> Result<()> {
-        if let Some(path) = self.path.as_ref().filter(|_| self.restore.is_some()) {
+    /// Notes where this cluster now is. It becomes the latest if the user has `said` that it was moved, or if it is a new restore.
+    pub fn enter(&self, said: Option<Provenance>) -> Result<()> {
+        if let Some(path) = &self.path {
             files::write_durably(&self.folder.join(LIST_FILE), &serde_json::to_vec(path)?, files::ORDINARY)?;
         }
+        let was_resumed = self.restore.is_some() && latest::read(&self.folder.join(REPLACED_FILE))? == self.restore;
         self.change(|members, own| {
             members[own].folder.clone_from(&self.folder);
-            if is_vouched {
-                // A restore takes over when it is resumed, and the original when the user goes back to it.
+            members[own].has_taken_over |= was_resumed;
+            let is_new_restore = self.restore.is_some() && members[own].addresses.is_empty();
+            if said.is_some_and(|it| it == Provenance::Moved || is_new_restore) {
+                // The original needs no `resume` after `--moved`, so it takes over now.
                 members[own].has_taken_over |= self.restore.is_none() && own + 1 < members.len();
                 members[own..].rotate_left(1);
             }

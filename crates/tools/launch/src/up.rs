@@ -150,10 +150,12 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         Some(Provenance::Restored) => storages.try_for_each(|it| it.prepare().and_then(|_| it.erase_anchor()))?,
         None => {}
     }
-    succession.enter(said.is_some())?;
+    succession.enter(said)?;
     succession.announce(&cluster)?;
     // A restore may have been resumed during the build.
-    succession.check()?;
+    if said.is_none() {
+        succession.check()?;
+    }
     witness.count(false)?;
     let backup = (!is_new).then(|| Backup::of(dir, program)).transpose()?;
     let key_sets = crate::key_sets::KeySets::new(program, &options.sources, dir)?;

@@ -68,6 +68,23 @@ impl Desk {
         resume.args(listed.split_once("run: becalm ").unwrap().1.split_whitespace()).args(["--waive", "bar:print"]);
         printed(&resume.current_dir(&self.0).output().unwrap())
     }
+
+    #[track_caller]
+    fn reconcile_and_resume(&self, dir: &str) {
+        self.ok(&format!("reconcile calls {dir}"));
+        let said = self.resume(dir);
+        assert!(said.contains("No shard is held."), "{said}");
+    }
+
+    fn up(&self, dir: &str, option: &str) -> Cluster {
+        Cluster::up_with(&self.path("notes.calm"), &self.path(dir), &[], &["--quiet-seconds", "1", option])
+    }
+
+    /// Whether `up` refuses the folder since another has taken its place. Without Cargo it ends in either case.
+    fn is_replaced(&self, dir: &str) -> bool {
+        let mut up = up_command(&self.path("notes.calm"), &self.path(dir), &[]);
+        printed(&up.env("CARGO", "/no/cargo").output().unwrap()).contains("has taken the place of this one")
+    }
 }
 
 #[test]
@@ -101,6 +118,52 @@ fn a_resumed_restore_keeps_its_original_out_under_another_name() {
     let mut up = up_command(&desk.path("notes.calm"), &desk.path("old"), &[]);
     let said = printed(&up.env("CARGO", "/no/cargo").output().unwrap());
     assert!(said.contains("has taken the place of this one"), "{said}");
+}
+
+#[test]
+fn a_restore_that_was_resumed_under_another_cache_keeps_its_original_out() {
+    let desk = Desk::with_a_backup();
+    let mut restore = desk.restore("new");
+    desk.reconcile_and_resume("new");
+    assert!(restore.stop("TERM").success());
+    // Another cache would take a whole build, so this one forgets the restore instead.
+    let list: PathBuf = serde_json::from_slice(&fs::read(desk.path("new/listed-in.json")).unwrap()).unwrap();
+    fs::remove_file(list).unwrap();
+    let _restore = desk.up("new", "--moved");
+    assert!(desk.is_replaced("old"));
+}
+
+#[test]
+fn a_restored_original_takes_over_only_when_it_is_resumed_after_its_restore_has_stopped() {
+    let desk = Desk::with_a_backup();
+    let mut restore = desk.restore("new");
+    desk.reconcile_and_resume("new");
+    let mut original = desk.up("old", "--restored");
+    let said = desk.resume("old");
+    assert!(said.contains("still answers"), "{said}");
+    assert!(restore.stop("TERM").success());
+    assert!(!desk.is_replaced("new"));
+    desk.reconcile_and_resume("old");
+    assert!(original.stop("TERM").success());
+    assert!(desk.is_replaced("new") && !desk.is_replaced("old"));
+}
+
+#[test]
+fn a_restore_that_is_resumed_last_keeps_out_an_original_that_ran_while_it_was_held() {
+    for option in ["--restored", "--moved"] {
+        let desk = Desk::with_a_backup();
+        let mut restore = desk.restore("new");
+        let mut original = desk.up("old", option);
+        if option == "--restored" {
+            desk.reconcile_and_resume("old");
+        }
+        let said = desk.resume("new");
+        assert!(said.contains("still answers"), "{option}: {said}");
+        assert!(original.stop("TERM").success());
+        desk.reconcile_and_resume("new");
+        assert!(restore.stop("TERM").success());
+        assert!(desk.is_replaced("old") && !desk.is_replaced("new"), "{option}");
+    }
 }
 
 #[test]
