@@ -5,11 +5,14 @@
 **Cause.** A `limit` raises the whole program's budget, and the budget is in no workflow's version. So the new code replayed the workflow with 8 MiB in place of 24.
 Repeats, and folds of values that were stored under the larger budget, would have got 422 too.
 
-**Fix.** A `retired state` counts as one with a `limit` at each role. No other edit takes a `limit` away, and that line stays for good, so no edit lowers the budget.
-A replay with a larger budget was safe already.
+**Open. A fix was made, and undone.** It counted a `retired state` as one with a `limit` at each role, so that no edit lowered the budget.
+That raised the budget of every program with such a line, even at an upgrade of Becalm, and a workflow that waited for an operator then went on ([2003](2003-errored-workflow-goes-on.md)).
+A wrong effect is worse than a wait, and that fix brought it to programs which never had a `limit`.
 
-**Test.** `retiring_a_state_lowers_no_budget` failed before.
+**Tests.** `retiring_a_state_lowers_no_budget` and `verify/bugs/clients/retired_limit_strands_a_paid_workflow.py` are expected to fail.
 
-**Cost.** A program that has retired a state lets an event spend 24 or 40 MiB, even if that state had no `limit`.
+**Wrong guess.** That a replay with a larger budget is safe.
 
-**Rejected.** To put the budget into the version would mend neither repeats nor folds. To take the largest budget of the carried versions lasts only while they are carried.
+**Rejected.** To take the largest budget of the carried versions lasts only while they are carried, and has the fault of 2003 too.
+
+**Left to try.** For workflows, see 2003. Repeats and folds need more: a `retired` line that says what `limit` and role its state had would keep the budget, and raise none.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Expr, ItemKind, Lattice, Op, Pattern, Program, State, StateKind, Step, VarId};
+use crate::{Expr, Lattice, Op, Pattern, Program, State, StateKind, Step, VarId};
 
 impl Program {
     /// How many times the ordinary budget each event, and each update of a fold, has.
@@ -10,14 +10,9 @@ impl Program {
     /// Each replica of a key takes facts up to its `limit`, so the key can hold that many times the limit. The budget
     /// grows alike, so that what fits at the limit still fits. It grows for the whole program, because one request can
     /// store such a key's contents where another reads them.
-    ///
-    /// A retired state may have had a limit, at any role. It counts so, since a workflow or a repeat must afford after an edit
-    /// what it has spent before.
     pub fn budget_factor(&self) -> usize {
         let is_limited = |state: &&State| matches!(state.kind, StateKind::Lattice { limit: Some(_), .. });
-        let limited = self.states.iter().filter(is_limited).map(|state| &self.roles[state.role]);
-        let has_retired = self.history.retired.iter().any(|it| it.kind == ItemKind::State);
-        limited.chain(self.roles.iter().filter(|_| has_retired)).map(|role| role.replicas).max().unwrap_or(1)
+        self.states.iter().filter(is_limited).map(|state| self.roles[state.role].replicas).max().unwrap_or(1)
     }
 
     /// The variables by whose sizes this body of a reply is free, so that a key with no `limit` can always be returned.
