@@ -22,6 +22,9 @@ So either the second voter stored the request before the pull, and passed it on,
 **Raft, among five.** The same testing then lost a committed entry. A paused leader kept the reverted replica's acknowledgement, and three other peers confirmed that replica without the leader's log. A candidate could keep a lost vote likewise.
 Raft's replies carry no round, so eras do not serve there. A replica now needs the word of every peer, as it always did among three, and the exception for a majority is deleted.
 
+**The first form had a bug of its own.** Starting again made a forced merge an ordinary one, though its copies were still on their way. Independent testing of this fix had five replicas tell such a merge 413, and store it.
+A merge or a reservation that has been forced now stays so. `a_merge_that_has_been_forced_is_not_told_full_when_it_starts_again` failed before that.
+
 ## Test
 `nor_does_an_acknowledgement_that_only_a_leader_of_five_remembers` failed before that. So did
 `a_vote_for_a_fence_does_not_outlive_the_disk_that_gave_it`, before eras. `nor_does_a_vote_for_a_merge` is beside them, in `protocols/reboots.rs`.

@@ -239,3 +239,38 @@ fn nor_does_an_acknowledgement_that_only_a_leader_of_five_remembers() {
     cluster.quiesce();
     assert_eq!(cluster.ask("count u"), "Units([2])");
 }
+
+#[cfg(feature = "sim")]
+#[test]
+fn a_merge_that_has_been_forced_is_not_told_full_when_it_starts_again() {
+    let five = [SETS[0], SETS[1], SETS[2], GATE + 1, GATE + 2];
+    let mut cluster = Cluster::with_shards(1, vec![vec![five.into()], vec![FLOWS.into()], vec![UNITS.into()]]);
+    let (bad, late) = (five[0], five[1]);
+    assert_eq!(cluster.ask("add k a,b"), "Done");
+    cluster.wait(SECOND);
+    let (data, anchor) = (cluster.data(bad), cluster.anchors[&bad]);
+    cluster.disconnect(&[bad], &Vec::from_iter((0..=GATE + 2).filter(|&it| it != GATE)));
+    cluster.disconnect(&five, &[bad]);
+    cluster.disconnect(&[GATE], &[bad]);
+    assert_eq!(cluster.ask_checked("add k c"), "Done");
+    cluster.lost.clear();
+    cluster.disconnect(&[GATE], &five);
+    let add = cluster.send_checked("add k d");
+    cluster.wait(MILLISECOND);
+    [bad, five[2]].into_iter().for_each(|it| cluster.deliver_lost(GATE, it));
+    cluster.cut_links.retain(|link| link.0 == GATE);
+    cluster.disconnect(&[bad], &[GATE]);
+    cluster.kill(bad);
+    cluster.anchors.insert(bad, anchor);
+    cluster.put_data(bad, data);
+    reboot(&mut cluster, [bad]);
+    cluster.wait(1300 * MILLISECOND);
+    five.into_iter().for_each(|it| cluster.disconnect(&[it], &five));
+    cluster.deliver_lost(GATE, late);
+    cluster.lost.retain(|packet| packet.0 != GATE);
+    cluster.cut_links.retain(|link| link.0 != GATE || !five[2..].contains(&link.1));
+    let answer = cluster.answer(add);
+    cluster.cut_links.clear();
+    cluster.quiesce();
+    assert_eq!([answer, cluster.ask("read k")], ["Done", "open abcd"]);
+}

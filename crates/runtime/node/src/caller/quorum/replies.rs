@@ -29,7 +29,7 @@ impl Quorum {
         }
         if env.eras.has_changed_since(from.node, self.known_eras) && !planted(Bug::EndedIncarnationKeepsItsVote) {
             covered("reply from a later era");
-            self.start_again(env, correlation_id);
+            self.ask_in_the_new_era(env, correlation_id);
             return SubRequestStatus::Waiting;
         }
         let voter = 1 << from.replica_index;
@@ -159,6 +159,16 @@ impl Quorum {
             _ => return SubRequestStatus::Waiting,
         }
         self.judge(env, correlation_id)
+    }
+
+    /// Drops every vote, and asks again. What has been forced stays so: its copies may still land, so it can never be refused.
+    fn ask_in_the_new_era(&mut self, env: &mut Env, correlation_id: CorrelationId) {
+        if !matches!(self.stage, Stage::Merge { forced: true } | Stage::Reserve { forced: true, .. }) {
+            return self.start_again(env, correlation_id);
+        }
+        (self.votes, self.flagged, self.frozen) = (0, 0, 0);
+        (self.round, self.known_eras) = (self.round + 1, env.eras.changes());
+        self.send(env, correlation_id, u8::MAX);
     }
 
     /// Handles a seal that differs from the one with no note which has been seen: a true one, or one with other facts.
