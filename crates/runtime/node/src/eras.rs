@@ -5,37 +5,26 @@
 //! A replica therefore begins a new *era* when another process pulls from it, and at each start, since it may have forgotten
 //! such a pull. Each header names its sender's era. A vote counts only if the caller had heard of that era before it asked,
 //! and otherwise the exchange starts again.
+//!
+//! A forced write rests on a vote too, so it names its receiver's era as it was then, and is refused in any other.
 
 use crate::NodeId;
 
-/// How many changes of era a node had heard of at some moment.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct EraChanges(u32);
-
+/// Each node's era in its last packet, by node id.
 #[derive(Default)]
-pub struct Eras {
-    /// Each node's era in its last packet, and the change that brought it, by node id.
-    heard: Vec<(u32, EraChanges)>,
-    changes: EraChanges,
-}
+pub struct HeardEras(Vec<u32>);
 
-impl Eras {
+impl HeardEras {
     pub fn observe(&mut self, node: NodeId, era: u32) {
         let node = node as usize;
-        if self.heard.len() <= node {
-            self.heard.resize(node + 1, Default::default());
+        if self.0.len() <= node {
+            self.0.resize(node + 1, 0);
         }
-        if self.heard[node].0 != era {
-            self.changes.0 += 1;
-            self.heard[node] = (era, self.changes);
-        }
+        self.0[node] = era;
     }
 
-    pub fn changes(&self) -> EraChanges {
-        self.changes
-    }
-
-    pub fn has_changed_since(&self, node: NodeId, then: EraChanges) -> bool {
-        self.heard.get(node as usize).is_some_and(|&(_, change)| change > then)
+    /// By replica index.
+    pub fn of<const N: usize>(&self, replicas: &[NodeId]) -> [u32; N] {
+        std::array::from_fn(|index| replicas.get(index).and_then(|&it| self.0.get(it as usize)).copied().unwrap_or(0))
     }
 }

@@ -21,11 +21,10 @@ pub use reserving::Reserver;
 use super::peers::Peers;
 use super::{Merger, Probe, Responder};
 use crate::env::Env;
-use crate::eras::EraChanges;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
-    CorrelationId, Decider, Forwarded, Incarnations, KeyRef, Message, Nomination, Phase, SealPayload, Suppliers,
-    ToReplica,
+    CorrelationId, Decider, Forwarded, Incarnations, KeyRef, MAX_REPLICAS, Message, Nomination, Phase, SealPayload,
+    Suppliers, ToReplica,
 };
 use crate::{Bytes, Facts, FactsRef, FencingToken, Incarnation, NodeId, Outcome, Shard, TableId, Time};
 
@@ -46,8 +45,8 @@ pub struct Quorum {
     incarnations: Incarnations,
     /// The incarnations that this node had heard of when the exchange began.
     first_incarnations: Incarnations,
-    /// What this node had heard of eras before it sent the present round. A vote from a later era starts another.
-    known_eras: EraChanges,
+    /// The eras that this node had heard of before it sent the present round. A reply from another starts a new one.
+    eras: [u32; MAX_REPLICAS],
     /// How often the exchange has started again, as when a supplier had ended.
     round: u32,
     /// The replicas that have been asked in any round, by this node or on its behalf, as a mask of replica indexes. The
@@ -139,7 +138,7 @@ impl Quorum {
             probed: Phase::default(),
             incarnations,
             first_incarnations: incarnations,
-            known_eras: env.eras.changes(),
+            eras: env.eras.of(env.replicas(shard)),
             round: 0,
             asked: 0,
             allowed: u8::MAX,
@@ -242,7 +241,7 @@ impl Quorum {
 
     pub fn begin(&mut self, env: &mut Env, peers: &mut Peers, correlation_id: CorrelationId) {
         if self.asked == 0 {
-            self.known_eras = env.eras.changes();
+            self.eras = env.eras.of(env.replicas(self.shard));
         }
         self.first_incarnations = match self.stage {
             Stage::Fence { .. } => peers.witnessed(env, self.shard),
@@ -372,9 +371,10 @@ impl Quorum {
 
     fn suppliers_among(&self, replica_mask: u8) -> Suppliers {
         let supplies = |index: usize| replica_mask & 1 << index != 0;
-        Suppliers(std::array::from_fn(
-            |index| if supplies(index) { self.incarnations[index] } else { Incarnation::NONE },
-        ))
+        let incarnations =
+            std::array::from_fn(|index| if supplies(index) { self.incarnations[index] } else { Incarnation::NONE });
+        // `post` gives each receiver its own era.
+        Suppliers { incarnations, era: 0 }
     }
 
     /// Whether the request is one that a size limit may stop, and that would store something otherwise.
@@ -401,9 +401,17 @@ impl Quorum {
         self.asked |= replica_mask;
     }
 
-    fn post(&self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8, request: ToReplica) {
+    fn post(&self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8, mut request: ToReplica) {
         let correlation_id = CorrelationId { round: self.round, ..correlation_id };
         let key = KeyRef { table: self.table, key: &self.key };
+        if request.suppliers().is_some() {
+            for index in (0..env.replicas(self.shard).len()).filter(|index| replica_mask & 1 << index != 0) {
+                request.suppliers().into_iter().for_each(|it| it.era = self.eras[index]);
+                let node = env.replicas(self.shard)[index];
+                env.outbox.send(node, &Message::ToReplica(correlation_id, key, request));
+            }
+            return;
+        }
         let message = match (&self.stage, &self.decider) {
             (Stage::SealDecision { phase, .. }, Some(by)) => Message::Reopen(correlation_id, key, *phase, by.clone()),
             _ => Message::ToReplica(correlation_id, key, request),
@@ -461,7 +469,7 @@ impl Quorum {
             _ => unreachable!("no other stage has suppliers"),
         };
         (self.votes, self.flagged, self.frozen, self.suppliers) = (0, 0, 0, 0);
-        (self.round, self.known_eras) = (self.round + 1, env.eras.changes());
+        (self.round, self.eras) = (self.round + 1, env.eras.of(env.replicas(self.shard)));
         self.send(env, correlation_id, u8::MAX);
     }
 

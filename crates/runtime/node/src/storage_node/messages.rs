@@ -143,7 +143,7 @@ impl StorageNode {
         match message {
             Message::Ping => env.outbox.send_durably(node, &Message::Pong),
             Message::ToReplica(correlation_id, _, request)
-                if request.is_outdated(&self.lifecycle.identity.incarnations) =>
+                if request.is_outdated(&self.lifecycle.identity.incarnations, self.lifecycle.era) =>
             {
                 covered("forced write from an ended incarnation");
                 env.outbox.send_durably(node, &Message::FromReplica(correlation_id, FromReplica::Outdated));
@@ -165,7 +165,7 @@ impl StorageNode {
                 listing.into_iter().for_each(|listing| env.outbox.send_durably(node, &Message::Listed(nonce, listing)));
             }
             Message::Forward(_, Forwarded::Quorum(_, request, _))
-                if request.is_outdated(&self.lifecycle.identity.incarnations) => {}
+                if request.is_outdated(&self.lifecycle.identity.incarnations, self.lifecycle.era) => {}
             Message::Forward(correlation_id, Forwarded::Quorum(key, request, allowed)) => {
                 caller.coordinate(env, node, correlation_id, key, request, allowed)
             }

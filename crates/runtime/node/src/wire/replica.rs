@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Incarnations, Phase};
+use crate::sim_hooks::{Bug, planted};
 use crate::{Bytes, FactsRef, FencingToken, Incarnation, Shard, TableId, WorkflowId};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -141,7 +142,11 @@ pub struct Count {
 
 /// The incarnation of each replica from which the facts of a forced write come, and `NONE` for the others.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Suppliers(pub Incarnations);
+pub struct Suppliers {
+    pub incarnations: Incarnations,
+    /// The receiver's [era](crate::eras), as the sender had heard of it before it asked the suppliers.
+    pub era: u32,
+}
 
 impl ToReplica<'_> {
     /// Whether the answer would be wrong at a replica that had forgotten the key's seal or erasure.
@@ -155,26 +160,32 @@ impl ToReplica<'_> {
         }
     }
 
-    /// Whether this is a forced write from a replica that has since lost its data. Its successor may lack the facts, and
+    /// On whose word this is, if it is a forced write.
+    pub fn suppliers(&mut self) -> Option<&mut Suppliers> {
+        match self {
+            ToReplica::Merge { suppliers, .. } | ToReplica::Claim { suppliers, .. } => suppliers.as_mut(),
+            ToReplica::Reserve { forced, .. } => forced.as_mut().map(|it| &mut it.0),
+            ToReplica::WriteBack { suppliers, .. } | ToReplica::WriteSealBack { suppliers, .. } => Some(suppliers),
+            _ => None,
+        }
+    }
+
+    /// Whether this is a forced write from a replica that has since lost its data, or may have, as the receiver's era
+    /// shows. Its successor may lack the facts, and
     /// so may have said that the key is too full for them, or have given their place to others. A seal
     /// may be from another history, and would erase what has been acknowledged since.
     ///
     /// Or whether it is a fence from before a majority of the incarnations ended, as they do in a forced recovery. That may
     /// have forgotten the same fence, and its commit must not be let in now.
-    pub fn is_outdated(&self, known: &Incarnations) -> bool {
+    pub fn is_outdated(&self, known: &Incarnations, era: u32) -> bool {
         if let ToReplica::Fence { heard, .. } = self {
             let ended = heard.iter().zip(known).filter(|(heard, known)| heard < known).count();
             return ended > known.iter().filter(|&&it| it != Incarnation::NONE).count() / 2;
         }
-        let (ToReplica::Merge { suppliers: Some(suppliers), .. }
-        | ToReplica::Reserve { forced: Some((suppliers, _)), .. }
-        | ToReplica::Claim { suppliers: Some(suppliers), .. }
-        | ToReplica::WriteBack { suppliers, .. }
-        | ToReplica::WriteSealBack { suppliers, .. }) = self
-        else {
-            return false;
-        };
-        suppliers.0.iter().zip(known).any(|(supplier, known)| *supplier != Incarnation::NONE && supplier < known)
+        let Some(&mut suppliers) = { *self }.suppliers() else { return false };
+        let mut supplying = suppliers.incarnations.iter().zip(known).filter(|it| *it.0 != Incarnation::NONE);
+        let is_later_era = suppliers.era != era && !planted(Bug::EndedIncarnationKeepsItsVote);
+        supplying.any(|(supplier, known)| supplier < known || is_later_era)
     }
 }
 

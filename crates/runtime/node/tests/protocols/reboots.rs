@@ -274,3 +274,38 @@ fn a_merge_that_has_been_forced_is_not_told_full_when_it_starts_again() {
     cluster.quiesce();
     assert_eq!([answer, cluster.ask("read k")], ["Done", "open abcd"]);
 }
+
+#[cfg(feature = "sim")]
+#[test]
+fn a_read_repair_does_not_outlive_the_disk_that_supplied_it() {
+    let ([bad, late, other], mut cluster) = (SETS, Cluster::with_groups(1));
+    assert_eq!(cluster.ask("add k a,b"), "Done");
+    cluster.wait(SECOND);
+    let (data, anchor) = (cluster.data(bad), cluster.anchors[&bad]);
+    let reader = FLOWS[0];
+    cluster.disconnect(&[bad], &Vec::from_iter((0..=GATE).filter(|&it| it != reader)));
+    cluster.disconnect(&[late, other, GATE], &[bad]);
+    assert_eq!(cluster.ask_checked("add k c"), "Done");
+    cluster.lost.clear();
+    cluster.disconnect(&[GATE, reader], &[late, other]);
+    let add = cluster.send_checked("add k d");
+    cluster.wait(MILLISECOND);
+    cluster.deliver_lost(GATE, bad);
+    cluster.send_to(reader, "read k");
+    cluster.wait(10 * MILLISECOND);
+    cluster.deliver_lost(reader, late);
+    let repair = Vec::from_iter(cluster.lost.extract_if(.., |packet| (packet.0, packet.1) == (reader, late)));
+    assert!(!repair.is_empty());
+    cluster.kill(reader);
+    cluster.kill(bad);
+    cluster.cut_links.retain(|link| link.0 == GATE);
+    cluster.anchors.insert(bad, anchor);
+    cluster.put_data(bad, data);
+    reboot(&mut cluster, [bad]);
+    cluster.wait(SECOND);
+    cluster.cut_links.clear();
+    assert_eq!(cluster.answer(add), "Full");
+    cluster.deliver_again(repair);
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.ask("read k"), "open abc");
+}

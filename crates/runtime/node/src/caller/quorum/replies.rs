@@ -27,7 +27,7 @@ impl Quorum {
         if correlation_id.round != self.round {
             return SubRequestStatus::Waiting;
         }
-        if env.eras.has_changed_since(from.node, self.known_eras) && !planted(Bug::EndedIncarnationKeepsItsVote) {
+        if from.header.era != self.eras[from.replica_index] && !planted(Bug::EndedIncarnationKeepsItsVote) {
             covered("reply from a later era");
             self.ask_in_the_new_era(env, correlation_id);
             return SubRequestStatus::Waiting;
@@ -167,7 +167,7 @@ impl Quorum {
             return self.start_again(env, correlation_id);
         }
         (self.votes, self.flagged, self.frozen) = (0, 0, 0);
-        (self.round, self.known_eras) = (self.round + 1, env.eras.changes());
+        (self.round, self.eras) = (self.round + 1, env.eras.of(env.replicas(self.shard)));
         self.send(env, correlation_id, u8::MAX);
     }
 
