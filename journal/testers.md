@@ -985,3 +985,94 @@ Each repeated, and passes with `--control`.
 - A list of restores from 175a6a4e has no `has_taken_over`, and nothing reads `replaces-its-original` now. By the code, a restore that was resumed then no longer keeps its original out.
 - If `resume` is killed after the last shard has resumed, a second run resumes nothing. By the code, it then never notes that the restore has taken over.
 - `reconcile set` prints each value whole, even one of megabytes.
+
+### The fix of lost votes, at 5b476912
+Eras and confirmation by every peer (bug 2020), at `5b476912`, on real processes. The machine's load reached 165 on 32 cores, so lateness is weak evidence. A boot was a kill and the deletion of the memory anchors.
+
+#### Finds
+Both need a race for a key's last place, one reverted disk and partitions, within one request's 1.8 s. Both used a small program with `limit 1`.
+
+1. **With five replicas, a merge gets 413 and is stored** (P5, P63). `restarted_merge_is_told_full.py`: 5 of 5 runs, and 0 of 3 in the control.
+   A gateway forces a fact on the word of a replica, which is then reverted and confirmed. A second replica stores the forced fact, but its reply has a later era, and only starts the exchange again.
+   `start_again` forgets that the merge was forced. Three full replicas vouch for the other two, and `is_full` believes them. By reading, this is new with eras.
+2. **With three replicas, a merge gets 413 and appears later** (P5). `write_back_outlives_a_reverted_disk.py`: 5 of 5, and 0 of 3 in the control.
+   Another gateway's read finds the fact at the only replica that has it, and a partition holds up its write-back. That replica is reverted and confirmed, and the merge gets 413. The write-back then lands.
+   `Suppliers` names only incarnations, which a confirmed replica keeps, so `is_outdated` lets it through. By reading, this is older than eras.
+
+One change may fix both. A forced write would carry its receiver's era, as the caller knew it before it asked the supplier, and the receiver would refuse any other. This was not tried.
+
+#### What held
+| Earlier script | Result |
+| --- | --- |
+| `reverted_replica_keeps_its_vote.py` | Passed 3 of 3, and 3 of 3 with `--slow-boot`. The checkout was rejected as `unavailable` |
+| `reverted_replica_of_five_keeps_its_match.py` | Passed 3 of 3 |
+| `kill_in_a_second_upgrade_stalls.py` | Passed 1 of 1 |
+
+Ten records of Quillmart, with new seeds, had 1,495,125 attempts and 41,431 orders, and **no wrong answer**. Six had five replicas. The checker's rules were unchanged. It caught 26 planted lies, and 10 had no place in that record.
+The records had 9 reverted disks, 4 old ones, 8 empty ones, 11 spells of damage, 7 boots of zones, 21 wrong clocks and 26 spells of slow syncs, beside kills, pauses and cuts.
+
+| A boot in a shard of five | Result |
+| --- | --- |
+| Beside a dead peer, 3 times | Adds went on. It was well once the peer was back |
+| Beside a blank peer, 3 times | Adds went on. It was well after `trust-disk`, which `status` advised |
+| Beside a dead peer that `scale` moved, 3 times | Adds went on. `scale` waited, and ended after `trust-disk` |
+| Before a spare was called up, and as one started, once each | Adds went on. The spare waited for `trust-disk`, and then caught up |
+| 64 boots among splits, merges and moves | Nothing stuck. Six runs of `scale` were refused because an agent was down |
+| 40 boots among 4 upgrades and 3 rollbacks | All of those ended well |
+
+The checker flagged two things:
+- Five logs had the error "the log is damaged". Each came just after the rig had damaged that log. The checker does not expect that wording.
+- During `scale`, with no other fault near, 7 of 4,147 requests in one record were not merely delayed. Those that were looked at got 503 after 0.9 s. In the one case that was traced, the heirs took that long to start.
+
+The two scripts were not linted, since `ruff` was not at hand. An upgrade from 0.4.0 with five replicas was not run, nor were power cuts.
+
+#### Leads
+- By reading, find 2 also applies to a fence's write-back, which would put a refused line in an order.
+- A `scale` that waits for an unconfirmed replica says only that it "is not ready". Only `status` names `trust-disk`.
+- For a reverted replica beside a dead peer, `disks.md` says that two replicas are lost. What an operator must then do in a shard of five was not tried.
+- In the first script above, `status` afterwards said that answers "may lack acknowledged writes", although the replica had been confirmed and nothing was lost.
+- After only a gateway's end of a link was reset, each replica's first reply did not reach it. That cost up to 0.4 s. The replica seems to prefer its dead link to the new one.
+
+### The fixes of edits, budgets and restores, at 5b476912
+#### Finds
+Each was shown on real processes at `5b476912`, and its control passed.
+
+1. **After a rollback, the next edit strands a paid workflow** (`rollback_and_edit_strand_a_paid_workflow`, 2 of 2 runs). This is the rest of bug 2001, and breaks P60.
+   Version 2 adds a `limit`, and an order spends 12 MiB and is charged. After a rollback, version 3 changes the workflow. Its build lists 3, 1, 2, 1.
+   A node takes the first program that has the workflow's version, and that has 8 MiB. The order got 504 for all 70 s, and awaited its version.
+2. **A workflow that waits for an operator goes on under a larger budget** (`errored_workflow_goes_on_under_a_larger_budget`, once by an edit and once by a release). The fix for bug 2001 causes both cases.
+   The manual says that it never goes on, and has the operator refund it. After an edit that retired a state, it shipped its parcel and answered 200.
+   So it did after a plain upgrade from 0.4.0, if the program had a `retired state`. The error is not logged, so each replay decides it anew.
+3. **`scale`, `upgrade` and `resume` wait for each other** (`scale_upgrade_and_resume_wait_for_each_other`, 3 runs). This follows the fix for bug 1903, and is minor.
+   A dead machine of a restore is replaced before a later edit is repeated. `scale` ends only after `resume`, which asks for `upgrade`, which says "data is being moved".
+   `scale --cancel` is a way out, but none of those messages names it. The only way that they name is the waiver, which leaves a closed route open.
+
+#### What held
+On real processes:
+
+| Bug | What was tried |
+| --- | --- |
+| 2000 | Both first scripts pass, and so does taking `later` from a variant. Six calls with stored enums were in flight under 0.4.0. After the release, three ended by their answer, and three by an added one. No key had two bodies. |
+| 2001, 2002 | Both first scripts pass. |
+| 1920, 1921 | After the first of two edits, `resume` still asked for the second, which removed a route. It did so after `scale` too. |
+| 1922 | All 5 calls were listed and answered. |
+| 1901 | `resume` asked for `set:status`. The correction itself was not tried. |
+| 1903 | The dead machine was replaced in 4 of 4 runs. |
+| 1940 to 1943 | The three unsafe edits are refused, and the safe one is accepted. |
+| 1840 | 1,731 repeats during the upgrade that followed a rollback left 105. |
+| 1843, 1305 | An `Option` in a set's items needed no consent. Six odd bodies got 200 before and after a route's first field. |
+| 1524 | Three names that decode to dots got 422, and six harmless ones with `%` were sent. No proxy was used. |
+| 1680 | All 40 comments of 60 KB came back through two `let`s. |
+
+A workflow that had taken a `later answer` also ended after a rollback and another edit, in 3 of 3 runs.
+
+With `becalm check` alone, under 0.4.0 and now:
+
+- Of 30 edits, one is newly refused. It changes a flag's threshold and adds a merge, which is the recorded cost of bug 1941.
+- Of 12 programs that compute with a setting (bug 1301), one is newly rejected. Its divisor can be zero.
+
+#### Leads
+- Bug 1307 was only read.
+- By reading, a program's first `limit` also revives a workflow that waits for an operator.
+- By reading, `resume` stops asking for a later version once any one node serves it, as after an interrupted second pass.
+- By reading, a new variant also changes a workflow that sends an enum with `was`, `?` or `later`. `edits.md` names only the enums in answers.

@@ -17,3 +17,5 @@ For such a removal a majority must be ready, held or not. The new replica catche
 
 ## Cost
 None.
+
+**What is left.** Independent testing of this fix replaced a machine before it repeated a later edit. `scale` then waits for `resume`, that for `upgrade`, and that for `scale`. `scale --cancel` gets out, and no message names it. A removal whose steps are done should end. That was not tried.

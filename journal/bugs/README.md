@@ -477,11 +477,13 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1900 | [After a merge of shards, `reconcile list` missed workflows](1900-one-workflow-hides-another.md) | Fixed |
 | 1901 | [A barred booking stayed booked, although its seats were counted as unsold](1901-barred-booking-stays-booked.md) | Fixed |
 | 1902 | [A shard that 0.1.0 had forced to recover was not held after the upgrade](1902-old-recovery-is-not-held.md) | Partly fixed |
-| 1903 | [A machine that died while its shard was held could not be removed](1903-held-shard-keeps-a-dead-machine.md) | Fixed |
+| 1903 | [A machine that died while its shard was held could not be removed](1903-held-shard-keeps-a-dead-machine.md) | Partly fixed |
 | 1904 | [A forgotten transfer keeps its credit in a shard that was not recovered](1904-barred-transfer-keeps-its-credit.md) | Open |
 | 1920 | [The first of two repeated upgrades hid the second from `resume`](1920-first-upgrade-hides-the-second.md) | Fixed |
 | 1921 | [A restore was resumed with a route that an edit had removed](1921-restore-reopens-a-removed-route.md) | Fixed |
 | 1922 | [A restore stranded the workflows of a version that the last binaries had dropped](1922-restore-strands-a-dropped-version.md) | Fixed |
+| 1930 | [An upgrade that undid the edit of a secret closed its route, after a rollback](1930-undone-edit-closes-its-route.md) | Partly fixed |
+| 1931 | [A recount missed a return and a sale that cancelled out](1931-recount-misses-a-return-and-a-sale.md) | Fixed, by a change of procedure |
 | 1940 | [After an edit, a repeat added a second entry to a map, and was charged twice](1940-repeat-adds-a-second-entry.md) | Fixed |
 | 1941 | [After an edit, a repeat set another flag, and rules counted both](1941-repeat-sets-another-flag.md) | Fixed |
 | 1942 | [After an edit, a repeat counted in a second counter](1942-repeat-counts-in-two-counters.md) | Partly fixed |
