@@ -490,6 +490,8 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1943 | [`let none = tip else` needed `--accept-repeats`, although `tip` was new](1943-pattern-on-a-new-option-needs-consent.md) | Fixed |
 | 1960 | [An accepted program took too long to build](1960-accepted-program-takes-long-to-build.md) | Open |
 | 2000 | [An edit of a stored enum changed a call in flight, or the meaning of its logged response](2000-edited-enum-changes-a-call-in-flight.md) | Partly fixed |
-| 2001 | [Retiring the last state with a `limit` stranded a paid workflow](2001-retired-limit-lowers-the-budget.md) | Fixed |
+| 2001 | [Retiring the last state with a `limit` stranded a paid workflow](2001-retired-limit-lowers-the-budget.md) | Open. Its fix was undone |
 | 2002 | [After a rollback, the repeat of a paid request got 422](2002-rollback-refuses-a-repeat-by-its-budget.md) | Fixed |
+| 2003 | [A workflow that waited for an operator went on under a larger budget](2003-errored-workflow-goes-on.md) | Partly fixed |
+| 2004 | [After a rollback, the next edit stranded a paid workflow](2004-rollback-and-edit-strand-a-workflow.md) | Open |
 | 2020 | [A vote outlived the disk that gave it, and an order lacked an acknowledged add](2020-vote-outlives-a-reverted-disk.md) | Fixed |
