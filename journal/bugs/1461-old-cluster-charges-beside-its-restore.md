@@ -52,3 +52,7 @@ The two unit tests failed when no node was taken for the old cluster. The test o
 
 ## Cost
 Each admin port shows anyone two digests, of the cluster's name and of its restore's id. An old cluster that comes back only after `resume` is not stopped, but `status` fails and names it. If the old machines are gone, that takes `status` 2 s, until `old_nodes` is deleted.
+
+## A `resume` that is repeated
+Independent testing of that mend lost one request of `resume`, and ran it again as told. The repeat found nothing held, so the takeover was never noted, and the original started beside its restore.
+It is now noted after the last refusal, and before any shard is resumed. `so_does_one_whose_resume_had_to_be_repeated` failed before that.

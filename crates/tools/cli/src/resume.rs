@@ -33,13 +33,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let waivers =
         Waivers { open_takes: args.takes.open_takes_are_sold, unpromoted_reservations: args.keys_stay_frozen };
-    let resumed = admin.resume(&args.foundings, waivers, &needed::by_cluster(&args.cluster, &admin)?, &args.waive)?;
+    let take_over = || {
+        if args.waive.iter().any(|name| name == OLD_CLUSTER) {
+            return Ok(());
+        }
+        becalm_launch::take_over(&cluster, &args.cluster.file()?.with_file_name(""))
+    };
+    let needed = needed::by_cluster(&args.cluster, &admin)?;
+    let resumed = admin.resume(&args.foundings, waivers, &needed, &args.waive, take_over)?;
     resumed.iter().for_each(|shard| println!("The shard of {} is resumed.", admin.names(&shard.replicas)));
     if resumed.iter().any(|shard| shard.is_drill) {
         println!("{}", becalm_launch::restored::DRILL);
-    }
-    if !resumed.is_empty() && !args.waive.iter().any(|name| name == OLD_CLUSTER) {
-        becalm_launch::take_over(&cluster, &args.cluster.file()?.with_file_name(""))?;
     }
     println!("No shard is held.");
     Ok(())

@@ -42,7 +42,7 @@ pub struct Succession {
     folder: PathBuf,
 }
 
-/// Notes that a cluster has been resumed in the place of all others, if `dir` is its folder of `up`.
+/// Notes that a cluster is being resumed in the place of all others, if `dir` is its folder of `up`.
 pub fn take_over(cluster: &Cluster, dir: &Path) -> Result<()> {
     if let Some(id) = cluster.restore.as_ref().filter(|_| !cluster.drill && dir.join(latest::STAMP_FILE).exists()) {
         files::write_durably(&dir.join(REPLACED_FILE), &serde_json::to_vec(id)?, files::ORDINARY)?;

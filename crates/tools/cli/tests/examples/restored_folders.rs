@@ -121,6 +121,21 @@ fn a_resumed_restore_keeps_its_original_out_under_another_name() {
 }
 
 #[test]
+fn so_does_one_whose_resume_had_to_be_repeated() {
+    let desk = Desk::with_a_backup();
+    let _restore = desk.restore("new");
+    desk.ok("reconcile calls new");
+    let listed = desk.ok("reconcile list new");
+    let resume = format!("{} --waive bar:print", listed.split_once("run: becalm ").unwrap().1.trim());
+    let obstacle = desk.path("new/replaces-its-original");
+    fs::create_dir(&obstacle).unwrap();
+    assert!(!desk.resume("new").contains("No shard is held."));
+    fs::remove_dir(obstacle).unwrap();
+    desk.ok(&resume);
+    assert!(desk.is_replaced("old"));
+}
+
+#[test]
 fn a_restore_that_was_resumed_under_another_cache_keeps_its_original_out() {
     let desk = Desk::with_a_backup();
     let mut restore = desk.restore("new");

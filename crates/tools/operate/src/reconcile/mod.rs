@@ -164,7 +164,7 @@ impl Admin<'_> {
     }
 
     /// Resumes the held shards, all of which these foundings must name, if all that is `needed` is done or `waived`. Returns
-    /// those shards.
+    /// those shards. If any is held, `take_over` is called before the first is resumed, since a repeat may find none.
     ///
     /// Those with workflows come last. Otherwise a request that has paid, and is sent again, could be told for ever that
     /// another shard was unavailable.
@@ -174,6 +174,7 @@ impl Admin<'_> {
         waivers: Waivers,
         needed: &[Needed],
         waived: &[String],
+        take_over: impl FnOnce() -> Result<()>,
     ) -> Result<Vec<HeldShard>> {
         let mut held = held_shards(&self.ask_all());
         let is_named = |shard: &&HeldShard| foundings.contains(&founding::name(shard.founding));
@@ -190,6 +191,9 @@ impl Admin<'_> {
         obstacles.all.retain(|it| !matches!(it, Obstacle::ForgottenTakes { .. } | Obstacle::SaleUnderWay { .. }));
         obstacles.refuse("nothing was resumed")?;
         self.refuse_omissions(&held, needed, waived)?;
+        if !held.is_empty() {
+            take_over()?;
+        }
         held.sort_by_key(|shard| shard.runs_workflows);
         for HeldShard { replicas, founding, .. } in &held {
             for replica in replicas.iter().map(|&id| &self.cluster.nodes[id as usize]) {
