@@ -1379,3 +1379,6 @@ An independent reader who wrote none of it read each change to an existing test,
 | --- | --- | --- |
 | `rollback.rs`, `limits.rs` and `remounted.rs`, from 6d93ae45 to 175a6a4e | As strict | Tests became `pub`. No other line changed. |
 | The repeated signal in `balancer.rs` (c24a9cc4) | As strict | A reload must still take effect, and the idle connection must still be answered, now at least 3 s later. The test no longer needs HAProxy to obey its first signal, which was never its subject. |
+
+After that reading, `overload::seats` got its seed 0 back, which [now passes by a small margin](bugs/2020-vote-outlives-a-reverted-disk.md). Only `new_rule_not_swept` is searched for in 2,000 seeds, and c18 has an expected failure.
+Nobody independent has read these later changes: `retiring_a_state_lowers_no_budget` is now expected to fail, since the fix of 2001 was undone; `_pairs.py` waives the steps that it has no lines for; and a message in memory may have 136 bytes, not 128.
