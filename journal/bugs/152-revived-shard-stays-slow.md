@@ -39,3 +39,6 @@ The one verdict that got worse is `oddments` 7003, where 89% are prompt and not 
 
 ## Review
 A tester ran four examples with rules or thresholds under faults, on real processes, and 35,000 writes into a shard that was throttled and then dead. No derived fact was missing, and they lagged as long as before.
+
+## Its seeds no longer show it
+The fix of [bug 2020](2020-vote-outlives-a-reverted-disk.md) moved the simulator's schedules. The test's four seeds now keep the target, and so did 77 more that were tried. Nothing was mended, so the bug stays listed, and the test must now pass.
