@@ -1076,3 +1076,32 @@ With `becalm check` alone, under 0.4.0 and now:
 - By reading, a program's first `limit` also revives a workflow that waits for an operator.
 - By reading, `resume` stops asking for a later version once any one node serves it, as after an interrupted second pass.
 - By reading, a new variant also changes a workflow that sends an enum with `was`, `?` or `later`. `edits.md` names only the enums in answers.
+
+### The last mends, at f5c78a16
+#### Finds
+**A restore whose `resume` had to be repeated does not keep its original out** (`repeated_resume_lets_the_original_start.py`, 2 of 2; the control passes).
+One request to the last replica was lost, and the command said that it was safe to run again. That replica took its peers' word, so the repeat found nothing held, and succeeded.
+Plain `up` then started the original, and both acknowledged writes to one key. The restore's `status` did fail.
+`run` in `cli/src/resume.rs` takes over only after all replicas have been told, and only if that very command found a held shard.
+
+#### What held
+All of this ran on real processes, at f5c78a16.
+
+- Bug 2020: the three scripts of a reverted replica passed, with three attempts each.
+- Forced writes: with replicas cut off from each other, 240 reads that needed a repair and 120 that needed a tombstone written back were all answered. They followed restarts of replicas, of the gateway, of both, or of none.
+- Three clients raced for the last place of 11,984 keys, through 78 restarts. Each got 200 or 413 in the end. No acknowledged guest was lost, and none appeared whose attempts were all refused.
+- Writes raced with the erasure of 9,068 keys, through 72 restarts. Every key then read 410.
+- Bug 1461: its three latest scripts passed.
+- Bug 1930: its script passed, as did three other sequences of upgrades and rollbacks.
+- Bug 1931: its script passed. The row now tells the operator to stop increments and count again.
+- Bug 1642: a value of 6 MB was refused. One just under the new limit was read, and took a fold.
+- Six records of clients had 1,664,539 attempts: `plain`, `ailing` and `changing` with seed 1313, and `five`, `disks` and `edits` with seed 1314. None showed a lost write or a second charge.
+  **All six exited with 1.** The checker does not expect the error "the log is damaged; keeping the store". Each of those 10 lines came from a node whose log the rig had just damaged. The checker was not changed. Two runs broke other rules too, as below.
+
+#### Leads
+- In `changing`, five calls were no longer retried after about nine minutes, with every clock's fault over. `status` listed them. The rules `leak`, `settles` and `recovers` failed; the two leaks that were traced are those calls' holds.
+  The calls began while one zone's clock was 40 days ahead. Seven seconds after that ended, another zone's went a day ahead, during a reverted disk and restarts. So two clocks were wrong in each call's life, though never at once.
+  Two calls were still retried between those faults, when the first clock should have been given a new start. The table in guarantees.md does not have this case. It was not repeated, and its cause is not known.
+- In `edits`, one restock of 115,001 requests got 503 during a scaling, with no fault. The machine was heavily loaded.
+- By reading: a `resume` that is interrupted after its first replica does not take over either.
+- Forced writes after a split, and the write-back of a seal, were tried only by the records.
