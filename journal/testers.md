@@ -1105,3 +1105,31 @@ All of this ran on real processes, at f5c78a16.
 - In `edits`, one restock of 115,001 requests got 503 during a scaling, with no fault. The machine was heavily loaded.
 - By reading: a `resume` that is interrupted after its first replica does not take over either.
 - Forced writes after a split, and the write-back of a seal, were tried only by the records.
+
+### The mend of `resume`, at ae51d163
+#### Finds
+Both are gaps in bug 1461. By reading, the last change caused neither.
+
+**An original that is starting while its restore is resumed is neither refused nor found** (`original_starts_while_its_restore_is_resumed.py`, 3 of 3; the control passes).
+`up` was paused between its last look at the list and the start of its nodes. `resume` then found nobody, and succeeded. Both clusters acknowledged writes to one key, and both failed `status`.
+With no pause it showed in none of 8 tries. `up` in `launch/src/up.rs` does not look at the list again once its nodes answer, and `resume` does not probe again after its takeover.
+
+**A restore that is resumed through a copy of its cluster file does not keep its original out** (`resume_by_a_copied_file_lets_the_original_start.py`, 2 of 2; the control passes).
+`resume` gave no warning. Plain `up` started the original, and both acknowledged writes to one key. Only the restore failed `status`.
+`take_over` in `launch/src/succession.rs` does nothing unless `listed-in.json` lies beside the file that it was given.
+
+#### What held
+All of this ran on real processes, at ae51d163, once each.
+
+- The four latest scripts of bug 1461 passed.
+- Seven refusals of `resume` noted no takeover: no reconciliation, a wrong founding, an unknown waiver, a paused replica, an original that answered, one that had lately answered, and a stopped cluster. The original still started.
+- After `--waive old-cluster`, both clusters restarted. A repeat with no waiver took nothing over.
+- A drill was resumed beside its original, which then restarted.
+- A cluster that was no restore was recovered by force and resumed, under `up` and on machines with agents. Each had all 40 keys. A later restore of the first kept it out.
+- A `resume` that was killed after its first replica kept the original out, and its repeat succeeded.
+- A `resume` whose requests were all lost kept the original out too, although the restore was still held. `--moved` started the original, and `resume` then refused until that had stopped.
+
+#### Leads
+- The manual says that the original is refused once its restore "has been resumed". It is now also refused after a `resume` that reached no replica.
+- By reading, a cache that cannot be written now stops `resume` under `up`, even for a cluster that is no restore. That was not tried.
+- No program with several shards, or with calls, was tried.

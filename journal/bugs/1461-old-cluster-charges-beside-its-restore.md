@@ -56,3 +56,5 @@ Each admin port shows anyone two digests, of the cluster's name and of its resto
 ## A `resume` that is repeated
 Independent testing of that mend lost one request of `resume`, and ran it again as told. The repeat found nothing held, so the takeover was never noted, and the original started beside its restore.
 It is now noted after the last refusal, and before any shard is resumed. `so_does_one_whose_resume_had_to_be_repeated` failed before that.
+
+That mend held under independent testing, which found two older gaps. Neither has been tried. `up` does not look at the list again once its nodes answer, so an original that is just starting is missed. And the takeover is noted only if `listed-in.json` lies beside the cluster file that `resume` is given.
