@@ -21,7 +21,7 @@ Where the product does not keep it, the outcome is *Open*, and [the known issues
 | b14 | After an early answer, a service that is down delays no request. | The manual had every workflow with holds wait. | The manual was wrong: `Past::once_if_holding` leaves out a workflow that has answered. |
 | b15 | The next attempt waits as `Retry-After` says. | A change of leader forgets it. | Open: K125. The manual's "at most a minute" now allows for the header. |
 | b16 | Some refusals may hide a charge. | Quillmart's contract called them `payment_declined`. | Fixed: a refusal in doubt counts only with its header. Both contracts now agree. |
-| b17 | A request that is cut short stores nothing. | What a request has already sent may take effect. | See P52 in [the promises](../verify/promises.md). |
+| b17 | A request that is cut short stores nothing. | What a request has already sent may take effect. | P52 keeps its words. The audit checks it only for a request whose last byte never arrived. One that arrived whole may still take effect after its client hangs up. |
 | b18 | The README's figures. | They did not say how clients connect, or that one is a single run. | The README says both. |
 | b19 | A replica with an intact disk counts at once. | It waits up to 0.7 s for other nodes. | It waits only for nodes that are silent, and that is within the contract's 1 s. After a boot it needs more: bug 1340. |
 | b20 | Two known issues gave a wrong answer. | The manual had more. | The README and the known issues list them. |

@@ -1381,4 +1381,17 @@ An independent reader who wrote none of it read each change to an existing test,
 | The repeated signal in `balancer.rs` (c24a9cc4) | As strict | A reload must still take effect, and the idle connection must still be answered, now at least 3 s later. The test no longer needs HAProxy to obey its first signal, which was never its subject. |
 
 After that reading, `overload::seats` got its seed 0 back, which [now passes by a small margin](bugs/2020-vote-outlives-a-reverted-disk.md). Only `new_rule_not_swept` is searched for in 2,000 seeds, and c18 has an expected failure.
-Nobody independent has read these later changes: `retiring_a_state_lowers_no_budget` is now expected to fail, since the fix of 2001 was undone; `_pairs.py` waives the steps that it has no lines for; and a message in memory may have 136 bytes, not 128.
+
+Another independent reader read the changes after 5b476912, and ran nothing.
+
+| Change | Verdict |
+| --- | --- |
+| `overload::seats`; the size that `reconcile set` allows; `two_ways_to_pay.rs`; P76, P127 and P145 | Stricter |
+| The revived shard of bug 152 | Stricter, but no test shows that bug now |
+| `rollouts.rs` | Four mistakes are back at 200 seeds. The fifth is still **looser,** at 2,000 |
+| `retiring_a_state_lowers_no_budget` | **Looser.** It is expected to fail, since the fix of 2001 was undone, and the manual no longer promises it |
+| `_pairs.py` | **Looser.** Waivers replace three empty corrections |
+| A message in memory may have 136 bytes, not 128 | **Looser.** It bounds cost, and not faults |
+| A rebooted replica of five needs all four peers | **A weaker promise** of availability: the cost of bug 2020's fix |
+| The manual says that a larger budget can let an errored workflow go on | **A weaker promise.** That warning is no fix, and bug 2003 is open |
+| A note on P52 | Weaker. It has been taken out |
