@@ -1,7 +1,7 @@
 # Backup and restore
 
 There was no backup. Copying the folders of a running cluster a second apart, and forcing their recovery, sold the last unit twice.
-[The manual](../docs/operations/backups.md) has the commands. The cut is in [node/cuts.rs](../crates/runtime/node/src/node/cuts.rs), and the rest in [the crate `backup`](../crates/tools/backup/src/lib.rs).
+[The manual](../docs/operations/backups.md) has the commands. The cut is in [node/cuts.rs](../crates/runtime/node/src/node/admin/cuts.rs), and the rest in [the crate `backup`](../crates/tools/backup/src/lib.rs).
 
 ## The rules
 1. **Every packet carries its sender's latest cut.** A replica's *point* is the last batch that it has handed to its disk when it first hears of the cut, before it handles that packet.

@@ -94,7 +94,7 @@ These were planned, and not built. The shares of instructions are those of the d
 
 ## Wrong guesses
 - **That fewer allocations would be faster.** Changes 1 and 2 removed three in ten, and made every request 8% to 13% slower. The server's
-  [allocator](../crates/runtime/server/src/allocator.rs) hands back the block that was freed last, so a small allocation was cheap already. The likely causes of
+  [allocator](../crates/runtime/net/src/allocator.rs) hands back the block that was freed last, so a small allocation was cheap already. The likely causes of
   the loss were not measured singly: a value grew from 24 bytes to 40, and so did every message, operation and RPC that is moved; each look at one
   branches; a value that is built is copied once more; and a shared one ends with two atomic operations.
 - **That a library would fit.** `byteview` keeps 20 bytes inline, and a UUID as a key takes 37.

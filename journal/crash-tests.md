@@ -14,7 +14,7 @@ for "absent". The tests on real processes were too short to checkpoint, and pass
 
 The first three were judged from the source, and not tried.
 
-**How it works** (`server/src/disk/crashes`). A seccomp filter stops the disk's threads at each call on a file. Another thread
+**How it works** (`disk/src/crashes`). A seccomp filter stops the disk's threads at each call on a file. Another thread
 makes the call for them, or fails it, and mirrors it in a model that knows what has been synced. Before each call it also
 reads the disk's messages to the node, so a promise that is made one step early is seen with no race. The model and the promises
 are kept at every step. From each step the tests write out the disks that a power cut could leave, start the real code on

@@ -2,7 +2,7 @@
 
 Moving a replica, [recutting shards](resharding.md) and a backup all begin with a copy of a running node's data. Copying its folder
 does not work: compaction deletes tables meanwhile, and the log writes over its old segments. And a copy that has an anchor
-[can vote as the node itself](bugs/337-machine-from-a-snapshot.md). The code is in [disk/image](../crates/runtime/server/src/disk/image/mod.rs). No command uses it yet.
+[can vote as the node itself](bugs/337-machine-from-a-snapshot.md). The code is in [disk/image](../crates/runtime/disk/src/image/mod.rs). No command uses it yet.
 
 ## The rules
 1. **An image is the tables of one checkpoint and the log after it, up to a stated position.** That position is durable at the node before anything is copied.

@@ -4,7 +4,7 @@
 bugs could not have shown this, since they were chosen by those who wrote its checks. We wanted a figure that nobody chose.
 
 ## Results
-Each sample is 160 random mutants of `crates/node` and `crates/server/src/disk`.
+Each sample is 160 random mutants of `crates/node` and `crates/disk/src`.
 
 | Sample | Caught by the tests as they were | After tests aimed at that sample | Left, and judged harmless |
 | --- | --- | --- | --- |
@@ -141,7 +141,7 @@ These judgements are from reading the code.
 | Probation ends at the first peer's beat | `rollback.rs` |
 | A new leader says `full` of a merge that the old one has sent | `elections.rs` |
 | A transfer takes a piece of another | `late.rs` |
-| An anchor on another device is left unsynced | `server/src/disk/crashes` |
+| An anchor on another device is left unsynced | `disk/src/crashes` |
 
 ### Gaps that we know of
 Two more draws were run against the tests of `node` alone, to find tests worth writing: 400 mutants at random, of which 319 were

@@ -6,7 +6,7 @@ of six recorders. Taking the first as time 0, every node was killed at -1.91 s a
 stalled from -2.46 to -1.07 s and from -1.06 to 0.93 s. The run's record is not at hand, so that timeline is all the evidence.
 
 ## The suspects
-- **A gateway that has just started closes connections.** By `server/src/http`, it closes one only at its limit of connections or of buffered
+- **A gateway that has just started closes connections.** By `net/src/http`, it closes one only at its limit of connections or of buffered
   bytes, after 10 s of a transfer or 300 s of idling, on an error, or after saying `Connection: close`. None fits a process that is 1.3 s old
   under this load, and the other five recorders used the same gateways.
 - **The recorder used connections to the process that was killed.** It asked only its event loop whether a connection had ended. Against

@@ -15,7 +15,7 @@ That happens before the anchor is opened, whose checksum depends on the format. 
 Each setting aside gets a numbered folder under `damaged/`, and a start deletes none of them.
 
 ## Test
-In `server/src/disk/folder_tests.rs`, `data_of_another_format_is_refused_and_left_untouched` and `setting_data_aside_keeps_what_was_set_aside_before` fail without the fix.
+In `disk/src/folder_tests.rs`, `data_of_another_format_is_refused_and_left_untouched` and `setting_data_aside_keeps_what_was_set_aside_before` fail without the fix.
 `the_identity_is_written_as_every_release_expects` passes on the old code too, which is its point.
 
 With real binaries of format 12 (08985fa) and of format 13, all nine stateful nodes of Quillmart refused the other's data, in both directions. No file of the data or

@@ -22,7 +22,7 @@ the address that it is configured with. No rule can tell the two apart, so the m
 A key or an address that changes alone is withheld. See [pinning a call to its account](../pinned-accounts.md), which replaces the rule above.
 
 The cost is that a bare key can no longer be rotated, nor its address changed, without writing the secret in the new form. A replica with a new disk [learns the pairs from its group](433-new-disk-forgets-a-bare-secrets-address.md).
-The tests are `protocols/secrets.rs`, `server/src/pairings.rs` and `a_node_checks_its_settings_and_remembers_which_address_a_bare_key_is_for`.
+The tests are `protocols/secrets.rs`, `disk/src/pairings.rs` and `a_node_checks_its_settings_and_remembers_which_address_a_bare_key_is_for`.
 
 ## Test of the first fix
 `protocols/secrets.rs`. The two tests in which both values change fail without the rule. The other two show that either can still be changed alone.

@@ -8,6 +8,6 @@ It was found by independent testing of the core, with `core/stalled_split_keeps_
 
 **Seen.** 40 s after an erasure `within 10 seconds`, both healthy machines had the contents in `DATA/log`, and `status` named no late purge. 2 of 2 runs, and the control passed. A recorded run with a zone cut off showed it first.
 
-**Cause.** A pinned image leases the log (`crates/runtime/server/src/disk/log.rs:187`), so `release` (line 170) keeps every later file. `purge.rs:69` counts the purge as done all the same. By the code, the lease lapses after 64 files, which on a quiet node is 8 to 16 times `within`. A move or a backup that waits takes the same lease.
+**Cause.** A pinned image leases the log (`crates/runtime/disk/src/log.rs:187`), so `release` (line 170) keeps every later file. `purge.rs:69` counts the purge as done all the same. By the code, the lease lapses after 64 files, which on a quiet node is 8 to 16 times `within`. A move or a backup that waits takes the same lease.
 
 **Direction.** A purge is done only once the files before its cut have gone. Let it end older leases, or else set `purge_late`.

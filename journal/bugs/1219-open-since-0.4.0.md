@@ -50,7 +50,7 @@ The causes and the proposed fixes are as the testers gave them.
 ## `defaults/erased_bytes_stay_in_data_set_aside`
 - **Leak. An ordinary fault:** one damaged table, which the node mends by itself. Promise: P150, and `status` "exits with 1 unless all is well".
 - At three times `within`, the note was still in `damaged/1`. `status` named that folder, but passed.
-- Cause: `runtime/server/src/disk/purge.rs` covers the store, the log and the anchor alone.
+- Cause: `runtime/disk/src/purge.rs` covers the store, the log and the anchor alone.
 - Fix: in a program that erases, a purge deletes what is set aside once a majority has all of it. The node already makes that test when it lacks room. Anything else that is older than `within` fails `status`.
 
 ## `defaults/erasure_misses_a_state_that_became_erasable`
@@ -73,7 +73,7 @@ The causes and the proposed fixes are as the testers gave them.
 ## `defaults/marked_cart_takes_adds`
 - **Wrong answer. A forced recovery of `Cart` alone, or a restore,** with the payment barred and the cart marked. Promise: `docs/guarantees.md`, a key "is never open once anyone was told `sealed`" (P223).
 - A paid cart read as open, and a new add got 200, while each new checkout got 409 `cart_sealed`. `status` passed. In the first script `Checkout` still had the whole order.
-- Cause: the record of a seal or a mark is only in the workflows' group (`runtime/node/src/leader/workflow/forced_recovery.rs`, `leader/scheduler/reconcile.rs`). Nothing tells the key's replicas.
+- Cause: the record of a seal or a mark is only in the workflows' group (`runtime/node/src/leader/workflow/recovery/forced_recovery.rs`, `leader/scheduler/reconcile.rs`). Nothing tells the key's replicas.
 - Fix: before `resume`, that group seals each such key again: with its note if it has one, and otherwise in a state that refuses new facts and gives reads an error.
 - Traps: adds that were acknowledged during the hold must not be erased, so a held shard should ask the group before a key's first new fact. If sealed keys have a lifetime, as Quillmart's do, the record has only a digest of the key. So the replicas must ask, since the group cannot list those keys.
 
@@ -86,7 +86,7 @@ The causes and the proposed fixes are as the testers gave them.
 ## `defaults/paid_cart_takes_adds_after_a_recovery`
 - **Wrong answer. A forced recovery of `Cart` alone, or a restore,** with the payment barred and the cart marked. Promise: `docs/guarantees.md`, a key "is never open once anyone was told `sealed`" (P223).
 - A paid cart read as open, and a new add got 200, while each new checkout got 409 `cart_sealed`. `status` passed. In the first script `Checkout` still had the whole order.
-- Cause: the record of a seal or a mark is only in the workflows' group (`runtime/node/src/leader/workflow/forced_recovery.rs`, `leader/scheduler/reconcile.rs`). Nothing tells the key's replicas.
+- Cause: the record of a seal or a mark is only in the workflows' group (`runtime/node/src/leader/workflow/recovery/forced_recovery.rs`, `leader/scheduler/reconcile.rs`). Nothing tells the key's replicas.
 - Fix: before `resume`, that group seals each such key again: with its note if it has one, and otherwise in a state that refuses new facts and gives reads an error.
 - Traps: adds that were acknowledged during the hold must not be erased, so a held shard should ask the group before a key's first new fact. If sealed keys have a lifetime, as Quillmart's do, the record has only a digest of the key. So the replicas must ask, since the group cannot list those keys.
 
@@ -158,7 +158,7 @@ The causes and the proposed fixes are as the testers gave them.
 - **Other broken promise.** Plain use: values of over about 4 KB expire.
 - Promise: "Once a sixth of a store's entries are deletions, it merges all of its tables, if the disk has room for a copy" (expiry.md).
 - Seen: 2,000 values of 16 KB expired. Two checkpoints later each store had all 2,000. Of 16,000 values of 2 KB, they had none. It showed in 2 of 2 runs, and the control passed.
-- Cause: `has_many_deletions` in `crates/runtime/server/src/disk/store.rs` also wants a deletion for each 4 KiB of the store. So it fails just where most would be freed.
+- Cause: `has_many_deletions` in `crates/runtime/disk/src/store.rs` also wants a deletion for each 4 KiB of the store. So it fails just where most would be freed.
 - Fix: count the bytes that deletions have freed, and merge when those are a share of the store. Trap: that count must survive a restart.
 
 ## `expiry/slow_sweep_leaves_erased_answers`

@@ -25,7 +25,7 @@ A new process took its oldest table's age for that of its last purge. Ordinary m
 - Failing `status` at half of `within`, as the warning does. A node that is in time would then fail it.
 
 ## Test
-`server/src/disk/overdue.rs` and `protocols/audits_of_keys.rs` test the reports. `erased_bytes_leave_every_file_…`, in `cli/tests/examples/erasure.rs`, searches every machine.
+`disk/src/overdue.rs` and `protocols/audits_of_keys.rs` test the reports. `erased_bytes_leave_every_file_…`, in `cli/tests/examples/erasure.rs`, searches every machine.
 All three fail with the reports taken out. The purges themselves have not been taken out to try them.
 
 ## Cost

@@ -10,7 +10,7 @@ Independent testing of expiry found it, with `expiry/large_expired_values_keep_t
 A store that has a sixth of deletions may also rewrite 2 MB for each second of its oldest table's age. That bounds the work as well, and needs no count that would have to survive a restart.
 
 ## Test
-`the_deletions_of_long_values_count_too_…`, in `server/src/disk/store.rs`.
+`the_deletions_of_long_values_count_too_…`, in `disk/src/store.rs`.
 It fails with the fix taken out.
 
 ## Cost

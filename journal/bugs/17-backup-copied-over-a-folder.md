@@ -8,7 +8,7 @@ onto the backup's store, reached its anchor, and served. An order was confirmed 
 The store, the log's segments and the anchor were joined by position alone, and positions are used again.
 
 ## Fix
-They are now joined by salts (`server/src/disk/chain.rs`). A segment's file name has its predecessor's salt, so one rename changes everything and no header can be stale. Each checkpoint
+They are now joined by salts (`disk/src/chain.rs`). A segment's file name has its predecessor's salt, so one rename changes everything and no header can be stale. Each checkpoint
 stores the segment that holds its position, and the digest of the node's identity, with which the chain also begins. A start follows the chain, and a later segment that has a record and is
 not on it is damage. So is a peer's store. The checkpoint's own segment may be missing, and the log may be empty.
 
@@ -16,7 +16,7 @@ A relative: a backup of a running node can hold writes that a power cut then und
 always names its segment, so data that reaches the anchor's position by other writes falls short of it.
 
 ## Test
-In `server/src/disk/history_tests.rs`, these fail without the fix: `a_backup_of_an_earlier_disk_that_is_copied_over_a_folder_is_set_aside`,
+In `disk/src/history_tests.rs`, these fail without the fix: `a_backup_of_an_earlier_disk_that_is_copied_over_a_folder_is_set_aside`,
 `a_peers_store_is_set_aside_even_if_it_is_ahead_of_the_log` and `writes_that_were_undone_do_not_pass_for_those_that_took_their_positions`.
 `a_log_that_lacks_only_what_the_checkpoint_covers_is_trusted` and the crash tests, which stop the code at every system call, show that sound data passes.
 

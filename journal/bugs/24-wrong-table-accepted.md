@@ -9,7 +9,7 @@ Nothing tied a table to its store. The scrubber excused a wrong sum if each bloc
 ## Fix
 Each run skips a random number of table ids, up to 2^32. A table holds its own id, so one from another store is not what the manifest lists, and the start finds that with no extra read.
 
-After writing a table, the node reads it back and records a sum of its own (`server/src/disk/sums.rs`). The scrubber calls a mismatch with that damage. Review pointed out that a short read would then
+After writing a table, the node reads it back and records a sum of its own (`disk/src/sums.rs`). The scrubber calls a mismatch with that damage. Review pointed out that a short read would then
 condemn sound data, so a second whole read must agree. The library's sum never condemns. If a crash loses a recorded sum, that one table is judged as before, and by its id.
 
 ## Test

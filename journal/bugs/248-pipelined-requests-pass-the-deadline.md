@@ -19,7 +19,7 @@ The kernel says only when the last byte came. Counting from that would refuse ne
 No fix can be whole. HTTP/1.1 sends answers in order, so a view that is sent behind a checkout waits for up to 10 s whatever the gateway does. Clients that wait for each answer, and clients of HTTP/2, are not affected.
 
 ## Test
-`a_pipelined_request_has_waited_since_it_arrived`, in `server/src/http/tests.rs`, was expected to fail, and now passes. So does `a_request_that_has_spent_all_of_its_time_at_the_door_is_refused_at_once`, in `protocols/main.rs`, which failed before.
+`a_pipelined_request_has_waited_since_it_arrived`, in `net/src/http/tests.rs`, was expected to fail, and now passes. So does `a_request_that_has_spent_all_of_its_time_at_the_door_is_refused_at_once`, in `protocols/main.rs`, which failed before.
 `a_request_that_is_sent_while_another_is_served_has_waited_since_then`, beside the first, shows what is left, and is expected to fail.
 On real processes the four reads are now all answered after 1.8 s, and 2,000 quick ones that are sent at once are all served.
 

@@ -12,7 +12,7 @@ The parser reports each field that it fills in as work. The HTTP server charges 
 So such a request ends the iteration, and those that are waiting ahead of uploads have their turn before the next. A leader is charged likewise for a service's response.
 
 ## Test
-`what_a_request_costs_its_handler_is_charged_for_…`, in `server/src/http/tests/fairness.rs`, and `a_field_that_is_left_out_is_reported_as_work`, in `data/tests/requests.rs`.
+`what_a_request_costs_its_handler_is_charged_for_…`, in `net/src/http/tests/fairness.rs`, and `a_field_that_is_left_out_is_reported_as_work`, in `data/tests/requests.rs`.
 
 In five runs of the tester's case on a busy machine, the reads' median was 136 to 288 ms, against 44 to 53 ms with records that were filled in. The slowest read took 240 to 254 ms in three runs, at a load of about 60 on 32 cores.
 In two at a load of over 100 it took 0.7 and 2.7 s, where the control's took 0.55 s. So a gateway that is also starved of CPU can still pass its deadline.

@@ -7,7 +7,7 @@ The last sync of a checkpoint's manifest failed while a compaction ran, and then
 The checkpoint's manifest was in force on the disk, but the library did not know. The compaction took the same number for its own, and began by truncating that file.
 
 ## Fix
-One gate surrounds every change of the manifest (`server/src/disk/gate.rs`). It is held until a failure has been judged, and is then shut for good unless the manifest on the disk is the library's.
+One gate surrounds every change of the manifest (`disk/src/gate.rs`). It is held until a failure has been judged, and is then shut for good unless the manifest on the disk is the library's.
 A compaction gives it up while it merges, and takes it again in its filter's `finish`. The library has no way to fail there, so a compaction that finds the gate shut unwinds.
 Unfinished tables are cleared away outside the gate, and never once it is shut.
 

@@ -13,7 +13,7 @@ The log and the store are then set aside whole. Good records beyond a torn one i
 The log is still checked only at a start. The scrubber leaves it alone, because segments are renamed and written over while the node runs.
 
 ## Test
-`harm_to_an_older_log_file_sets_the_later_ones_aside` fails without the fix. Two tests in `server/src/disk/tests.rs` expected the deletion. They now expect a refusal, and the one that damages
+`harm_to_an_older_log_file_sets_the_later_ones_aside` fails without the fix. Two tests in `disk/src/tests.rs` expected the deletion. They now expect a refusal, and the one that damages
 every offset also checks that no file was changed.
 
 ## Cost

@@ -11,7 +11,7 @@ HTTP/2 counts fields as the lines that they would be in HTTP/1.1, and allows 100
 The sizes still differ by a few dozen bytes, since the request line is spelled differently.
 
 ## Test
-`a_head_has_the_same_limits_in_both_versions`, in `server/src/http/tests/neighbours.rs`, failed before.
+`a_head_has_the_same_limits_in_both_versions`, in `net/src/http/tests/neighbours.rs`, failed before.
 
 ## Cost
 A request with over 100 headers is now refused over HTTP/2.

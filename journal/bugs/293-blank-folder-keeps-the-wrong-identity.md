@@ -10,7 +10,7 @@ The first start writes the folder's identity, and every later one was held to th
 A folder of this release's format is nobody's while it has no batch, no table, no leftovers and nothing set aside. A node that finds such a folder replaces its identity, and deletes nothing (`Folder::is_unused`). It then starts as on any blank folder.
 
 ## Test
-`a_folder_is_nobodys_until_something_is_written_to_it`, in `server/src/disk/folder_tests.rs`, failed before.
+`a_folder_is_nobodys_until_something_is_written_to_it`, in `disk/src/folder_tests.rs`, failed before.
 
 ## Cost
 A node that is given another's unused folder now logs a warning and catches up, where it stopped.

@@ -17,7 +17,7 @@ And a peer with a table that it cannot read does not count.
 Data with no label, or from before a founding, is still left to the operator, on purpose.
 
 ## Test
-`it_is_deleted_only_if_the_node_allows_that_and_another_copy_would_not_fit`, in `server/src/disk/crashes/aside.rs`, fails without the deletion, and cuts the power at every step of it.
+`it_is_deleted_only_if_the_node_allows_that_and_another_copy_would_not_fit`, in `disk/src/crashes/aside.rs`, fails without the deletion, and cuts the power at every step of it.
 `it_is_kept_if_the_anchor_is_of_another_log` and `node/tests/protocols/set_aside.rs` check when it must not happen.
 
 ## Cost

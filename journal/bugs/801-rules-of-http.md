@@ -13,7 +13,7 @@ A 205 had a body, and the OpenAPI document gave a 204 one. Several frames that R
 - The interpreter splits JSON with `IgnoredAny`, and no longer with `RawValue`.
 
 ## Test
-`cli/tests/examples/http_rules.rs`, on both servers, and `server/src/http/tests/http2_errors.rs`.
+`cli/tests/examples/http_rules.rs`, on both servers, and `net/src/http/tests/http2_errors.rs`.
 
 ## Cost
 Each answer is 37 bytes longer over HTTP/1.1, and 32 over HTTP/2. Conditional headers are still ignored. A bare LF, a folded header and `GET http://host?query` are still refused, since a proxy might read them differently.

@@ -11,7 +11,7 @@ The compaction thread took the gate, and waited within the library for the merge
 The store runs one compaction at a time.
 
 ## Test
-`a_compaction_that_begins_while_another_is_writing_does_not_deadlock`, in `server/src/disk/store.rs`, forces the race. It fails without the lock.
+`a_compaction_that_begins_while_another_is_writing_does_not_deadlock`, in `disk/src/store.rs`, forces the race. It fails without the lock.
 
 ## Cost
 One lock for each compaction.

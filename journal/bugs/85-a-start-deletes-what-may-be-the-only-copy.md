@@ -12,7 +12,7 @@ By reading every place where the disk code or its library destroys bytes, and th
 A start took whatever it could not use for the debris of a crash.
 
 ## Fix
-One rule (`server/src/disk/leftovers.rs`): a start destroys nothing unless the anchor *vouches* for what it recovered, by naming a position and a segment that are on the chain. The data then has all that the node ever acknowledged.
+One rule (`disk/src/leftovers.rs`): a start destroys nothing unless the anchor *vouches* for what it recovered, by naming a position and a segment that are on the chain. The data then has all that the node ever acknowledged.
 Otherwise the rest goes to `DATA/leftovers`, which `status` reports and only an operator deletes. The node reads the manifest itself, and moves unlisted tables out of the library's sight before it opens the store.
 
 Calling such a folder damaged would have been simpler, and wrong: a majority that lost its anchors in a crash would have set its sound data aside. The node recovers exactly what it did before.
@@ -32,7 +32,7 @@ Every other place that destroys bytes:
 | `sums` and `suspects` are rewritten | They hold no data, and their loss condemns nothing. |
 
 ## Test
-Four tests in `server/src/disk/leftover_tests.rs` fail without the fix, one for each case above, and the fifth shows that a crash's debris is still deleted. The two tests named `leftovers_that_no_anchor_speaks_for_…` in
+Four tests in `disk/src/leftover_tests.rs` fail without the fix, one for each case above, and the fifth shows that a crash's debris is still deleted. The two tests named `leftovers_that_no_anchor_speaks_for_…` in
 `crashes/aside.rs` cut the power, fail, or fill the disk at every system call of such a start. All the other crash tests now also require that sound data with an anchor leaves no leftovers.
 
 ## Cost

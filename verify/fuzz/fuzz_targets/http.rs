@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use becalm_node::{Coroutine, Cx, MAX_BODY, Next, Part, Request};
-use becalm_server::fuzz::{Parsed, Parser};
+use becalm_net::http::parse::{Parsed, Parser};
 use libfuzzer_sys::fuzz_target;
 
 #[allow(dead_code)]

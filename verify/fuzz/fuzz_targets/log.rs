@@ -9,7 +9,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use becalm_node::{Anchor, Incarnation, Position};
-use becalm_server::fuzz::{AnchorFile, Log, Mark, is_damage};
+use becalm_disk::{anchor::AnchorFile, chain::Mark, errors::is_damage, log::Log};
 use libfuzzer_sys::fuzz_target;
 
 const SEGMENT_BYTES: u64 = 200;

@@ -19,13 +19,13 @@ use mio::Registry;
 use serde::Deserialize;
 
 use crate::backup::Backup;
-use crate::disk::Disk;
-use crate::http::{Limits, Response, Server};
-use crate::net::Source;
-use crate::os;
 use crate::peers::Peers;
 use crate::setup::NodeSetup;
 use access::Access;
+use becalm_disk::Disk;
+use becalm_net::http::{Limits, Response, Server};
+use becalm_net::net::Source;
+use becalm_net::os;
 use guard::Guard;
 use orders::Orders;
 

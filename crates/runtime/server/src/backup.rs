@@ -13,15 +13,15 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use becalm_node::{ClosedCut, CutPoint, Micros, Node, Request, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::image::{Image, Pending, Pinned};
-use crate::http::Response;
-use crate::os;
+use becalm_disk::image::{Image, Pending, Pinned};
+use becalm_net::http::Response;
+use becalm_net::os;
 
 /// An image is deleted when nobody has asked for it for this long, as when the command was killed.
 pub const LEASE: Micros = 20 * SECOND;
 /// The node's thread signs and sends each slice, so this bounds what a request can wait behind.
 const SLICE_BYTES: u64 = 512 << 10;
-static PROCESS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(crate::os::random);
+static PROCESS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(becalm_net::os::random);
 
 #[derive(Serialize, Deserialize)]
 pub struct Standing {

@@ -22,8 +22,8 @@ use std::time::{Duration, Instant};
 use becalm_node::{Call, CallId, NoResponse, Time};
 use mio::{Poll, Token, Waker};
 
-use crate::mailbox::{Mailbox, Report};
-use crate::os;
+use becalm_disk::mailbox::{Mailbox, Report};
+use becalm_net::os;
 use certificates::Verifier;
 use client::Client;
 use inbox::Inbox;

@@ -12,7 +12,7 @@ impl NodeSetup {
             crate::peers::Tls::load(folder, &self.node().certificate())?;
         }
         if let Some(https) = self.cluster.https.as_ref().filter(|_| self.node().http.is_some()) {
-            crate::http::configure_tls(https, &[]).context("the files of `[https]` cannot be used")?;
+            becalm_net::http::configure_tls(https, &[]).context("the files of `[https]` cannot be used")?;
         }
         Ok(self.build())
     }

@@ -10,9 +10,9 @@ use becalm_node::{Input, MILLISECOND, Micros, Node, Time};
 use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::Signals;
 
-use crate::http::Server;
-use crate::mailbox::{Mailbox, Report};
-use crate::os;
+use becalm_disk::mailbox::{Mailbox, Report};
+use becalm_net::http::Server;
+use becalm_net::os;
 
 /// A node stays for at least this long, so that its callers hear that they should go elsewhere. And it closes idle
 /// connections only when no client has sent a request for this long, since a close could cross one. Each request uses up

@@ -5,9 +5,9 @@ use becalm_node::flow_control::Holder;
 use becalm_node::{Input, Node, Reply, Request, RequestId, Time};
 use mio::Registry;
 
-use crate::http::{Limits, Response, Server, WORK_PER_ITERATION};
-use crate::net::Source;
 use crate::setup::NodeSetup;
+use becalm_net::http::{Limits, Response, Server, WORK_PER_ITERATION};
+use becalm_net::net::Source;
 
 const OVERLOADED: &str = "The service is overloaded. Nothing was stored; try again shortly.";
 

@@ -12,10 +12,10 @@ use mio::{Events, Poll};
 use crate::admin::Admin;
 use crate::batch_interval::{BatchInterval, Intake};
 use crate::clock::Clock;
-use crate::net::Source;
-use crate::os;
 use crate::peers::Peers;
 use crate::setup::NodeSetup;
+use becalm_net::net::Source;
+use becalm_net::os;
 use becalm_node::Time;
 
 pub fn run(setup: &NodeSetup) -> Result<Infallible> {

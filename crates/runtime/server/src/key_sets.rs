@@ -8,9 +8,9 @@ use becalm_cluster::SettingValue;
 use becalm_node::Reader;
 use becalm_token::Keys;
 
-use crate::mailbox::{Mailbox, Report};
-use crate::os;
 use crate::setup::NodeSetup;
+use becalm_disk::mailbox::{Mailbox, Report};
+use becalm_net::os;
 
 const READ_EVERY: Duration = Duration::from_secs(1);
 

@@ -6,10 +6,8 @@
 //!
 //! SIGTERM makes a node finish its work before it exits (`drain`). Any other signal ends it at once, which is as safe.
 
-mod activation;
 mod admin;
 
-mod allocator;
 mod args;
 pub mod backup;
 mod batch_interval;
@@ -17,43 +15,32 @@ mod calls;
 mod check;
 mod clock;
 mod core_wait;
-mod disk;
 mod drain;
 mod driver;
 mod gateway;
 mod guards;
-mod http;
 mod hub;
-mod json_file;
 mod key_sets;
-mod mailbox;
-mod net;
-mod os;
-mod pairings;
 mod peers;
 mod prefault;
 mod setting_digests;
 mod setup;
 mod sync_interval;
-mod token_bucket;
 
 use std::process::ExitCode;
 
+use becalm_net::{allocator, os};
 use becalm_node::{Program, Release};
 use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::prelude::*;
 
 use crate::args::Args;
 pub use crate::calls::{certificates::trusted_roots, content};
-pub use crate::disk::{WriteStamp, adopt_anchor, image};
 use crate::driver::Driver;
-pub use crate::http::parse::is_a_host;
 use crate::setup::NodeSetup;
 
 #[cfg(feature = "fuzz")]
 pub mod fuzz {
-    pub use crate::disk::{anchor::AnchorFile, chain::Mark, errors::is_damage, log::Log};
-    pub use crate::http::parse::{Parsed, Parser};
     pub use crate::peers::frame;
 }
 

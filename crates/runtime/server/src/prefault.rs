@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::mpsc::{self, SyncSender};
 
-use crate::os;
+use becalm_net::os;
 
 const AHEAD: usize = 64 << 20;
 /// Memory is prefaulted each time that this many bytes have been received, so that a quiet node stays small.

@@ -13,7 +13,7 @@ use syn::{ImplItem, Item};
 const RECORDED: &str = "tests/format.txt";
 
 /// Every type in these crates that derives `Serialize` counts, but for what only the admin port shows.
-const CRATES: [&str; 3] = ["data", "node", "server"];
+const CRATES: [&str; 5] = ["data", "disk", "net", "node", "server"];
 const NOT_BETWEEN_NODES: [&str; 2] = ["node/src/api/release.rs", "node/src/api/status.rs"];
 
 /// The folders and files whose definitions are only sent. All others are stored, and may be sent too.
@@ -43,13 +43,13 @@ const BY_HAND: &[(&str, &[&str])] = &[
     ("node/src/crdt/reservations.rs", &["key_of"]),
     ("node/src/wire/header.rs", &["close_packet", "put_length"]),
     ("node/src/stored/phase.rs", &["frozen", "reopened", "SealPayload", "encode", "decode"]),
-    ("server/src/disk/anchor.rs", &["COPY_BYTES", "decode", "checksum"]),
-    ("server/src/disk/chain.rs", &["MARK_KEY", "origin", "encode"]),
-    ("server/src/disk/format.rs", &["FORMAT_KEY", "untag"]),
-    ("server/src/disk/identity.rs", &["first_owner", "with_checksum"]),
-    ("server/src/disk/origin.rs", &["encode"]),
-    ("server/src/disk/segment.rs", &["path", "record", "checksum"]),
-    ("server/src/disk/long_keys.rs", &["stored", "unfold"]),
+    ("disk/src/anchor.rs", &["COPY_BYTES", "decode", "checksum"]),
+    ("disk/src/chain.rs", &["MARK_KEY", "origin", "encode"]),
+    ("disk/src/format.rs", &["FORMAT_KEY", "untag"]),
+    ("disk/src/identity.rs", &["first_owner", "with_checksum"]),
+    ("disk/src/origin.rs", &["encode"]),
+    ("disk/src/segment.rs", &["path", "record", "checksum"]),
+    ("disk/src/long_keys.rs", &["stored", "unfold"]),
     ("server/src/peers/frame.rs", &["put"]),
     ("server/src/peers/handshake.rs", &["new", "receive"]),
     ("server/src/peers/envelope.rs", &["Kind", "put"]),

@@ -16,8 +16,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use becalm_cluster::{Generation, LOCK_FILE, Map, Node, Storage, nonce, write_durably};
+use becalm_disk::image::Contents;
 use becalm_node::NodeId;
-use becalm_server::image::Contents;
 
 use crate::heirs::Estate;
 use crate::leftovers::{History, Proof};

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use becalm_cluster::{Cluster, Generation, Map, Node, Order, Standing, nonce};
+use becalm_disk::image::{HeirFolder, Heirs, Image, Pace};
 use becalm_node::{Layout, NodeId, Position, Recut, RecutState, Shard};
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_server::image::{HeirFolder, Heirs, Image, Pace};
 
 use crate::leftovers::{Standings, most_of};
 use crate::messages::Job;

@@ -8,8 +8,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, Generation, Node, Storage, nonce, own_folder, write_durably};
+use becalm_disk::WriteStamp;
 use becalm_node::NodeId;
-use becalm_server::WriteStamp;
 use serde::{Deserialize, Serialize};
 
 use crate::Setup;

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use becalm_cluster::{Generation, Machine, Map, Standing, Verdict};
+use becalm_disk::image::ImageFile;
 use becalm_node::{Incarnation, NodeId, Position};
-use becalm_server::image::ImageFile;
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::Motion;

@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::{Cluster, DRAIN_LIMIT, Generation, Handover, Machine, Map, Move, Order, Verdict};
+use becalm_disk::image::{Image, ImageFile, Manifest, Receiver};
 use becalm_node::{NodeId, Position};
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_server::image::{Image, ImageFile, Manifest, Receiver};
 
 use crate::inspection::Remote;
 use crate::messages::{Job, Offer, Request};

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, Map, name_restore};
+use becalm_disk::image::{ImageFile, Manifest};
 use becalm_node::{DISK, NodeId, Version};
-use becalm_server::image::{ImageFile, Manifest};
 use chrono::{DateTime, NaiveDateTime, TimeDelta, Utc};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;

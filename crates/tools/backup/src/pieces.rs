@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Cursor, ErrorKind, Read};
 
-use becalm_server::image::ImageFile;
+use becalm_disk::image::ImageFile;
 use object_store::ObjectMeta;
 use xxhash_rust::xxh3::Xxh3Default;
 

@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, Node, Storage};
+use becalm_disk::image::{Contents, Receiver};
 use becalm_node::{NodeId, Status};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::founding::shards;
-use becalm_server::image::{Contents, Receiver};
 
 use crate::progress::Progress;
 use crate::{Backup, Place, THREADS, in_parallel};

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use becalm_cluster::{Cluster, Node};
+use becalm_disk::image::{ImageFile, Manifest};
 use becalm_node::{DISK, NodeId};
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_server::image::{ImageFile, Manifest};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::cut::{self, Cut, for_each, release, standing};

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow, ensure};
-use becalm_server::image::Manifest;
+use becalm_disk::image::Manifest;
 use chrono::{DateTime, Utc};
 
 use crate::manifest::{Owner, name_of};

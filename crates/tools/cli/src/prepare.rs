@@ -98,8 +98,7 @@ impl Args {
             storage.erase_anchor().with_context(|| format!("cannot erase the anchor {anchor}"))?;
             println!("{anchor} is erased");
         } else if self.moved {
-            becalm_server::adopt_anchor(&storage.anchor)
-                .with_context(|| format!("cannot change the anchor {anchor}"))?;
+            becalm_disk::adopt_anchor(&storage.anchor).with_context(|| format!("cannot change the anchor {anchor}"))?;
             println!("{anchor} will be believed at the node's next start");
         }
         Ok(())

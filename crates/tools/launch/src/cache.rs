@@ -157,7 +157,7 @@ impl Cache {
         // The runtime is compiled once for all programs, so optimising each of its crates as a whole costs an edit nothing.
         // Link-time optimisation is off because it adds minutes to every build, and gained the standard traffic nothing. Try
         // `CARGO_PROFILE_RELEASE_LTO=fat` for a program whose time goes to its own code. See `journal/cache-misses.md`.
-        for name in package.uses.iter().filter(|_| package.uses.contains(&"server")) {
+        for name in package.uses.iter().chain(&["disk", "net"]).filter(|_| package.uses.contains(&"server")) {
             profiles.insert(format!("becalm-{name}"), toml::toml! { codegen-units = 1 }.into());
         }
         manifest.insert("profile".into(), toml::toml! { release.package = profiles }.into());

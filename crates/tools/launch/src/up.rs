@@ -146,7 +146,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     match provenance {
         Some(Provenance::Moved) => storages
             .chain(scaled::in_mid_switch(placed, dir))
-            .try_for_each(|it| becalm_server::adopt_anchor(&it.anchor))?,
+            .try_for_each(|it| becalm_disk::adopt_anchor(&it.anchor))?,
         Some(Provenance::Restored) => storages.try_for_each(|it| it.prepare().and_then(|_| it.erase_anchor()))?,
         None => {}
     }

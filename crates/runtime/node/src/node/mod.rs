@@ -1,15 +1,12 @@
 //! The node: hands each input to the part that it is for, and turns what they have to say into effects.
 
-mod cuts;
-mod export;
+mod admin;
 #[cfg(feature = "sim")]
 mod inspect;
 mod key_sets;
 mod layouts;
-mod operator;
 mod packets;
 mod prefetching;
-mod reconcile;
 mod restraints;
 
 use std::cell::Cell;
@@ -35,9 +32,9 @@ pub struct Node {
     gateway: Option<Gateway>,
     storage_node: Option<Box<StorageNode>>,
     isolation: Isolation,
-    corrections: reconcile::Batches,
-    exports: export::Exports,
-    cuts: cuts::Cuts,
+    corrections: admin::reconcile::Batches,
+    exports: admin::export::Exports,
+    cuts: admin::cuts::Cuts,
     disk_failed: bool,
     is_draining: bool,
     /// How often [`Node::status`] has been called, which takes time from all other work.

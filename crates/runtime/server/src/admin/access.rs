@@ -7,7 +7,7 @@
 use becalm_cluster::Key;
 use becalm_node::Request;
 
-use crate::http::{Privacy, Response};
+use becalm_net::http::{Privacy, Response};
 
 pub struct Access {
     key: Key,

@@ -2,7 +2,7 @@
 
 use becalm_node::{Node, Time};
 
-use crate::http::Response;
+use becalm_net::http::Response;
 
 const SLICE_BYTES: usize = 512 << 10;
 

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use becalm_cluster::{AdminAnswer, AdminRequest, Key, nonce};
 use becalm_node::{Micros, Request, SECOND, Time};
 
-use crate::http::Response;
+use becalm_net::http::Response;
 
 /// A challenge expires after this long, which limits how long someone on the path can hold a signed command back.
 const CHALLENGE_LIFETIME: Micros = 30 * SECOND;

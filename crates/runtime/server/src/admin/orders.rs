@@ -7,10 +7,10 @@ use std::thread::JoinHandle;
 use becalm_cluster::{Cluster, Map, Order, Standing};
 use becalm_node::{Layout, Node, NodeId, Request, Time};
 
-use crate::http::Response;
-use crate::os;
 use crate::peers::Peers;
 use crate::setup::{NodeSetup, digest_of_addresses};
+use becalm_net::http::Response;
+use becalm_net::os;
 
 pub struct Orders {
     pub queue: Vec<Order>,

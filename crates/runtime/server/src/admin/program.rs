@@ -3,11 +3,11 @@
 use becalm_cluster::Deployed;
 use becalm_node::Version;
 
-use crate::disk::Disk;
 use crate::guards::Keeper;
-use crate::http::Response;
 use crate::setting_digests::Reread;
 use crate::setup::NodeSetup;
+use becalm_disk::Disk;
+use becalm_net::http::Response;
 
 pub struct Versions {
     texts: Vec<(Version, String)>,

@@ -2,7 +2,7 @@
 
 use becalm_node::{Corrections, Input, Micros, Node, SECOND, Time};
 
-use crate::http::Response;
+use becalm_net::http::Response;
 
 /// The most bytes of JSON in a batch. That is enough for a value of the greatest budget.
 const LONGEST_BATCH: u64 = 192 << 20;

@@ -13,7 +13,7 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 
-use crate::net;
+use becalm_net::net;
 
 /// The public authorities, and those of this machine, or instead those in `SSL_CERT_FILE` and `SSL_CERT_DIR`. Also says
 /// what could not be read.
@@ -114,7 +114,7 @@ mod tests {
     use super::super::Calls;
     use super::super::tests::call_to;
     use super::*;
-    use crate::mailbox::{Mailbox, Report};
+    use becalm_disk::mailbox::{Mailbox, Report};
 
     /// Whether a call is answered by a service with a certificate for this name and these years, in this year by the
     /// shard's clocks.

@@ -24,8 +24,8 @@ use super::inbox::Inbox;
 use super::request::{Origin, Request};
 use super::response::Reader;
 use super::{ABANDONED, Failure, Settings, TIME_LIMIT};
-use crate::mailbox::Report;
-use crate::os::tcp::unacknowledged;
+use becalm_disk::mailbox::Report;
+use becalm_net::os::tcp::unacknowledged;
 use pool::{CONNECT_LIMIT, Connection, Pool, Usage};
 
 /// The most calls that are begun before responses are looked for again.

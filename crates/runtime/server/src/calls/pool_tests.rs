@@ -48,7 +48,8 @@ pub fn certified() -> (Arc<ServerConfig>, Arc<Verifier>) {
         .der()
         .clone();
     roots.add(certificate.clone()).unwrap();
-    let config = ServerConfig::builder_with_provider(crate::net::cryptography()).with_safe_default_protocol_versions();
+    let config =
+        ServerConfig::builder_with_provider(becalm_net::net::cryptography()).with_safe_default_protocol_versions();
     let config = config.unwrap().with_no_client_auth().with_single_cert(vec![certificate], key.into()).unwrap();
     (config.into(), Verifier::new(roots))
 }
@@ -96,7 +97,7 @@ fn a_connection_keeps_no_memory_for_a_long_response_that_it_has_had() {
     }
     let _open = service.join().unwrap();
     drop(calls.inbox.take());
-    let kept = crate::allocator::weigh(client) - crate::allocator::weigh(unused);
+    let kept = becalm_net::allocator::weigh(client) - becalm_net::allocator::weigh(unused);
     assert!(kept < MAX_RESPONSE / 3, "the connection has {kept} bytes");
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::inbox::Inbox;
 use super::request::Origin;
-use crate::os;
+use becalm_net::os;
 
 pub type Resolver = fn(&str, u16) -> io::Result<Vec<SocketAddr>>;
 

@@ -9,7 +9,7 @@ use rustls::ClientConnection;
 use socket2::{Domain, Type};
 
 use super::Failure;
-use crate::net::Socket;
+use becalm_net::net::Socket;
 
 pub struct Stream {
     pub socket: Socket,

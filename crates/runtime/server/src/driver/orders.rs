@@ -9,7 +9,7 @@ use becalm_node::{Anchor, Input, Position, Time};
 use signal_hook::consts::SIGTERM;
 
 use super::Driver;
-use crate::disk::image::{Pending, Pinned};
+use becalm_disk::image::{Pending, Pinned};
 
 #[derive(Default)]
 pub struct Images {

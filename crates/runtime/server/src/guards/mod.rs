@@ -6,8 +6,6 @@
 //! A node states its own terms only once it is *informed*, and expires nothing until then. So a blank disk or a new gateway
 //! never makes a guard that the cluster has already, and a node that no peer accepts changes nothing.
 
-pub mod old_file;
-
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,11 +14,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use becalm_cluster::guards::{Consents, Guards, Memory, Shortfall, Terms};
+use becalm_disk::old_file;
 use becalm_node::{Micros, Node, NodeId, Restraints, SECOND, Status, Time};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::disk::Disk;
 use crate::setup::NodeSetup;
+use becalm_disk::Disk;
 
 /// A node whose disk is full keeps to the guards all the same, and tries to save them this often.
 const SAVE_AGAIN_AFTER: Micros = 5 * SECOND;

@@ -10,11 +10,13 @@ use serde::{Deserialize, Serialize};
 
 use super::refusal;
 use super::tls::Tls;
-use crate::activation::Activation;
-use crate::disk::Disk;
 use crate::guards::Keeper;
-use crate::setup::{ClusterIdentity, NodeSetup};
-use crate::{net, os};
+use crate::setup::NodeSetup;
+use becalm_disk::ClusterIdentity;
+use becalm_disk::Disk;
+use becalm_disk::activation::Activation;
+use becalm_net::net;
+use becalm_net::os;
 
 pub struct PeerDirectory {
     pub(super) hello: Hello,

@@ -7,7 +7,7 @@ use mio::{Events, Poll};
 
 use super::router::LONGEST_BY_HUB;
 use super::*;
-use crate::setup::ClusterIdentity;
+use becalm_disk::ClusterIdentity;
 
 /// `A` has the home `A1` and the spare `A2`, and so on. `B` and `SAME_SHARD` form a shard.
 const A: NodeId = 0;

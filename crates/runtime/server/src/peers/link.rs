@@ -17,7 +17,7 @@ use super::handshake::{Handshake, Step};
 use super::maps::{ABOUT_THE_MAP, Said};
 use super::tls::Session;
 use super::{envelope, refusal};
-use crate::net::Socket;
+use becalm_net::net::Socket;
 
 const MAX_HELLO: usize = 4096;
 /// The time for each stage of opening a link. TCP would send its SYN again after this long, and then ever more slowly. A

@@ -34,10 +34,10 @@ use mio::{Interest, Registry};
 use slab::Slab;
 
 use crate::guards::Keeper;
-use crate::net::{self, LISTENER, Socket, Source};
-use crate::os;
 use crate::setup::NodeSetup;
-use crate::token_bucket::TokenBucket;
+use becalm_net::net::{self, LISTENER, Socket, Source};
+use becalm_net::os;
+use becalm_net::token_bucket::TokenBucket;
 use counts::Counts;
 use directory::{Hello, PeerDirectory};
 use link::{Link, Stage};
@@ -115,7 +115,7 @@ fn refusal(reason: impl Into<String>) -> io::Error {
 impl Peers {
     pub fn start(
         setup: &NodeSetup,
-        disk: Option<&crate::disk::Disk>,
+        disk: Option<&becalm_disk::Disk>,
         keeper: Arc<Keeper>,
         registry: &Registry,
     ) -> anyhow::Result<Peers> {

@@ -12,7 +12,7 @@ use super::handshake::{Handshake, Step};
 use super::router::QUEUE_BYTES;
 use super::tls::Tls;
 use super::*;
-use crate::setup::ClusterIdentity;
+use becalm_disk::ClusterIdentity;
 
 #[test]
 fn frames_are_whole_or_nothing() {
@@ -155,8 +155,8 @@ fn strangers_are_refused() {
         (ClusterIdentity { cluster: "other".into(), ..ClusterIdentity::default() }, None, None),
         (
             ClusterIdentity {
-                carried: crate::activation::Carried {
-                    versions: [crate::activation::CarriedVersion { clauses: Default::default(), fingerprint: 1 }]
+                carried: becalm_disk::activation::Carried {
+                    versions: [becalm_disk::activation::CarriedVersion { clauses: Default::default(), fingerprint: 1 }]
                         .into(),
                     served: 0,
                 },

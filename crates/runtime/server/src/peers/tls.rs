@@ -14,7 +14,7 @@ use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
 
 use super::refusal;
-use crate::net;
+use becalm_net::net;
 
 pub struct Tls {
     client: Arc<ClientConfig>,

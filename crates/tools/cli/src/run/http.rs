@@ -74,7 +74,9 @@ async fn respond(
 
 fn is_unambiguous(head: &Parts) -> bool {
     let is_repeated = |name| head.headers.get_all(name).iter().count() > 1;
-    head.headers.get("host").map_or(head.version == Version::HTTP_10, |it| becalm_server::is_a_host(it.as_bytes()))
+    head.headers
+        .get("host")
+        .map_or(head.version == Version::HTTP_10, |it| becalm_net::http::parse::is_a_host(it.as_bytes()))
         && !is_repeated("host")
         && !is_repeated("authorization")
 }

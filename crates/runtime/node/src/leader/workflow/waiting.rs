@@ -1,7 +1,7 @@
 //! Workflows that wait for something that may never come: how they leave memory, and what an operator can do.
 
 use super::call::{Attempt, idempotency_key};
-use super::effects::Keys;
+use super::operator::effects::Keys;
 use super::steps::GIVE_UP;
 use super::{Body, ReplayedWorkflow, SchedulerState, State, Workflow, hex};
 use crate::consensus::Answer;

@@ -1,0 +1,55 @@
+//! A file that is written in whole blocks, and around the page cache where that is understood.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+
+use super::errors::failed_sync;
+use becalm_net::os;
+
+pub const BLOCK: u64 = 4096;
+
+pub struct BlockFile {
+    file: File,
+    /// The device, if a write is with it when the call returns.
+    direct_to: Option<u64>,
+    buffer: Vec<u8>,
+}
+
+impl BlockFile {
+    pub fn open(path: &Path) -> io::Result<BlockFile> {
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let device = file.metadata()?.dev();
+        Ok(BlockFile { direct_to: os::write_directly(&file).then_some(device), file, buffer: Vec::new() })
+    }
+
+    /// Writes `parts` at `offset`, which starts a block, and then zeros up to the end of a block at or after `end`.
+    pub fn write(&mut self, offset: u64, parts: &[&[u8]], end: u64) -> io::Result<()> {
+        let length = parts.iter().map(|part| part.len() as u64).sum::<u64>().max(end.saturating_sub(offset));
+        let length = length.next_multiple_of(BLOCK) as usize;
+        // A direct write must also be aligned in memory.
+        self.buffer.clear();
+        self.buffer.shrink_to(2 << 20);
+        self.buffer.reserve(length + BLOCK as usize);
+        let start = self.buffer.as_ptr().addr().wrapping_neg() % BLOCK as usize;
+        self.buffer.resize(start, 0);
+        parts.iter().for_each(|part| self.buffer.extend_from_slice(part));
+        self.buffer.resize(start + length, 0);
+        self.file.write_all_at(&self.buffer[start..], offset)
+    }
+
+    pub fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().map_err(failed_sync)
+    }
+
+    /// Whether syncing `other` also makes this file's overwritten blocks durable: they are already with the device,
+    /// they need no metadata, and a sync ends by flushing the device's whole cache.
+    pub fn is_synced_by(&self, other: &BlockFile) -> bool {
+        self.direct_to.is_some() && self.direct_to == other.direct_to
+    }
+}

@@ -1,0 +1,275 @@
+//! Point reads of one of the store's tables.
+//!
+//! The library finds a key's block by a binary search that decodes an entry at each step, and misses the CPU's cache
+//! twice for each. It then puts the block in a cache, where it is of no use: keys are hashed, and the node keeps what it
+//! has read. With data far beyond memory, those two were a quarter of a replica's work. So this module keeps a plain array
+//! of where the blocks end, and reads the block itself. The rare cases are left to the library, and so are the
+//! tables for whose array and filter there is no memory.
+
+use std::fs::File;
+use std::sync::Arc;
+
+use becalm_node::prefetch;
+use lsm_tree::table::filter::standard_bloom::StandardBloomFilterReader;
+use lsm_tree::table::{Block, BlockHandle, BlockOffset, DataBlock, IndexBlock};
+use lsm_tree::{CompressionType, InternalValue, SeqNo, Slice, Table};
+
+/// About what the library and the store keep for any open table, such as its path and its first and last keys.
+const TABLE_BYTES: usize = 1 << 10;
+
+#[derive(Clone)]
+pub struct TableReader {
+    pub table: Table,
+    pub is_resident: bool,
+    /// The [`prefix`] of the first key and of the last, which spare nearly every read a look at the keys themselves.
+    bounds: [u64; 2],
+    /// `None` if it is not resident, or could not be read. Any key may then be in the table.
+    filter: Option<Slice>,
+    /// `None` in the same cases. The library then tries for itself, and reports any damage.
+    blocks: Option<Arc<Blocks>>,
+}
+
+struct Blocks {
+    /// The [`prefix`] of each block's last key.
+    ends: Vec<u64>,
+    /// The offset of each block in the file, and then that of the last one's end.
+    offsets: Vec<u64>,
+}
+
+impl TableReader {
+    /// A reader that keeps nothing in memory, and goes through the library's index for every key.
+    pub fn paged(table: &Table) -> TableReader {
+        let bounds = [table.metadata.key_range.min(), table.metadata.key_range.max()].map(|key| prefix(key));
+        TableReader { table: table.clone(), is_resident: false, bounds, filter: None, blocks: None }
+    }
+
+    /// A reader that keeps the table's filter, and where its blocks end, in memory.
+    pub fn resident(table: &Table) -> TableReader {
+        let (filter, blocks) = (read_filter(table), Blocks::read(table).map(Arc::new));
+        TableReader { is_resident: true, filter, blocks, ..TableReader::paged(table) }
+    }
+
+    /// The memory that a resident reader of the table takes.
+    pub fn resident_bytes(table: &Table) -> usize {
+        let filter = table.regions.filter.map_or(0, |handle| handle.size() as usize);
+        filter + table.metadata.data_block_count as usize * 2 * size_of::<u64>()
+    }
+
+    /// The memory that a table takes even if its reader is paged, most of which is the top level of its index.
+    pub fn least_bytes(table: &Table) -> usize {
+        TABLE_BYTES + table.pinned_block_index_size()
+    }
+
+    /// All the memory that the table takes.
+    pub fn index_bytes(&self) -> usize {
+        let own = if self.is_resident { TableReader::resident_bytes(&self.table) } else { 0 };
+        own + TableReader::least_bytes(&self.table)
+    }
+
+    pub fn begins_after(&self, key: &[u8]) -> bool {
+        self.bounds[0].cmp(&prefix(key)).then_with(|| self.table.metadata.key_range.min()[..].cmp(key)).is_gt()
+    }
+
+    pub fn ends_before(&self, key: &[u8]) -> bool {
+        self.bounds[1].cmp(&prefix(key)).then_with(|| self.table.metadata.key_range.max()[..].cmp(key)).is_lt()
+    }
+
+    /// Prefetches the filter's header and the first three bits that the library will test, which rule out seven absent keys
+    /// of eight. A new key is looked for in every run, and would wait for each of these in turn. If the library comes to
+    /// test other bits, only time is lost.
+    pub fn prefetch_filter(&self, hash: u64) {
+        const HEADER: usize = 22;
+        let Some(filter) = self.filter.as_deref().filter(|filter| filter.len() > HEADER) else { return };
+        let (bits, stride) = (&filter[HEADER..], (hash >> 32).wrapping_mul(0x517c_c1b7_2722_0a95));
+        prefetch(&filter[0]);
+        for probe in (0..3).map(|step| hash.wrapping_add(stride.wrapping_mul(step))) {
+            prefetch(&bits[(probe / 8 % bits.len() as u64) as usize]);
+        }
+    }
+
+    /// `hash` is the key's hash for filters. `file` gives the table's file, if the library has it open.
+    pub fn get(
+        &self,
+        key: &[u8],
+        hash: u64,
+        file: impl FnOnce() -> Option<Arc<File>>,
+    ) -> lsm_tree::Result<Option<InternalValue>> {
+        if let Some(filter) = &self.filter
+            && !StandardBloomFilterReader::new(filter)?.contains_hash(hash)
+        {
+            return Ok(None);
+        }
+        let Some((places, file)) = self.blocks.as_ref().and_then(|blocks| blocks.places_for(key)).zip(file()) else {
+            // The library's point read would load the whole of a filter that it has not pinned.
+            return self.table.range(Slice::from(key)..=Slice::from(key)).next().transpose();
+        };
+        for handle in places {
+            let block = Block::from_file(&file, handle, self.table.metadata.data_block_compression)?;
+            if let Some(entry) = DataBlock::new(block).point_read(key, SeqNo::MAX) {
+                return Ok(Some(entry));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Blocks {
+    fn read(table: &Table) -> Option<Blocks> {
+        let mut blocks = Blocks { ends: Vec::new(), offsets: vec![0] };
+        for index in read_index(table).ok()? {
+            for entry in index.iter() {
+                if entry.prefix.is_some() || blocks.offsets.last() != Some(&entry.offset.0) {
+                    return None;
+                }
+                blocks.ends.push(prefix(&index.as_slice()[entry.end_key.0..entry.end_key.1]));
+                blocks.offsets.push(entry.offset.0 + u64::from(entry.size));
+            }
+        }
+        blocks.ends.shrink_to_fit();
+        blocks.offsets.shrink_to_fit();
+        Some(blocks)
+    }
+
+    /// The blocks that may hold `key`, unless its prefix leaves more than two. There are two if a block's last key has
+    /// that prefix, and then `key` is nearly always that very key.
+    fn places_for(&self, key: &[u8]) -> Option<impl Iterator<Item = BlockHandle>> {
+        let wanted = prefix(key);
+        let first = self.interpolate(wanted).unwrap_or_else(|| self.ends.partition_point(|&end| end < wanted));
+        let last = (first..first + 2).find(|&at| self.ends.get(at).is_none_or(|&end| end > wanted))?;
+        let bounds = self.offsets[first..].windows(2).take(last + 1 - first);
+        Some(bounds.map(|it| BlockHandle::new(BlockOffset(it[0]), (it[1] - it[0]) as u32)))
+    }
+
+    /// The first block that does not end before `wanted`, if it is near where evenly spread keys would put it. Keys
+    /// begin with a hash, so it usually is, and this waits for memory once where a binary search waits at each step.
+    fn interpolate(&self, wanted: u64) -> Option<usize> {
+        const NEAR: usize = 32;
+        let (lowest, highest) = (*self.ends.first()?, *self.ends.last()?);
+        let guess = (wanted.checked_sub(lowest)? as f64 / (highest - lowest) as f64 * self.ends.len() as f64) as usize;
+        let from = guess.saturating_sub(NEAR / 2).min(self.ends.len().checked_sub(NEAR)?);
+        // The block's offset is wanted next, and can be on its way meanwhile.
+        std::hint::black_box(self.offsets[from + NEAR / 2]);
+        let before = self.ends[from..from + NEAR].iter().filter(|&&end| end < wanted).count();
+        (1..NEAR).contains(&before).then_some(from + before)
+    }
+}
+
+fn read_filter(table: &Table) -> Option<Slice> {
+    let file = File::open(&*table.path).ok()?;
+    Block::from_file(&file, table.regions.filter?, CompressionType::None).ok().map(|block| block.data)
+}
+
+/// Reads the partitions of a table's index from its file.
+pub fn read_index(table: &Table) -> lsm_tree::Result<Vec<IndexBlock>> {
+    let file = File::open(&*table.path)?;
+    let read = |handle| Block::from_file(&file, handle, table.metadata.index_block_compression).map(IndexBlock::new);
+    let top = read(table.regions.tli)?;
+    match table.regions.index {
+        Some(_) => top.iter().map(|it| read(BlockHandle::new(it.offset, it.size))).collect(),
+        // Earlier releases wrote the index in one piece.
+        None => Ok(vec![top]),
+    }
+}
+
+/// A key's first eight bytes as a number. If two keys' numbers differ, the keys are in the same order as the numbers.
+fn prefix(key: &[u8]) -> u64 {
+    let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
+    u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::FileExt;
+
+    use becalm_node::Position;
+    use lsm_tree::{AbstractTree, Config};
+
+    use super::*;
+    use crate::errors::is_damage;
+    use crate::store::Tree;
+    use crate::tests::scratch;
+
+    /// Half of the keys are spread out, and the rest share one prefix across many blocks.
+    #[test]
+    fn every_key_is_found_and_no_other() {
+        let key = |n: u32| match n % 4 < 2 {
+            true => [&n.to_be_bytes()[..], &vec![0; n as usize % 9]].concat(),
+            false => [&[0, 0, 7, 0, 1, 1, 1, 1][..], &n.to_be_bytes()].concat(),
+        };
+        let mut stored: Vec<_> = (0..8000).step_by(2).map(|n| (key(n), n.to_le_bytes().repeat(30))).collect();
+        stored.sort();
+        let folder = scratch();
+        let tree = Tree::open(folder.path(), 1 << 24).unwrap();
+        tree.put(Position(1), stored.into_iter(), u64::MAX).unwrap();
+        let blocks = Blocks::read(&tree.table(tree.table_ids()[0]).unwrap()).unwrap();
+        assert!(blocks.places_for(&key(4)).is_some() && blocks.places_for(&key(6)).is_none());
+        for n in 0..8100 {
+            let expected = (n < 8000 && n % 2 == 0).then(|| u32::to_le_bytes(n).repeat(30));
+            assert_eq!(tree.get(&key(n)).unwrap(), expected, "{n}");
+        }
+    }
+
+    /// Each of these values fills a block, so each key is the last of its block. Pairs of keys share a prefix.
+    #[test]
+    fn the_last_key_of_a_block_is_found_without_the_librarys_index() {
+        let key = |n: u64| [&(n / 2).to_be_bytes()[..], &[n as u8 % 2]].concat();
+        let is_stored = |n: &u64| n % 4 != 1;
+        let folder = scratch();
+        let tree = Tree::open(folder.path(), 1 << 24).unwrap();
+        tree.put(Position(1), (0..400).filter(is_stored).map(|n| (key(n), [n as u8; 5000])), u64::MAX).unwrap();
+        let blocks = Blocks::read(&tree.table(tree.table_ids()[0]).unwrap()).unwrap();
+        for n in 0..400 {
+            assert_eq!(blocks.places_for(&key(n)).is_some(), n % 4 < 2, "{n}");
+            assert_eq!(tree.get(&key(n)).unwrap(), is_stored(&n).then(|| vec![n as u8; 5000]), "{n}");
+        }
+    }
+
+    #[test]
+    fn interpolation_finds_what_a_binary_search_finds_or_gives_up() {
+        let found = |end: fn(u64) -> u64| {
+            let blocks = Blocks { ends: (0..200).map(end).collect(), offsets: vec![0; 201] };
+            let places = (0..=end(200)).filter_map(|wanted| Some((wanted, blocks.interpolate(wanted)?)));
+            places.inspect(|&(wanted, at)| assert_eq!(at, blocks.ends.partition_point(|&end| end < wanted))).count()
+        };
+        assert_eq!([found(|n| 5 + n * 10), found(|n| n / 2), found(|_| 7)], [1990, 99, 0]);
+        assert!((1..10_000).contains(&found(|n| n * n)));
+    }
+
+    /// The keys are long, so that the index has several partitions.
+    #[test]
+    fn a_paged_table_gives_every_key_or_reports_damage_wherever_it_has_rotted() {
+        let key = |n: u16| n.to_be_bytes().repeat(150);
+        let folder = scratch();
+        let open = || Tree::open(folder.path(), 0).unwrap();
+        open().put(Position(1), (0..300).step_by(2).map(|n| (key(n), [n as u8; 1500])), u64::MAX).unwrap();
+        let table = open().table(open().table_ids()[0]).unwrap();
+        assert!(read_index(&table).unwrap().len() > 1);
+        let (sound, index) = (fs::read(&*table.path).unwrap(), table.regions.index.unwrap());
+        for offset in (0..index.size() as usize).step_by(211).map(|at| index.offset().0 as usize + at) {
+            fs::write(&*table.path, &sound).unwrap();
+            let (tree, file) = (open(), File::options().write(true).open(&*table.path).unwrap());
+            file.write_all_at(&[!sound[offset]], offset as u64).unwrap();
+            for n in 0..301 {
+                match tree.get(&key(n)) {
+                    Ok(value) => assert_eq!(value, (n < 300 && n % 2 == 0).then(|| vec![n as u8; 1500]), "{offset}"),
+                    Err(error) => assert!(is_damage(&error), "{error}"),
+                }
+            }
+        }
+    }
+
+    /// The library's defaults write the first level's indexes in one piece.
+    #[test]
+    fn a_table_whose_index_is_not_partitioned_is_read_too() {
+        let folder = scratch();
+        let earlier = Config::new(folder.path(), Default::default(), Default::default()).open().unwrap();
+        (0..100).for_each(|n| _ = earlier.insert([n], [n; 200], 1));
+        earlier.flush_active_memtable(0).unwrap();
+        drop(earlier);
+        let tree = Tree::open(folder.path(), 1 << 24).unwrap();
+        let table = tree.table(tree.table_ids()[0]).unwrap();
+        assert!(table.regions.index.is_none() && Blocks::read(&table).is_some());
+        assert!((0..100).all(|n| tree.get(&[n]).unwrap() == Some(vec![n; 200])));
+    }
+}

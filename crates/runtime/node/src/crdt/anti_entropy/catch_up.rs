@@ -1,0 +1,224 @@
+//! A new incarnation's first task: to pull, from every peer in turn, whatever it lacks.
+//!
+//! A peer records the new incarnation before it answers, so every acknowledgement that it gives afterwards exposes any
+//! that the old incarnation gave. Those that it gave before are in the state that it sends.
+//!
+//! Data for which another incarnation has stood in is first [vetted](crate::crdt::anti_entropy::vetting), with the same messages.
+//! Where a state has a limit, the replica ends by [handing](crate::crdt::anti_entropy::handing) each peer what that lacks.
+
+use crate::crdt::anti_entropy::repair::BULK_PAUSE;
+use crate::crdt::anti_entropy::vetting::Evidence;
+use crate::crdt::{Replica, Source};
+use crate::env::Env;
+use crate::incarnation::Lifecycle;
+use crate::sim_hooks::{Bug, planted};
+use crate::storage::{Disk, Stage};
+use crate::wire::{Entries, Incarnations, Message, PeerMessage, Pulled};
+use crate::{MILLISECOND, Micros, Time};
+
+/// The digests in one request.
+const WINDOW: u32 = 2048;
+const RESEND: Micros = 300 * MILLISECOND;
+
+#[derive(Default)]
+pub struct CatchUp {
+    /// The incarnations with which the laps so far were made.
+    incarnations: Incarnations,
+    /// A *lap* goes through all of the buckets with one peer. The peers take turns, in the order of `Lifecycle::peers`.
+    lap: usize,
+    bucket: u32,
+    /// The number of the request that awaits its answer.
+    number: Option<u64>,
+    pub send_at: Time,
+    /// While the data is being vetted, what the peers before this one have said of the buckets from `bucket` on.
+    evidence: Option<Evidence>,
+    /// The stand-ins that the peer has named in every answer of this lap.
+    inherited: Option<Incarnations>,
+    /// What the peer lacks in the buckets before `bucket`, until it has acknowledged that.
+    handing: Option<Entries>,
+}
+
+impl CatchUp {
+    pub fn flush(&mut self, env: &mut Env, lifecycle: &Lifecycle, replica: &Replica) {
+        if self.incarnations != lifecycle.identity.incarnations {
+            // What a peer has said, or has been handed, may have gone with its disk.
+            *self = CatchUp { incarnations: lifecycle.identity.incarnations, ..CatchUp::default() };
+        }
+        if env.now < self.send_at {
+            return;
+        }
+        self.send_at = env.now + RESEND;
+        let (peer, to) = lifecycle.peers[self.lap % lifecycle.peers.len()];
+        let number = *self.number.get_or_insert_with(|| env.random());
+        let digests = &replica.digests[self.bucket as usize..];
+        let message = match &self.handing {
+            Some(_) if env.outbox.is_copying_to(to) => return,
+            Some(entries) => {
+                let (receiver, is_last) = (self.incarnations[peer], digests.is_empty());
+                PeerMessage::Hand { receiver, number, entries: entries.clone(), is_last }
+            }
+            None => {
+                let digests = digests.iter().take(WINDOW as usize).copied().collect();
+                PeerMessage::Pull { incarnation: lifecycle.own(), number, first: self.bucket, digests }
+            }
+        };
+        env.outbox.send_durably(to, &Message::from(message));
+    }
+
+    pub fn awaits(&self, lifecycle: &Lifecycle, number: u64) -> bool {
+        self.number == Some(number) && self.incarnations == lifecycle.identity.incarnations
+    }
+
+    pub fn handle_pulled(
+        &mut self,
+        env: &Env,
+        disk: &mut Disk,
+        lifecycle: &mut Lifecycle,
+        replica: &mut Replica,
+        pulled: &Pulled,
+    ) {
+        (self.number, self.send_at) = (None, env.now + if pulled.entries.is_empty() { 0 } else { BULK_PAUSE });
+        if lifecycle.identity.is_unvetted {
+            return self.vet(env, disk, lifecycle, replica, pulled);
+        }
+        lifecycle.note_pull(disk);
+        replica.merge_entries(disk, &pulled.entries, Source::CatchUp);
+        replica.adopt_ages(disk, &pulled.entries, &pulled.ages);
+        let so_far = self.inherited.unwrap_or(pulled.stand_ins);
+        self.inherited = Some(std::array::from_fn(|index| so_far[index].min(pulled.stand_ins[index])));
+        self.bucket = pulled.end;
+        // In these laps the replica has pulled from every other peer already.
+        if !replica.limits.is_empty() && self.lap + 1 >= lifecycle.peers.len() {
+            let (entries, end) = replica.lacked_by(env, disk, pulled);
+            self.bucket = end.min(disk.keys.buckets());
+            self.handing = Some(entries).filter(|entries| !entries.is_empty() || end >= disk.keys.buckets());
+        }
+        if self.handing.is_none() {
+            self.go_on(disk, lifecycle);
+        }
+    }
+
+    pub fn handle_handed(&mut self, env: &Env, disk: &mut Disk, lifecycle: &mut Lifecycle) {
+        let is_bulk = self.handing.take().is_some_and(|entries| !entries.is_empty());
+        (self.number, self.send_at) = (None, env.now + if is_bulk { BULK_PAUSE } else { 0 });
+        self.go_on(disk, lifecycle);
+    }
+
+    /// Begins the next lap, if this one is over.
+    fn go_on(&mut self, disk: &mut Disk, lifecycle: &mut Lifecycle) {
+        if self.bucket >= disk.keys.buckets() {
+            self.inherited.take().into_iter().flatten().for_each(|it| lifecycle.note_stand_in(disk, it));
+            (self.lap, self.bucket) = (self.lap + 1, 0);
+        }
+    }
+
+    /// Goes on to ask the next peer about the same buckets, and after the last peer, to the next buckets.
+    fn vet(&mut self, env: &Env, disk: &mut Disk, lifecycle: &mut Lifecycle, replica: &mut Replica, pulled: &Pulled) {
+        let window = self.bucket..disk.keys.buckets().min(self.bucket + WINDOW);
+        let evidence = self.evidence.get_or_insert_with(|| Evidence::new(window));
+        evidence.add(disk.keys, pulled);
+        evidence.is_superseded |= lifecycle.is_superseded_by(&pulled.stand_ins);
+        self.lap = (self.lap + 1) % lifecycle.peers.len();
+        let Some(evidence) = self.evidence.take_if(|_| self.lap == 0) else { return };
+        if !lifecycle.is_majority(evidence.complete) && !evidence.is_superseded {
+            self.send_at = env.now + RESEND;
+            return;
+        }
+        self.bucket = replica.vet(env, disk, &evidence);
+        if self.bucket >= disk.keys.buckets() {
+            (self.bucket, lifecycle.identity.is_unvetted) = (0, false);
+            lifecycle.save(disk);
+        }
+    }
+
+    /// If the last lap is over, logs that the replica has caught up, and returns true.
+    pub fn finish(&self, disk: &mut Disk, lifecycle: &mut Lifecycle, replica: &mut Replica) -> bool {
+        let (peers, hands) = (lifecycle.peers.len(), !replica.limits.is_empty());
+        let is_hasty = self.lap == 1 && planted(Bug::CatchUpFromOnePeer) && !lifecycle.identity.is_unvetted;
+        if self.lap < if hands { 2 * peers - 1 } else { peers } && !is_hasty {
+            return false;
+        }
+        if hands {
+            lifecycle.note_stand_in(disk, lifecycle.own());
+        }
+        lifecycle.identity.stage = Stage::CaughtUp;
+        replica.frozen.mute_all();
+        lifecycle.save(disk);
+        true
+    }
+}
+
+impl Replica {
+    /// The entries of the first buckets that differ. They are given even while this replica is catching up itself, or a
+    /// new cluster could never start. One whose data is not vetted yet answers as if it were blank.
+    pub fn pull(
+        &mut self,
+        env: &mut Env,
+        disk: &mut Disk,
+        lifecycle: &Lifecycle,
+        first: u32,
+        theirs: &[u64],
+    ) -> Pulled {
+        self.large.write_back_all(&mut disk.cache);
+        let Some(mine) = self.digests.get(first as usize..first as usize + theirs.len()) else {
+            return Pulled { end: first, ..Pulled::default() };
+        };
+        let mine = if lifecycle.identity.is_unvetted { &vec![0; mine.len()] } else { mine };
+        let agreed = |at: usize| mine[at] == theirs[at];
+        let (mut entries, mut budget, mut at) = (Entries::new(), env.config.tuning.chunk_bytes, 0);
+        while at < mine.len() && budget > 0 {
+            if agreed(at) || mine[at] == 0 {
+                at += 1;
+                continue;
+            }
+            // Empty buckets cost nothing to include, and one long scan is cheaper than many short ones.
+            let run = (at..mine.len()).take_while(|&at| !agreed(at) || mine[at] == 0).count();
+            let start = first + at as u32;
+            let (found, end) = disk.cache.scan_buckets(start..start + run as u32, budget);
+            let size: usize = found.iter().map(|(key, value)| key.len() + value.len()).sum();
+            env.counts.repair_bytes += size as u64;
+            budget = budget.saturating_sub(size + 1024);
+            entries.extend(found);
+            at = (end - first) as usize;
+        }
+        let empty = (0..at).filter(|&at| mine[at] == 0 && !agreed(at)).map(|at| first + at as u32).collect();
+        let stand_ins = if lifecycle.identity.is_unvetted { Default::default() } else { lifecycle.identity.stand_ins };
+        let ages = self.ages_of(disk, &entries);
+        Pulled { end: first + at as u32, entries, ages, empty, is_complete: lifecycle.is_serving(), stand_ins }
+    }
+}
+
+/// The pulls of a replica that is unconfirmed. It has lost no incarnation, so it has nothing to vet or to hand over.
+impl Replica {
+    pub fn pull_to_confirm(&self, env: &mut Env, lifecycle: &mut Lifecycle) {
+        let (incarnation, is_vetted) = (lifecycle.own(), !lifecycle.identity.is_unvetted);
+        let Some(confirmation) = lifecycle.confirmation.as_mut().filter(|_| is_vetted) else { return };
+        for &(peer, to) in &lifecycle.peers {
+            let Some(word) = confirmation.words[peer].as_mut().filter(|word| word.send_at <= env.now) else { continue };
+            word.send_at = env.now + RESEND;
+            let digests = self.digests[word.bucket as usize..].iter().take(WINDOW as usize).copied().collect();
+            let pull = PeerMessage::Pull { incarnation, number: word.number, first: word.bucket, digests };
+            env.outbox.send_durably(to, &Message::from(pull));
+        }
+    }
+
+    pub fn take_confirming(
+        &mut self,
+        env: &mut Env,
+        disk: &mut Disk,
+        lifecycle: &mut Lifecycle,
+        number: u64,
+        pulled: &Pulled,
+    ) {
+        let mut words = lifecycle.confirmation.iter_mut().flat_map(|it| it.words.iter_mut().flatten());
+        let Some(word) = words.find(|word| word.number == number) else { return };
+        self.merge_entries(disk, &pulled.entries, Source::CatchUp);
+        self.frozen.mute_all();
+        (word.bucket, word.number) = (pulled.end, env.random());
+        word.send_at = match pulled.entries.is_empty() {
+            _ if pulled.end >= disk.keys.buckets() => Time::MAX,
+            true => env.now,
+            false => env.now + BULK_PAUSE,
+        };
+    }
+}

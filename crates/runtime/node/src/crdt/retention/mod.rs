@@ -1,0 +1,6 @@
+//! Ends keys that have expired or been erased, and keeps them from coming back.
+
+pub mod audit;
+pub mod expiry;
+pub mod tombstones;
+pub mod verdicts;

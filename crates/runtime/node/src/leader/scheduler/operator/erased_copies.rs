@@ -1,0 +1,135 @@
+//! Finds the workflows whose journals have erased bytes, so that `status` can name them.
+//!
+//! A journal has its request, and all that it has read. It cannot be replayed without those, so they stay until the workflow
+//! ends. The leader goes round its lasting workflows, and asks the deciding groups whether any key that one has seen is erased.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::bytes::decode_all;
+use crate::caller::{Owner, Work};
+use crate::consensus::Resident;
+use crate::consensus::journal::JournalEntry;
+use crate::env::Env;
+use crate::leader::Context;
+use crate::leader::scheduler::{Scheduler, name_of};
+use crate::leader::suspended::MAX_REPORTED;
+use crate::leader::workflow::Body;
+use crate::wire::LeaderRequest;
+use crate::{MILLISECOND, Micros, Outcome, SECOND, Status, Time, WorkflowId, metered};
+
+const ROUNDS_IN_THE_TIME: u64 = 16;
+const BETWEEN_STEPS: Micros = 2 * MILLISECOND;
+/// How much of the directory of suspended workflows is read at a time.
+const PAGE_BYTES: usize = 4 << 10;
+
+pub struct ErasedCopies {
+    /// The next step of the round. That is never while a question is in flight, or if nothing can be erased.
+    step_at: Time,
+    is_in_a_round: bool,
+    unexamined: Vec<WorkflowId>,
+    next_page: Option<u64>,
+    /// The workflows that were in memory when the last round began. Nearly all end before the next.
+    in_memory: BTreeSet<WorkflowId>,
+    /// When each workflow was first found to have erased bytes.
+    found: BTreeMap<WorkflowId, Time>,
+    /// When those that have ended are next taken out of `found`.
+    prune_at: Time,
+}
+
+fn within(env: &Env) -> Option<Micros> {
+    env.lifetimes.erasures().map(|(_, within)| within).min()
+}
+
+fn next_round(env: &Env) -> Time {
+    within(env).map_or(Time::MAX, |within| env.now + (within / ROUNDS_IN_THE_TIME).max(SECOND))
+}
+
+impl ErasedCopies {
+    pub fn new(env: &Env) -> ErasedCopies {
+        let (is_in_a_round, unexamined, next_page, in_memory, found) = Default::default();
+        ErasedCopies {
+            step_at: next_round(env),
+            is_in_a_round,
+            unexamined,
+            next_page,
+            in_memory,
+            found,
+            prune_at: Time::MAX,
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.step_at.min(self.prune_at)
+    }
+
+    /// Names a workflow while a purge can still follow its end in time.
+    pub fn describe(&self, env: &Env, now: Time, status: &mut Status) {
+        let overdue =
+            self.found.iter().filter(|&(_, &at)| within(env).is_some_and(|within| now.since(at) > within / 2));
+        status.overdue_copies.extend(overdue.map(|(id, _)| format!("the journal of workflow {}", id.number.0)));
+    }
+
+    /// Handles the groups' answers about the keys that a workflow has seen.
+    pub fn answered(&mut self, now: Time, id: WorkflowId, outcome: Outcome) {
+        self.step_at = now + BETWEEN_STEPS;
+        if outcome == Outcome::Expired && self.found.len() < MAX_REPORTED {
+            self.found.entry(id).or_insert(now);
+            self.prune_at = self.prune_at.min(now + SECOND);
+        }
+    }
+}
+
+impl Scheduler {
+    /// Takes one small step of the round, if that is due.
+    pub fn look_for_erased_copies(&mut self, cx: &mut Context, resident: &Resident) {
+        let (copies, suspended, now) = (&mut self.erased_copies, &self.shared.suspended, cx.env.now);
+        if now >= copies.prune_at {
+            copies.found.retain(|&id, _| self.running.contains_key(&id) || suspended.journal(cx, id).is_some());
+            copies.prune_at = if copies.found.is_empty() { Time::MAX } else { now + SECOND };
+        }
+        if now < copies.step_at {
+            return;
+        }
+        copies.step_at = now + BETWEEN_STEPS;
+        if !std::mem::replace(&mut copies.is_in_a_round, true) {
+            let in_memory = BTreeSet::from_iter(self.running.keys().copied());
+            copies.unexamined = copies.in_memory.intersection(&in_memory).copied().collect();
+            (copies.in_memory, copies.next_page) = (in_memory, Some(0));
+        } else if let Some(id) = copies.unexamined.pop() {
+            let (_, work) = metered(|| self.search_journal(cx, id, resident));
+            cx.run_queue.charge(cx.env, work);
+        } else if let Some(from) = copies.next_page {
+            let (page, next_page) = suspended.list(cx, from, PAGE_BYTES);
+            (copies.unexamined, copies.next_page) = (page.into_iter().map(|(_, id)| id).collect(), next_page);
+        } else {
+            (copies.is_in_a_round, copies.step_at) = (false, next_round(cx.env));
+        }
+    }
+
+    /// Returns `None` if the workflow has ended, or its journal cannot be read.
+    fn search_journal(&mut self, cx: &mut Context, id: WorkflowId, resident: &Resident) -> Option<()> {
+        let stored = self.shared.suspended.journal(cx, id);
+        let journal: &[u8] = match &stored {
+            Some(stored) => &stored.bytes,
+            None => resident.journals.get(&id)?,
+        };
+        let mut entries = decode_all(journal);
+        let JournalEntry::Admitted(admission) = entries.next()? else { return None };
+        if cx.is_erased(&name_of(cx, &admission)) {
+            self.erased_copies.answered(cx.env.now, id, Outcome::Expired);
+            return Some(());
+        }
+        let body = self.body(cx, &admission).unwrap_or(Body::Missing);
+        let question = |(table, key): (_, crate::Bytes)| {
+            let group = cx.env.config.layout.group_of(cx.env.eraser_of(table)?, &key);
+            Some((group, LeaderRequest::AuditKey { table, key }))
+        };
+        let questions =
+            Vec::from_iter(body.replay(cx.env, id, entries)?.erasable_keys.into_iter().filter_map(question));
+        if !questions.is_empty() {
+            self.erased_copies.step_at = Time::MAX;
+            cx.caller.begin(cx.env, Owner::ErasedCopy(id), Work::for_leaders(cx.env, questions));
+        }
+        Some(())
+    }
+}

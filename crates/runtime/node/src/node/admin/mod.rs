@@ -1,0 +1,6 @@
+//! Serves operators' commands: backups, exports, decisions and reconciliations.
+
+pub mod cuts;
+pub mod export;
+pub mod operator;
+pub mod reconcile;

@@ -1,0 +1,83 @@
+//! An operator's corrections, which any node takes to their groups' leaders as it would a step's requests.
+
+use std::collections::VecDeque;
+
+use crate::caller::{Caller, Owner, RpcId, Work};
+use crate::env::Env;
+use crate::node::Node;
+use crate::{Correction, Corrections, Finding, Op, Outcome, Time};
+
+/// The batches that are remembered. An older one is dropped even if it is not over, since its command has given up.
+const MOST_BATCHES: usize = 16;
+
+#[derive(Default)]
+pub struct Batches(VecDeque<Batch>);
+
+struct Batch {
+    id: u64,
+    items: Vec<Correction>,
+    /// At first the one that asks the leaders, and then those that tell the keys' replicas what the leaders have committed.
+    rpcs: Vec<RpcId>,
+    findings: Option<Vec<Finding>>,
+}
+
+impl Batches {
+    pub fn finish(&mut self, env: &mut Env, caller: &mut Caller, rpc: RpcId, outcome: Outcome) {
+        let Some(batch) = self.0.iter_mut().find(|it| it.rpcs.contains(&rpc)) else { return };
+        batch.rpcs.retain(|&it| it != rpc);
+        let Outcome::Values(values) = outcome else { return };
+        let found: Option<Vec<(Finding, bool)>> =
+            values.into_iter().map(|it| postcard::from_bytes(&it?).ok()).collect();
+        for (correction, (finding, is_locked)) in batch.items.drain(..).zip(found.iter().flatten()) {
+            if matches!(finding, Finding::Done | Finding::AlreadyDone) && !is_locked {
+                batch.rpcs.extend(at_replicas(env, correction).map(|work| caller.begin(env, Owner::Operator, work)));
+            }
+        }
+        batch.findings = found.map(|all| all.into_iter().map(|(finding, _)| finding).collect());
+    }
+}
+
+/// What the replicas of a correction's key must be told, now that its leader has committed it.
+fn at_replicas(env: &Env, correction: Correction) -> Option<Work> {
+    match correction {
+        Correction::Erase { role, key } => {
+            let tables = env.tables.iter().map(|it| it.id).filter(|&it| env.eraser_of(it) == Some(role)).collect();
+            Some(Work::of(env, 0, Op::Erase { role, key, tables }, None))
+        }
+        Correction::MarkSealed { table, key, .. } => Some(Work::seal_without_note(env, table, key)),
+        _ => None,
+    }
+}
+
+impl Node {
+    /// Begins a batch of corrections, unless it has begun already. Returns false, and begins none, if one does not fit this
+    /// node's program.
+    pub fn reconcile(&mut self, now: Time, corrections: Corrections) -> bool {
+        self.set_time(now);
+        let (id, batches) = (corrections.id, &mut self.corrections.0);
+        if batches.iter().all(|batch| batch.id != id) {
+            let items = corrections.items.clone();
+            let Some(work) = Work::reconcile(&self.env, corrections) else { return false };
+            if batches.len() == MOST_BATCHES {
+                batches
+                    .pop_front()
+                    .into_iter()
+                    .flat_map(|oldest| oldest.rpcs)
+                    .for_each(|rpc| self.caller.cancel(&mut self.env, rpc));
+            }
+            let rpc = self.caller.begin(&mut self.env, Owner::Operator, work);
+            batches.push_back(Batch { id, items, rpcs: vec![rpc], findings: None });
+        }
+        true
+    }
+
+    /// What has come of each correction of this batch, once all have taken effect.
+    pub fn findings(&self, id: u64) -> Option<&[Finding]> {
+        self.corrections.0.iter().find(|batch| batch.id == id && batch.rpcs.is_empty())?.findings.as_deref()
+    }
+
+    /// The founding by which this replica's shard is held, if it is.
+    pub fn held(&self) -> Option<u64> {
+        self.env.held
+    }
+}
