@@ -154,12 +154,8 @@ impl Cache {
         if !package.optimised {
             profiles.insert(package.cargo_name(), toml::toml! { opt-level = 0 }.into());
         }
-        // The runtime is compiled once for all programs, so optimising each of its crates as a whole costs an edit nothing.
         // Link-time optimisation is off because it adds minutes to every build, and gained the standard traffic nothing. Try
         // `CARGO_PROFILE_RELEASE_LTO=fat` for a program whose time goes to its own code. See `journal/cache-misses.md`.
-        for name in package.uses.iter().chain(&["disk", "net"]).filter(|_| package.uses.contains(&"server")) {
-            profiles.insert(format!("becalm-{name}"), toml::toml! { codegen-units = 1 }.into());
-        }
         manifest.insert("profile".into(), toml::toml! { release.package = profiles }.into());
         let binary = |(name, path): &(String, String)| {
             let (name, path) = (package.cargo_binary(name), path.as_str());
