@@ -58,3 +58,19 @@ Independent testing of that mend lost one request of `resume`, and ran it again 
 It is now noted after the last refusal, and before any shard is resumed. `so_does_one_whose_resume_had_to_be_repeated` failed before that.
 
 That mend held under independent testing, which found two older gaps. Neither has been tried. `up` does not look at the list again once its nodes answer, so an original that is just starting is missed. And the takeover is noted only if `listed-in.json` lies beside the cluster file that `resume` is given.
+
+## Outcome
+**Under `up` it is fixed,** by [a lock and a list](../copies.md) in place of `launch/succession.rs`. The tests are `a_restore_is_not_resumed_while_its_original_is_starting`,
+`a_restore_that_is_resumed_through_a_copy_of_its_cluster_file_…` and `a_restore_is_reconciled_again_if_its_original_has_run_…`. `in_no_order_of_steps_do_two_copies_serve_…` tries 16,807 orders.
+
+**On machines it is a limit,** by [the argument above](#what-cannot-be-fixed). These were weighed against it:
+
+| Way | Why it does not close the gap |
+| --- | --- |
+| A lease from outside | That is the witness of the argument. Its outage stops a healthy cluster, and Becalm depends on nothing but its own nodes. |
+| Holding any cluster that has long been stopped | It ends unattended restarts, and misses an original that was only cut off from the operator. |
+| One idempotency key for each cart | Both clusters already use one key for one request. A second card would get the first's decline, and both would still sell the last unit. |
+| Demanding a new key of each service | A new key does not show that the old one is revoked, and only a charge could test that. |
+
+The product says so three times. `resume` refuses without `--old-cluster-is-stopped`, it refuses while an old node answers, and `status` fails if one comes back at an address that the backup knew.
+`a_silent_old_cluster_needs_the_operators_statement_and_fails_the_status_if_it_returns` tests the first and the last. An old cluster that comes back at other addresses sends the restore nothing, so that cannot be reported.

@@ -23,6 +23,4 @@ def lose_and_restore(f, place):
         f.must("restore", "data", "cluster.toml", *words, cwd=f.home(m))
         f.start(m)
     f.must("restore", "finish", "cluster.toml", "--wait", 90)
-    return re.search(r"becalm (resume cluster\.toml [0-9a-f ]+)", f.must("reconcile", "list", "cluster.toml"))[
-        1
-    ].split()
+    return re.search(r"becalm (resume cluster\.toml .*)", f.must("reconcile", "list", "cluster.toml"))[1].split()

@@ -136,6 +136,9 @@ pub struct Cluster {
     /// The admin port of each node of the cluster that was backed up, as `HOST:PORT`. A restore is not resumed while one answers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub old_nodes: Vec<String>,
+    /// The file in which `becalm up` lists this cluster and its restores. Only commands read it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copies: Option<PathBuf>,
     /// The version of the layout. Nodes that differ in it do not talk to each other.
     pub version: u64,
     /// The Raft groups of each shard, if not 1. It never changes, because it decides which group owns each key.

@@ -107,7 +107,7 @@ fn with_map(backup: &Backup, restore: &str, mut file: Cluster, is_on_one_host: b
     file.nodes.iter_mut().for_each(|node| node.generation = Generation::OF_THE_FILE);
     // The binaries that the operator has may carry a later edit, such as the one that made the restore necessary.
     file.serve = Some(format!("{:016x}", program.serves));
-    (file.restore, file.secrets) = (Some(restore.into()), None);
+    (file.restore, file.secrets, file.copies) = (Some(restore.into()), None, None);
     let machine = |node: &Node| map.members.iter().map(|it| &it.machine).find(|it| it.name == node.machine);
     // Gateways count too, since a split or a merge may have replaced every replica by now.
     let living = map.placed().into_iter().filter(|node| !node.is_retired);

@@ -98,13 +98,9 @@ impl Existing {
         }
     }
 
-    /// If there is a map beside the file, the agents are asked for a later one. `old_nodes` gains what `up` knows.
+    /// If there is a map beside the file, the agents are asked for a later one.
     pub fn load(&self) -> Result<Cluster> {
-        let mut cluster = Cluster::load(&self.file()?)?;
-        let known = becalm_launch::addresses_of_rivals(&cluster, &self.file()?.with_file_name(""))?;
-        cluster.old_nodes.extend(known);
-        cluster.old_nodes.sort();
-        cluster.old_nodes.dedup();
+        let cluster = Cluster::load(&self.file()?)?;
         let may_be_stale = cluster.map.as_ref().is_some_and(|map| !map.is_on_one_host);
         let latest = may_be_stale.then(|| becalm_agent::Agents::new(&cluster).ok()?.latest(&cluster)).flatten();
         Ok(latest.map_or(Ok(cluster.clone()), |map| cluster.following(map.into()))?)
@@ -160,6 +156,7 @@ pub fn run(args: Args) -> Result<()> {
         restore: None,
         drill: false,
         old_nodes: Vec::new(),
+        copies: None,
         name: becalm_launch::new_cluster_name(loaded.to_emit().name)?,
         version: 1,
         groups: args.shape.groups,

@@ -3,7 +3,7 @@
 use crate::cluster::Existing;
 use crate::reconcile::{OpenTakes, needed};
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_operate::reconcile::{OLD_CLUSTER, Waivers};
+use becalm_operate::reconcile::Waivers;
 
 #[derive(clap::Args)]
 #[command(
@@ -23,6 +23,11 @@ pub struct Args {
     // the facts of forgotten requests then appear after the reconciliation. There is no gain to measure. See `journal/the-hold.md`.
     #[arg(long)]
     keys_stay_frozen: bool,
+    /// State that the cluster that was backed up can never run again, or that its services have revoked its keys
+    // This lets a restore serve where nothing can show that its original is gone. It is off because an original that is only
+    // silent would charge beside it. There is no gain to measure. See `journal/copies.md`.
+    #[arg(long)]
+    old_cluster_is_stopped: bool,
     /// Go on without a reconciliation, as `becalm reconcile list` names it, since it would have no lines or you accept the loss
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     waive: Vec<String>,
@@ -33,14 +38,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let waivers =
         Waivers { open_takes: args.takes.open_takes_are_sold, unpromoted_reservations: args.keys_stay_frozen };
-    let take_over = || {
-        if args.waive.iter().any(|name| name == OLD_CLUSTER) {
-            return Ok(());
-        }
-        becalm_launch::take_over(&cluster, &args.cluster.file()?.with_file_name(""))
-    };
     let needed = needed::by_cluster(&args.cluster, &admin)?;
-    let resumed = admin.resume(&args.foundings, waivers, &needed, &args.waive, take_over)?;
+    let resumed = admin.resume(&args.foundings, waivers, &needed, &args.waive, args.old_cluster_is_stopped)?;
     resumed.iter().for_each(|shard| println!("The shard of {} is resumed.", admin.names(&shard.replicas)));
     if resumed.iter().any(|shard| shard.is_drill) {
         println!("{}", becalm_launch::restored::DRILL);

@@ -8,28 +8,18 @@
 //! is the time at which the stamp's file last changed, which no tool can set. So the cache has that too.
 
 use std::fs;
-use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail};
-use serde::de::DeserializeOwned;
+use anyhow::{Result, bail};
+use becalm_operate::copies::{Provenance, read_json as read};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
 
-pub const STAMP_FILE: &str = "stamp.json";
+const STAMP_FILE: &str = "stamp.json";
 const UNSTOPPED: &str = "is a copy of a cluster that had not been stopped";
-
-/// What the user says of a folder.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Provenance {
-    /// It has all that its cluster has acknowledged.
-    Moved,
-    /// It may lack some of that.
-    Restored,
-}
 
 #[derive(Serialize, Deserialize)]
 struct Stamp {
@@ -72,6 +62,11 @@ impl Witness {
         )
     }
 
+    /// Whether the folder has run since this cache last counted it.
+    pub fn has_run_elsewhere(&self) -> Result<bool> {
+        Ok(self.stamp()?.map(|it| it.count) > read(&self.path)?)
+    }
+
     /// Counts a start, before any node runs, or a stop, once none does. The folder is written first, so that a crash
     /// cannot leave it behind.
     pub fn count(&self, is_stopped: bool) -> Result<()> {
@@ -105,14 +100,6 @@ impl Witness {
         let anchors = fs::metadata(self.dir.join("anchors"))?;
         Ok((anchors.ino(), anchors.created().ok()))
     }
-}
-
-pub fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
-    let found = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        found => found.map_err(anyhow::Error::from).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
-    };
-    found.map(Some).with_context(|| format!("cannot read {}", path.display()))
 }
 
 #[cfg(test)]

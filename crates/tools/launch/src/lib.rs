@@ -24,7 +24,6 @@ mod sample;
 mod scaled;
 mod settings;
 mod stub;
-mod succession;
 pub mod terms;
 mod up;
 mod usable;
@@ -35,15 +34,14 @@ use anyhow::Result;
 use becalm_cluster::guards::BuildTerms;
 use becalm_emit::{Pass, Passes, Source};
 
+pub use becalm_operate::copies::Provenance;
 pub use cache::{Cache, Package};
 pub use examples::{example_names, write_example};
 pub use files::{PRIVATE, private_folder, write_durably};
 pub use in_flight::workflows_in_flight;
-pub use latest::Provenance;
 pub use layout::Endpoints;
 pub use nodes::CLUSTER_FILE;
 pub use settings::{needed_when_carried, new_cluster_name};
-pub use succession::{addresses_of_rivals, take_over};
 pub use up::{Options, SERVED_FILE, up};
 pub use usable::{Values, usable};
 

@@ -15,19 +15,19 @@ use becalm_cluster::{
 };
 use becalm_emit::Source;
 use becalm_operate::admin::{Admin, TIMEOUT};
+use becalm_operate::copies::{Copies, Provenance};
 use becalm_operate::founding::{Init, shards};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::cores::{Cores, Tenant};
 use crate::demo::{Demo, Request};
 use crate::group::{Group, Process};
-use crate::latest::{Provenance, Witness};
+use crate::latest::Witness;
 use crate::layout::{self, Addresses, Endpoints, Sizes};
 use crate::nodes::{self, CLUSTER_FILE, LISTING_FILE, Launcher};
 use crate::past::{Backup, Past, Record};
 use crate::settings::{Settings, new_cluster_name, secret_file};
 use crate::stub::Placed;
-use crate::succession::Succession;
 use crate::usable::Values;
 use crate::{Cache, files, restored, sample, scaled, terms};
 
@@ -95,10 +95,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         restored::check_whole(dir, program)?;
         cluster.drill |= restored::begins_a_drill(dir, options)?;
     }
-    let succession = Succession::of(&cluster, dir, &Cache::open()?);
-    if said.is_none() {
-        succession.check()?;
-    }
+    let _running = claim_copy(&mut cluster, &witness, said)?;
     let private = options.sources.iter().filter(|it| restored::is_elsewhere(it.1)).map(|it| it.0.clone()).collect();
     let (mut settings, listen) =
         (Settings::new(program, &options.settings, &private, &past), options.listen.or(past.listen()));
@@ -150,13 +147,8 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         Some(Provenance::Restored) => storages.try_for_each(|it| it.prepare().and_then(|_| it.erase_anchor()))?,
         None => {}
     }
-    succession.enter(said)?;
-    succession.announce(&cluster)?;
-    // A restore may have been resumed during the build.
-    if said.is_none() {
-        succession.check()?;
-    }
     witness.count(false)?;
+    Copies::open(&cluster)?.map_or(Ok(()), |copies| copies.start(dir, said))?;
     let backup = (!is_new).then(|| Backup::of(dir, program)).transpose()?;
     let key_sets = crate::key_sets::KeySets::new(program, &options.sources, dir)?;
     let start = || {
@@ -234,6 +226,19 @@ fn claim(dir: &Path) -> Result<File> {
         }
     }
     Ok(lock)
+}
+
+/// Fails if another copy of the cluster has taken this one's place. None can do so for as long as the result lives.
+fn claim_copy(cluster: &mut Cluster, witness: &Witness, said: Option<Provenance>) -> Result<Option<File>> {
+    let list = Cache::open()?.count_of(&cluster.name).with_added_extension("copies");
+    files::private_folder(&list.with_file_name(""))?;
+    cluster.copies = (!cluster.drill).then_some(list);
+    let Some(mut copies) = Copies::open(cluster)? else { return Ok(None) };
+    let lock = copies.claim()?;
+    if witness.has_run_elsewhere()? {
+        copies.doubt_the_hold()?;
+    }
+    copies.check(said).map(|()| Some(lock))
 }
 
 /// The folder itself may be one that the user made, and has other uses for, so it is left as it is.

@@ -6,6 +6,7 @@
 pub mod admin;
 mod admin_ports;
 pub mod cancel;
+pub mod copies;
 mod decisions;
 pub mod deploy;
 pub mod effects;

@@ -13,7 +13,8 @@ use anyhow::{Result, bail, ensure};
 use becalm_ir::Program;
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::reconcile::{
-    ChecklistChange, Correction, Finding, OLD_CLUSTER, Obstacle, Reconciliation, Waivers, held_shards,
+    ChecklistChange, Correction, Finding, OLD_CLUSTER, Obstacle, Reconciliation, STATEMENT, STATEMENT_OPTION, Waivers,
+    held_shards,
 };
 use becalm_operate::{effects, founding, key};
 use corrections::{Line, Lines};
@@ -145,7 +146,11 @@ fn list(existing: &Existing) -> Result<()> {
     for omission in admin.omissions(&obstacles.held, &needed::by_cluster(existing, &admin)?)? {
         writeln!(out, "Before you resume: {}", omission.words)?;
     }
-    let foundings = Vec::from_iter(obstacles.held.iter().map(|shard| founding::name(shard.founding))).join(" ");
+    let mut foundings = Vec::from_iter(obstacles.held.iter().map(|shard| founding::name(shard.founding))).join(" ");
+    if admin.needs_statement(&obstacles.held)? {
+        writeln!(out, "Before you resume: {STATEMENT} With `{STATEMENT_OPTION}` you state that you have.")?;
+        foundings += &format!(" {STATEMENT_OPTION}");
+    }
     match foundings.is_empty() {
         true => writeln!(out, "No shard is held.")?,
         false => writeln!(

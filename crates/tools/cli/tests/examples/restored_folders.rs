@@ -47,6 +47,15 @@ impl Desk {
         printed(&output)
     }
 
+    pub fn says(&self, words: &str) -> String {
+        let mut becalm = Command::new(env!("CARGO_BIN_EXE_becalm"));
+        printed(&becalm.args(words.split(' ')).current_dir(&self.0).output().unwrap())
+    }
+
+    fn list_of_copies(&self) -> PathBuf {
+        becalm_cluster::Cluster::load(&self.path("old/cluster.toml")).unwrap().copies.unwrap()
+    }
+
     /// Has the program and a backup of its cluster in `old`, which is stopped.
     fn with_a_backup() -> Desk {
         let desk = Desk(tempfile::tempdir().unwrap());
@@ -64,9 +73,7 @@ impl Desk {
     /// What `resume` says, with all waived but the old cluster.
     fn resume(&self, dir: &str) -> String {
         let listed = self.ok(&format!("reconcile list {dir}"));
-        let mut resume = Command::new(env!("CARGO_BIN_EXE_becalm"));
-        resume.args(listed.split_once("run: becalm ").unwrap().1.split_whitespace()).args(["--waive", "bar:print"]);
-        printed(&resume.current_dir(&self.0).output().unwrap())
+        self.says(&format!("{} --waive bar:print", listed.split_once("run: becalm ").unwrap().1.trim()))
     }
 
     #[track_caller]
@@ -94,7 +101,61 @@ fn a_restore_finds_an_original_that_started_elsewhere_before_it() {
     let _original = Cluster::up_with(&desk.path("notes.calm"), &desk.path("old"), &[], &["--host", &elsewhere]);
     let _restore = desk.restore("new");
     let said = desk.resume("new");
-    assert!(said.contains(&format!("still answers at {elsewhere}")), "{said}");
+    assert!(said.contains(&format!("still answers at {}", desk.path("old").display())), "{said}");
+}
+
+#[test]
+fn a_restore_that_is_resumed_through_a_copy_of_its_cluster_file_keeps_its_original_out() {
+    let desk = Desk::with_a_backup();
+    let _restore = desk.restore("new");
+    fs::create_dir(desk.path("desk")).unwrap();
+    for file in ["cluster.toml", "cluster.secrets", "cluster.map"] {
+        fs::copy(desk.path("new").join(file), desk.path("desk").join(file)).unwrap();
+    }
+    assert!(!desk.ok("reconcile list desk").contains("--old-cluster-is-stopped"));
+    desk.reconcile_and_resume("desk");
+    assert!(desk.is_replaced("old"));
+}
+
+#[test]
+fn a_restore_is_not_resumed_while_its_original_is_starting() {
+    let desk = Desk::with_a_backup();
+    let _restore = desk.restore("new");
+    desk.ok("reconcile calls new");
+    // In place of Cargo, this keeps the original from starting any node until its folder is deleted.
+    let (cargo, building) = (desk.path("cargo"), desk.path("building"));
+    let script = format!("#!/bin/sh\ntouch {0}; while [ -e {0} ]; do sleep 0.1; done; exit 1", building.display());
+    becalm_launch::write_durably(&cargo, script.as_bytes(), 0o755).unwrap();
+    let mut original =
+        up_command(&desk.path("notes.calm"), &desk.path("old"), &[]).env("CARGO", cargo).spawn().unwrap();
+    while !building.exists() && original.try_wait().unwrap().is_none() {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    let said = desk.resume("new");
+    fs::remove_file(building).unwrap();
+    original.wait().unwrap();
+    assert!(said.contains("still answers"), "{said}");
+}
+
+#[test]
+fn a_restore_is_reconciled_again_if_its_original_has_run_between_two_commands() {
+    let desk = Desk::with_a_backup();
+    let _restore = desk.restore("new");
+    desk.ok("reconcile calls new");
+    drop(Cluster::up(&desk.path("notes.calm"), &desk.path("old"), &[]));
+    let said = desk.resume("new");
+    assert!(said.contains("has answered since the restore"), "{said}");
+    desk.reconcile_and_resume("new");
+}
+
+#[test]
+fn a_restore_whose_original_this_cache_does_not_know_needs_the_operators_statement() {
+    let desk = Desk::with_a_backup();
+    fs::remove_file(desk.list_of_copies()).unwrap();
+    let _restore = desk.restore("new");
+    assert!(desk.ok("reconcile list new").trim().ends_with(" --old-cluster-is-stopped"));
+    desk.reconcile_and_resume("new");
+    assert!(desk.is_replaced("old"));
 }
 
 #[test]
@@ -121,16 +182,16 @@ fn a_resumed_restore_keeps_its_original_out_under_another_name() {
 }
 
 #[test]
-fn so_does_one_whose_resume_had_to_be_repeated() {
+fn a_restore_whose_resume_had_to_be_repeated_keeps_its_original_out() {
     let desk = Desk::with_a_backup();
     let _restore = desk.restore("new");
     desk.ok("reconcile calls new");
     let listed = desk.ok("reconcile list new");
     let resume = format!("{} --waive bar:print", listed.split_once("run: becalm ").unwrap().1.trim());
-    let obstacle = desk.path("new/replaces-its-original");
-    fs::create_dir(&obstacle).unwrap();
-    assert!(!desk.resume("new").contains("No shard is held."));
-    fs::remove_dir(obstacle).unwrap();
+    let (list, kept) = (desk.list_of_copies(), fs::read(desk.list_of_copies()).unwrap());
+    fs::write(&list, "damaged").unwrap();
+    assert!(desk.says(&resume).contains("cannot read"));
+    fs::write(&list, kept).unwrap();
     desk.ok(&resume);
     assert!(desk.is_replaced("old"));
 }
@@ -142,8 +203,7 @@ fn a_restore_that_was_resumed_under_another_cache_keeps_its_original_out() {
     desk.reconcile_and_resume("new");
     assert!(restore.stop("TERM").success());
     // Another cache would take a whole build, so this one forgets the restore instead.
-    let list: PathBuf = serde_json::from_slice(&fs::read(desk.path("new/listed-in.json")).unwrap()).unwrap();
-    fs::remove_file(list).unwrap();
+    fs::remove_file(desk.list_of_copies()).unwrap();
     let _restore = desk.up("new", "--moved");
     assert!(desk.is_replaced("old"));
 }

@@ -308,10 +308,8 @@ fn a_repeated_upgrade_carries_the_dropped_version_that_the_backups_workflows_nee
     new.run(&format!("becalm upgrade . ../v3 --accept-repeats {RESTART} && becalm reconcile calls ."));
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the old cluster serves beside its restore")]
-fn an_old_cluster_that_returns_after_its_restore_is_resumed_serves_nothing() {
+fn a_silent_old_cluster_needs_the_operators_statement_and_fails_the_status_if_it_returns() {
     let fleet = Fleet::plan_quillmart_with(&provider(Ledger::default()), "--nodes gateway=3 --combine");
     fleet.launch();
     let terminal = Terminal::open(&fleet, "new");
@@ -319,11 +317,13 @@ fn an_old_cluster_that_returns_after_its_restore_is_resumed_serves_nothing() {
     [1, 2, 3].into_iter().for_each(|machine| fleet.stop(machine));
     restore_on_three_machines(&fleet, &terminal);
     let resume = terminal.run("becalm reconcile list .").split_once("run: ").unwrap().1.trim().to_owned();
-    terminal.run(&format!("{resume} --waive bar:checkout,sealed:contents,lower:units"));
+    let resume = format!("{resume} --waive bar:checkout,sealed:contents,lower:units");
+    let refusal = terminal.run(&format!("! {}", resume.replace(" --old-cluster-is-stopped", "")));
+    assert!(refusal.contains("Then add `--old-cluster-is-stopped`"), "{refusal}");
+    terminal.run(&format!("{resume} && becalm status . --wait 60"));
     fleet.start_all();
     fleet.becalm("status . --ready --wait 60");
-    let add = r#"POST /carts/late/lines {"id": "a", "sku": "vase", "qty": 1}"#;
-    assert!((0..30).all(|_| fleet.client(1).attempt(add).0 != 200), "the old cluster serves beside its restore");
+    assert!(terminal.run("! becalm status .").contains("still answers, and may sell and charge beside it"));
 }
 
 fn restore_on_three_machines(fleet: &Fleet, terminal: &Terminal) {

@@ -17,7 +17,7 @@ use becalm_node::{Corrections, ListedKeys, MAX_BODY, NodeId, Status, Version, Wo
 pub use checklist::{Needed, Omission};
 pub use in_flight::Answered;
 pub use obstacles::{Obstacle, Obstacles, Waivers};
-pub use old_cluster::OLD_CLUSTER;
+pub use old_cluster::{OLD_CLUSTER, STATEMENT, STATEMENT_OPTION};
 
 use crate::admin::{Admin, Answer};
 use crate::founding;
@@ -174,7 +174,7 @@ impl Admin<'_> {
         waivers: Waivers,
         needed: &[Needed],
         waived: &[String],
-        take_over: impl FnOnce() -> Result<()>,
+        old_cluster_is_stopped: bool,
     ) -> Result<Vec<HeldShard>> {
         let mut held = held_shards(&self.ask_all());
         let is_named = |shard: &&HeldShard| foundings.contains(&founding::name(shard.founding));
@@ -192,7 +192,7 @@ impl Admin<'_> {
         obstacles.refuse("nothing was resumed")?;
         self.refuse_omissions(&held, needed, waived)?;
         if !held.is_empty() {
-            take_over()?;
+            self.replace_old_cluster(&held, waived.iter().any(|it| it == OLD_CLUSTER), old_cluster_is_stopped)?;
         }
         held.sort_by_key(|shard| shard.runs_workflows);
         for HeldShard { replicas, founding, .. } in &held {

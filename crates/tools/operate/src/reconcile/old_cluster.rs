@@ -3,37 +3,79 @@
 //! Its addresses may be a stranger's by now, so they are sent nothing but a request for a badge, which needs no credential.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use becalm_cluster::Cluster;
 use becalm_node::{ChecklistChange, Tuning};
 use ureq::{Agent, Timeout};
 
 use super::{HeldShard, held_shards};
 use crate::admin::{Admin, TIMEOUT, at_once};
+use crate::copies::{Copies, Sighting};
 use crate::status::Problem;
 
 /// The name by which an operator waives the wait for the old cluster.
 pub const OLD_CLUSTER: &str = "old-cluster";
+/// What the operator must see to where nothing keeps the old cluster out, and the option of `resume` that says so.
+pub const STATEMENT: &str = "Nothing can keep the cluster that was backed up from running again, and it would sell and charge \
+                             beside this one. Make sure that it has been stopped since before you exported your services' \
+                             records and can never start, or else revoke its keys at your services.";
+pub const STATEMENT_OPTION: &str = "--old-cluster-is-stopped";
 /// Each command waits this long if the old machines are gone.
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 
 impl Admin<'_> {
-    /// The addresses at which the old cluster answers. If there are any, the held shards remember that.
+    /// The addresses or the folders at which the old cluster answers. If there are any, or were, the held shards remember that.
     pub fn look_for_old_cluster(&self, held: &[HeldShard]) -> Result<Vec<String>> {
-        let is_harmless = held.iter().all(|shard| shard.is_drill);
-        let found = if is_harmless { Vec::new() } else { old_nodes_that_answer(self.cluster) };
-        if !found.is_empty() {
+        if held.iter().all(|shard| shard.is_drill) {
+            return Ok(Vec::new());
+        }
+        let sighting = self.sighting()?;
+        let found = self.places_that_answer(&sighting);
+        if !found.is_empty() || sighting.missed_a_run {
             self.checklists(held, Some(ChecklistChange::MeetOldCluster))?;
+        }
+        if sighting.missed_a_run {
+            Copies::open(self.cluster)?.map_or(Ok(()), Copies::catch_up)?;
         }
         Ok(found)
     }
 
+    /// Whether only the operator can know that the old cluster will not run again. Its silence is no proof.
+    pub fn needs_statement(&self, held: &[HeldShard]) -> Result<bool> {
+        let old_nodes = &self.cluster.old_nodes;
+        let is_here = |address: &String| address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
+        let is_kept_out = old_nodes.iter().all(is_here) && self.sighting()?.is_accounted_for;
+        Ok(held.iter().any(|shard| !shard.is_drill) && !old_nodes.is_empty() && !is_kept_out)
+    }
+
+    /// The last step before any shard is resumed.
+    pub(super) fn replace_old_cluster(&self, held: &[HeldShard], is_waived: bool, is_stated: bool) -> Result<()> {
+        ensure!(
+            is_waived || is_stated || !self.needs_statement(held)?,
+            "nothing was resumed. {STATEMENT} Then add `{STATEMENT_OPTION}`"
+        );
+        Copies::open(self.cluster)?.map_or(Ok(()), |copies| copies.resume(is_waived)).context("nothing was resumed")
+    }
+
+    fn sighting(&self) -> Result<Sighting> {
+        Copies::open(self.cluster)?.map_or(Ok(Sighting::default()), |copies| copies.look())
+    }
+
+    fn places_that_answer(&self, sighting: &Sighting) -> Vec<String> {
+        let folders = sighting.running.iter().map(|folder| folder.display().to_string());
+        old_nodes_that_answer(self.cluster).into_iter().chain(folders).collect()
+    }
+
     /// The problem of a restore whose old cluster runs too, as when that has come back since `resume`.
     pub fn problem_of_old_cluster(&self) -> Option<Problem> {
-        let found = if self.cluster.drill { Vec::new() } else { old_nodes_that_answer(self.cluster) };
+        let found = match self.cluster.drill {
+            true => Vec::new(),
+            false => self.places_that_answer(&self.sighting().unwrap_or_default()),
+        };
         (!found.is_empty()).then(|| Problem {
             name: "old_cluster_answers",
             title: "The cluster that this one was restored from still answers, and may sell and charge beside it",
@@ -57,8 +99,8 @@ impl Admin<'_> {
             None => Ok(Instant::now()),
         };
         let silent_since = expect_silence()?;
-        if self.cluster.old_nodes.is_empty() || !self.checklists(&held, None)?.iter().any(|it| it.1.has_met_old_cluster)
-        {
+        let has_no_rival = self.cluster.old_nodes.is_empty() && !self.sighting()?.is_accounted_for;
+        if has_no_rival || !self.checklists(&held, None)?.iter().any(|it| it.1.has_met_old_cluster) {
             return Ok(());
         }
         let usual = Duration::from_micros(Tuning::default().quiet_time);
