@@ -10,14 +10,17 @@ use crate::meaning::{Facts, Meanings};
 const MOST_PATHS: usize = 64;
 
 /// Each rule of `program` that these facts reach, once for each path, with what it derives. The `merge` is one of `version`, which may be another.
+/// `parts` are the known [`Meanings::parts`] of its request.
 pub fn by_rules<'a>(
     program: &'a Program,
     meanings: &mut Meanings,
     (version, merge): (&'a Program, &'a Merge),
     facts: &Facts,
+    parts: &BTreeMap<(u64, u64), u64>,
 ) -> Vec<(&'a Merge, Facts)> {
     let (mut pending, mut all) = (vec![(version, merge, facts.clone(), Vec::new())], Vec::new());
     let mut paths = BTreeMap::new();
+    meanings.parts.clone_from(parts);
     while let Some((version, merge, facts, path)) = pending.pop() {
         let field = |part: &PathPart| if let PathPart::Field(index) = part { Some(*index) } else { None };
         let fields = Vec::from_iter(merge.path.iter().map_while(field));

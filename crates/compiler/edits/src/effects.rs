@@ -93,9 +93,8 @@ impl Effect {
 impl Effects {
     /// Adds the merges that the rules of `program` make because of those of this `version`.
     pub fn follow_rules(&mut self, version: &Program, program: &Program, meanings: &mut Meanings) {
-        meanings.parts = std::mem::take(&mut self.parts);
         for (index, (merge, facts)) in self.facts.iter().enumerate() {
-            let all = derived::by_rules(program, meanings, (version, merge), facts);
+            let all = derived::by_rules(program, meanings, (version, merge), facts, &self.parts);
             if let Some(level) = &mut self.merges[index].level {
                 *level = Level::of(merge, facts, !all.is_empty());
             }

@@ -64,15 +64,15 @@ pub fn stranded(old: &Edition, new: &Edition, live: &[&Op]) -> Vec<Diagnostic> {
         });
     }
     let errors = unready.into_iter().filter_map(|step| {
-        let table = old.program.states[state_of(&step.op)?].table;
-        let state = new.program.states.iter().find(|it| it.table == table)?;
+        let before = &old.program.states[state_of(&step.op)?];
+        let state = new.program.states.iter().find(|it| it.table == before.table)?;
         let idle = state.expiry.idle.as_ref();
         let mut lifetimes = idle.map(|it| it.after).into_iter().chain(state.expiry.sealed);
         // A state joins a role's present `erase` in the edit that first allows its arms, so no earlier edit could add them.
         let is_first = |role| old.program.erasures().all(|it| it.0 != role);
         let erasure = new.program.erasures().find(|&(role, _)| idle.is_some_and(|it| it.role == role) && is_first(role));
         let cause = lifetimes.find(|&it| seconds(new.program, it)[0] < Duration::MAX_SECONDS).or(erasure.map(|it| it.1))?;
-        let title = format!("a workflow of the old version has no `expired` arm for `{}`", state.name);
+        let title = format!("a workflow of the old version has no `expired` arm for `{}`", before.name);
         let error = Diagnostic::new(title, cause.span, "this can end a key while that workflow is in flight")
             .explain("It has had a lasting effect by then, so it could only wait for an operator.");
         Some(error.hint("take two edits: first give the state a lifetime of `100 years`, add the `expired` arms, and roll that out; then shorten the lifetime, or add the `erase`"))

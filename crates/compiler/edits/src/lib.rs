@@ -4,6 +4,9 @@
 //!    grows. Data folders keep them, so nodes ask this question too, however old the data is.
 //! 2. **Can the two versions run side by side?** A request may be tried under one and repeated under the other (`repeats`),
 //!    and each reads what the other writes (`mixing`). Only the compiler asks this, of the versions that one build carries.
+//!
+//! Both are asked of a new edit, by [`refusals`]. An edit that has served was judged by the rules of its own release, so only
+//! its [`obstacles`] count.
 
 mod changes;
 mod clauses;
@@ -43,6 +46,8 @@ pub struct Edition<'a> {
     pub clauses: Vec<Clause>,
     /// The version of each workflow, by its `once`.
     workflows: BTreeMap<StepId, u64>,
+    /// The same, as formats 18 to 21 numbered them.
+    former: BTreeMap<StepId, u64>,
     digest_ways: WayDigester,
 }
 
@@ -54,7 +59,12 @@ impl<'a> Edition<'a> {
         former: &BTreeMap<StepId, u64>,
         digest_ways: WayDigester,
     ) -> Edition<'a> {
-        Edition { program: plan.program, clauses: clauses::of(plan, former), workflows, digest_ways }
+        Edition { program: plan.program, clauses: clauses::of(plan, former), workflows, former: former.clone(), digest_ways }
+    }
+
+    /// Takes two workflows for one wherever some release did, and so ran both on the newer code.
+    pub fn with_former_versions(self) -> Edition<'a> {
+        Edition { workflows: self.former.clone(), ..self }
     }
 
     /// Differs between versions whose rules differ. It is 0 for a program with none.
@@ -113,6 +123,22 @@ pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
     errors.sort_by_key(|error| error.primary.span);
     errors.dedup();
     errors.truncate(MAX_DIAGNOSTICS);
+    errors
+}
+
+/// Why the workflows of `old` could not run on data that `new` has written. No release has carried such a version.
+pub fn obstacles(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
+    let errors = refusals::uncovered(old, new, true);
+    if errors.is_empty() { mixing::misreadings(old, new, true) } else { errors }
+}
+
+/// The [`refusals`] of `new` after a bygone version, without those that the `served` version has brought about already.
+pub fn refusals_since(old: &Edition, served: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
+    let mut errors = refusals(old, new, terms);
+    if !errors.is_empty() {
+        let inherited = refusals(old, served, terms);
+        errors.retain(|error| inherited.iter().all(|it| it.title != error.title));
+    }
     errors
 }
 

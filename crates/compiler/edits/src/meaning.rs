@@ -99,13 +99,18 @@ impl<'a> Meanings<'a> {
     /// Digests each step of a request, whose parameters have the digests that are `given`.
     pub fn request_with(&mut self, request: &Request, given: impl Fn(&mut Self, VarId) -> u64) {
         self.calls_left = if self.simplifies { MOST_CALLS } else { 0 };
-        self.found_records.clear();
         self.parts.clear();
-        self.known = Knowledge { constants: [none(), truth(false), truth(true)].into(), ..Knowledge::default() };
+        self.forget();
         for &id in &request.params {
             self.variables[id] = given(self, id);
         }
         request.flow.all_steps().into_iter().for_each(|step| self.step(step));
+    }
+
+    /// Forgets what was learnt of the values that have been digested so far, but for their parts.
+    fn forget(&mut self) {
+        self.found_records.clear();
+        self.known = Knowledge { constants: [none(), truth(false), truth(true)].into(), ..Knowledge::default() };
     }
 
     pub fn rule(&mut self, rule: &Rule) -> u64 {

@@ -11,6 +11,16 @@ const LIVE: &str =
     "The old version runs beside the new one during a rollout, after a rollback, and until its workflows have ended.";
 
 pub fn conflicts(old: &Edition, new: &Edition, is_at_once: bool) -> Vec<Diagnostic> {
+    let (live, mut errors) = (live_steps(old, new, is_at_once), misreadings(old, new, is_at_once));
+    errors.extend(new.clauses.iter().filter_map(|clause| dropped(old, new, clause, &live)));
+    errors.extend(crate::expiry::stranded(old, new, &live));
+    errors.extend(unerased(old, new).filter(|_| !is_at_once));
+    errors
+}
+
+/// The conflicts that every release has refused. Versions that have served are judged by these too, so they must never grow
+/// stricter: a new rule belongs in [`conflicts`].
+pub fn misreadings(old: &Edition, new: &Edition, is_at_once: bool) -> Vec<Diagnostic> {
     let (live, mut errors) = (live_steps(old, new, is_at_once), changed_secrets(old, new));
     let uses = |subject: &str, test: fn(&Op) -> bool| {
         live.iter().any(|op| test(op) && state_of(op).is_some_and(|it| subject_of_state(old.program, it) == subject))
@@ -55,9 +65,6 @@ pub fn conflicts(old: &Edition, new: &Edition, is_at_once: bool) -> Vec<Diagnost
             _ => None,
         });
     }
-    errors.extend(new.clauses.iter().filter_map(|clause| dropped(old, new, clause, &live)));
-    errors.extend(crate::expiry::stranded(old, new, &live));
-    errors.extend(unerased(old, new).filter(|_| !is_at_once));
     errors
 }
 

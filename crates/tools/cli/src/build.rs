@@ -41,7 +41,10 @@ impl Args {
         for path in &self.carry {
             let version = load_leniently(path)?;
             order.push(versions::version_of(&version));
-            versions::allow_edit(&version, loaded, versions::BYGONE)?;
+            versions::allow_carrying(&version, loaded)?;
+            if let Some(served) = self.keep.first() {
+                versions::allow_beside(&version, &load_leniently(served)?, loaded)?;
+            }
             if all.iter().chain([loaded]).all(|it| versions::version_of(it) != versions::version_of(&version)) {
                 all.push(version);
             }

@@ -59,6 +59,8 @@ impl Meanings<'_> {
     /// Digests what a rule derives from the elements that a merge gives to a set, which these fields lead to.
     pub fn derived(&mut self, rule: &Rule, from: &Facts, fields: &[usize]) -> Facts {
         let mut watched = node("only", from.entries.iter().copied().chain([from.value]));
+        // What another rule, request or version has left would make this digest depend on their order.
+        self.forget();
         let mut ty = &self.program.variables[rule.name].ty;
         (self.variables[rule.key], self.variables[rule.name], self.calls_left) = (from.key, watched, MOST_CALLS);
         for &index in fields {

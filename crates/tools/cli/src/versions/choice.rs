@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use becalm_edits::Terms;
 
-use super::{BYGONE, allow_edit, clauses, refusals, reject_edit, version_of};
+use super::{BYGONE, allow_beside, allow_carrying, allow_edit, clauses, reject_edit, version_of};
 use crate::load::Loaded;
 
 /// A version that is not served any more, if it ever was.
@@ -46,31 +46,33 @@ pub fn choose(
     in_flight: BTreeSet<u64>,
     terms: Terms,
 ) -> Result<Vec<Loaded>> {
-    served.iter().try_for_each(|version| allow_edit(version, present, terms))?;
-    allow_after(&served, &bygone, present, terms)?;
+    // An edit that some release has accepted already is not judged again.
+    let is_new_edit = !terms.is_bygone && served.first().is_some_and(|it| version_of(it) != version_of(present));
+    for version in served.iter().filter(|it| version_of(it) != version_of(present)) {
+        if terms.is_bygone { allow_carrying(version, present) } else { allow_edit(version, present, terms) }?;
+    }
+    if is_new_edit {
+        allow_after(&served, &bygone, present, terms)?;
+    }
 
     let mut seen = BTreeSet::from([version_of(present)]);
     served.retain(|version| seen.insert(version_of(version)));
     let (mut carried, mut is_carried) = (Vec::from_iter(served.iter().chain([present])), Vec::new());
     for (index, Bygone { version, is_recent, has_its_settings, .. }) in bygone.iter().enumerate() {
-        let is_wanted = *is_recent || is_needed(version, &in_flight, &carried);
-        let is_new = seen.insert(version_of(version));
-        is_carried
-            .push(is_new && is_wanted && *has_its_settings && obstacle(index, &bygone, &served, present).is_none());
-        carried.extend(is_carried[index].then_some(version));
-    }
-    for (index, Bygone { version, .. }) in bygone.iter().enumerate() {
+        let (is_needed, is_new) = (is_needed(version, &in_flight, &carried), seen.insert(version_of(version)));
+        let is_wanted = is_new && (is_needed || *is_recent);
+        let obstacle = is_wanted.then(|| obstacle(index, &bygone, &served, present)).flatten();
         // If another version has shut it out already, refusing this one would not help its workflows.
-        if is_needed(version, &in_flight, &carried)
-            && obstacle(index, &bygone, &served, present).is_some_and(|later| std::ptr::eq(later, present))
-        {
-            let name = version_of(version);
-            allow_edit(version, present, BYGONE).with_context(|| {
+        if is_new_edit && is_needed && obstacle.is_none_or(|later| std::ptr::eq(later, present)) {
+            allow_beside(version, &served[0], present).with_context(|| {
+                let name = version_of(version);
                 format!(
                     "workflows of version {name:016x} are in flight: let them end, or cancel them, before this edit"
                 )
             })?;
         }
+        is_carried.push(is_wanted && *has_its_settings && obstacle.is_none());
+        carried.extend(is_carried[index].then_some(version));
     }
     let carried = bygone.into_iter().zip(is_carried).filter(|(_, is_carried)| *is_carried);
     Ok(served.into_iter().chain(carried.map(|(it, _)| it.version)).collect())
@@ -93,7 +95,7 @@ fn is_needed(version: &Loaded, in_flight: &BTreeSet<u64>, carried: &[&Loaded]) -
 fn allow_after(served: &[Loaded], bygone: &[Bygone], present: &Loaded, terms: Terms) -> Result<()> {
     let mut since = Vec::from_iter(served.iter().map(|it| &it.program));
     let mut returned_to = since.len().saturating_sub(1);
-    for Bygone { version, fate, .. } in bygone.iter().filter(|it| it.fate != Fate::Built && !served.is_empty()) {
+    for Bygone { version, fate, .. } in bygone.iter().filter(|it| it.fate != Fate::Built) {
         let (old, new) = (&version.program, &present.program);
         reject_edit(version, present, &becalm_edits::reused_identities(old, &since, new))?;
         if *fate == Fate::RolledBack {
@@ -123,5 +125,6 @@ fn obstacle<'a>(index: usize, bygone: &'a [Bygone], served: &'a [Loaded], presen
         theirs.covers(&own) && (matches!(fate, Fate::Replaced | Fate::RolledBackEarlier) || !own.covers(&theirs))
     };
     let later = served.iter().chain(bygone[..index].iter().filter_map(has_served)).filter(is_later);
-    later.chain([present]).find(|later| !refusals(version, later, BYGONE).is_empty())
+    let own = version.to_emit().edition();
+    later.chain([present]).find(|later| !becalm_edits::obstacles(&own, &later.to_emit().edition()).is_empty())
 }

@@ -138,6 +138,18 @@ pub fn allow_edit(before: &Loaded, after: &Loaded, terms: Terms) -> Result<()> {
     reject_edit(before, after, &refusals(before, after, terms))
 }
 
+/// Judges the edit from `served` to `present` for the workflows of an `earlier` version.
+pub fn allow_beside(earlier: &Loaded, served: &Loaded, present: &Loaded) -> Result<()> {
+    let [old, served, new] = [earlier, served, present].map(|it| it.to_emit().edition());
+    reject_edit(earlier, present, &becalm_edits::refusals_since(&old, &served, &new, BYGONE))
+}
+
+/// Fails only if no release can have carried the `earlier` version beside the `later` one.
+pub fn allow_carrying(earlier: &Loaded, later: &Loaded) -> Result<()> {
+    let [old, new] = [earlier, later].map(|it| it.to_emit().edition().with_former_versions());
+    reject_edit(earlier, later, &becalm_edits::obstacles(&old, &new))
+}
+
 fn reject_edit(before: &Loaded, after: &Loaded, errors: &[becalm_syntax::Diagnostic]) -> Result<()> {
     let Some(first) = errors.first() else { return Ok(()) };
     after.source.reject(errors);
