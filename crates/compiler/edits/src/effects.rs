@@ -10,7 +10,7 @@ use crate::meaning::{Facts, Meanings, node, text};
 use crate::requests::Declared;
 use crate::{derived, once_on, walk};
 
-/// A `once` or a merge.
+/// A step that changes something, such as a `once` or a merge.
 #[derive(Clone)]
 pub struct Effect {
     /// The lattice that it merges into, or the id of the `once`.
@@ -59,6 +59,8 @@ pub type Guards = BTreeMap<u64, Span>;
 pub struct Effects {
     pub onces: Vec<Effect>,
     pub merges: Vec<Effect>,
+    /// Each fold, take and call, which is known only by what it acts on.
+    others: Vec<Effect>,
     /// What each of the request's own merges stores, and the known [`Meanings::parts`] of that.
     facts: Vec<(Merge, Facts)>,
     parts: BTreeMap<(u64, u64), u64>,
@@ -113,6 +115,16 @@ impl Effects {
         self.merges[..self.facts.len()].iter().filter(|it| !other.has_once_of(it) && !is_made(it)).collect()
     }
 
+    /// The effects that the `other` version has nowhere.
+    pub fn lacking_in(&self, other: &Effects) -> Vec<&Effect> {
+        let is_new_once = |own: &&Effect| other.onces.iter().all(|it| it.target != own.target);
+        let is_unmatched = |own: &&Effect| {
+            other.merges.iter().chain(&other.others).all(|it| (it.target, it.digest) != (own.target, own.digest))
+        };
+        let steps = self.merges.iter().chain(&self.others).filter(is_unmatched);
+        steps.chain(self.onces.iter().filter(is_new_once)).collect()
+    }
+
     /// Whether this version has the `once` that a merge of the other follows.
     pub fn has_once_of(&self, merge: &Effect) -> bool {
         self.onces.iter().any(|it| Some(it.target) == merge.once.map(u64::from))
@@ -162,7 +174,13 @@ pub fn effects(Declared { program, request }: Declared, meanings: &mut Meanings)
         match &step.op {
             Op::Once { .. } => effects.onces.push(effect),
             Op::Call { service, .. } => {
-                effects.calls.entry(program.services[*service].name.clone()).or_default().push(Call { digest, span })
+                let name = &program.services[*service].name;
+                effects.calls.entry(name.clone()).or_default().push(Call { digest, span });
+                effects.others.push(Effect { target: text(name), digest: text("call"), ..effect });
+            }
+            Op::Fold { state, .. } | Op::Take { state, .. } => {
+                let target = text(program.first_name_of_state(*state));
+                effects.others.push(Effect { target, state: Some(target), digest: text("change"), ..effect });
             }
             Op::Merge(merge) if is_reached => {
                 let is_own = merge.identity.is_none() || once.is_some_and(|once| has_all_of(merge, &once.op, meanings));
@@ -222,9 +240,8 @@ fn has_all_of(merge: &Merge, once: &Op, meanings: &mut Meanings) -> bool {
 
 fn states_in_use(program: &Program) -> BTreeSet<u64> {
     let looked_at = |step: &Step| match step.op {
-        Op::Read { state, .. } | Op::Close { state, .. } | Op::Seal { state, .. } | Op::Take { state, .. } => {
-            Some(state)
-        }
+        Op::Read { state, .. } | Op::Close { state, .. } | Op::Seal { state, .. } => Some(state),
+        Op::Take { state, .. } | Op::Fold { state, .. } => Some(state),
         _ => None,
     };
     let steps = program.requests.iter().flat_map(|request| request.flow.all_steps());

@@ -24,6 +24,7 @@ mod repeats;
 mod requests;
 mod services;
 mod shapes;
+mod takeovers;
 mod tokens;
 
 use std::collections::BTreeMap;
@@ -36,7 +37,9 @@ pub use changes::changes;
 pub use clauses::{Bound, Clause};
 pub use identities::reused as reused_identities;
 pub use lending::{WayDigester, lent_answers};
+pub use refusals::lowered_budget;
 pub use repeats::hazards_since as repeats;
+pub use takeovers::takeovers;
 pub use tokens::opened_routes;
 
 /// One version of a program.
@@ -59,7 +62,13 @@ impl<'a> Edition<'a> {
         former: &BTreeMap<StepId, u64>,
         digest_ways: WayDigester,
     ) -> Edition<'a> {
-        Edition { program: plan.program, clauses: clauses::of(plan, former), workflows, former: former.clone(), digest_ways }
+        Edition {
+            program: plan.program,
+            clauses: clauses::of(plan, former),
+            workflows,
+            former: former.clone(),
+            digest_ways,
+        }
     }
 
     /// Takes two workflows for one wherever some release did, and so ran both on the newer code.
@@ -91,13 +100,15 @@ impl<'a> Edition<'a> {
 
 /// How an edit goes out, and what its operator has agreed to.
 #[derive(Clone, Copy, Default)]
-pub struct Terms {
+pub struct Terms<'a> {
     /// Every node stops before any starts, so nothing of the old version runs again but its workflows.
     pub is_at_once: bool,
     /// The old version is not the one that is served, so its routes are gone already.
     pub is_bygone: bool,
     /// A request that is repeated across the edit may take effect twice, or be refused after it has taken effect.
     pub accepts_repeats: bool,
+    /// The same, for the requests with these names alone.
+    pub accepts_repeats_of: &'a [String],
     /// Keys or answers may expire sooner than the old version says.
     pub accepts_expiry: bool,
 }
@@ -114,9 +125,10 @@ pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
         errors.extend(repeats::taken_routes(old, new));
         errors.extend(opened_routes(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(services::unsafe_answers(old, new).into_iter().filter(|_| !terms.is_bygone));
-        errors.extend(
-            repeats::hazards(old.program, new.program, |_| true).into_iter().filter(|_| !terms.accepts_repeats),
-        );
+        let mut hazards = repeats::hazards_since(old.program, &[], new.program, terms);
+        hazards.retain(|hazard| errors.iter().all(|it| it.title != hazard.title));
+        errors.extend(hazards);
+        errors.extend(lowered_budget(old.program, new.program).filter(|_| !terms.is_bygone));
         errors.extend(expiry::retired(old, new));
         errors.extend(expiry::shortened(old, new).into_iter().filter(|_| !terms.accepts_expiry));
     }

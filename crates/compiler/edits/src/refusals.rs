@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use becalm_ir::{Op, Role, Span, StateKind};
+use becalm_ir::{Op, Program, Role, Span, State, StateId, StateKind};
 use becalm_syntax::Diagnostic;
 
 use crate::Edition;
@@ -67,6 +67,19 @@ pub fn new_roles(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
         })
     };
     added.iter().filter_map(refusal).collect()
+}
+
+/// A state with a `limit` raises the budget of the whole program, and stored values and repeats may need all of that.
+pub fn lowered_budget(old: &Program, new: &Program) -> Option<Diagnostic> {
+    let is_cause = |&id: &StateId| {
+        let State { kind, role, .. } = &old.states[id];
+        matches!(kind, StateKind::Lattice { limit: Some(_), .. }) && old.roles[*role].replicas > new.budget_factor()
+    };
+    let name = old.first_name_of_state((0..old.states.len()).find(is_cause)?);
+    let span = new.history.retired.iter().find(|it| it.name == name).map(|it| it.span).unwrap_or_default();
+    let error = Diagnostic::new(format!("the budget would fall without state `{name}`"), span, "its `limit` raises it")
+        .explain("A repeat of a request that has taken effect, or a fold of a stored value, could then get 422.");
+    Some(error.hint("keep its declaration; no request needs to use it"))
 }
 
 /// The kind and the name of a subject.

@@ -138,6 +138,20 @@ impl<'a> Pair<'a> {
         self.old.first_name() == self.new.first_name()
     }
 
+    /// Whether the old request has this name, in either version.
+    pub fn is_repeat_of(self, name: &str) -> bool {
+        [&self.old.request.name, self.old.first_name()].contains(&name)
+            || self.has_one_name() && self.new.request.name == name
+    }
+
+    /// A field of the new request's body, if the old one had none.
+    pub fn first_field(self) -> Option<VarId> {
+        let field = |it: Declared| {
+            it.request.params.iter().copied().find(|&id| matches!(it.place_of(id, true), Place::Field(_)))
+        };
+        field(self.new).filter(|_| self.overlaps && self.new.request.method.has_body() && field(self.old).is_none())
+    }
+
     /// The old parameter that has the same value as a new one. A parameter that has become a claim is taken to have kept its
     /// value only where no harm can follow if it has not.
     fn counterpart(self, param: VarId) -> Option<VarId> {

@@ -218,10 +218,3 @@ fn a_route_that_has_gained_its_first_field_still_ignores_a_body_that_does_not_na
         check(&format!("POST /grown {body}"), "400");
     }
 }
-
-// Expected to fail: see docs/known-issues.md.
-#[test]
-#[should_panic(expected = "400")]
-fn so_does_it_ignore_a_broken_object() {
-    check("POST /grown {", "null");
-}

@@ -3,6 +3,7 @@
 use crate::load::{Loaded, load_leniently, load_sparing};
 use crate::{optimise, versions};
 use becalm_cluster::guards::Guards;
+use becalm_edits::Terms;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -25,24 +26,31 @@ pub struct Args {
     pub optimise: optimise::Args,
 }
 
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Command {
+    #[command(flatten)]
+    args: Args,
+    /// A cluster or its backup has this very text already. Build it despite errors that an earlier release overlooked, and judge no edit
+    // This lets a program go on to a new release, or be restored. It is off because any other text would go out with a
+    // known race. There is no gain to measure. See `journal/judging-old-edits.md`.
+    #[arg(long)]
+    served: bool,
+}
+
 impl Args {
     pub fn dir(&self, loaded: &Loaded) -> PathBuf {
         self.dir.clone().unwrap_or_else(|| loaded.source.path.with_file_name(".becalm"))
     }
 
-    pub fn earlier(&self, loaded: &Loaded, is_at_once: bool) -> anyhow::Result<Vec<Loaded>> {
-        let mut all = versions::earlier(
-            loaded,
-            &self.keep,
-            &self.dir(loaded),
-            becalm_edits::Terms { is_at_once, ..self.consent.terms() },
-        )?;
+    pub fn earlier(&self, loaded: &Loaded, terms: Terms) -> anyhow::Result<Vec<Loaded>> {
+        let mut all = versions::earlier(loaded, &self.keep, &self.dir(loaded), terms)?;
         let mut order = Vec::new();
         for path in &self.carry {
             let version = load_leniently(path)?;
             order.push(versions::version_of(&version));
             versions::allow_carrying(&version, loaded)?;
-            if let Some(served) = self.keep.first() {
+            if let Some(served) = self.keep.first().filter(|_| !terms.is_bygone) {
                 versions::allow_beside(&version, &load_leniently(served)?, loaded)?;
             }
             if all.iter().chain([loaded]).all(|it| versions::version_of(it) != versions::version_of(&version)) {
@@ -54,11 +62,10 @@ impl Args {
     }
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    // A new release and a restore both build a deployed program into a folder that has never seen it.
-    let loaded = load_sparing(&args.path, |_| true)?;
+pub fn run(Command { args, served }: Command) -> anyhow::Result<()> {
+    let loaded = load_sparing(&args.path, |_| served)?;
     let dir = args.dir(&loaded);
-    let earlier = args.earlier(&loaded, false)?;
+    let earlier = args.earlier(&loaded, if served { versions::BYGONE } else { args.consent.terms() })?;
     let history = versions::history(&loaded, &earlier, &dir)?;
     let source = |loaded| args.optimise.apply(loaded);
     let accepts_expiry = args.consent.terms().accepts_expiry;
@@ -95,7 +102,7 @@ lose |> once order at Order[order] |> fold stage[order] from old to new = lost o
         let args: Args =
             clap::FromArgMatches::from_arg_matches(&command.get_matches_from(["build", &third, option, &first]))
                 .unwrap();
-        args.earlier(&load_leniently(&args.path).unwrap(), false).map(|all| all.len()).ok()
+        args.earlier(&load_leniently(&args.path).unwrap(), Terms::default()).map(|all| all.len()).ok()
     };
     assert_eq!(["--keep", "--carry"].map(carried), [None, Some(1)]);
 }
@@ -111,6 +118,6 @@ fn a_restore_carries_a_version_again_after_those_that_were_rolled_back_to_it() {
     let words = ["build", &third, "--carry", &first, "--carry", &second, "--carry", &first];
     let command = <Args as clap::Args>::augment_args(clap::Command::new("build"));
     let args: Args = clap::FromArgMatches::from_arg_matches(&command.get_matches_from(words)).unwrap();
-    let carried = args.earlier(&load_leniently(&args.path).unwrap(), false).unwrap();
+    let carried = args.earlier(&load_leniently(&args.path).unwrap(), Terms::default()).unwrap();
     assert_eq!(Vec::from_iter(carried.iter().map(|it| it.source.text.chars().last().unwrap())), ['1', '2', '1']);
 }

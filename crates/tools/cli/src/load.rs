@@ -29,11 +29,14 @@ pub fn load(path: &Path) -> Result<Loaded> {
 /// Like [`load`], but a program that `is_deployed` is only warned of the errors that earlier releases overlooked. To mend them
 /// would make it another version than the one that its cluster or its backup serves.
 pub fn load_sparing(path: &Path, is_deployed: impl FnOnce(&Loaded) -> bool) -> Result<Loaded> {
-    let (loaded, mut errors) = load_with_overlooked_errors(path)?;
-    errors.extend(becalm_check::errors_unless_deployed(&loaded.program));
-    let is_spared = || becalm_check::unmarked_settings(&loaded.program).is_empty() && is_deployed(&loaded);
-    if !errors.is_empty() && !is_spared() {
-        return Err(loaded.source.reject(&errors));
+    let loaded = load_leniently(path)?;
+    let errors = loaded.overlooked_errors();
+    if !errors.is_empty() && !is_deployed(&loaded) {
+        let error = loaded.source.reject(&errors);
+        eprintln!(
+            "An earlier release may have accepted this text. If a cluster serves it, `becalm build --served` builds it."
+        );
+        return Err(error);
     }
     loaded.source.warn(&errors);
     Ok(loaded)
@@ -41,10 +44,6 @@ pub fn load_sparing(path: &Path, is_deployed: impl FnOnce(&Loaded) -> bool) -> R
 
 /// Rejects only what no release has accepted. It is for a program that has already been deployed, or has been generated.
 pub fn load_leniently(path: &Path) -> Result<Loaded> {
-    Ok(load_with_overlooked_errors(path)?.0)
-}
-
-fn load_with_overlooked_errors(path: &Path) -> Result<(Loaded, Vec<Diagnostic>)> {
     let source = Source::read(path)?;
     let program = becalm_resolve::resolve(&source.text).map_err(|errors| source.reject(&errors))?;
     let (checked, errors) = becalm_check::infer(&program);
@@ -52,7 +51,7 @@ fn load_with_overlooked_errors(path: &Path) -> Result<(Loaded, Vec<Diagnostic>)>
         return Err(source.reject(&errors));
     }
     initial_values(&program).map_err(|error| source.reject(&[*error]))?;
-    Ok((Loaded { source, program, checked }, errors))
+    Ok(Loaded { source, program, checked })
 }
 
 /// Evaluates the states' initial values, because only that shows whether one is a runtime error, and the checker does
@@ -73,6 +72,11 @@ fn initial_values(program: &Program) -> Result<(), Box<Diagnostic>> {
 }
 
 impl Loaded {
+    /// The errors in a program that some release may have accepted.
+    pub fn overlooked_errors(&self) -> Vec<Diagnostic> {
+        [becalm_check::infer(&self.program).1, becalm_check::errors_unless_deployed(&self.program)].concat()
+    }
+
     pub fn to_emit(&self) -> becalm_emit::Source<'_> {
         let name = self.source.path.file_stem().and_then(|stem| stem.to_str()).unwrap_or("program");
         becalm_emit::Source {

@@ -65,7 +65,7 @@ enum Command {
     /// Serve a program from one process, with the reference interpreter
     Run(run::Args),
     /// Compile a program to one binary for each role
-    Build(build::Args),
+    Build(build::Command),
     /// Build a program, and run a cluster of it on this machine
     Up(up::Args),
     /// Run a program's nodes in a simulated, faulty world, and compare them with the reference interpreter

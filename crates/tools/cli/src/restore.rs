@@ -189,7 +189,7 @@ fn plan(args: Plan) -> Result<()> {
     if cluster.map.is_some() {
         println!("Every machine needs {} too, and its nodes must be run by `start` or by an agent.", map.display());
     }
-    println!("Unless you have the binaries that it ran, build them:\n  becalm build {program}");
+    println!("Unless you have the binaries that it ran, build them:\n  becalm build {program} --served");
     Ok(())
 }
 

@@ -80,7 +80,7 @@ pub fn run(
     let earlier = match options.serve {
         // An edit that stays unserved needs no consent.
         Some(_) => versions::earlier(&loaded, &[], &options.dir, versions::BYGONE)?,
-        None => build.earlier(&loaded, true)?,
+        None => build.earlier(&loaded, becalm_edits::Terms { is_at_once: true, ..build.consent.terms() })?,
     };
     let source = |loaded| build.optimise.apply(loaded);
     becalm_launch::up(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &options)

@@ -2,6 +2,8 @@
 
 #[path = "edits/credentials.rs"]
 mod credentials;
+#[path = "edits/generated.rs"]
+mod generated;
 #[path = "edits/in_flight.rs"]
 mod in_flight;
 #[path = "edits/numbers.rs"]

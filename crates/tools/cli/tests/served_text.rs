@@ -32,7 +32,7 @@ fn is_compiled(args: &str, text: &str, served: &str) -> bool {
 
 #[test]
 fn a_race_that_was_overlooked_stops_neither_a_build_nor_the_folder_that_served_it() {
-    assert!(is_compiled("build", OVERLOOKED, ""));
+    assert!(is_compiled("build --served", OVERLOOKED, ""));
     assert!(is_compiled("up", OVERLOOKED, OVERLOOKED));
     assert!(is_compiled("build --keep old.calm", &OVERLOOKED.replace(" * cents", ""), ""));
 }
@@ -40,7 +40,8 @@ fn a_race_that_was_overlooked_stops_neither_a_build_nor_the_folder_that_served_i
 #[test]
 fn a_race_is_still_rejected_in_a_text_that_cannot_have_served() {
     assert!(!is_compiled("up", OVERLOOKED, ""));
-    assert!(!is_compiled("build", &OVERLOOKED.replace(" if cents > 0", ""), ""));
+    assert!(!is_compiled("build", OVERLOOKED, ""));
+    assert!(!is_compiled("build --served", &OVERLOOKED.replace(" if cents > 0", ""), ""));
 }
 
 #[test]

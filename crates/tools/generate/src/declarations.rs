@@ -179,7 +179,7 @@ impl<'a> Editor<'a> {
     /// A role's name, and its type of key as that is spelt.
     fn role(&self, role: RoleId) -> Option<(&'a str, &'a str)> {
         let role = &self.program.roles[role];
-        Some((&role.name, self.quote(role.span).split_once(": ")?.1.rsplit_once(", replicas")?.0))
+        Some((&role.name, key_type(self.quote(role.span))?))
     }
 
     fn lattices(&self) -> impl Iterator<Item = (&'a State, &'a Lattice)> + use<'a> {
@@ -188,6 +188,11 @@ impl<'a> Editor<'a> {
             _ => None,
         })
     }
+}
+
+/// The type of key in the declaration of a role.
+pub(crate) fn key_type(role: &str) -> Option<&str> {
+    Some(role.split_once(": ")?.1.rsplit_once(", replicas")?.0)
 }
 
 /// Cuts a text into its words and what lies between them.

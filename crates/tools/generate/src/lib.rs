@@ -4,6 +4,7 @@
 //! checker, so a program that is rejected is a bug in one of the two. They are otherwise nonsense, with names that are
 //! hard on a code generator and with so few keys and values that requests collide.
 
+mod additions;
 mod coverage;
 mod deadlines;
 mod declarations;
@@ -21,6 +22,7 @@ mod types;
 
 use becalm_ir::{Lattice, RoleId, StateId, Type};
 
+pub use additions::{with_a_lifetime_and_arms, with_a_receipt, with_rules_on_a_record};
 pub use coverage::Coverage;
 pub use deadlines::with_deadlines;
 pub use declarations::edit_a_declaration;

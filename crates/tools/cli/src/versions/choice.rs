@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use becalm_edits::Terms;
 
-use super::{BYGONE, allow_beside, allow_carrying, allow_edit, clauses, reject_edit, version_of};
+use super::{allow_beside, allow_carrying, allow_edit, clauses, reject_edit, version_of};
 use crate::load::Loaded;
 
 /// A version that is not served any more, if it ever was.
@@ -99,13 +99,14 @@ fn allow_after(served: &[Loaded], bygone: &[Bygone], present: &Loaded, terms: Te
         let (old, new) = (&version.program, &present.program);
         reject_edit(version, present, &becalm_edits::reused_identities(old, &since, new))?;
         if *fate == Fate::RolledBack {
-            allow_edit(version, present, Terms { accepts_repeats: terms.accepts_repeats, ..BYGONE })?;
-        } else if !terms.accepts_repeats {
+            allow_edit(version, present, Terms { is_at_once: true, is_bygone: true, accepts_expiry: true, ..terms })?;
+            reject_edit(version, present, becalm_edits::lowered_budget(old, new).as_slice())?;
+        } else {
             let mut judged = since.clone();
             if *fate == Fate::RolledBackEarlier {
                 judged.remove(returned_to);
             }
-            reject_edit(version, present, &becalm_edits::repeats(old, &judged, new))?;
+            reject_edit(version, present, &becalm_edits::repeats(old, &judged, new, terms))?;
         }
         if *fate == Fate::Replaced {
             returned_to = since.len();

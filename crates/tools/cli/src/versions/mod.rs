@@ -23,14 +23,17 @@ use sources::{Sources, read_if_any};
 /// So many earlier versions are carried even if no workflow is known to need them. Each makes the build longer.
 pub const REMEMBERED: usize = 3;
 
+const EVERY_REQUEST: &str = "*";
+
 // What an edit may do only with its operator's word. (Clap would show a documentation comment as the command's own.)
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Consent {
-    /// Accept an edit across which a repeated request could take effect twice. No client may repeat one from before it
+    /// Accept an edit across which a repeated request could take effect twice. No client may repeat one from before it.
+    /// Name the request, and give this once for each; with no name it covers all
     // This lets a request change in place, with no new path. It is off because only the operator knows whether clients
     // still repeat old requests. Turn it on once none does. There is no gain to measure. See `journal/clauses.md`.
-    #[arg(long)]
-    accept_repeats: bool,
+    #[arg(long, value_name = "REQUEST", num_args = 0..=1, require_equals = true, default_missing_value = EVERY_REQUEST)]
+    accept_repeats: Vec<String>,
     /// Accept an edit that adds or shortens an expiry, and so deletes data
     // This lets stored data begin to expire. It is off because a mistyped duration would delete what no rollback brings
     // back. Turn it on once you have checked the duration. There is no gain to measure. See `journal/expiry.md`.
@@ -39,18 +42,20 @@ pub struct Consent {
 }
 
 impl Consent {
-    pub fn terms(self) -> Terms {
+    pub fn terms(&self) -> Terms<'_> {
         Terms {
             is_at_once: false,
             is_bygone: false,
-            accepts_repeats: self.accept_repeats,
+            accepts_repeats: self.accept_repeats.iter().any(|it| it == EVERY_REQUEST),
+            accepts_repeats_of: &self.accept_repeats,
             accepts_expiry: self.accept_expiry,
         }
     }
 }
 
 /// For a version of which only workflows are left. The guards have its lifetimes and tokens, and [`choose`] judges its repeats.
-pub const BYGONE: Terms = Terms { is_at_once: true, is_bygone: true, accepts_repeats: true, accepts_expiry: true };
+pub const BYGONE: Terms =
+    Terms { is_at_once: true, is_bygone: true, accepts_repeats: true, accepts_repeats_of: &[], accepts_expiry: true };
 
 /// [Chooses](choose) among the versions that were `named`, those that the data in `dir` has been used with, and the last few that
 /// were built there. Unless that refuses the edit, it records it for later builds.
@@ -157,7 +162,7 @@ fn reject_edit(before: &Loaded, after: &Loaded, errors: &[becalm_syntax::Diagnos
 }
 
 /// The terms on which a simulated version follows each earlier one, the newest first. No real data expires there.
-pub fn terms_in_simulation() -> impl Iterator<Item = Terms> {
+pub fn terms_in_simulation() -> impl Iterator<Item = Terms<'static>> {
     [Terms { accepts_expiry: true, ..Terms::default() }].into_iter().chain(std::iter::repeat(BYGONE))
 }
 

@@ -24,7 +24,7 @@ visit
   |> reply action
 "#;
 
-fn at_once() -> Terms {
+fn at_once() -> Terms<'static> {
     Terms { accepts_expiry: true, is_at_once: true, ..Terms::default() }
 }
 
@@ -174,15 +174,15 @@ fn retiring_a_state_raises_no_budget() {
 }
 
 #[test]
-#[should_panic = "the budget is lowered"]
-fn retiring_a_state_lowers_no_budget() {
-    for (role, replicas) in [("Desk", 3), ("Wide", 5)] {
-        let others = format!("{CARDS} role Wide by id: Text, replicas 5\n");
-        assert_eq!(budget_factor(&others), 1);
-        assert_eq!(
-            budget_factor(&format!("{others} state tags at {role}: Set<Text> limit 9 ordered \"any\"")),
-            replicas
-        );
-        assert!(budget_factor(&format!("{others} retired state tags")) >= replicas, "the budget is lowered");
-    }
+fn no_edit_lowers_the_budget() {
+    let others = format!("{CARDS} role Wide by id: Text, replicas 5\n");
+    let limited = |name: &str, role: &str| format!("state {name} at {role}: Set<Text> limit 9 ordered \"any\"\n");
+    let is_refused = |role: &str, kept: &str| {
+        let (before, after) = (others.clone() + &limited("tags", role), format!("{others}{kept}retired state tags"));
+        let is_refused = refusals(&before, &after, Terms { accepts_repeats: true, ..at_once() }).contains("budget");
+        assert_eq!(is_refused, budget_factor(&after) < budget_factor(&before));
+        is_refused
+    };
+    assert!(is_refused("Desk", "") && is_refused("Wide", "") && is_refused("Wide", &limited("more", "Desk")));
+    assert!(!is_refused("Desk", &limited("more", "Desk")) && !is_refused("Desk", &limited("more", "Wide")));
 }

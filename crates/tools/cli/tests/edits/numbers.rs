@@ -4,7 +4,7 @@ use becalm_edits::Terms;
 
 use crate::{edited, refusals};
 
-fn any_consent() -> Terms {
+fn any_consent() -> Terms<'static> {
     Terms { accepts_repeats: true, accepts_expiry: true, is_at_once: true, ..Terms::default() }
 }
 

@@ -332,9 +332,7 @@ fn so_does_one_behind_a_default() {
     assert_eq!(refusals(program, &after, Terms::default()), "", "it needs consent");
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the edit is accepted")]
 fn a_merge_moves_to_another_kind_of_lattice_only_with_consent() {
     let before = r#"role Wallet by user: Text, replicas 3
         state credit at Wallet: Counter  state refunds at Wallet: Set<{ id: Text, cents: Int }>
@@ -344,4 +342,72 @@ fn a_merge_moves_to_another_kind_of_lattice_only_with_consent() {
         show |> read credit[user] as total |> read refunds[user] as all |> reply so far { total, all }"#;
     let after = edited(before, ("cents into credit[user] by id", "{ id, cents } into refunds[user]"));
     assert_ne!(refusals(before, &after, Terms::default()), "", "the edit is accepted");
+}
+
+/// A refund with these steps. Another request reads every state.
+fn refund(steps: &str) -> String {
+    let steps = steps.replace("ONCE", r#"once id at Wallet[user] ordered "the first counts""#);
+    let steps = steps.replace("FOLD", r#"fold sum[user] from a to b = a + cents ordered "any order""#);
+    format!(
+        r#"role Wallet by user: Text, replicas 3
+        state credit at Wallet: Counter  state cash at Wallet: Counter  state sum at Wallet: Ordered<Int> = 0
+        service pay(cents: Int) = POST "http://bank" {{ json {{ cents }} retry for 1 day answer 200 paid: {{}} }}
+        request refund(user: Text, id: Text, cents: Int(1..99)) = POST "/users/{{user}}"
+        request show(user: Text) = GET "/users/{{user}}"
+        refund |> {steps} |> reply {{}}
+        show |> read credit[user] as a |> read cash[user] as b |> read sum[user] as c ordered "any" |> reply {{}}"#
+    )
+}
+
+#[test]
+fn an_effect_gives_way_to_another_only_with_consent_unless_one_once_guards_both() {
+    let [credit, cash] = ["credit", "cash"].map(|it| format!("merge cents into {it}[user] by id"));
+    let said = |before: &str, after: &str| refusals(&refund(before), &refund(after), Terms::default());
+    assert!(said(&credit, "ONCE |> FOLD").contains("in a second place"));
+    for guarded in [&cash, "FOLD", "call pay(cents) as paid"].map(|it| format!("ONCE |> {it}")) {
+        let bare = format!("{credit} |> ONCE");
+        assert!(said(&bare, &guarded).contains("in a second place"), "{guarded}");
+        assert!(said(&guarded, &bare).contains("in a second place"), "{guarded}");
+        assert_eq!(said(&format!("ONCE |> {credit}"), &guarded) + &said("ONCE", &guarded), "", "{guarded}");
+    }
+}
+
+#[test]
+fn a_first_field_needs_consent_since_any_body_was_accepted() {
+    let said = |method: &str, steps: &str, [before, after]: [&str; 2]| {
+        let program = |fields: &str| {
+            format!(
+                r#"role Fund by id: Text, replicas 3  state raised at Fund: Counter
+                request give(id: Text{fields}) = {method} "/{{id}}"  give {steps} |> reply {{}}"#
+            )
+        };
+        refusals(&program(before), &program(after), Terms::default())
+    };
+    let (merge, first) = ("|> merge 1 into raised[id] by id", ["", ", note: Option<Text>"]);
+    assert!(said("POST", merge, first).contains("could get 400"));
+    assert_eq!(said("POST", "", first) + &said("DELETE", merge, first), "");
+    assert_eq!(said("POST", merge, [", n: Int", ", n: Int, note: Option<Text>"]), "");
+}
+
+#[test]
+fn consent_for_one_request_leaves_the_others_judged() {
+    let program = |by: &str| {
+        let request = |name: &str| {
+            format!(
+                r#"request {name}(id: Int) = POST "/{name}"  {name} |> merge 1 into raised["{name}"] by {by} |> reply {{}} "#
+            )
+        };
+        format!(
+            "role Fund by id: Text, replicas 3  state raised at Fund: Counter {}{}",
+            request("give"),
+            request("tip")
+        )
+    };
+    let said = |names: &[&str]| {
+        let names = Vec::from_iter(names.iter().map(|it| it.to_string()));
+        refusals(&program("id"), &program("id + 1"), Terms { accepts_repeats_of: &names, ..Terms::default() })
+    };
+    assert!(said(&["give"]).contains("`--accept-repeats=tip`") && !said(&["give"]).contains("=give"));
+    assert_eq!(said(&["gift"]), said(&[]));
+    assert_eq!(said(&["give", "tip"]), "");
 }

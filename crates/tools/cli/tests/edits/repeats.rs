@@ -43,7 +43,7 @@ request show(fund: Text(1..64)) = GET "/funds/{fund}"
 show |> read total[fund] as cents |> reply so far cents
 "#;
 
-fn accepting() -> Terms {
+fn accepting() -> Terms<'static> {
     Terms { accepts_repeats: true, ..Terms::default() }
 }
 

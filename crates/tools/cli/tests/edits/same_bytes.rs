@@ -162,11 +162,18 @@ fn through_a_chain_of_edits_and_rollbacks_the_same_bytes_store_the_same_and_old_
             let Some(new) = compiled(&text) else { continue };
             let programs = Vec::from_iter(chain.iter().map(|it| &it.program));
             // Data folders keep what any version has declared.
-            let bygone = Terms { is_at_once: true, is_bygone: true, accepts_repeats: true, accepts_expiry: true };
+            let bygone = Terms {
+                is_at_once: true,
+                is_bygone: true,
+                accepts_repeats: true,
+                accepts_expiry: true,
+                ..Terms::default()
+            };
             if chain.get(served).is_some_and(|it| !refusals(&it.text, &text, Terms::default()).is_empty())
                 || chain.iter().any(|it| !refusals(&it.text, &text, bygone).is_empty())
-                || (1..=chain.len())
-                    .any(|next| !becalm_edits::repeats(programs[next - 1], &programs[next..], &new).is_empty())
+                || (1..=chain.len()).any(|next| {
+                    !becalm_edits::repeats(programs[next - 1], &programs[next..], &new, Terms::default()).is_empty()
+                })
             {
                 continue;
             }
