@@ -27,3 +27,6 @@ The tests are `each_call_take_seal_and_erasure_needs_its_reconciliation_…` and
 No node can do more. Such a request has left nothing on any disk, so its repeat is the same input as a new request, which must take effect.
 That leaves an increment with no `once` that the operator does not send again before the count, and a request that only takes and is not barred. The latter takes only units that the count found unsold.
 The two tests of `protocols/forgotten_requests.rs` show those, and are expected to fail.
+
+Both have since been fixed. [A count names its increments](../named-increments.md), and a held counter stores those that it has forgotten. `resume` needs the bars of every `once` that takes.
+The two tests now pass with those steps, and `checked_files.rs` shows that `resume` refuses without them. A request that the operator's files leave out is still new to every node.

@@ -1,7 +1,5 @@
 # 1904. A forgotten transfer keeps its credit in a shard that was not recovered
 
-This is open.
-
 ## Who found it
 Independent testing of recoveries: `operators/barred_transfer_keeps_its_credit_in_another_shard`.
 
@@ -20,6 +18,10 @@ The recovered shard forgot those workflows with their takes. No client was answe
 | Lower the payee too | Its shard serves, so the money may have been spent. |
 | Do not bar an unanswered request | Its repeat would debit the payer, and credit nothing again. But no repeat need ever come. |
 | List a counter's receipts, which have the increments' identities | This would let the operator find each payer, and is the fix that is left to try. It needs the same paging as [bug 426](426-recount-races-with-requests.md), and was not built. |
+
+## Fix
+The last option was built later: [a count names its increments](../named-increments.md), and `resume` needs that of each shard whose `once` adds to a counter. The credit is printed with its identity, so the operator debits its payer.
+The test is `a_forgotten_requests_increment_in_another_shard_is_named_…`.
 
 ## A lead
 By reading, `reconcile abandon` takes any cluster that was ever restored for one that has just been. After a later forced recovery of some shards it could release takes that were sold. That procedure does not have the command, and nothing was reproduced. No node records which founding was the restore's.

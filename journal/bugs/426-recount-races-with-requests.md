@@ -35,9 +35,11 @@ It costs one stored key for each lowered counter. An old file that is run after 
 `lower` showed its units whatever had happened since the count, and the manual had the operator add the rest. It now shows no number unless that is `seen`, and says to count again. The result stays `not_held`, which later steps go by.
 `a_counter_that_is_not_held_is_compared_with_a_count_only_if_it_has_not_changed` tests that.
 
-## An increment that the count lacks (open)
+## An increment that the count lacks
 Take a counter with 4 units, of which 1 came by an increment whose answer was lost, and the line `seen` 4, `unsold` 3. In one run the count has that increment, and a sale was forgotten. In the other it lacks it, and none was.
 The nodes have the same disks and the same line in both. The increment's repeat must add nothing in the first, or a unit is sold twice, and must add 1 in the second. So no fix can go by today's line.
 
 The count would have to name its increments, or their sum. A counter stores no sum, and its receipts are spread over its partition with no bound on their number, so `counters` would have to page through those. Every file that the manual has described would then be refused, and a count of a shelf has no such sum.
 That was not built. Only too few units can follow. `an_increment_that_the_count_lacks_counts_at_its_repeat` is expected to fail.
+
+It has since been fixed: [a count names its increments](../named-increments.md), in a second file. That test gave way to `a_count_that_lacks_an_unanswered_increment_is_refused_…`.

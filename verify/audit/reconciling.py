@@ -171,7 +171,10 @@ class Reconciling(Strangers):
             self.ask("restock", [sku], {"id": name, "qty": qty})
         items = c.folder.with_name("items.csv")
         items.write_text(f"sku\n{sku}\n")
-        columns, (_, seen, _) = csv.reader(self.reconcile("counters", "units", str(items)).stdout.splitlines())
+        restocks = items.with_name("restocks.csv")
+        restocks.write_text("sku,identity,amount\n" + "".join(f"{sku},{name},{qty}\n" for name, qty in RESTOCKS.items()))
+        shown = self.reconcile("counters", "units", str(items), "--increments", str(restocks), "--only-listed")
+        columns, (_, seen, _) = csv.reader(shown.stdout.splitlines())
         results = self.correct("lower", "units", columns, [(sku, seen, sum(RESTOCKS.values()) - len(kept & set(carts)))])
         self.expect(results == ["lowered"], f"the counter had units that were sold: {results}")
         waiting = {(row["partition"], row["workflow"]) for row in c.workflows(tries=3)}

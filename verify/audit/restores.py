@@ -318,9 +318,11 @@ class Restores(Cells):
         self.operate("reconcile", "sealed", file, "contents", payments, *program)
         self.operate("reconcile", "takes", file)
         foundings = self.foundings(folder)
-        restocks, sold = Counter(it["key"] for it in self.repeat("restock")), Counter(sku_of(it["cart"]) for it in paid)
+        added = [(it["key"], it["body"]["id"], it["body"]["qty"]) for it in self.repeat("restock")]
+        restocks, sold = Counter(sku for sku, _, _ in added), Counter(sku_of(it["cart"]) for it in paid)
+        increments = "--increments", self.write_sheet(folder / "restocks.csv", [("sku", "identity", "amount"), *added])
         items = self.write_sheet(folder / "items.csv", [[it] for it in ("sku", *SKUS)])
-        columns, *rows = csv.reader(self.operate("reconcile", "counters", file, "units", items, *program).splitlines())
+        columns, *rows = csv.reader(self.operate("reconcile", "counters", file, "units", items, *increments, *program).splitlines())
         counts = [columns, *((sku, seen, RESTOCK * restocks[sku] - sold[sku]) for sku, seen, _ in rows)]
         self.operate("reconcile", "lower", file, "units", self.write_sheet(folder / "counts.csv", counts), *program)
         lost = ("\tbarred\t" in it or "\tanswered\t" in it and '"confirmed"' not in it for it in results)

@@ -137,7 +137,8 @@ class Site:
         self.lowered = self.reconcile(
             "lower", state, self.sheet("counts.csv", [column, "seen", "unsold"], rows), must=False
         )
-        return resume, seen
+        # The counts are of requests that have all been answered.
+        return [*resume, f"--waive=increments:{state}"], seen
 
     def workflows(self):
         return [json.loads(line) for line in self.output("workflows", "cluster.toml", "--json").splitlines()]

@@ -9,7 +9,9 @@ use crate::bytes::decode;
 use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::wire::{CorrelationId, LeaderRequest, OperationId};
-use crate::{Bytes, Correction, Corrections, GroupId, Increment, Op, Outcome, RoleId, TableId, TableKind};
+use crate::{
+    Bytes, Correction, Corrections, GroupId, Increment, Op, Outcome, RoleId, TableId, TableKind, partition_of_hash,
+};
 
 /// What a piece of work does when it is answered by a held shard.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,6 +78,12 @@ impl Correction {
             Correction::Lower { table, key, .. } | Correction::Show { table, key } => of_counter(*table, key),
             Correction::Set { table, key, .. } => {
                 (env.table(*table)?.kind == TableKind::Ordered).then(|| env.group_of(*table, key))
+            }
+            Correction::AddForgotten { table, increment, .. } => of_counter(*table, &increment.key),
+            Correction::ListIncrements { table, hashes, .. } => {
+                let role = env.table(*table).filter(|it| it.kind == TableKind::Bounded && !hashes.is_empty())?.role;
+                let partition = partition_of_hash(hashes.start.try_into().ok()?);
+                Some(env.config.layout.group_at(env.config.layout.tier_with(role), partition))
             }
             Correction::LookFor(take) => of_counter(take.table, &take.key),
             Correction::MarkSealed { role, home, table, .. } => env.table(*table).and(of_workflow(*role, home)),

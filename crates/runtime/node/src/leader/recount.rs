@@ -6,13 +6,20 @@
 //!
 //! A count also has what workflows added in what was forgotten. So a counter remembers for good that it was recounted, and
 //! those workflows ask it before they add to it.
+//!
+//! A total does not say which increments it includes. So a group lists those that it stores, for the operator's command to
+//! compare with those of the count, and a held counter takes those that it has forgotten. See `journal/named-increments.md`.
 
 use super::Context;
 use super::counters::{counter, put_counter};
 use crate::consensus::{Counter, Name};
 use crate::sim_hooks::covered;
+use crate::storage::key::{Hashes, Space};
 use crate::stored::{Expiring, OrderedValue};
 use crate::{Bytes, Finding, Increment, Outcome, Partition, TableId};
+
+/// A page of increments reads about this much of the store.
+const BYTES_PER_PAGE: usize = 64 << 10;
 
 pub(super) struct Recount {
     /// The group's first partition.
@@ -60,6 +67,44 @@ pub(super) fn confirm_increment(cx: &Context, table: TableId, increment: &Increm
     } else {
         Outcome::Done
     }
+}
+
+/// Gives the first committed increments that have these hashes. No increment is ever deleted, so a search finds none too many.
+pub(super) fn list_increments(cx: &Context, table: TableId, hashes: Hashes, only_held: bool) -> Finding {
+    if only_held && cx.env.held.is_none() {
+        return Finding::Increments { stored: Vec::new(), end: hashes.end };
+    }
+    let hashes = hashes.start..hashes.end.min(hashes.start + cx.disk.hashes_per_search());
+    let is_wanted = |key: &[u8], _, _: &[u8]| Name::of_increment(key, table).is_some();
+    let (found, end) = cx.disk.cache.search_hashes(Space::Group, hashes, BYTES_PER_PAGE, is_wanted);
+    Finding::Increments { stored: found.iter().filter_map(|key| Name::of_increment(key, table)).collect(), end }
+}
+
+/// Stores an increment that a count includes, so that its repeat adds nothing.
+pub(super) fn add_forgotten(
+    cx: &mut Context,
+    founding: Option<u64>,
+    table: TableId,
+    increment: &Increment,
+    is_trial: bool,
+) -> Finding {
+    let receipt = Name::Increment(increment).key(cx.disk, table);
+    if cx.proposer.read_once(cx.disk, &receipt).unwrap_or(false) {
+        return Finding::AlreadyDone;
+    }
+    let Some(founding) = founding.filter(|&it| cx.env.held == Some(it)) else {
+        return Finding::NotHeld { units: units(cx, table, &increment.key) };
+    };
+    if is_trial {
+        return Finding::Forgotten;
+    }
+    // A counter that has been lowered has the units of its count, which may have included these.
+    let mark = lowered_since_shown(&increment.key, founding).key(cx.disk, table);
+    let units = if cx.proposer.read_once::<u64>(cx.disk, &mark).is_some() { 0 } else { increment.amount };
+    let (stored, found) = counter(cx, table, &increment.key);
+    put_counter(cx, stored, Counter { units: found.units + u128::from(units), ..found });
+    cx.proposer.put(receipt, &true);
+    Finding::Added { units }
 }
 
 /// Replaces an ordered value while its shard is held by this `founding`, and so takes no new fold.

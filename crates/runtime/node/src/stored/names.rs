@@ -106,6 +106,8 @@ pub enum Reconciliation {
     Counts(TableId),
     /// The keys of this role that were erased.
     Erasures(crate::RoleId),
+    /// The increments that the count of this state includes.
+    Increments(TableId),
 }
 
 /// A service's key and the base of its address, as a node has had them together. Each is a digest.
@@ -218,6 +220,11 @@ impl Name<'_> {
     /// The program's key in a stored key, if that is a key of [`Name::Value`] in this table.
     pub fn of_value(stored: &[u8], table: TableId) -> Option<Bytes> {
         split(Space::Group, stored).filter(|it| it.0 == table)?.1.strip_prefix(&[Name::VALUE]).map(decode)
+    }
+
+    /// The increment in a stored key, if that is a key of [`Name::Increment`] in this table.
+    pub fn of_increment(stored: &[u8], table: TableId) -> Option<Increment> {
+        split(Space::Group, stored).filter(|it| it.0 == table)?.1.strip_prefix(&[Name::INCREMENT]).map(decode)
     }
 
     /// The number that a stored key is for, if it is a key of [`Name::Suspended`].

@@ -1,9 +1,11 @@
 //! What an operator tells a cluster of the things that a forced recovery may have forgotten, and what comes of each.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::wire::OperationId;
-use crate::{Bytes, Checklist, NodeId, Reconciliation, RoleId, StepId, TableId};
+use crate::{Bytes, Checklist, Increment, NodeId, Reconciliation, RoleId, StepId, TableId};
 
 /// Corrections that are sent together. Each is carried out by the leader of its key's group, and may be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +36,10 @@ pub enum Correction {
     Erase { role: RoleId, key: Bytes },
     /// Replaces an ordered value of a held shard.
     Set { table: TableId, key: Bytes, value: Bytes },
+    /// Asks for the first of a state's stored increments that have these hashes. A shard that is not held gives none if `only_held`.
+    ListIncrements { table: TableId, hashes: Range<u64>, only_held: bool },
+    /// Stores an increment that a count includes, if a held counter has forgotten it. A trial only asks whether it has.
+    AddForgotten { table: TableId, increment: Increment, is_trial: bool },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -103,4 +109,13 @@ pub enum Finding {
     Checklist(Option<Checklist>),
     /// The key has expired or been erased, and nothing was changed.
     Gone,
+    /// The stored increments up to the hash `end`.
+    Increments {
+        stored: Vec<Increment>,
+        end: u64,
+    },
+    /// The increment is stored, and the counter has gained so many units by it.
+    Added {
+        units: u64,
+    },
 }

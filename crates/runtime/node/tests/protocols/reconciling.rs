@@ -57,6 +57,23 @@ pub fn seen(cluster: &mut Cluster) -> u64 {
     if let Finding::Shown { units } = found { units } else { panic!("{found:?}") }
 }
 
+/// The identities of the stored increments, in order.
+pub fn increments(cluster: &mut Cluster, only_held: bool) -> Vec<String> {
+    let (mut hashes, mut all) = (0..END_OF_EXPORT, BTreeSet::new());
+    while !hashes.is_empty() {
+        let found = reconcile(cluster, Correction::ListIncrements { table: 1, hashes: hashes.clone(), only_held });
+        let Finding::Increments { stored, end } = found else { panic!("{found:?}") };
+        stored.iter().for_each(|it| assert!(all.insert(String::from_utf8_lossy(&it.identity).into_owned())));
+        hashes.start = end;
+    }
+    all.into_iter().collect()
+}
+
+pub fn add_forgotten(cluster: &mut Cluster, identity: &str, is_trial: bool) -> Finding {
+    let increment = Increment { key: b"u"[..].into(), identity: identity.as_bytes().into(), amount: 1 };
+    reconcile(cluster, Correction::AddForgotten { table: 1, increment, is_trial })
+}
+
 fn charges(cluster: &Cluster) -> usize {
     BTreeSet::from_iter(&cluster.calls).len()
 }

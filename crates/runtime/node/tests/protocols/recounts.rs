@@ -5,7 +5,7 @@ use becalm_node::*;
 
 use crate::cluster::{Cluster, FLOWS, SETS, UNITS};
 use crate::program::{role, ship, show};
-use crate::reconciling::{bar, lower, recover_and_hold, resume, seen};
+use crate::reconciling::{add_forgotten, bar, increments, lower, recover_and_hold, resume, seen};
 use crate::steps_after_a_call::running;
 use crate::stocked;
 
@@ -42,17 +42,35 @@ fn an_older_count_takes_away_no_restock_although_that_has_made_its_units_true_ag
     assert_eq!((seen(&mut cluster), lower(&mut cluster, 3, 1)), (3, Finding::Lowered { from: 3 }));
 }
 
-/// Its sender never heard that `unheard` was stored, so the count has only the first three units.
 #[test]
-#[should_panic(expected = "an acknowledged increment is lost")]
-fn an_increment_that_the_count_lacks_counts_at_its_repeat() {
-    let mut cluster = stocked(3);
-    cluster.ask("increment u unheard");
+fn a_counter_lists_an_increment_whose_sender_had_no_answer() {
+    let mut cluster = stocked(0);
+    assert_eq!(cluster.ask("increment u heard"), "Done");
+    cluster.send("increment u unheard");
+    cluster.wait(SECOND);
+    assert_eq!(increments(&mut cluster, false), ["heard", "unheard"]);
+    assert_eq!(increments(&mut cluster, true), [""; 0]);
     recover_and_hold(&mut cluster, &[UNITS]);
-    assert_eq!((seen(&mut cluster), lower(&mut cluster, 4, 3)), (4, Finding::Lowered { from: 4 }));
-    resume(&mut cluster);
-    assert_eq!(cluster.ask("increment u unheard"), "Done");
-    assert_eq!(seen(&mut cluster), 4, "an acknowledged increment is lost");
+    assert_eq!(increments(&mut cluster, true), ["heard", "unheard"]);
+}
+
+#[test]
+fn a_forgotten_increment_is_added_once_and_only_to_a_held_counter() {
+    let mut cluster = stocked(3);
+    assert_eq!(add_forgotten(&mut cluster, "late", false), Finding::NotHeld { units: 3 });
+    recover_and_hold(&mut cluster, &[UNITS]);
+    assert_eq!((add_forgotten(&mut cluster, "late", true), seen(&mut cluster)), (Finding::Forgotten, 3));
+    assert_eq!(add_forgotten(&mut cluster, "late", false), Finding::Added { units: 1 });
+    assert_eq!((add_forgotten(&mut cluster, "late", false), seen(&mut cluster)), (Finding::AlreadyDone, 4));
+}
+
+#[test]
+fn a_forgotten_increment_adds_no_unit_to_a_counter_that_has_been_lowered() {
+    let mut cluster = stocked(3);
+    recover_and_hold(&mut cluster, &[UNITS]);
+    assert_eq!((lower(&mut cluster, 3, 2), seen(&mut cluster)), (Finding::Lowered { from: 3 }, 2));
+    assert_eq!(add_forgotten(&mut cluster, "late", false), Finding::Added { units: 0 });
+    assert_eq!((cluster.ask("increment u late"), seen(&mut cluster)), ("Done".into(), 2));
 }
 
 #[test]

@@ -510,13 +510,16 @@ fn with_a_forgotten_payment() -> Cluster {
     cluster
 }
 
-/// The operator has refunded the payment, which no node hears of, and has not barred its request.
+/// No node hears of a refund, so only a bar tells a refunded payment from one that is kept. See `docs/limits.md`.
 #[test]
-#[should_panic(expected = "a refunded order is confirmed")]
-fn the_repeat_of_a_refunded_request_is_not_confirmed_although_it_has_no_bar() {
-    let mut cluster = with_a_forgotten_payment();
-    resume(&mut cluster);
-    assert_ne!(cluster.ask("order k 1"), "Done", "a refunded order is confirmed");
+fn the_repeat_of_a_forgotten_payment_is_confirmed_only_if_it_is_resumed_without_a_bar() {
+    for (is_barred, answer) in [(true, "500"), (false, "Done")] {
+        let mut cluster = with_a_forgotten_payment();
+        assert_ne!(cluster.ask("order k 1"), "Done");
+        assert!(!is_barred || bar(&mut cluster, 20, "k", "1") == Finding::Done);
+        resume(&mut cluster);
+        assert_eq!(cluster.ask("order k 1"), answer);
+    }
 }
 
 /// Restarts the shard on its data, less the record of the hold, which format 18 lacks.

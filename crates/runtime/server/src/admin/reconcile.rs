@@ -78,6 +78,14 @@ pub fn findings(node: Option<&mut Node>, id: &str) -> Response<'static> {
     Response::json(200, serde_json::to_vec(&findings).expect("plain data"))
 }
 
+/// Answers with a page of the keys that this replica stores.
+pub fn keys(node: Option<&mut Node>, from: &str) -> Response<'static> {
+    match node.zip(from.parse().ok()).and_then(|(node, from)| node.stored_keys(from)) {
+        Some(page) => Response::json(200, serde_json::to_vec(&page).expect("plain data")),
+        None => Response::problem(409, "conflict", "Send a hash to a replica that is ready."),
+    }
+}
+
 /// The body is a list of forgotten takes, each as its number and its partition.
 pub fn commit_takes(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
     let (Some(node), Ok(takes)) = (node, serde_json::from_slice::<Vec<(u64, _)>>(body)) else {

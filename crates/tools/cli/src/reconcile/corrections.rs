@@ -1,6 +1,7 @@
 //! Turns the lines of an operator's file into corrections, by what the program says of a request or a state.
 
-use super::sheet::{self, Column, Row};
+use super::input::{Input, Subject};
+use super::sheet::{Column, Row};
 use crate::load::Loaded;
 use crate::terminal::printable;
 use anyhow::{Context, Result, bail, ensure};
@@ -10,7 +11,6 @@ use becalm_operate::key::{encode, encode_value};
 use becalm_operate::reconcile::{Correction, Reconciliation};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::num::NonZeroUsize;
-use std::path::Path;
 
 pub struct Line {
     pub number: usize,
@@ -34,7 +34,7 @@ pub struct Once<'p> {
 }
 
 /// Bars each line's identity at the request's `once`. If it has several, one must be `chosen`, counting from 1.
-pub fn bars(loaded: &Loaded, name: &str, chosen: Option<NonZeroUsize>, file: &Path) -> Result<Lines> {
+pub fn bars(loaded: &Loaded, name: &str, chosen: Option<NonZeroUsize>, file: Input) -> Result<Lines> {
     let program = &loaded.program;
     let requests = || program.requests.iter().filter(|request| !onces(&request.flow).is_empty());
     let request = requests().find(|request| request.name == name);
@@ -54,8 +54,11 @@ pub fn bars(loaded: &Loaded, name: &str, chosen: Option<NonZeroUsize>, file: &Pa
     };
     let parts = Vec::from_iter([key].into_iter().chain(identity).map(|part| (part, constant(program, part))));
     let columns = Vec::from_iter(parts.iter().filter(|it| it.1.is_none()).map(|it| column(loaded, it.0)));
+    let types = Vec::from_iter(identity.iter().map(|part| part.ty.erased()));
+    let of_identity = (0..types.len()).map(|index| Subject::Identity { once: step.id, parts: types.clone(), index });
+    let subjects = [Subject::Key(role)].into_iter().chain(of_identity).zip(&parts).filter(|it| it.1.1.is_none());
     let mut lines = Vec::new();
-    for row in sheet::read(program, file, &columns)? {
+    for row in file.read(program, &columns, &Vec::from_iter(subjects.map(|it| it.0)))? {
         let mut given = row.values.iter();
         let mut encoded = parts.iter().map(|(part, constant)| {
             bytes(program, &part.ty, constant.as_ref().or_else(|| given.next()).expect("each part has its column"))
@@ -68,7 +71,7 @@ pub fn bars(loaded: &Loaded, name: &str, chosen: Option<NonZeroUsize>, file: &Pa
     Ok((Reconciliation::Bars(step.id), lines))
 }
 
-pub fn marks(loaded: &Loaded, name: &str, file: &Path) -> Result<Lines> {
+pub fn marks(loaded: &Loaded, name: &str, file: Input) -> Result<Lines> {
     let program = &loaded.program;
     let all = Vec::from_iter(program.requests.iter().flat_map(|request| onces(&request.flow)));
     let sealer = |id: StateId| {
@@ -90,10 +93,13 @@ pub fn marks(loaded: &Loaded, name: &str, file: &Path) -> Result<Lines> {
         let correction = Correction::MarkSealed { role: sealer.role as u16, home, table: state.table, key: key.into() };
         line(program, &columns, row, correction)
     };
-    Ok((Reconciliation::Marks(state.table), sheet::read(program, file, &columns)?.iter().map(mark).collect()))
+    Ok((
+        Reconciliation::Marks(state.table),
+        file.read(program, &columns, &[Subject::Key(state.role)])?.iter().map(mark).collect(),
+    ))
 }
 
-pub fn erasures(Loaded { program, .. }: &Loaded, name: &str, file: &Path) -> Result<Lines> {
+pub fn erasures(Loaded { program, .. }: &Loaded, name: &str, file: Input) -> Result<Lines> {
     let roles = BTreeMap::from_iter(program.erasures().map(|(role, _)| (&*program.roles[role].name, role)));
     let &role = roles.get(name).with_context(|| no_such("role with an `erase`", name, roles.keys().copied()))?;
     let (columns, role_id) = ([key_column(program, role)], role as u16);
@@ -101,14 +107,17 @@ pub fn erasures(Loaded { program, .. }: &Loaded, name: &str, file: &Path) -> Res
         let key = bytes(program, &columns[0].ty, &row.values[0]).into();
         line(program, &columns, row, Correction::Erase { role: role_id, key })
     };
-    Ok((Reconciliation::Erasures(role_id), sheet::read(program, file, &columns)?.iter().map(erase).collect()))
+    Ok((
+        Reconciliation::Erasures(role_id),
+        file.read(program, &columns, &[Subject::Key(role)])?.iter().map(erase).collect(),
+    ))
 }
 
 /// The name of the column for the counters' keys, and a line that shows each counter.
-pub fn counters(loaded: &Loaded, name: &str, file: &Path) -> Result<(String, Vec<Line>)> {
+pub fn counters(loaded: &Loaded, name: &str, file: Input) -> Result<(String, Vec<Line>)> {
     let (program, state) = (&loaded.program, counter_state(&loaded.program, name)?);
     let columns = [key_column(program, state.role)];
-    let (rows, mut shown) = (sheet::read(program, file, &columns)?, HashSet::new());
+    let (rows, mut shown) = (file.read(program, &columns, &[Subject::Key(state.role)])?, HashSet::new());
     let show = |row: &Row| {
         let key = bytes(program, &columns[0].ty, &row.values[0]).into();
         line(program, &columns, row, Correction::Show { table: state.table, key })
@@ -117,11 +126,11 @@ pub fn counters(loaded: &Loaded, name: &str, file: &Path) -> Result<(String, Vec
 }
 
 /// A line for each key of an `Ordered` state, which gives it the value in the column of the state's name.
-pub fn values(Loaded { program, .. }: &Loaded, name: &str, file: &Path) -> Result<Vec<Line>> {
+pub fn values(Loaded { program, .. }: &Loaded, name: &str, file: Input) -> Result<Vec<Line>> {
     let (_, state) = state(program, "`Ordered` state", name, |_, it| matches!(it.kind, StateKind::Ordered { .. }))?;
     let StateKind::Ordered { ty, .. } = &state.kind else { unreachable!("no other kind fits") };
     let columns = [key_column(program, state.role), Column { name: name.into(), ty: ty.clone() }];
-    let (rows, mut first) = (sheet::read(program, file, &columns)?, HashMap::new());
+    let (rows, mut first) = (file.read(program, &columns, &[Subject::Key(state.role)])?, HashMap::new());
     let mut lines = Vec::new();
     for row in &rows {
         let first: &Row = first.entry(&row.values[0]).or_insert(row);
@@ -144,15 +153,15 @@ pub fn values(Loaded { program, .. }: &Loaded, name: &str, file: &Path) -> Resul
     Ok(lines)
 }
 
-fn counter_state<'p>(program: &'p Program, name: &str) -> Result<&'p State> {
+pub fn counter_state<'p>(program: &'p Program, name: &str) -> Result<&'p State> {
     Ok(state(program, "`Bounded` state", name, |_, state| matches!(state.kind, StateKind::Bounded))?.1)
 }
 
-pub fn counts(loaded: &Loaded, name: &str, file: &Path) -> Result<Lines> {
+pub fn counts(loaded: &Loaded, name: &str, file: Input) -> Result<Lines> {
     let (program, state) = (&loaded.program, counter_state(&loaded.program, name)?);
     let number = |name: &str| Column { name: name.into(), ty: Type::Int(Some((0, i64::MAX))) };
     let columns = [key_column(program, state.role), number("seen"), number("unsold")];
-    let (rows, mut first) = (sheet::read(program, file, &columns)?, HashMap::new());
+    let (rows, mut first) = (file.read(program, &columns, &[Subject::Key(state.role)])?, HashMap::new());
     let mut lines = Vec::new();
     for row in &rows {
         let first: &Row = first.entry(&row.values[0]).or_insert(row);
@@ -161,7 +170,7 @@ pub fn counts(loaded: &Loaded, name: &str, file: &Path) -> Result<Lines> {
             "nothing was changed, because lines {} and {} of {} give one counter two numbers",
             first.line,
             row.line,
-            file.display()
+            file.path.display()
         );
         let key = bytes(program, &columns[0].ty, &row.values[0]).into();
         let (seen, to) = (row.values[1].int() as u64, row.values[2].int() as u64);
@@ -175,7 +184,7 @@ fn line(program: &Program, columns: &[Column], row: &Row, correction: Correction
     Line { number: row.line, shown: Vec::from_iter(shown).join(" "), cells: row.cells.clone(), correction }
 }
 
-fn bytes(program: &Program, ty: &Type, value: &Value) -> Vec<u8> {
+pub fn bytes(program: &Program, ty: &Type, value: &Value) -> Vec<u8> {
     let mut bytes = Vec::new();
     encode(program, ty, value, &mut bytes);
     bytes
@@ -196,7 +205,7 @@ fn no_such<'a>(kind: &str, name: &str, names: impl Iterator<Item = &'a str>) -> 
     format!("the program has no {kind} named `{name}`. It has {}", if names.is_empty() { "none" } else { &names })
 }
 
-fn key_column(program: &Program, role: RoleId) -> Column {
+pub fn key_column(program: &Program, role: RoleId) -> Column {
     let role = &program.roles[role];
     Column { name: role.key_name.clone(), ty: role.key.clone() }
 }
@@ -264,7 +273,9 @@ settle
     std::fs::write(&program, text).and_then(|()| std::fs::write(&file, "order,id\no1,k1\n")).unwrap();
     let loaded = crate::load::load(&program).unwrap();
     let bar = |once| {
-        bars(&loaded, "settle", NonZeroUsize::new(once), &file).map(|it| it.1.len()).map_err(|it| format!("{it:#}"))
+        bars(&loaded, "settle", NonZeroUsize::new(once), Input { path: &file, admin: None })
+            .map(|it| it.1.len())
+            .map_err(|it| format!("{it:#}"))
     };
     assert!(bar(0).is_err_and(|it| it.contains("--once 2, on line 6: |> once id")) && bar(3) == bar(0), "{:?}", bar(0));
     assert!(bar(1).is_err_and(|it| it.contains("no column `refund`")));
@@ -285,7 +296,9 @@ show |> read title[pad] as now ordered "others are writing" |> reply now
     let loaded = crate::load::load(&program).unwrap();
     let set = |length: usize| {
         std::fs::write(&file, format!("pad,title\nada,{}\n", "x".repeat(length))).unwrap();
-        values(&loaded, "title", &file).map(|lines| lines.len()).map_err(|it| it.to_string())
+        values(&loaded, "title", Input { path: &file, admin: None })
+            .map(|lines| lines.len())
+            .map_err(|it| it.to_string())
     };
     let longest = (2 << 20) - 32;
     assert_eq!(set(longest), Ok(1));

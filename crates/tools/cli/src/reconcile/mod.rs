@@ -1,7 +1,10 @@
 //! `becalm reconcile`: tells a cluster of what a forced recovery may have forgotten, line by line from a CSV file.
 
 mod corrections;
+mod counters;
+mod damage;
 mod in_flight;
+mod input;
 pub mod needed;
 mod records;
 mod sheet;
@@ -18,6 +21,7 @@ use becalm_operate::reconcile::{
 };
 use becalm_operate::{effects, founding, key};
 use corrections::{Line, Lines};
+use input::Input;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::PathBuf;
@@ -76,7 +80,7 @@ enum Command {
     /// Correct `Ordered` values of a held shard. NAME is the state, and the columns are its key and NAME
     Set(Bulk),
     /// Print the file for `lower`, to be filled in with your count. NAME is the state, and the column is its key
-    Counters(Bulk),
+    Counters(counters::Args),
     /// Lower counters of a held shard. NAME is the state, and the columns are its key, `seen` and `unsold`
     Lower {
         #[command(flatten)]
@@ -107,6 +111,17 @@ struct Bulk {
     /// A version of the program that the nodes carry [default: their newest]
     #[arg(long, value_name = "PATH")]
     program: Option<PathBuf>,
+    /// Do not compare the file's keys with the cluster's, since you know that no spreadsheet has changed them
+    // This lets a key through that only looks damaged, and saves reading one replica of each shard. It is off because a
+    // correction of the wrong key leaves the right one to be sold again. See `journal/bugs/reconcile-takes-any-key.md`.
+    #[arg(long)]
+    exact_keys: bool,
+}
+
+impl Bulk {
+    fn input<'a>(&'a self, admin: &'a Admin) -> Input<'a> {
+        Input { path: &self.file, admin: (!self.exact_keys).then_some(admin) }
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -124,7 +139,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Sealed(bulk) => correct(&bulk, OpenTakes::default(), corrections::marks),
         Command::Erase(bulk) => correct(&bulk, OpenTakes::default(), corrections::erasures),
         Command::Set(bulk) => set(&bulk),
-        Command::Counters(bulk) => counters(&bulk),
+        Command::Counters(args) => counters::run(args),
         Command::Lower { bulk, takes } => correct(&bulk, takes, corrections::counts),
     }
 }
@@ -173,29 +188,12 @@ fn takes(existing: &Existing, program: Option<PathBuf>) -> Result<()> {
     Ok(())
 }
 
-/// Prints each counter's key and its units as CSV, with an empty cell for the operator's count.
-fn counters(bulk: &Bulk) -> Result<()> {
-    let cluster = bulk.cluster.load()?;
-    let admin = Admin::new(&cluster, TIMEOUT)?;
-    let loaded = crate::deployed::program(&admin, bulk.program.as_deref())?;
-    let (key_name, lines) = corrections::counters(&loaded, &bulk.name, &bulk.file)?;
-    let mut rows = vec![[key_name, "seen".into(), "unsold".into()]];
-    admin.correct(&[], &Vec::from_iter(lines.iter().map(|line| line.correction.clone())), |index, finding| {
-        let Finding::Shown { units } = finding else { bail!("a node has not shown a counter: {finding:?}") };
-        rows.push([sheet::inert(&lines[index].cells[0], &lines[index].shown), units.to_string(), String::new()]);
-        Ok(())
-    })?;
-    let mut out = csv::Writer::from_writer(std::io::stdout().lock());
-    rows.iter().try_for_each(|row| out.write_record(row))?;
-    Ok(out.flush()?)
-}
-
 /// Replaces `Ordered` values, and prints a row for each line. The held shards get the receipt of a count of that state.
 fn set(bulk: &Bulk) -> Result<()> {
     let cluster = bulk.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let loaded = crate::deployed::program(&admin, bulk.program.as_deref())?;
-    let lines = corrections::values(&loaded, &bulk.name, &bulk.file)?;
+    let lines = corrections::values(&loaded, &bulk.name, bulk.input(&admin))?;
     let state = loaded.program.states.iter().find(|it| it.name == bulk.name).expect("its values have been read");
     let (held, receipt) = (held_shards(&admin.ask_all()), Reconciliation::Counts(state.table));
     admin.look_for_old_cluster(&held)?;
@@ -215,15 +213,11 @@ fn set(bulk: &Bulk) -> Result<()> {
 }
 
 /// Reads the whole file before it sends anything, and then prints a row for each line. The held shards get a receipt at the end.
-fn correct(
-    bulk: &Bulk,
-    takes: OpenTakes,
-    read: impl Fn(&Loaded, &str, &std::path::Path) -> Result<Lines>,
-) -> Result<()> {
+fn correct(bulk: &Bulk, takes: OpenTakes, read: impl Fn(&Loaded, &str, Input) -> Result<Lines>) -> Result<()> {
     let cluster = bulk.cluster.load()?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
     let loaded = crate::deployed::program(&admin, bulk.program.as_deref())?;
-    let (reconciliation, lines) = read(&loaded, &bulk.name, &bulk.file)?;
+    let (reconciliation, lines) = read(&loaded, &bulk.name, bulk.input(&admin))?;
     let corrections = Vec::from_iter(lines.iter().map(|line| line.correction.clone()));
     let mut held = held_shards(&admin.ask_all());
     if let Reconciliation::Counts(_) = reconciliation {
@@ -259,6 +253,9 @@ fn correct(
     eprintln!("Lines: {}.", if totals.is_empty() { "none".into() } else { totals.join(", ") });
     let may_have_called = held.iter().any(|it| it.runs_workflows && !it.is_drill)
         && needed::follows_calls(&loaded.program, reconciliation);
+    if needed::follows_calls(&loaded.program, reconciliation) {
+        eprintln!("{}", needed::REFUNDS);
+    }
     if let Some(left) = may_have_called.then(|| admin.await_end_of_quiet_time()).flatten() {
         bail!(
             "every line is done, but the file does not count yet. A call from before the recovery may be on its way for {left} s \
@@ -298,7 +295,9 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
             ("not_held", "its shard is not held, so change it by the program's own request".into())
         }
         (Finding::Gone, _) => ("gone", "it has expired or been erased, and stays so".into()),
-        (Finding::Checklist(_), _) => unreachable!("no line asks for a checklist"),
+        (Finding::Checklist(_) | Finding::Increments { .. } | Finding::Added { .. }, _) => {
+            unreachable!("no line of a file gets this")
+        }
         (Finding::Done, _) => ("marked", "it takes nothing more, and will not be sealed again".into()),
         (Finding::AlreadyDone, _) => ("known", "it had been sealed or marked before".into()),
         (Finding::NothingForgotten | Finding::Forgotten | Finding::Remembered, _) => {
@@ -336,7 +335,7 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
         (Finding::NotHeld { units }, Correction::Lower { to, .. }) if units > *to => (
             "not_held",
             format!(
-                "it has {units}, so your count lacks an increment: if a barred request made that, count its takes as sold"
+                "it has {units}, so your count lacks an increment, which `becalm reconcile counters --increments` names"
             ),
         ),
         // Such a counter moves both ways, and keeps no total that would show it.

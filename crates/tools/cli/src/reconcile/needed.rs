@@ -15,11 +15,19 @@ use crate::load::Loaded;
 use crate::rollout::{self, Running};
 use crate::versions;
 
+/// No node hears of a refund, and a service answers a repeat as it did before. See `journal/bugs/321-repeat-after-a-refund.md`.
+pub const REFUNDS: &str =
+    "Refund no payment whose request is neither `barred` nor `answered`: its repeat would be confirmed with no money.";
+
 /// Those of each version that a node serves, and of each node's newest, which the forgotten time may have had too.
 pub fn by_cluster(existing: &Existing, admin: &Admin) -> Result<Vec<Needed>> {
     let (running, mut all) = (Running::even_while_moving(admin)?, BTreeMap::new());
     for version in BTreeSet::from_iter(newest(&running).into_iter().chain(running.served())) {
-        all.extend(by_program(&running.load(version)?.program).into_iter().map(|it| (it.reconciliation, it)));
+        all.extend(
+            by_program(&running.load(version)?.program)
+                .into_iter()
+                .map(|it| ((it.reconciliation, it.only_after, it.role.clone()), it)),
+        );
     }
     Ok(later_version(existing, &running)?.map(upgrade_to).into_iter().chain(all.into_values()).collect())
 }
@@ -75,30 +83,27 @@ fn upgrade_to(version: u64) -> Needed {
          If a gateway has served that since the backup, serve it again, with `becalm upgrade`. \
          Then repeat the requests and the counts since the backup"
     );
-    let (role, other_workflows) = Default::default();
     Needed {
         reconciliation: None,
-        role,
+        role: String::new(),
         name: "later-version".into(),
         advice,
-        is_for_open_takes: false,
-        other_workflows,
+        only_after: None,
+        risk: None,
     }
 }
 
 fn by_program(program: &Program) -> Vec<Needed> {
     let mut all = Vec::new();
-    let versions = becalm_emit::workflow_versions(program);
     let is_recounted = |counter| {
         let mut steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
         steps.any(|step| matches!(step.op, Op::Take { state, .. } if state == counter))
     };
     for request in &program.requests {
-        let mut need = |reconciliation, role: RoleId, name: String, advice: String, is_for_open_takes| {
-            let other_workflows = versions.iter().filter(|it| it.0 != request.name).map(|it| it.1).collect();
+        let mut need = |reconciliation, role: RoleId, name: String, advice: String| {
             let role = program.roles[role].name.clone();
-            let reconciliation = Some(reconciliation);
-            all.push(Needed { reconciliation, role, name, advice, is_for_open_takes, other_workflows })
+            let risk = follows_calls(program, reconciliation).then(|| REFUNDS.into());
+            all.push(Needed { reconciliation: Some(reconciliation), role, name, advice, only_after: None, risk })
         };
         // Such a value may say that units are sold, and a later request may give them back, although a count had them as unsold.
         let takes = request.flow.all_steps().into_iter().any(|step| matches!(step.op, Op::Take { .. }));
@@ -107,15 +112,12 @@ fn by_program(program: &Program) -> Vec<Needed> {
             let advice = format!(
                 "Make the values that barred requests may have folded agree with your count, with `becalm reconcile set CLUSTER {name} FILE`"
             );
-            need(Reconciliation::Counts(*table), *role, format!("set:{name}"), advice, false);
+            need(Reconciliation::Counts(*table), *role, format!("set:{name}"), advice);
         }
         let onces = onces(&request.flow);
         for (once, number) in onces.iter().zip(1..) {
             let adds = once.later.iter().any(|step| matches!(&step.op, Op::Merge(it) if is_recounted(it.state)));
             if adds || once.later.iter().any(|step| matches!(step.op, Op::Call { .. } | Op::Take { .. })) {
-                // A repeat of any other request only takes units that the recount has found unsold.
-                let is_a_credit = |op: &Op| matches!(op, Op::Merge(it) if matches!(program.states[it.state].kind, StateKind::Bounded));
-                let pays = once.later.iter().any(|step| matches!(step.op, Op::Call { .. }) || is_a_credit(&step.op));
                 let name = &request.name;
                 let (suffix, option) = if onces.len() > 1 {
                     (format!(":{number}"), format!(" --once {number}"))
@@ -124,7 +126,7 @@ fn by_program(program: &Program) -> Vec<Needed> {
                 };
                 let advice =
                     format!("Bar the requests that have run, with `becalm reconcile bar CLUSTER {name} FILE{option}`");
-                need(Reconciliation::Bars(once.step.id), once.role, format!("bar:{name}{suffix}"), advice, !pays);
+                need(Reconciliation::Bars(once.step.id), once.role, format!("bar:{name}{suffix}"), advice);
             }
             for step in &once.later {
                 let (reconciliation, role, name, command, task) = match step.op {
@@ -142,6 +144,12 @@ fn by_program(program: &Program) -> Vec<Needed> {
                         let it = &program.states[state];
                         (Reconciliation::Counts(it.table), it.role, &it.name, "lower", "Recount the counters")
                     }
+                    // Its increment stays in another shard, even if all else that it did is forgotten.
+                    Op::Merge(ref merge) if is_recounted(merge.state) => {
+                        let (receipt, name, advice) = increments_of(&program.states[merge.state]);
+                        need(receipt, once.role, name, advice);
+                        continue;
+                    }
                     Op::Erase { role, .. } => {
                         let name = &program.roles[role].name;
                         (Reconciliation::Erasures(role as u16), role, name, "erase", "Erase the keys that were erased")
@@ -149,11 +157,32 @@ fn by_program(program: &Program) -> Vec<Needed> {
                     _ => continue,
                 };
                 let advice = format!("{task}, with `becalm reconcile {command} CLUSTER {name} FILE`");
-                need(reconciliation, role, format!("{command}:{name}"), advice, false);
+                need(reconciliation, role, format!("{command}:{name}"), advice);
             }
         }
     }
-    all
+    let after_count = |counts: &Needed| {
+        let is_counted = |it: &&State| counts.reconciliation == Some(Reconciliation::Counts(it.table));
+        let state = program.states.iter().find(is_counted).filter(|it| matches!(it.kind, StateKind::Bounded))?;
+        let ((receipt, name, advice), role) = (increments_of(state), counts.role.clone());
+        Some(Needed {
+            reconciliation: Some(receipt),
+            role,
+            name,
+            advice,
+            only_after: counts.reconciliation,
+            risk: None,
+        })
+    };
+    let after_counts = Vec::from_iter(all.iter().filter_map(after_count));
+    all.into_iter().chain(after_counts).collect()
+}
+
+fn increments_of(State { name, table, .. }: &State) -> (Reconciliation, String, String) {
+    let advice = format!(
+        "Name the increments that your count includes, with `becalm reconcile counters CLUSTER {name} FILE --increments FILE`"
+    );
+    (Reconciliation::Increments(*table), format!("increments:{name}"), advice)
 }
 
 fn folded_before_a_commit(flow: &Flow) -> Vec<StateId> {
@@ -220,7 +249,10 @@ book
   |> commit taken, all with 0
   |> reply true
 "#;
-        assert_eq!(needed(hall), "bar:book at Desk, bar:open at Hall, lower:seats at Hall, sealed:guests at Desk");
+        assert_eq!(
+            needed(hall),
+            "bar:book at Desk, bar:open at Hall, increments:seats at Hall, lower:seats at Hall, sealed:guests at Desk"
+        );
         let till = r#"
 role Till by order: Text, replicas 3
 service pay(order: Text) = POST "https://bank.example/" { json { order } retry for 1 day answer 200 made: {} }

@@ -21,6 +21,8 @@ pub struct Row {
     pub values: Vec<Value>,
     /// The same, as they were written.
     pub cells: Vec<String>,
+    /// The first cell that is not empty, in any column.
+    pub label: String,
 }
 
 /// Spreadsheets use semicolons or tabs in many countries. A file of one column fits all three, and is read by the last.
@@ -116,7 +118,8 @@ impl Sheet<'_> {
             value(self.program, &column.ty, cell)
                 .with_context(|| format!("line {line} has {cell:?} for `{}`", column.name))
         };
-        Ok(Row { line, values: self.columns.iter().zip(&cells).map(value).collect::<Result<_>>()?, cells })
+        let label = record.cells.iter().find(|cell| !cell.trim().is_empty()).cloned().unwrap_or_default();
+        Ok(Row { line, values: self.columns.iter().zip(&cells).map(value).collect::<Result<_>>()?, cells, label })
     }
 
     /// Whether the record names the columns, in any order. One name alone may be a value, unless it is all that a header has.
@@ -202,7 +205,7 @@ impl Sheet<'_> {
 }
 
 /// Reads a cell. A text is written as in a request's path, but with no escapes, or else as JSON. Other values are JSON.
-fn value(program: &Program, ty: &Type, cell: &str) -> Result<Value> {
+pub fn value(program: &Program, ty: &Type, cell: &str) -> Result<Value> {
     let trimmed = cell.trim();
     let is_json = match ty {
         Type::Option(_) if trimmed.is_empty() => return Ok(Value::NONE),
@@ -232,7 +235,8 @@ fn value(program: &Program, ty: &Type, cell: &str) -> Result<Value> {
 /// Whether the cell has the form `1.23457E+15`.
 fn is_rounded(cell: &str) -> bool {
     let is_number = |part: &str| !part.is_empty() && part.bytes().all(|byte| b"0123456789.,".contains(&byte));
-    cell.split_once("E+").is_some_and(|(digits, exponent)| is_number(digits) && is_number(exponent))
+    let parts = cell.split_once("E+").or(cell.split_once("e+"));
+    parts.is_some_and(|(digits, exponent)| is_number(digits) && is_number(exponent))
 }
 
 /// How to print a cell that a client chose: as its value's `json`, if a spreadsheet or a terminal would take it for a command.

@@ -6,6 +6,7 @@ mod admin_tls;
 #[cfg(target_os = "linux")]
 mod backups;
 mod chat;
+mod checked_files;
 mod client;
 mod cluster;
 mod cut_responses;

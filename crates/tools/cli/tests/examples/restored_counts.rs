@@ -73,6 +73,14 @@ fn json_lines(text: &str) -> Vec<Value> {
     text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
 }
 
+/// The old cluster's increments as CSV, which it names since an empty file lacks them.
+fn stored_increments(desk: &Desk, [state, key]: [&str; 2]) -> String {
+    fs::write(desk.path("none.csv"), format!("{key},identity,amount")).unwrap();
+    fs::write(desk.path("any.csv"), format!("{key}\na")).unwrap();
+    let said = desk.fails(&format!("reconcile counters old {state} any.csv --increments none.csv --exact-keys"));
+    said.split_once("):\n").and_then(|it| it.1.split_once("They stay")).unwrap().0.into()
+}
+
 fn restore_under_load(
     Business { example: name, settings, counters: [state, key], openings, requests, bars, sales }: Business,
 ) {
@@ -107,6 +115,7 @@ fn restore_under_load(
     });
     let (counted, customers) = (units("old"), 0..customers.into_inner());
     let sold = sales.map(|sales| (sales, json_lines(&desk.ok(&format!("export old {sales}")))));
+    let increments = stored_increments(&desk, [state, key]);
     assert!(old.stop("TERM").success());
 
     desk.ok("restore folder --from place --dir new");
@@ -121,7 +130,11 @@ fn restore_under_load(
     desk.ok("reconcile takes new");
     let listed = desk.ok("reconcile list new");
     write("items.csv", counted.keys().fold(key.into(), |all, line| format!("{all}\n{line}")));
-    let seen = desk.ok(&format!("reconcile counters new {state} items.csv"));
+    // Each customer was answered, so the count includes every increment that the old cluster made.
+    write("increments.csv", increments);
+    let count = format!("reconcile counters new {state} items.csv --increments increments.csv");
+    let confirmation = desk.fails(&count).rsplit('`').nth(1).unwrap().to_owned();
+    let seen = desk.ok(&format!("{count} {confirmation}"));
     let fill_in = |line: &str| Some(format!("\n{line}{}", counted.get(line.split(',').next()?)?));
     write("counts.csv", format!("{key},seen,unsold{}", String::from_iter(seen.lines().filter_map(fill_in))));
     desk.ok(&format!("reconcile lower new {state} counts.csv"));
@@ -136,7 +149,7 @@ fn restore_under_load(
         write("values.csv", format!("{},{sales}{}", bars.1, String::from_iter(rows)));
         desk.ok(&format!("reconcile set new {sales} values.csv"));
     }
-    let waiver = if listed.contains("bar:reserve") { " --waive bar:reserve" } else { "" };
+    let waiver = if name == "seats" { " --waive bar:reserve" } else { "" };
     desk.ok(&format!("{}{waiver}", listed.split_once("run: becalm ").unwrap().1.trim()));
     wait_for(|| {
         let left = workflows("new");
@@ -151,14 +164,8 @@ fn restore_under_load(
         left.is_empty().then_some(())
     });
 
-    // No command raises a counter, so one that had fewer units than were counted keeps those until its operator adds the rest.
-    let had =
-        |key: &str| seen.lines().find_map(|it| it.strip_prefix(&format!("{key},"))?.strip_suffix(',')?.parse().ok());
-    let expected = BTreeMap::from_iter(
-        counted.iter().map(|(key, units)| (key.clone(), Value::from(had(key).min(units.as_u64())))),
-    );
     customers.flat_map(requests).for_each(|request| _ = Client(new.address).send(&request));
-    assert_eq!(units("new"), expected);
+    assert_eq!(units("new"), counted);
     if let Some((sales, lines)) = sold {
         let by_key = |lines: Vec<Value>| BTreeMap::from_iter(lines.into_iter().map(|it| (it["key"].to_string(), it)));
         assert_eq!(by_key(json_lines(&desk.ok(&format!("export new {sales}")))), by_key(lines));

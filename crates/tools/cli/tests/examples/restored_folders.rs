@@ -41,9 +41,19 @@ impl Desk {
 
     #[track_caller]
     pub fn ok(&self, words: &str) -> String {
+        self.expect(words, true)
+    }
+
+    #[track_caller]
+    pub fn fails(&self, words: &str) -> String {
+        self.expect(words, false)
+    }
+
+    #[track_caller]
+    fn expect(&self, words: &str, succeeds: bool) -> String {
         let output =
             Command::new(env!("CARGO_BIN_EXE_becalm")).args(words.split(' ')).current_dir(&self.0).output().unwrap();
-        assert!(output.status.success(), "becalm {words}: {}", printed(&output));
+        assert_eq!(output.status.success(), succeeds, "becalm {words}: {}", printed(&output));
         printed(&output)
     }
 

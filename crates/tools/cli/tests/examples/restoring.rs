@@ -220,6 +220,10 @@ fn a_restore_is_resumed_only_once_the_old_cluster_has_stopped_and_all_is_reconci
     assert!(terminal.run("! becalm reconcile bar . checkout none.csv").contains("no line but"));
     assert_eq!(lacks(), "old-cluster bar:checkout sealed:contents lower:units");
     ["bar . checkout", "sealed . contents", "lower . units"].into_iter().for_each(reconcile);
+    assert_eq!(lacks(), "old-cluster increments:units");
+    terminal.run("echo sku,identity,amount > restocks.csv");
+    let name_increments = || reconcile("counters --increments restocks.csv . units");
+    name_increments();
     assert_eq!(lacks(), "old-cluster");
     assert!(terminal.run("! becalm reconcile calls .").contains("still answers"));
 
@@ -229,6 +233,7 @@ fn a_restore_is_resumed_only_once_the_old_cluster_has_stopped_and_all_is_reconci
     terminal.run("becalm reconcile calls .");
     reconcile("bar . checkout");
     assert_eq!(lacks(), "sealed:contents lower:units");
+    name_increments();
     reconcile("lower . units");
     assert!(terminal.run(&format!("! {resume} --waive sealed")).contains("There are bar:checkout, sealed:contents"));
     terminal.run(&format!("{resume} --waive sealed:contents && becalm status . --wait 60"));
@@ -320,7 +325,8 @@ fn a_silent_old_cluster_needs_the_operators_statement_and_fails_the_status_if_it
     let resume = format!("{resume} --waive bar:checkout,sealed:contents,lower:units");
     let refusal = terminal.run(&format!("! {}", resume.replace(" --old-cluster-is-stopped", "")));
     assert!(refusal.contains("Then add `--old-cluster-is-stopped`"), "{refusal}");
-    terminal.run(&format!("{resume} && becalm status . --wait 60"));
+    let said = terminal.run(&format!("{resume} && becalm status . --wait 60"));
+    assert!(said.contains("warning: you have waived `bar:checkout`. Refund no payment"), "{said}");
     fleet.start_all();
     fleet.becalm("status . --ready --wait 60");
     assert!(terminal.run("! becalm status .").contains("still answers, and may sell and charge beside it"));
@@ -410,6 +416,7 @@ fn follow_the_manual(options: &str, down: Option<usize>, machines: usize) {
     assert!(terminal.run(bar).contains("\tbarred\t"));
     let resume = terminal.run(list).split_once("run: ").unwrap().1.to_owned();
     write("items.csv", "sku\nvase\n".into());
+    write("restocks.csv", format!("sku,identity,amount\nvase,first,{UNITS}\n"));
     terminal.run(count);
     let counts = fs::read_to_string(terminal.dir.join("counts.csv")).unwrap();
     write("counts.csv", format!("{}{}\n", counts.trim_end(), UNITS - paid.len()));

@@ -42,7 +42,7 @@ pub fn checkout(cart: &str, id: &str) -> String {
 }
 
 /// Whether the replicas of each role, which has one shard, have the same facts.
-fn replicas_agree(fleet: &Fleet) -> bool {
+pub fn replicas_agree(fleet: &Fleet) -> bool {
     let cluster = Cluster::load(&fleet.path("cluster.toml")).unwrap();
     let answers = Admin::new(&cluster, Duration::from_secs(30)).unwrap().ask_all();
     let mut digests = BTreeMap::new();
@@ -110,7 +110,8 @@ fn follow_the_manual(options: &str, shards: usize) {
     let payments = String::from_iter(lines.map(|line| line + ",1.00\r\n"));
     fs::write(fleet.path("payments.csv"), format!("\u{feff}Cart,ID,Amount\r\n{payments}\r\n")).unwrap();
     for _ in 0..2 {
-        assert!(reconcile("bar cluster.toml checkout payments.csv").contains("Lines: 1 answered, 20002 barred."));
+        let said = reconcile("bar cluster.toml checkout payments.csv");
+        assert!(said.contains("Lines: 1 answered, 20002 barred.") && said.contains("Refund no payment whose"));
     }
     fs::write(fleet.path("kept.csv"), "cart\nearly\nkept\n").unwrap();
     assert!(reconcile("sealed cluster.toml contents kept.csv").contains("Lines: 1 known, 1 marked."));
@@ -119,17 +120,18 @@ fn follow_the_manual(options: &str, shards: usize) {
 
     restock("first", 3);
     fs::write(fleet.path("items.csv"), "sku\nvase\n").unwrap();
-    let count = |unsold: u32| {
-        let counters = reconcile("counters cluster.toml units items.csv");
+    let count = |restocks: &str, unsold: u32| {
+        fs::write(fleet.path("restocks.csv"), format!("sku,identity,amount\n{restocks}")).unwrap();
+        let counters = reconcile("counters cluster.toml units items.csv --increments restocks.csv");
         fs::write(fleet.path("counts.csv"), format!("{}{unsold}\n", counters.trim_end())).unwrap();
     };
     // A restock comes between the count and its line.
-    count(0);
+    count("vase,first,3", 0);
     restock("late", 2);
     let said = fleet.fails("reconcile lower cluster.toml units counts.csv --program program.calm");
     assert!(said.contains("\tchanged\t"), "{said}");
     assert!(fleet.fails(&resume).contains("last said `changed` or `too_many_held` (1)"));
-    count(3);
+    count("vase,first,3\nvase,late,2", 3);
     assert!(reconcile("lower cluster.toml units counts.csv").contains("\"vase\" 4 3\tlowered\tit had 4"));
 
     let (all_but_one, _) = resume.trim().rsplit_once(' ').unwrap();
@@ -162,10 +164,14 @@ pub fn lose_and_recover(fleet: &Fleet, roles: &[&str]) {
         roles.iter().for_each(lose);
     }
     [1, 2].into_iter().for_each(|machine| fleet.start_prepared(machine));
+    force_recoveries(fleet, roles.len());
+}
+
+pub fn force_recoveries(fleet: &Fleet, shards: usize) {
     let founder = |status: Value| {
         status["shards"].as_array()?.iter().find_map(|it| it["recover_from"].as_str().map(String::from))
     };
-    for _ in roles {
+    for _ in 0..shards {
         fleet.ok(&format!("force-recover cluster.toml {} --accept-loss", wait_for(|| founder(fleet.status()))));
     }
     fleet.ok("status cluster.toml --ready --wait 600");

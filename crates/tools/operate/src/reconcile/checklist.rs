@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
-use becalm_node::{
-    Checklist, ChecklistChange, Correction, Finding, LastingEffect, Reconciliation, Version, WorkflowSummary,
-};
+use becalm_node::{Checklist, ChecklistChange, Correction, Finding, Reconciliation};
 
 use super::old_cluster::{OLD_CLUSTER, still_answers};
 use super::{HeldShard, TIME_LIMIT};
@@ -25,16 +23,17 @@ pub struct Needed {
     pub name: String,
     /// What it is, and how it is done.
     pub advice: String,
-    /// Whether it is needed only while some workflow has a take, which it may have sold in what was forgotten.
-    pub is_for_open_takes: bool,
-    /// The versions of other requests' workflows, whose takes do not count for that.
-    pub other_workflows: Vec<Version>,
+    /// It is needed only of a shard that has this receipt.
+    pub only_after: Option<Reconciliation>,
+    /// What its waiver allows, if no node could ever notice that.
+    pub risk: Option<String>,
 }
 
 /// Something that `resume` refuses without, unless it is waived by this name.
 pub struct Omission {
     pub name: String,
     pub words: String,
+    risk: Option<String>,
 }
 
 impl Admin<'_> {
@@ -82,40 +81,47 @@ impl Admin<'_> {
         };
         let old = old_nodes.first().map(|address| still_answers(address));
         let old = old.or_else(|| lists.iter().any(|(_, list)| list.has_met_old_cluster).then(has_answered));
-        let has_a_take = |(_, it): &(_, WorkflowSummary)| {
-            !it.takes.is_empty()
-                || it.pending_take.is_some()
-                || it.effects.iter().any(|it| matches!(it, LastingEffect::CommittedTake(_)))
-        };
-        let workflows =
-            if needed.iter().any(|it| it.is_for_open_takes) { self.examined_workflows()? } else { Vec::new() };
-        let takers = BTreeSet::from_iter(workflows.into_iter().filter(has_a_take).map(|(_, it)| it.version));
-        let applies =
-            |it: &&Needed| !it.is_for_open_takes || takers.iter().any(|taker| !it.other_workflows.contains(taker));
         let is_undone = |it: &&Needed| {
             let has_role = |shard: &HeldShard| self.cluster.nodes[shard.replicas[0] as usize].has_role(&it.role);
-            let lacks = |receipt| lists.iter().any(|(shard, list)| has_role(shard) && !list.done.contains(&receipt));
-            it.reconciliation.is_none_or(lacks)
+            let lacks = |receipt, done: &BTreeSet<_>| {
+                !done.contains(&receipt) && it.only_after.is_none_or(|it| done.contains(&it))
+            };
+            it.reconciliation
+                .is_none_or(|it| lists.iter().any(|(shard, list)| has_role(shard) && lacks(it, &list.done)))
         };
-        let undone = needed.iter().filter(applies).filter(is_undone).map(|Needed { name, advice, .. }| Omission {
-            name: name.clone(),
-            words: format!("{advice}, or give `--waive {name}`."),
-        });
-        Ok(old.map(|words| Omission { name: OLD_CLUSTER.into(), words }).into_iter().chain(undone).collect())
+        let mut undone =
+            Vec::from_iter(needed.iter().filter(is_undone).map(|Needed { name, advice, risk, .. }| Omission {
+                name: name.clone(),
+                words: format!(
+                    "{advice}, or give `--waive {name}`.{}",
+                    risk.as_ref().map_or(String::new(), |it| format!(" {it}"))
+                ),
+                risk: risk.clone(),
+            }));
+        undone.dedup_by(|one, other| one.name == other.name);
+        Ok(old
+            .map(|words| Omission { name: OLD_CLUSTER.into(), words, risk: None })
+            .into_iter()
+            .chain(undone)
+            .collect())
     }
 
     pub(super) fn refuse_omissions(&self, held: &[HeldShard], needed: &[Needed], waived: &[String]) -> Result<()> {
-        let names = Vec::from_iter(needed.iter().map(|it| &*it.name).chain([OLD_CLUSTER]));
+        let mut names = Vec::from_iter(needed.iter().map(|it| &*it.name).chain([OLD_CLUSTER]));
+        names.dedup();
         if let Some(unknown) = waived.iter().find(|it| !names.contains(&it.as_str())) {
             bail!("nothing was resumed, since there is no {unknown:?} to waive. There are {}", names.join(", "));
         }
-        let mut left = self.omissions(held, needed)?;
-        left.retain(|it| !waived.contains(&it.name));
+        let (accepted, left): (Vec<_>, Vec<_>) =
+            self.omissions(held, needed)?.into_iter().partition(|it| waived.contains(&it.name));
         ensure!(
             left.is_empty(),
             "nothing was resumed, since what the cluster has forgotten could happen a second time:{}",
             String::from_iter(left.iter().map(|it| format!("\n  {}", it.words)))
         );
+        for (name, risk) in accepted.iter().filter_map(|it| Some((&it.name, it.risk.as_ref()?))) {
+            eprintln!("warning: you have waived `{name}`. {risk}");
+        }
         Ok(())
     }
 }

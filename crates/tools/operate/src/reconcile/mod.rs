@@ -2,6 +2,7 @@
 
 mod checklist;
 mod in_flight;
+mod listings;
 mod obstacles;
 mod old_cluster;
 mod restored;
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
-pub use becalm_node::{ChecklistChange, Correction, Finding, Reconciliation, ResolveRefusal};
+pub use becalm_node::{ChecklistChange, Correction, Finding, Increment, KeyPage, Reconciliation, ResolveRefusal};
 use becalm_node::{Corrections, ListedKeys, MAX_BODY, NodeId, Status, Version, WorkflowSummary};
 pub use checklist::{Needed, Omission};
 pub use in_flight::Answered;

@@ -2,5 +2,6 @@
 
 pub mod cuts;
 pub mod export;
+pub mod keys;
 pub mod operator;
 pub mod reconcile;
