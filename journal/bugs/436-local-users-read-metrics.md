@@ -27,4 +27,9 @@ Another user's scraper gets 401 until it is given the token. Each scrape takes o
 An independent check of row K23 found that such a proxy gave the metrics to its clients, who cannot read the key.
 A request with `Forwarded`, `Via`, `X-Real-IP` or any `X-Forwarded-` header now needs the token, whoever owns its socket. `a_client_of_the_own_users_proxy_needs_the_token_for_the_metrics` failed before.
 
-**Still open:** a relay that adds no header sends the bytes that `curl` would, from a socket of the same user. To refuse it is to refuse `curl`, which was tried, as above. `so_does_a_client_of_a_relay_that_adds_no_header` is expected to fail.
+A relay that adds no header sends the bytes that `curl` would, from a socket of the same user, so no test of the client can tell them apart.
+
+## Outcome
+Fixed by removing the exception: every client needs the token, and the query of the kernel and the list of proxies' headers are gone. `becalm metrics CLUSTER NODE` takes the place of `curl`,
+and also works from another machine. The cost is the one that was met before: a script that reads `/metrics` with no token gets 401.
+The test is `a_client_of_a_relay_that_adds_no_header_needs_the_token_for_the_metrics`, which was the expected failure.

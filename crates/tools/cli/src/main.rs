@@ -24,6 +24,7 @@ mod fuzz;
 mod https;
 mod init;
 mod load;
+mod metrics;
 mod new;
 mod optimise;
 mod prepare;
@@ -100,6 +101,8 @@ enum Command {
     Rollback(rollback::Args),
     /// Show how a cluster is: nodes, leaders, lagging replicas, hot keys, and whatever needs an operator
     Status(status::Args),
+    /// Print one node's metrics
+    Metrics(metrics::Args),
     /// List the requests that are past their `once` and have no answer yet
     Workflows(workflows::Args),
     /// End workflows that are waiting. One that has changed something must be abandoned
@@ -154,6 +157,7 @@ fn main() -> ExitCode {
         Command::Upgrade(args) => upgrade::run(args),
         Command::Rollback(args) => rollback::run(args),
         Command::Status(args) => status::run(args),
+        Command::Metrics(args) => metrics::run(args),
         Command::Workflows(args) => workflows::run(args),
         Command::Cancel(args) => cancel::run(args),
         Command::Resolve(args) => resolve::run(args),

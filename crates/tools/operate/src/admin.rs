@@ -102,6 +102,17 @@ impl<'a> Admin<'a> {
         Ok(status.served_after_rollback)
     }
 
+    /// A node's page for Prometheus.
+    pub fn metrics(&self, node: &Node) -> Result<String> {
+        ensure!(!node.is_retired, "it has left the cluster");
+        let authorization = format!("Bearer {}", self.key.metrics_token());
+        let mut response = self.ports.send(node, "GET", "/metrics", Some(&authorization), b"")?;
+        let (status, page) = (response.status().as_u16(), response.body_mut().read_to_string()?);
+        ensure!(status != 401, "it has another `admin_key` than {}", self.cluster.secrets_file().display());
+        ensure!(status == 200, "it answered {status}: {page:?}");
+        Ok(page)
+    }
+
     pub fn with_each<T: Send>(&self, request: impl Fn(&Node) -> T + Sync) -> Vec<T> {
         at_once(&self.cluster.nodes, request)
     }

@@ -175,10 +175,7 @@ impl Server {
         let key = ConnectionKey { id: connection_id, serial: self.accepted };
         let Ok(mut socket) = Socket::new(stream, registry, self.source.token(connection_id)) else { return };
         socket.assume_readable();
-        let mut socket = Transport::new(socket, self.tls.clone());
-        if matches!(self.source, crate::net::Source::Admin) {
-            socket.identify_client();
-        }
+        let socket = Transport::new(socket, self.tls.clone());
         self.connections.insert(Connection::new(now, socket, key, over_limit, Parser::new(self.own_name.clone())));
         self.enqueue(arrived, connection_id);
     }

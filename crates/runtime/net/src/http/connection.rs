@@ -345,12 +345,9 @@ impl Connection {
         // What follows a malformed head or chunk is a body, which a proxy has passed on unexamined.
         let is_first = !self.answered && self.parser.held() == 0;
         let begins_http2 = is_first && rest.starts_with(PREFACE_START) && !self.parser.is_closed_to_pages();
-        let parsed = self.parser.parse(&mut rest, |request, marks| {
-            // The user who owns the socket is then the proxy's, and not its client's.
-            let is_a_stranger = marks.is_relayed && caller.privacy == super::Privacy::OwnUser;
-            let privacy = if is_a_stranger { super::Privacy::NotNeeded } else { caller.privacy };
-            handler(Caller { has_a_bad_host: marks.has_a_bad_host, privacy, ..caller }, request)
-        });
+        let parsed = self
+            .parser
+            .parse(&mut rest, |request, has_a_bad_host| handler(Caller { has_a_bad_host, ..caller }, request));
         self.input = rest.to_vec();
 
         let (mode, response) = match parsed {

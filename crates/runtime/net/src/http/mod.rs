@@ -8,7 +8,6 @@
 mod accepting;
 mod admission;
 mod browsers;
-mod client_user;
 mod connection;
 mod date;
 mod eviction;

@@ -25,15 +25,6 @@ impl ResponseMode {
     pub const LAST: ResponseMode = ResponseMode { close: true, old: false, head_only: false };
 }
 
-/// What a request's headers say of its way here.
-#[derive(Clone, Copy)]
-pub struct Marks {
-    /// See [`super::Caller::has_a_bad_host`].
-    pub has_a_bad_host: bool,
-    /// Whether a proxy says that it has passed the request on. Only a port that is closed to web pages looks for that.
-    pub is_relayed: bool,
-}
-
 pub enum Parsed<T> {
     Request(ResponseMode, T),
     /// If `expects_continue`, the client is waiting for `100 Continue`.
@@ -56,7 +47,7 @@ struct Partial {
     target: String,
     authorization: Option<Vec<u8>>,
     mode: ResponseMode,
-    marks: Marks,
+    has_a_bad_host: bool,
     /// `None` once it is too large. The rest is then read and dropped, which keeps the connection usable.
     body: Option<Vec<u8>>,
     next: Next,
@@ -75,7 +66,7 @@ enum Next {
 struct Head<'a> {
     request: Request<'a>,
     mode: ResponseMode,
-    marks: Marks,
+    has_a_bad_host: bool,
     next: Next,
     expects_continue: bool,
 }
@@ -96,8 +87,9 @@ impl Parser {
         self.own_name.is_some()
     }
 
-    /// Takes what it can from the front of `input`, up to the end of one request, which it passes to `handle`.
-    pub fn parse<T>(&mut self, input: &mut &[u8], handle: impl FnOnce(Request, Marks) -> T) -> Parsed<T> {
+    /// Takes what it can from the front of `input`, up to the end of one request, which it passes to `handle`,
+    /// with whether it [has a bad host](super::Caller::has_a_bad_host).
+    pub fn parse<T>(&mut self, input: &mut &[u8], handle: impl FnOnce(Request, bool) -> T) -> Parsed<T> {
         self.try_parse(input, handle).unwrap_or_else(Parsed::Malformed)
     }
 
@@ -111,7 +103,7 @@ impl Parser {
     fn try_parse<T>(
         &mut self,
         input: &mut &[u8],
-        handle: impl FnOnce(Request, Marks) -> T,
+        handle: impl FnOnce(Request, bool) -> T,
     ) -> Result<Parsed<T>, Malformed> {
         let (mut partial, expects_continue) = match self.partial.take() {
             Some(partial) => (partial, false),
@@ -124,7 +116,10 @@ impl Parser {
                     && length <= input.len().min(MAX_BODY) as u64
                 {
                     let body = input.split_off(..length as usize);
-                    return Ok(Parsed::Request(head.mode, handle(Request { body, ..head.request }, head.marks)));
+                    return Ok(Parsed::Request(
+                        head.mode,
+                        handle(Request { body, ..head.request }, head.has_a_bad_host),
+                    ));
                 }
                 (Box::new(Partial::new(&head)), head.expects_continue)
             }
@@ -135,7 +130,7 @@ impl Parser {
         }
         let Partial { method, target, authorization, mode, body, .. } = &*partial;
         let request = Request { method, target, authorization: authorization.as_deref(), body: body.as_deref() };
-        Ok(Parsed::Request(*mode, handle(request, partial.marks)))
+        Ok(Parsed::Request(*mode, handle(request, partial.has_a_bad_host)))
     }
 }
 
@@ -156,14 +151,7 @@ fn take_head<'a>(input: &mut &'a [u8], own_name: Option<&str>) -> Result<Option<
         let detail = "Send no Origin, and call this machine by its IP address or as the cluster file does.";
         return Err(Response::problem(403, "forbidden", detail));
     }
-    let mut interpreted = interpret(&head)?;
-    interpreted.marks.is_relayed = own_name.is_some() && head.headers.iter().any(is_of_a_proxy);
-    Ok(Some(interpreted))
-}
-
-fn is_of_a_proxy(header: &httparse::Header) -> bool {
-    let name = header.name.to_ascii_lowercase();
-    ["forwarded", "via", "x-real-ip"].contains(&&*name) || name.starts_with("x-forwarded-")
+    interpret(&head).map(Some)
 }
 
 /// Whether an LF has no CR before it. The loop has no early exit, so that the compiler can vectorize it.
@@ -208,7 +196,7 @@ fn interpret<'a>(head: &httparse::Request<'_, 'a>) -> Result<Head<'a>, Malformed
     Ok(Head {
         request: Request { method, target: origin_form(head.path.unwrap_or_default())?, authorization, body: None },
         mode: ResponseMode { close: close || (old && !keep_alive), old, head_only: method == "HEAD" },
-        marks: Marks { has_a_bad_host: !host.map_or(old, is_a_host), is_relayed: false },
+        has_a_bad_host: !host.map_or(old, is_a_host),
         next: framing.unwrap_or(Next::Bytes(0)),
         expects_continue,
     })
@@ -260,7 +248,7 @@ impl Partial {
             target: head.request.target.into(),
             authorization: head.request.authorization.map(Vec::from),
             mode: head.mode,
-            marks: head.marks,
+            has_a_bad_host: head.has_a_bad_host,
             body: (!matches!(head.next, Next::Bytes(length) if length > MAX_BODY as u64)).then(Vec::new),
             next: head.next,
         }

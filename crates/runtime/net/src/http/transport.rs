@@ -37,8 +37,6 @@ pub struct Offer {
 pub enum Privacy {
     /// The server has no certificate, or the client is on its machine and has not asked for TLS.
     NotNeeded,
-    /// The client has not asked for TLS, and is a process of the server's own user on its machine.
-    OwnUser,
     Encrypted,
     /// A client on another machine has declined TLS, so anyone on the path can.
     Exposed,
@@ -92,14 +90,6 @@ pub fn configure(https: &Https, protocols: &[&str]) -> anyhow::Result<Arc<Server
 impl Transport {
     pub fn new(socket: Socket, offer: Option<Offer>) -> Transport {
         Transport { socket, offer, privacy: Privacy::NotNeeded, tls: None }
-    }
-
-    /// Finds out whether the privacy is [`Privacy::OwnUser`], which takes some system calls.
-    pub fn identify_client(&mut self) {
-        let user = || super::client_user::of(self.stream().peer_addr()?, self.stream().local_addr()?);
-        if user().is_ok_and(|user| user == crate::os::user()) {
-            self.privacy = Privacy::OwnUser;
-        }
     }
 
     /// Reads once, and returns what that gave, which may be nothing. The end of the stream is an error.

@@ -1,7 +1,7 @@
 //! What the admin port refuses before it looks for a signature, so that a cluster with TLS shows the network nothing.
 //!
 //! Only `/ready` and `/badge` are answered to another machine in the clear, since probes have no credential. The metrics
-//! show the amount of business, so all but the node's own user need a token. That is not the `admin_key`, which would
+//! show the amount of business, so they need a token. That is not the `admin_key`, which would
 //! let a scraper give commands.
 
 use becalm_cluster::Key;
@@ -25,9 +25,9 @@ impl Access {
                 let detail = "From another machine, all but /ready takes HTTPS. See `becalm deploy prometheus`.";
                 Some(Response::problem(400, "invalid", detail))
             }
-            (Privacy::OwnUser, _) => None,
             (_, "/metrics") if !token.is_some_and(|token| self.key.is_metrics_token(token)) => {
-                Some(Response::problem(401, "unauthorized", "Send the token that `becalm deploy prometheus` writes."))
+                let detail = "Run `becalm metrics`, or send the token that `becalm deploy prometheus` writes.";
+                Some(Response::problem(401, "unauthorized", detail))
             }
             _ => None,
         }
@@ -62,7 +62,7 @@ mod tests {
     }
 
     #[test]
-    fn another_user_of_the_nodes_machine_needs_the_token_for_the_metrics() {
+    fn a_client_on_the_nodes_machine_needs_the_token_for_the_metrics() {
         assert_eq!(refusal(Privacy::NotNeeded, "/metrics", ""), Some(401), "the metrics are open");
     }
 }

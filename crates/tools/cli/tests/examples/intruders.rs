@@ -64,8 +64,11 @@ fn neither_a_web_page_nor_a_local_user_can_resolve_a_call() {
             assert_eq!(status(request, &host, body), "401");
             assert_eq!(status(request, &format!("{host}\r\nAuthorization: Bearer "), body), "401");
         }
+        let secrets = becalm_cluster::Cluster::load(&fleet.path("cluster.toml")).unwrap().load_secrets().unwrap();
+        let token = secrets.admin_key.metrics_token();
         for request in ["GET /ready", "GET /metrics"] {
-            assert_eq!([status(request, &host, ""), status(request, "Host: rebound.example", "")], ["200", "403"]);
+            let at = |host: &str| status(request, &format!("{host}\r\nAuthorization: Bearer {token}"), "");
+            assert_eq!([at(&host), at("Host: rebound.example")], ["200", "403"]);
         }
     }
     let (file, key) = (with_another(&fleet, "admin_key", WRONG_KEY), stuck["idempotency_key"].as_str().unwrap());
@@ -101,10 +104,17 @@ fn a_client_of_the_own_users_proxy_needs_the_token_for_the_metrics() {
     }
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "a relay's client has the metrics")]
-fn so_does_a_client_of_a_relay_that_adds_no_header() {
+fn the_command_prints_a_nodes_metrics() {
+    let fleet = Fleet::running();
+    assert!(fleet.ok("metrics . desk-1").contains("\nbecalm_held 0\n"));
+    assert!(fleet.fails("metrics . desk-9").contains("desk-9"));
+    fleet.stop(1);
+    assert!(fleet.fails("metrics . desk-1").contains("cannot ask `desk-1`"));
+}
+
+#[test]
+fn a_client_of_a_relay_that_adds_no_header_needs_the_token_for_the_metrics() {
     let (fleet, relay) = (Fleet::running(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let (address, node) = (relay.local_addr().unwrap().to_string(), TcpStream::connect(fleet.admin(1)).unwrap());
     std::thread::spawn(move || {
@@ -116,7 +126,7 @@ fn so_does_a_client_of_a_relay_that_adds_no_header() {
         });
     });
     let response = exchange(&address, "GET /metrics", "Host: localhost", "");
-    assert!(!response.starts_with("HTTP/1.1 200"), "a relay's client has the metrics");
+    assert!(response.starts_with("HTTP/1.1 401"), "a relay's client has the metrics");
 }
 
 #[test]
