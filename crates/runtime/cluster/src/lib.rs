@@ -202,6 +202,12 @@ pub struct Cluster {
     /// or the load balancer, reach the gateways over a network that is not trusted. See `journal/http2.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub https: Option<Https>,
+    /// Whether clients may be served in the clear off loopback. A file from before release 0.6.0 does not say, and they are.
+    ///
+    /// It saves keeping a certificate. It is off because whoever is on the path can read clients' tokens. Turn it on behind a
+    /// load balancer that ends TLS, on a network that you trust. There is no gain to measure. See `journal/clear-text.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clear_text: Option<bool>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub settings: BTreeMap<String, SettingValue>,
     #[serde(rename = "machine")]
@@ -257,6 +263,21 @@ pub struct Node {
 }
 
 impl Cluster {
+    /// Whether a port on this address would serve other machines in the clear, although nobody has said that it may.
+    pub fn lacks_consent_to_clear_text(&self, address: SocketAddr) -> bool {
+        !address.ip().to_canonical().is_loopback() && !self.trust_network && self.clear_text != Some(true)
+    }
+
+    /// What the operator must be told if gateways or fronts on these addresses would do so.
+    pub fn warning_of_clear_text(&self, addresses: impl IntoIterator<Item = SocketAddr>) -> Option<String> {
+        let address = addresses.into_iter().find(|&it| self.https.is_none() && self.lacks_consent_to_clear_text(it))?;
+        Some(format!(
+            "{} at {address} in the clear, where whoever is on the path can read their tokens. Add `[https]` to the cluster \
+             file, or put `clear_text = true` at its top if you trust that path",
+            if self.clear_text.is_none() { "clients are served" } else { "no node will start to serve clients" }
+        ))
+    }
+
     /// Reads a cluster file, and follows the map beside it if there is one.
     pub fn load(path: &Path) -> Result<Cluster, Error> {
         Cluster::load_with_map(path, &Cluster::map_beside(path))

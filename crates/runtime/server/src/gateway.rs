@@ -27,6 +27,10 @@ impl Gateway {
         registry: &Registry,
     ) -> anyhow::Result<Option<Gateway>> {
         let Some(address) = setup.node().http else { return Ok(None) };
+        if let Some(warning) = setup.cluster.warning_of_clear_text([address]) {
+            anyhow::ensure!(setup.cluster.clear_text.is_none(), warning);
+            tracing::warn!("{warning}");
+        }
         let (memory, files) = (setup.for_clients(setup.memory), setup.for_clients(sockets));
         // The limit on buffers is set at each iteration, from the node's account of memory.
         let limits = Limits {

@@ -49,7 +49,10 @@ pub fn on_machines(
     let below = backup.file.tls.clone().filter(|it| it.components().all(|it| matches!(it, Normal(_) | CurDir)));
     let tls = (!backup.file.trust_network).then(|| below.unwrap_or("certificates".into()));
     let agent_port = backup.file.agent_port.filter(|_| backup.of_up.is_none());
-    let mut fresh = Cluster { machines, nodes: Vec::new(), tls, agent_port, ..backup.file.clone() };
+    // A file that does not say goes on serving in the clear only if it has done so.
+    let was_in_the_clear = backup.file.warning_of_clear_text(living().filter_map(|node| node.http)).is_some();
+    let clear_text = backup.file.clear_text.or((!was_in_the_clear).then_some(false));
+    let mut fresh = Cluster { machines, nodes: Vec::new(), tls, agent_port, clear_text, ..backup.file.clone() };
     place(&mut fresh, &roles, &tiers, &counts, Some(&fronts), ports)?;
 
     let mut vacant = fresh.layout(&roles)?.tiers.concat();

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use becalm_cluster::Cluster;
 use becalm_operate::routing::{RoutingMap, haproxy};
 
 use crate::routes::{Follower, Source, read_own, write_privately};
@@ -20,6 +21,14 @@ pub struct Args {
     /// Where a new configuration takes clients [default: 0.0.0.0:80, or 127.0.0.1:8000 if the gateways are on loopback]
     #[arg(long, value_name = "ADDRESS:PORT")]
     listen: Option<SocketAddr>,
+    /// Have a new configuration serve HTTPS, with this PEM file of your site's certificates and key [default port: 443]
+    #[arg(long, value_name = "FILE")]
+    certificate: Option<PathBuf>,
+    /// Have a new configuration serve other machines without TLS
+    // This is for a balancer behind another that ends TLS. It is off because whoever is on the path can read clients' tokens.
+    // There is no gain to measure. See `journal/clear-text.md`.
+    #[arg(long, conflicts_with = "certificate")]
+    clear_text: bool,
     /// Keep running. Write the files and run this shell command now, and whenever the cluster or its program changes
     #[arg(long, value_name = "COMMAND")]
     reload: Option<String>,
@@ -36,8 +45,15 @@ pub fn run(args: Args) -> Result<()> {
                 "{shown} exists, so edit its `bind` in place of --listen"
             );
         }
-        let address = listen.take().unwrap_or_else(|| default_address(map));
-        let old = old.unwrap_or_else(|| map.haproxy_starter(address));
+        let address = listen.take().unwrap_or_else(|| default_address(map, args.certificate.is_some()));
+        let old = match old {
+            Some(old) => {
+                let is_ignored = args.certificate.is_some() && !old.contains(" ssl crt ");
+                ensure!(!is_ignored, "{shown} exists, so edit its `bind` in place of --certificate");
+                old
+            }
+            None => map.haproxy_starter(binding(&args, address)?),
+        };
         let new = map.haproxy(&old).with_context(|| format!("cannot bring {shown} up to date"))?;
         write_privately(&args.to.with_file_name(map.haproxy_map_name()), &map.haproxy_map())?;
         write_privately(&args.to, &new)?;
@@ -49,13 +65,33 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
+/// What follows `bind` in a new configuration.
+fn binding(args: &Args, address: SocketAddr) -> Result<String> {
+    if let Some(file) = &args.certificate {
+        let path = std::path::absolute(file)?.display().to_string();
+        ensure!(file.is_file(), "there is no file {path}");
+        ensure!(!path.contains(['\'', '\n']), "HAProxy cannot be given the path {path:?}");
+        return Ok(format!("{address} ssl crt '{path}'"));
+    }
+    let cluster = args.source.cluster.load()?;
+    // Gateways serve in the clear just so that a balancer can end TLS, so that consent is not the balancer's.
+    let cluster = Cluster { clear_text: cluster.clear_text.and(Some(false)), ..cluster };
+    if !args.clear_text && cluster.lacks_consent_to_clear_text(address) {
+        let words = "at this address HAProxy serves other machines in the clear, where whoever is on the path can read \
+                     clients' tokens. Give --certificate, or --clear-text if you trust that path";
+        ensure!(cluster.clear_text.is_none(), words);
+        eprintln!("warning: {words}");
+    }
+    Ok(address.to_string())
+}
+
 /// A service that only its own machine can reach must not become public unasked.
-fn default_address(map: &RoutingMap) -> SocketAddr {
+fn default_address(map: &RoutingMap, has_tls: bool) -> SocketAddr {
     let is_private = map.gateways.iter().all(|gateway| {
         gateway
             .address
             .parse()
             .map_or(gateway.address.starts_with("localhost:"), |it: SocketAddr| it.ip().is_loopback())
     });
-    if is_private { ([127, 0, 0, 1], 8000).into() } else { ([0; 4], 80).into() }
+    if is_private { ([127, 0, 0, 1], 8000).into() } else { ([0; 4], if has_tls { 443 } else { 80 }).into() }
 }

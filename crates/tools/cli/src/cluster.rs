@@ -170,6 +170,7 @@ pub fn run(args: Args) -> Result<()> {
         tls: (!args.trust_network).then(|| "certificates".into()),
         trust_network: args.trust_network,
         https: args.https.checked()?,
+        clear_text: Some(args.https.clear_text),
         settings: all_settings(&args, &loaded.program)?,
         machines: parse_machines(&list.with_context(|| format!("cannot read {}", args.machines.display()))?)?,
         nodes: Vec::new(),
@@ -188,6 +189,7 @@ pub fn run(args: Args) -> Result<()> {
     // Nothing has used the secrets, and they would be in the next attempt's way.
     let written = written.inspect_err(|_| _ = std::fs::remove_file(&secrets));
     written.with_context(|| format!("cannot write {}", args.out.display()))?;
+    https::warn_of_clear_text(&cluster);
     print_places(&cluster, &roles)
 }
 

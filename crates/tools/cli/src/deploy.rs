@@ -62,11 +62,12 @@ pub fn run(Args { target, out }: Args) -> Result<()> {
             )
         }
         Target::Systemd { cluster, .. } => systemd::files(&cluster.load()?),
-        Target::Kubernetes { cluster, program, image, disk } => kubernetes::files(
-            &cluster.load()?,
-            &load_leniently(&program)?.program,
-            &kubernetes::Options { image, disk },
-        )?,
+        Target::Kubernetes { cluster, program, image, disk } => {
+            let cluster = cluster.load()?;
+            // Every pod listens off loopback.
+            cluster.warning_of_clear_text([([0; 4], 8080).into()]).inspect(|warning| eprintln!("warning: {warning}"));
+            kubernetes::files(&cluster, &load_leniently(&program)?.program, &kubernetes::Options { image, disk })?
+        }
         Target::Prometheus { cluster, kubernetes: true } => {
             prometheus::files(&cluster.load()?, kubernetes::admin_endpoint)?
         }

@@ -1,7 +1,7 @@
 //! The options that give gateways and fronts a certificate for their clients.
 
 use anyhow::Result;
-use becalm_cluster::Https;
+use becalm_cluster::{Cluster, Https};
 use std::path::{PathBuf, absolute};
 
 #[derive(clap::Args)]
@@ -14,6 +14,15 @@ pub struct Args {
     /// The private key of that certificate, in PEM form and without a passphrase
     #[arg(long, value_name = "FILE", requires = "https_certificate")]
     https_key: Option<PathBuf>,
+    /// Serve clients on other machines without TLS, as behind a load balancer on a network that you trust
+    // This sets `Cluster::clear_text`, which says what it gains, why it is off, and when to turn it on.
+    #[arg(long)]
+    pub clear_text: bool,
+}
+
+pub fn warn_of_clear_text(cluster: &Cluster) {
+    let addresses = cluster.nodes.iter().filter(|node| !node.is_retired).filter_map(|node| node.http);
+    cluster.warning_of_clear_text(addresses).inspect(|warning| eprintln!("warning: {warning}"));
 }
 
 impl Args {

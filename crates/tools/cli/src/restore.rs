@@ -186,6 +186,7 @@ fn plan(args: Plan) -> Result<()> {
         println!("{}\t{}\t{}\t{http}", node.name, printable(&node.role), node.machine);
     }
     announce(&backup, &cluster);
+    crate::https::warn_of_clear_text(&cluster);
     if cluster.map.is_some() {
         println!("Every machine needs {} too, and its nodes must be run by `start` or by an agent.", map.display());
     }

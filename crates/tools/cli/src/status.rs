@@ -55,7 +55,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    report_on(&args, args.cluster.load()?)
+    let cluster = args.cluster.load()?;
+    crate::https::warn_of_clear_text(&cluster);
+    report_on(&args, cluster)
 }
 
 fn report_on(args: &Args, cluster: becalm_cluster::Cluster) -> Result<()> {

@@ -57,6 +57,7 @@ pub fn run(
     let settings = settings.values(&loaded.program)?;
     let folder = loaded.source.path.with_file_name(".");
     let (placement, shape::Args { groups, fronts, .. }) = (shape.placement(), shape);
+    let clear_text = https.clear_text;
     let (dir, https) = (build.dir(&loaded), https.checked()?);
     let serve = served_in_place_of(&dir, &loaded.source.text)?;
     let options = becalm_launch::Options {
@@ -65,6 +66,7 @@ pub fn run(
         listen,
         endpoints: Endpoints { host, first_port },
         https,
+        clear_text,
         settings,
         sources,
         serve,

@@ -53,6 +53,7 @@ pub struct Options {
     pub listen: Option<SocketAddr>,
     pub endpoints: Endpoints,
     pub https: Option<Https>,
+    pub clear_text: bool,
     pub settings: Values,
     /// Where each of the `settings` came from.
     pub sources: BTreeMap<String, becalm_cluster::SettingValue>,
@@ -99,6 +100,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     let private = options.sources.iter().filter(|it| restored::is_elsewhere(it.1)).map(|it| it.0.clone()).collect();
     let (mut settings, listen) =
         (Settings::new(program, &options.settings, &private, &past), options.listen.or(past.listen()));
+    check_clear_text(&cluster, listen)?;
     let endpoints = options.endpoints.or(past.endpoints());
     // A restore leaves the old cluster its addresses, so that it is found there if it starts again.
     let mut addresses = Addresses::of(&counted, endpoints);
@@ -228,6 +230,16 @@ fn claim(dir: &Path) -> Result<File> {
     Ok(lock)
 }
 
+fn check_clear_text(cluster: &Cluster, listen: Option<SocketAddr>) -> Result<()> {
+    if cluster.warning_of_clear_text(listen).is_some() {
+        let words = "this --listen serves other machines in the clear, where whoever is on the path can read clients' tokens. \
+                     Give --https-certificate and --https-key, or --clear-text if you trust that path";
+        ensure!(cluster.clear_text.is_none(), words);
+        eprintln!("warning: {words}");
+    }
+    Ok(())
+}
+
 /// Fails if another copy of the cluster has taken this one's place. None can do so for as long as the result lives.
 fn claim_copy(cluster: &mut Cluster, witness: &Witness, said: Option<Provenance>) -> Result<Option<File>> {
     let list = Cache::open()?.count_of(&cluster.name).with_added_extension("copies");
@@ -260,6 +272,7 @@ fn furnish(dir: &Path) -> Result<()> {
 
 fn without_nodes(program: &str, sizes: &Sizes, before: Option<Cluster>, options: &Options) -> Result<Cluster> {
     let groups = options.groups.or(Some(sizes.groups));
+    let clear_text = options.clear_text.then_some(true).or(before.as_ref().map_or(Some(false), |it| it.clear_text));
     let cluster =
         before.unwrap_or(Cluster { name: new_cluster_name(program)?, version: 1, groups, ..Cluster::default() });
     if let Some(asked) = options.groups.filter(|&asked| asked != cluster.groups()) {
@@ -279,6 +292,7 @@ fn without_nodes(program: &str, sizes: &Sizes, before: Option<Cluster>, options:
         version,
         groups,
         https,
+        clear_text,
         quiet_seconds,
         memory,
         serve,

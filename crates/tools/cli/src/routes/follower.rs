@@ -31,7 +31,7 @@ const LONG_SILENCE: Duration = Duration::from_secs(30);
 #[derive(clap::Args)]
 pub struct Source {
     #[command(flatten)]
-    cluster: Existing,
+    pub cluster: Existing,
     /// The program, for a cluster that is not running yet [default: the one that its nodes serve]
     #[arg(long, value_name = "PATH")]
     program: Option<PathBuf>,

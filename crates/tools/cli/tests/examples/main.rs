@@ -7,6 +7,7 @@ mod admin_tls;
 mod backups;
 mod chat;
 mod checked_files;
+mod clear_text;
 mod client;
 mod cluster;
 mod cut_responses;

@@ -23,7 +23,7 @@ const WANTS_TLS: &str =
 
 impl RoutingMap {
     /// A new configuration, which [`RoutingMap::haproxy`] completes.
-    pub fn haproxy_starter(&self, listen: std::net::SocketAddr) -> String {
+    pub fn haproxy_starter(&self, listen: impl std::fmt::Display) -> String {
         let tls = if self.https { format!("    {TLS_LINE}\n") } else { String::new() };
         let lost = "http-after-response set-status 504 if { status 502 } { res.hdr(gateway-lost) -m found }";
         format!("{STARTER}{tls}\nfrontend service\n    bind {listen}\n    {lost}\n{BEGIN}\n{END}\n")
