@@ -39,6 +39,22 @@ Silence is no proof, and [nothing stronger exists](bugs/1461-old-cluster-charges
 `reconcile list` says what that states, and prints it in the command that the manual has always told the operator to run. Leaving it out of that command would have broken every
 script that follows the manual, and its author would have added the option once, for good. It is no `--waive`, since a waiver also passes an old cluster that answers.
 
+## Backups
+A backup is a copy too, and keeps what is erased after it ([1382](bugs/1382-erased-bytes-outstay-their-time.md)). Each image notes its node's `within`, and how long ago its last whole purge began.
+The oldest erasure that it may lack is older than that by the sweep of answers, which `status` lets take half of `within`. So the deadline is the cut, plus half of `within`, less the greatest of those ages.
+The latest backup's `within` counts for earlier ones too, since an edit may have added or shortened it. One that has no age is given the longest time between purges, a quarter of `within`.
+
+| Option | Why not |
+| --- | --- |
+| The cut plus `within`, less the age of the files | This was the plan. It forgets the sweep, which deletes an erased answer only later. |
+| Dropping overdue backups | A wrong clock would delete all but one. |
+| Refusing to restore one, or to drill it | It may be the only copy, and a refused drill invites a real restore, which calls services. |
+| Holding only an overdue drill | A drill of any age would serve a key that has been told 410. One rule covers both, and needs no clock. |
+| A key of encryption for each erasable key | The backups of those keys have the same problem. |
+
+Only a command that is given the place can report on it. So a place that gets no more backups is named only when it is listed.
+
 ## Cost
+With a `within` of 30 days, a backup can be kept for 7 to 15. A drill of a program that erases needs the list of erasures, or a waiver.
 A script that writes its own `resume` for a restore on machines needs the option. Two copies of one folder no longer run at once, and `--moved` is refused while the copy that it would replace runs.
 `--moved` takes over even for a restore that is still held, since this cache cannot know that. Nodes that are started by hand take no lock, and are found only at the addresses in `old_nodes`.

@@ -130,7 +130,7 @@ pub struct Cluster {
     /// The id that `becalm restore` gave the cluster. No node, data folder or map that has another, or none, can join it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore: Option<String>,
-    /// Whether the restore is only a drill. Its nodes call no service, so it may be resumed with nothing reconciled.
+    /// Whether the restore is only a drill. Its nodes call no service, so only its erasures must be reconciled.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drill: bool,
     /// The admin port of each node of the cluster that was backed up, as `HOST:PORT`. A restore is not resumed while one answers.

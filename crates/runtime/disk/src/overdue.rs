@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::MutexGuard;
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
+
 use super::DiskState;
 use super::files::paths_in;
 use super::leftovers::Leftovers;
@@ -25,6 +27,14 @@ pub struct Ages {
     pub images: Option<Age>,
     /// The folders that no purge reaches.
     others: Vec<(PathBuf, Age)>,
+}
+
+/// How far a node's purges had come when an image was asked for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Purging {
+    pub within: Duration,
+    /// How long before then a deletion may have been made that the image's files still lack.
+    pub unpurged: Duration,
 }
 
 impl Default for Age {
@@ -55,6 +65,12 @@ impl Ages {
         let own = own.into_iter().filter_map(|(name, age)| Some((data.join(name), age?)));
         let old = own.chain(self.others.iter().cloned()).filter(|(_, age)| age.get() > self.within / 4 * quarters);
         old.map(|(path, _)| path.display().to_string()).collect()
+    }
+
+    /// `None` at a node that can have no erased keys.
+    pub fn purging(&self) -> Option<Purging> {
+        let unpurged = self.store.get().max(self.log.get());
+        (self.within != Duration::MAX).then_some(Purging { within: self.within, unpurged })
     }
 
     /// Whether a purge has been due since the images began to be pinned.

@@ -13,6 +13,7 @@
 //! | Copies what the place lacks of those | `take` |
 //! | Chooses the files' names, and lists the backup | `upload` |
 //! | Verifies backups, and drops them | `tend` |
+//! | Says by when each must be dropped, if the program erases | `deadline` |
 //! | Places a backup's nodes on other machines | `replan` |
 //! | Writes their data folders, and recovers their shards | `restore` |
 
@@ -21,6 +22,7 @@
 extern crate anstream;
 
 mod cut;
+mod deadline;
 mod lock;
 mod manifest;
 mod notes;
@@ -37,6 +39,7 @@ mod upload;
 
 use std::sync::Mutex;
 
+pub use deadline::Deadline;
 pub use manifest::{Backup, Program};
 pub use place::Place;
 pub use progress::mebibytes;

@@ -49,7 +49,16 @@ pub fn run(args: Args) -> Result<()> {
         "The backup has {size} of {} replicas. That took {seconds:.1} s, and {copied} were new.",
         backup.replicas()
     );
+    backup.deadline(None).inspect(|deadline| eprintln!("It has data that may be erased, so drop it by {deadline}."));
     println!("{}", backup.id);
+    let overdue = backup.overdue_before(&place).context("the backup is saved, but the earlier ones cannot be read")?;
+    ensure!(
+        overdue.is_empty(),
+        "the backup is saved, but earlier ones may keep erased data for longer than the program's `within`. Drop them:\n  \
+         becalm backups {} --drop {}",
+        args.to,
+        overdue.join(" --drop ")
+    );
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use becalm_backup::tend::{Choice, Company, IF_UNSOUND, drop_backups, verify};
-use becalm_backup::{Backup, Place, mebibytes};
+use becalm_backup::{Backup, Deadline, Place, mebibytes};
 
 use crate::terminal::printable;
 
@@ -54,13 +54,18 @@ pub fn run(args: Args) -> Result<()> {
 
 fn list(place: &Place) -> Result<()> {
     let (ids, mut out, mut unreadable) = (Backup::ids(place)?, std::io::stdout().lock(), 0);
-    writeln!(out, "id\tbegan\tMiB\treplicas\tprogram\tcluster\trestore")?;
+    writeln!(out, "id\tbegan\tMiB\treplicas\tprogram\tcluster\trestore\tdrop_by")?;
+    let within = Backup::load(place, None).ok().and_then(|latest| latest.within());
     for id in ids {
         match Backup::load(place, Some(&id)) {
             Ok(backup) => {
                 let (Backup { began, file, program, .. }, held) = (&backup, backup.replicas());
                 let (size, all) = (backup.bytes().div_ceil(1 << 20), held + backup.absentees().count());
                 let (serves, restore) = (program.serves, file.restore.as_deref().unwrap_or("-"));
+                let deadline = backup.deadline(within);
+                if deadline.is_some_and(Deadline::has_passed) {
+                    eprintln!("warning: `{id}` may keep erased data for longer than the program's `within`");
+                }
                 let fields = [
                     &id,
                     began,
@@ -69,6 +74,7 @@ fn list(place: &Place) -> Result<()> {
                     &format!("{serves:016x}"),
                     &file.name,
                     restore,
+                    &deadline.map_or("-".into(), |it| it.to_string()),
                 ];
                 writeln!(out, "{}", fields.map(printable).join("\t"))?
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use becalm_backup::restore::{backup_of, check_machine, new_id, recover_shards, write_folders};
-use becalm_backup::{Backup, Place, replan};
+use becalm_backup::{Backup, Deadline, Place, replan};
 use becalm_cluster::{Cluster, MAP_FILE, Secrets, Storage, own_folder};
 use becalm_launch::CLUSTER_FILE;
 use becalm_launch::restored::{DRILL, PROGRAM_FOLDER, Restoring, is_elsewhere};
@@ -47,7 +47,7 @@ struct Chosen {
     /// The backup, as `becalm backups` lists it [default: the latest]
     #[arg(long, value_name = "ID")]
     backup: Option<String>,
-    /// Make a copy that never calls a service, and so needs no reconciling, and may run beside its cluster
+    /// Make a copy that never calls a service, and so needs no reconciling but for erasures, and may run beside its cluster
     #[arg(long)]
     drill: bool,
 }
@@ -259,6 +259,11 @@ fn write_program(Backup { program, .. }: &Backup, folder: &Path) -> Result<Strin
 
 fn announce(backup: &Backup, cluster: &Cluster) {
     println!("This is the backup {}. It lacks what was acknowledged after {}.", backup.id, printable(&backup.began));
+    if backup.deadline(None).is_some_and(Deadline::has_passed) {
+        eprintln!(
+            "warning: it may have erased data that has outstayed the program's `within`, so erase that again at once"
+        );
+    }
     if cluster.drill {
         println!("{DRILL}");
     }

@@ -223,15 +223,6 @@ fn without(text: &str, words: &[&str]) -> String {
     text.split_inclusive('\n').filter(|line| !words.iter().any(|word| line.contains(word))).collect()
 }
 
-/// A store that has outgrown a literal `within` needs this.
-#[test]
-#[should_panic(expected = "would take longer to erase a key")]
-fn an_edit_with_consent_lengthens_a_literal_within() {
-    let mut terms = Terms::default();
-    (terms.is_at_once, terms.accepts_expiry) = (true, true);
-    assert_eq!(refusals(ERASING, &edited(ERASING, ("20 days", "40 days")), terms), "");
-}
-
 #[test]
 fn no_flag_lets_an_edit_take_back_what_an_erase_has_promised() {
     let mut terms = Terms::default();

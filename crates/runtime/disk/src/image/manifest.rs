@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::super::errors::damage;
 use super::super::identity::{Identity, Label, with_checksum};
+use super::super::overdue::Purging;
 use super::super::segment::Segment;
 
 pub const TABLES: &str = "store/tables";
@@ -31,6 +32,9 @@ pub struct Manifest {
     pub checkpoint: Position,
     /// The position that the log reaches.
     pub position: Position,
+    /// An image that extends another has that one's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub purging: Option<Purging>,
     /// The version and the bytes of the store's own manifest.
     pub(super) store: (u64, Vec<u8>),
     /// The tables, as sorted runs, newest first.

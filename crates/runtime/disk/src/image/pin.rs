@@ -22,6 +22,7 @@ use super::super::chain::Mark;
 use super::super::errors::of_reading;
 use super::super::files::{paths_in, unless_missing};
 use super::super::log::{Lease, Log};
+use super::super::overdue::Purging;
 use super::super::segment::Segment;
 use super::super::store::Tree;
 use super::super::writers::{LogJob, StoreJob};
@@ -52,6 +53,8 @@ pub struct Request {
     /// The pinned image that this one goes on from.
     base: Option<u64>,
     may_be_extended: bool,
+    /// This is from before the tables are chosen, so a purge that ends meanwhile cannot make them seem younger.
+    purging: Option<Purging>,
     reply: Sender<io::Result<Pinned>>,
     jobs: Sender<Job>,
 }
@@ -64,7 +67,7 @@ pub struct Leased {
 }
 
 pub enum Job {
-    Write(Leased, Start),
+    Write(Box<Leased>, Start),
     Release(u64),
 }
 
@@ -110,7 +113,8 @@ impl Disk {
 
     fn request(&self, position: Position, base: Option<u64>, may_be_extended: bool) -> Pending {
         let (reply, pending) = mpsc::channel();
-        _ = self.log.send(LogJob::Image(Request { position, base, may_be_extended, reply, jobs: self.images.clone() }));
+        let (purging, jobs) = (self.shared.ages().purging(), self.images.clone());
+        _ = self.log.send(LogJob::Image(Request { position, base, may_be_extended, purging, reply, jobs }));
         Pending(pending)
     }
 }
@@ -159,7 +163,7 @@ impl Request {
 
 impl Leased {
     fn hand_over(self, start: Start) {
-        _ = self.request.jobs.clone().send(Job::Write(self, start));
+        _ = self.request.jobs.clone().send(Job::Write(Box::new(self), start));
     }
 }
 
@@ -197,7 +201,7 @@ impl DiskState {
         let (mut pinned, run) = (BTreeMap::new(), os::random());
         loop {
             match jobs.recv_timeout(if pinned.is_empty() { Duration::MAX } else { self.options.look_every }) {
-                Ok(Job::Write(leased, start)) => self.answer(leased, start, run, &mut pinned),
+                Ok(Job::Write(leased, start)) => self.answer(*leased, start, run, &mut pinned),
                 Ok(Job::Release(id)) => pinned.remove(&id).into_iter().for_each(|_| self.delete_image(id, MOST_REAPED)),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -215,7 +219,7 @@ impl DiskState {
     fn answer(&self, leased: Leased, start: Start, run: u64, pinned: &mut BTreeMap<u64, Kept>) {
         let (Leased { request, lease, segments }, id) = (leased, os::random());
         let folder = self.image_folder(id);
-        let written = self.begin_image(&folder, start, run, pinned);
+        let written = self.begin_image(&folder, start, run, request.purging, pinned);
         match written.and_then(|(image, cursor)| self.finish_image(image, cursor, request.position, &segments, lease)) {
             Ok(mut kept) => {
                 kept.lease.take_if(|_| !request.may_be_extended);
@@ -237,6 +241,7 @@ impl DiskState {
         folder: &Path,
         start: Start,
         run: u64,
+        purging: Option<Purging>,
         pinned: &BTreeMap<u64, Kept>,
     ) -> io::Result<(Image, Cursor)> {
         self.check_room()?;
@@ -256,6 +261,7 @@ impl DiskState {
                     label: self.folder.label(),
                     share: self.options.share.clone(),
                     run,
+                    purging,
                     checkpoint: mark.position,
                     position: mark.position,
                     store: (store.version, store.bytes),

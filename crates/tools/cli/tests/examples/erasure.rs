@@ -278,18 +278,40 @@ fn erased_bytes_leave_every_file_after_a_split_a_merge_an_export_and_a_restore()
 
     desk.ok("restore folder --from place --dir copy");
     let _copy = Cluster::up(&desk.path("copy/program"), &desk.path("copy"), &[]);
-    desk.ok(desk.ok("reconcile list copy").split_once("run: becalm ").unwrap().1.trim());
+    let listed = desk.ok("reconcile list copy");
+    desk.ok(&format!("{} --waive erase:Desk", listed.split_once("run: becalm ").unwrap().1.trim()));
     assert_only_one_stays("copy");
 }
 
 #[test]
-#[should_panic(expected = "erased bytes stay in a backup")]
-fn erased_bytes_leave_a_place_of_backups_or_status_names_it() {
+fn a_backup_fails_until_those_that_may_keep_erased_bytes_too_long_are_dropped() {
     let (desk, live) = up_with_pads(&["saved"]);
     desk.ok("backup live --to place");
     Client(live.address).ok("DELETE /pads/saved");
     std::thread::sleep(WITHIN);
+    assert!(desk.ok("backups place").contains("may keep erased data"));
+    let said = desk.says("backup live --to place");
+    assert!(said.contains("error: the backup is saved"), "erased bytes stay in a backup: {said}");
+    assert!(!files_with("saved-text", &desk.path("place")).is_empty());
+    desk.ok(said.split_once("\n  becalm ").unwrap().1.lines().next().unwrap());
+    assert_eq!(files_with("saved-text", &desk.path("place")), Vec::<PathBuf>::new());
+    desk.ok("backups place --verify");
+}
+
+#[test]
+fn a_drill_serves_no_key_that_was_erased_since_its_backup() {
+    let (desk, live) = up_with_pads(&["saved", "kept"]);
     desk.ok("backup live --to place");
-    let is_named = desk.ok("status live --ready --wait 60").contains("/place");
-    assert!(is_named || files_with("saved-text", &desk.path("place")).is_empty(), "erased bytes stay in a backup");
+    Client(live.address).ok("DELETE /pads/saved");
+    desk.ok("restore folder --from place --dir drill");
+    let drill = Cluster::up(&desk.path("drill/program"), &desk.path("drill"), &[]);
+    let listed = desk.ok("reconcile list drill");
+    let resume = listed.split_once("run: becalm ").unwrap().1.trim();
+    let refusal = desk.says(resume);
+    assert_eq!(Vec::from_iter(refusal.split('`').filter(|it| it.starts_with("--waive"))), ["--waive erase:Desk"]);
+    assert_eq!(Client(drill.address).attempt("GET /pads/saved").0, 503);
+    fs::write(desk.path("erased.csv"), "pad\nsaved\n").unwrap();
+    desk.ok("reconcile erase drill Desk erased.csv");
+    desk.ok(resume);
+    assert_eq!(["saved", "kept"].map(|pad| Client(drill.address).send(&format!("GET /pads/{pad}")).0), [410, 200]);
 }

@@ -69,7 +69,11 @@ impl Admin<'_> {
     }
 
     pub fn omissions(&self, held: &[HeldShard], needed: &[Needed]) -> Result<Vec<Omission>> {
-        if held.iter().all(|shard| shard.is_drill) {
+        // A drill can sell and charge nothing, but it would serve what has been erased since its backup.
+        let is_drill = held.iter().all(|shard| shard.is_drill);
+        let is_an_erasure = |it: &Needed| matches!(it.reconciliation, Some(Reconciliation::Erasures(_)));
+        let needed = Vec::from_iter(needed.iter().filter(|it| !is_drill || is_an_erasure(it)));
+        if held.is_empty() || is_drill && needed.is_empty() {
             return Ok(Vec::new());
         }
         let (old_nodes, lists) = (self.look_for_old_cluster(held)?, self.checklists(held, None)?);
@@ -90,7 +94,7 @@ impl Admin<'_> {
                 .is_none_or(|it| lists.iter().any(|(shard, list)| has_role(shard) && lacks(it, &list.done)))
         };
         let mut undone =
-            Vec::from_iter(needed.iter().filter(is_undone).map(|Needed { name, advice, risk, .. }| Omission {
+            Vec::from_iter(needed.into_iter().filter(is_undone).map(|Needed { name, advice, risk, .. }| Omission {
                 name: name.clone(),
                 words: format!(
                     "{advice}, or give `--waive {name}`.{}",
