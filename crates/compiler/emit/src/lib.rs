@@ -87,7 +87,10 @@ pub fn package(source: Source, earlier: &[Source], terms: String) -> Package {
     let yielded = yielded_versions(source, earlier);
     let fieldless =
         BTreeSet::from_iter([&source].into_iter().chain(earlier).flat_map(|it| fieldless_requests(it.program)));
-    let mut emitter = Emitter { yielded, fieldless: fieldless.clone(), ..Emitter::new(source, &plan) };
+    let budget_of_updates =
+        earlier.iter().map(|it| it.program.budget_factor()).fold(source.program.budget_factor(), usize::max);
+    let mut emitter =
+        Emitter { yielded, fieldless: fieldless.clone(), budget_of_updates, ..Emitter::new(source, &plan) };
     emitter.earlier = (1..=earlier.len()).map(|age| format_ident!("earlier_{age}")).collect();
     emitter.earlier_roles = earlier.iter().map(|it| it.program.roles.len()).collect();
     let ((parts, shared), names) = (emitter.modules(), emitter.earlier.clone());
@@ -98,8 +101,14 @@ pub fn package(source: Source, earlier: &[Source], terms: String) -> Package {
         let newer_services = emitter.answers_lent_to(source);
         files.push((
             format!("src/{name}.rs"),
-            Emitter { newer_services, yielded, fieldless: fieldless.clone(), ..Emitter::new(source, &source.plan()) }
-                .library(),
+            Emitter {
+                newer_services,
+                yielded,
+                fieldless: fieldless.clone(),
+                budget_of_updates,
+                ..Emitter::new(source, &source.plan())
+            }
+            .library(),
         ));
     }
     let documents: Vec<_> = ["openapi.json".to_owned()]
@@ -217,6 +226,9 @@ struct Emitter<'a> {
     yielded: Vec<u64>,
     /// The first names of the requests that have no fields in some version of the build.
     fieldless: BTreeSet<String>,
+    /// The factor of the budget of a fold's update: the largest in the build, since any program that has the workflow's
+    /// version may have admitted it. An update's outcome is logged, so a larger budget changes no replay.
+    budget_of_updates: usize,
 }
 
 impl<'a> Emitter<'a> {
@@ -240,6 +252,7 @@ impl<'a> Emitter<'a> {
             newer_services,
             yielded: Vec::new(),
             fieldless: BTreeSet::new(),
+            budget_of_updates: program.budget_factor(),
         }
     }
 

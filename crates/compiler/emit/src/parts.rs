@@ -19,6 +19,12 @@ pub fn parameters(request: &Request) -> (Vec<VarId>, Vec<VarId>) {
     (in_path, others)
 }
 
+/// An expression for so many times the ordinary budget.
+fn budget(factor: usize) -> TokenStream {
+    let factor = (factor > 1).then(|| number(factor)).into_iter();
+    quote!(#(#factor *)* becalm_data::budget::EVENT)
+}
+
 impl Emitter<'_> {
     /// The top of a role's module, or of the gateway's.
     pub fn header(&mut self, role: Option<RoleId>) -> TokenStream {
@@ -120,7 +126,7 @@ impl Emitter<'_> {
         let (function, flow) = self.function_scope(Some(quote!(cx.settings())), |this| {
             this.flow_function(&request.name, request.span, &params, body)
         });
-        let budget = self.budget();
+        let budget = budget(self.program.budget_factor());
         let token = option(request.token.map(|token| self.signed_token(token, request)));
         let mut checked = |id: &VarId| {
             let (name, shape) = (&self.program.variables[*id].name, self.types.shape(&self.program.variables[*id].ty));
@@ -171,12 +177,6 @@ impl Emitter<'_> {
         quote!(&becalm_data::SignedToken { terms: |settings| [#(#terms),*], claims: &[#(#claims),*] })
     }
 
-    /// An expression for the budget of a flow or an update.
-    fn budget(&self) -> TokenStream {
-        let factor = Some(self.program.budget_factor()).filter(|factor| *factor > 1).map(number).into_iter();
-        quote!(#(#factor *)* becalm_data::budget::EVENT)
-    }
-
     fn flow_function(&mut self, name: &str, span: Span, params: &[Input], body: &Block) -> (Ident, TokenStream) {
         let (function, heading) = (self.types.names.claim(name, Case::Snake), self.heading(span));
         let params: Vec<_> = params.iter().map(|input| self.parameter(*input)).collect();
@@ -197,9 +197,8 @@ impl Emitter<'_> {
         let later = crate::fingerprint::of_later_answers(self.program, request);
         let later = (!later.is_empty()).then(|| quote!(cx.began_with_later_answers(event.ends_with(&[#(#later),*]));));
         let event = if event.is_empty() { quote!(_) } else { quote!(event) };
-        let budget = self.budget();
-        let start =
-            quote!(|cx, event| { #later flow::resume(#budget, event, |#event| #function(cx.clone(), #(#args),*)) });
+        let budget = budget(self.program.budget_factor());
+        let start = quote!(|cx, event| { #later flow::resume(&cx, #budget, event, |#event| #function(cx.clone(), #(#args),*)) });
         (quote!(#((#step, #versions, #start)),*), item)
     }
 
@@ -207,7 +206,7 @@ impl Emitter<'_> {
     fn update(&mut self, update: &Update) -> (TokenStream, TokenStream) {
         let state = self.globals.states[update.state].clone();
         let function = self.types.names.claim(&format!("fold {state}"), Case::Snake);
-        let (heading, budget) = (self.heading(update.fold.span), self.budget());
+        let (heading, budget) = (self.heading(update.fold.span), budget(self.budget_of_updates));
         let item = self.function_scope(None, |this| {
             let params: Vec<_> = update.event.iter().map(|input| this.parameter(*input)).collect();
             let before = this.bind(update.before, Kind::Place);

@@ -14,6 +14,8 @@ use crate::{Fault, Value};
 /// The budget for one run of a flow, one update of a fold, or one test of a service's answer. In a program that has
 /// a state with a `limit`, flows and updates have this much for each of the state's replicas.
 pub const EVENT: usize = 8 << 20;
+/// More than any run can spend.
+pub(crate) const UNLIMITED: usize = isize::MAX as usize;
 
 /// The size of a value apart from its contents, and the least cost of a call or of one iteration of a loop.
 pub const UNIT: usize = 32;

@@ -38,6 +38,17 @@ pub type Reducer = Rc<dyn Fn(&Facts) -> Bytes>;
 /// Given a response's status and body, gives a shorter body that means the same to the flow, if it finds one.
 pub type Abridger = fn(u16, &[u8]) -> Option<Vec<u8>>;
 
+/// What a workflow may spend between one outcome and its next operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Budget {
+    /// The budget of the program that runs it.
+    OfProgram,
+    /// So many times the ordinary budget.
+    Factor(u8),
+    /// The journal shows that this work has been done before, so it ends, whatever it costs now.
+    Unlimited,
+}
+
 /// The handle through which a flow reads its settings and asks the runtime to perform operations.
 #[derive(Clone)]
 pub struct Cx(Rc<Mailbox>);
@@ -45,6 +56,7 @@ pub struct Cx(Rc<Mailbox>);
 struct Mailbox {
     settings: Rc<Settings>,
     arrived: Time,
+    budget: Cell<Budget>,
     op: Cell<Option<(StepId, Op)>>,
     outcome: Cell<Option<Outcome>>,
     schedule: Cell<Schedule>,
@@ -74,6 +86,7 @@ impl Cx {
         Cx(Rc::new(Mailbox {
             settings,
             arrived,
+            budget: Cell::new(Budget::OfProgram),
             op,
             outcome,
             schedule,
@@ -94,6 +107,10 @@ impl Cx {
     /// When the flow's request came, by its gateway's clock. It is only for judging a signed token, before the flow begins.
     pub fn arrived(&self) -> Time {
         self.0.arrived
+    }
+
+    pub fn budget(&self) -> Budget {
+        self.0.budget.get()
     }
 
     pub fn starts_with(&self, bytes: usize) {
@@ -231,6 +248,10 @@ impl Coroutine {
     /// The provisos of the call that the flow is waiting for.
     pub fn provisos(&self) -> Option<&'static super::Provisos> {
         self.cx.0.provisos.get()
+    }
+
+    pub fn set_budget(&self, budget: Budget) {
+        self.cx.0.budget.set(budget);
     }
 
     /// Tells a flow that has not begun how many calls are in its journal.

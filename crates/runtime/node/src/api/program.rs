@@ -157,6 +157,10 @@ impl Program {
         })
     }
 
+    pub(crate) fn budget_factor(&self) -> u8 {
+        self.schema.edition.budget_factor.try_into().expect("it is a number of replicas")
+    }
+
     /// Finds the update of a `fold`, as exactly this version of its workflow has it.
     pub(crate) fn fold(&self, step: StepId, version: Version) -> Option<FoldFn> {
         self.versions().flat_map(|program| program.part.roles()).find_map(|part| match part {

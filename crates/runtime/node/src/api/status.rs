@@ -312,6 +312,9 @@ pub struct WorkflowSummary {
     /// Whether it is from before a forced recovery, and has begun a change to a counter that a recount must wait for.
     #[serde(default)]
     pub is_changing_a_counter: bool,
+    /// Whether it may have hit a runtime error that its journal does not show yet, so that a larger budget could set it going.
+    #[serde(default)]
+    pub may_have_an_unlogged_stop: bool,
     /// Names those effects and holds, if it has any such effects.
     pub effects_digest: Option<String>,
     /// Whether an operator may cancel the workflow: it is waiting, and has no lasting effects.

@@ -35,6 +35,7 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                 | JournalEntry::FoundDoubt
                 | JournalEntry::Checked(_)
                 | JournalEntry::Limit(_)
+                | JournalEntry::Budget(_)
                 | JournalEntry::FoundRoom(_)
                 | JournalEntry::Reserved { .. }
                 | JournalEntry::Readmitted => {}

@@ -43,6 +43,9 @@ pub enum JournalEntry {
     Limit(u32),
     /// These of the pending merge's `full_keys` have room after all. It is committed before any place is reserved in them.
     FoundRoom(Vec<Bytes>),
+    /// How many times the ordinary budget the workflow has, whichever program runs it. This comes with its admission or, if
+    /// that was before format 26, with the next entry that it logs.
+    Budget(u8),
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.

@@ -260,6 +260,8 @@ impl Workflow {
                 (WaitsFor::Call, calling.stuck(env, now, self.id))
             }
             State::Logging(Some((_, Op::Call { .. }))) => (WaitsFor::Call, None),
+            // Until its halt is committed, the next leader may find another outcome, and go on.
+            _ if self.may_have_an_unlogged_stop() => (WaitsFor::Shard, None),
             _ if matches!(self.body, Body::Errored) => (WaitsFor::Operator, None),
             State::Blocked => (WaitsFor::Program, None),
             State::Working { .. } if self.is_stranded_at_a_fold(env) => (WaitsFor::Program, None),
@@ -305,6 +307,7 @@ impl Workflow {
             pending_take: self.obligations.pending_take().map(|it| Keys::of_take(it).listed(env)),
             next_increment: self.next_increment.as_ref().map(|keys| keys.listed(env)),
             is_changing_a_counter: self.is_changing_a_counter(shared),
+            may_have_an_unlogged_stop: self.may_have_an_unlogged_stop(),
             effects_digest: self.effects_digest(shared),
             may_be_cancelled: may_be_ended && !self.has_effects(shared),
             may_be_abandoned: may_be_ended && self.has_effects(shared),

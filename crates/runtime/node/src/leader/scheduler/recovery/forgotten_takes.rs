@@ -137,6 +137,7 @@ impl WorkflowSummary {
             pending_take: None,
             next_increment: None,
             is_changing_a_counter: false,
+            may_have_an_unlogged_stop: false,
             seals: Vec::new(),
             effects_digest: None,
             may_be_cancelled: true,

@@ -4,6 +4,9 @@
 //! decision first only halts its workflow, and is carried out once every replica has logged that. Any survivor then knows
 //! that it must ask. The decision itself is not logged, since a deposed leader's could not be told from one that counted.
 //!
+//! A runtime error after a lasting effect halts its workflow too. An operator may undo the effect, so no replay may get further,
+//! not even with a larger budget or lower costs.
+//!
 //! A recovery with no intact replica may forget even that, so a workflow from before one is halted at every call. After any
 //! recovery, it is halted at a call in whose place it may have made another.
 
@@ -148,6 +151,21 @@ impl Workflow {
 
     pub(in crate::leader::workflow) fn may_have_forgotten_decisions(&self, shared: &SchedulerState) -> bool {
         self.id.number < shared.decisions_doubted_below(self.id.partition) || self.obligations.is_readmitted
+    }
+
+    /// Whether the flow has stopped at a runtime error, and the workflow has yet to log its halt.
+    pub(in crate::leader::workflow) fn has_an_unlogged_error(&self) -> bool {
+        matches!(self.body, Body::Errored) && !self.obligations.is_halted && !self.has_lost_a_hold
+    }
+
+    /// Whether the workflow may have stopped for an operator under a format before 26, which logged neither that nor its budget.
+    pub(in crate::leader::workflow) fn may_have_an_unlogged_stop(&self) -> bool {
+        match (&self.body, &self.state) {
+            (Body::Errored, State::Logging(_)) => true,
+            // It has yet to be replayed.
+            (Body::Missing, State::Running) if !self.journal.suspended => !self.obligations.has_a_budget,
+            _ => self.has_an_unlogged_error(),
+        }
     }
 
     pub(in crate::leader::workflow) fn log_halt(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
