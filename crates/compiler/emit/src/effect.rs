@@ -60,7 +60,7 @@ impl Emitter<'_> {
         };
         let is_ordered = matches!(self.program.states[state].kind, StateKind::Ordered { .. });
         let fault = (is_ordered || !clauses.is_empty()).then(|| quote!(?));
-        let state = &self.globals.states[state];
+        let state = self.state_to_read(state);
         quote!(#state.#method(&cx, #step, #keys, #may_give_up).await #fault)
     }
 
@@ -74,10 +74,10 @@ impl Emitter<'_> {
         self.block_scope(|this| {
             let (name, ty) = (this.bind(name, Kind::Place), this.types.rust(ty));
             let note = arm.source.binds.map(|note| this.bind(note, Kind::Place));
-            let body = this.arm(arm);
+            let (body, state) = (this.arm(arm), this.state_to_read(state));
             Some(match note {
                 Some(note) => {
-                    quote!(Read::Sealed(#name, #note) => { let #note: #ty = Value::from_bytes(&#note); #body })
+                    quote!(Read::Sealed(#name, #note) => { let #note: #ty = #state.note(&cx, &#note); #body })
                 }
                 None => quote!(Read::Sealed(#name, _) => { #body }),
             })

@@ -13,6 +13,7 @@ mod flow;
 mod lifetimes;
 mod merge;
 mod names;
+mod old_tags;
 mod openapi;
 mod parts;
 mod print;
@@ -103,6 +104,7 @@ pub fn package(source: Source, earlier: &[Source], terms: String) -> Package {
             format!("src/{name}.rs"),
             Emitter {
                 newer_services,
+                newest: emitter.program,
                 yielded,
                 fieldless: fieldless.clone(),
                 budget_of_updates,
@@ -229,6 +231,10 @@ struct Emitter<'a> {
     /// The factor of the budget of a fold's update: the largest in the build, since any program that has the workflow's
     /// version may have admitted it. An update's outcome is logged, so a larger budget changes no replay.
     budget_of_updates: usize,
+    /// The newest version in the build, which declares all that any version stores.
+    newest: &'a Program,
+    /// Whether the function being written [hides old fields](Emitter::must_hide_fields).
+    hides_fields: bool,
 }
 
 impl<'a> Emitter<'a> {
@@ -253,6 +259,8 @@ impl<'a> Emitter<'a> {
             yielded: Vec::new(),
             fieldless: BTreeSet::new(),
             budget_of_updates: program.budget_factor(),
+            newest: program,
+            hides_fields: false,
         }
     }
 

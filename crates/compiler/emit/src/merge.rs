@@ -1,7 +1,6 @@
 //! `merge`, in a flow and in a rule.
 
-use becalm_check::Location;
-use becalm_ir::{Expr, Lattice, Merge, Outcome, PathPart, StateKind, Type};
+use becalm_ir::{Expr, Lattice, Merge, Outcome, PathPart, StateKind};
 use becalm_plan::{Operation, RuleInput, Watch};
 use proc_macro2::TokenStream;
 use quote::quote;
@@ -13,8 +12,7 @@ use crate::scope::{Input, Kind};
 
 impl Emitter<'_> {
     pub fn merge(&mut self, operation: &Operation, merge: &Merge) -> TokenStream {
-        let is_at_gateway = self.source.checked.streams[&operation.step.id].location == Location::Gateway;
-        let is_retagged = is_at_gateway && self.may_meet_former_tags(merge);
+        let is_retagged = self.may_meet_former_tags(merge);
         let writes = if merge.clauses.is_empty() {
             let write = self.write(merge, is_retagged);
             quote!([#write])
@@ -33,9 +31,9 @@ impl Emitter<'_> {
             self.constants.step(operation.step),
             self.block_scope(|it| it.temporary("writes")),
         );
-        let branch = self.branch(quote!(#state.merge(&cx, #step, #name).await), quote!(Merged::Done), None, cases);
-        let chosen = is_retagged.then(|| quote!(let #name = #state.as_stored(&cx, #step, #name).await;));
-        quote!(let #name = #writes; #chosen #branch)
+        let method = if is_retagged { quote!(merge_retagged) } else { quote!(merge) };
+        let branch = self.branch(quote!(#state.#method(&cx, #step, #name).await), quote!(Merged::Done), None, cases);
+        quote!(let #name = #writes; #branch)
     }
 
     /// Whether it matters that formats 20 and 21 may have stored the merge's value as other bytes. A read shows the two forms
@@ -50,16 +48,14 @@ impl Emitter<'_> {
             Lattice::Set(_) => limit.is_some() || seal_note.is_some() || is_watched,
             other => matches!(other, Lattice::Max(_)),
         };
-        let has_enum = |ty: &Type| program.any_part(ty, &mut |part| matches!(part, Type::Enum(_)));
-        let has_optional = |ty: &Type| matches!(ty, Type::Record(_)) && program.marked_members(ty) > 0;
-        matters && program.any_part(&merge.value.ty, &mut |part| has_optional(part) && has_enum(part))
+        matters && program.has_had_other_tags(&merge.value.ty)
     }
 
     /// One fact for a lattice, or one increment to a bounded counter.
     fn write(&mut self, merge: &Merge, is_retagged: bool) -> TokenStream {
         let key = self.sent(&merge.key.value);
         let identity = merge.identity.as_ref().map(|identity| self.sent(identity));
-        let StateKind::Lattice { lattice, seal_note, .. } = &self.program.states[merge.state].kind else {
+        let StateKind::Lattice { lattice, .. } = &self.program.states[merge.state].kind else {
             let (amount, state) = (self.sent_owned(&merge.value), &self.globals.states[merge.state]);
             return quote!(#state.increment(#key, #amount, #identity)?);
         };
@@ -81,10 +77,9 @@ impl Emitter<'_> {
             Lattice::Flag | Lattice::Counter => self.sent_owned(&merge.value),
             _ => self.sent(&merge.value),
         };
-        let can_be_sealed = seal_note.is_some();
         match lattice {
             Lattice::Set(_) if is_retagged => quote!(#fact_path.retagged_element(#value)),
-            Lattice::Max(_) if is_retagged => quote!(#fact_path.retagged_max(#value, #can_be_sealed)),
+            Lattice::Max(_) if is_retagged => quote!(#fact_path.retagged_max(#value)),
             Lattice::Set(_) => quote!(#fact_path.element(#value)),
             Lattice::Max(_) => quote!(#fact_path.max(#value)),
             Lattice::Min(_) => quote!(#fact_path.min(#value)),

@@ -123,9 +123,11 @@ impl Emitter<'_> {
         let (in_path, others) = parameters(request);
         let claims = request.claims.iter().map(|(param, _)| param);
         let params: Vec<_> = claims.chain(&in_path).chain(&others).copied().map(Input::Variable).collect();
+        self.hides_fields = self.must_hide_fields(request);
         let (function, flow) = self.function_scope(Some(quote!(cx.settings())), |this| {
             this.flow_function(&request.name, request.span, &params, body)
         });
+        self.hides_fields = false;
         let budget = budget(self.program.budget_factor());
         let token = option(request.token.map(|token| self.signed_token(token, request)));
         let mut checked = |id: &VarId| {

@@ -144,17 +144,17 @@ impl<'a> Emitter<'a> {
 
     fn state(&mut self, id: StateId) -> TokenStream {
         let (state, name) = (&self.program.states[id], self.globals.states[id].clone());
-        let table = self.constants.table(id);
+        let (table, reader) = (self.constants.table(id), self.reader_of(id));
         let (heading, key) = (self.heading(state.span), self.types.rust(&self.program.roles[state.role].key));
         match &state.kind {
             StateKind::Lattice { lattice, .. } => {
                 let (value, read) = (self.types.rust(&lattice.value_type()), self.reader(lattice));
-                quote!(#heading pub static #name: Lattice<#key, #value> = Lattice::new(#table, #read);)
+                quote!(#heading pub static #name: Lattice<#key, #value> = Lattice::new(#table, #read) #reader;)
             }
             StateKind::Bounded => quote!(#heading pub static #name: Bounded<#key> = Bounded::new(#table);),
             StateKind::Ordered { ty, initial } => {
                 let (value, initial) = (self.types.rust(ty), self.function_scope(None, |this| this.owned(initial)));
-                quote!(#heading pub static #name: Ordered<#key, #value> = Ordered::new(#table, || Ok(#initial));)
+                quote!(#heading pub static #name: Ordered<#key, #value> = Ordered::new(#table, || Ok(#initial)) #reader;)
             }
         }
     }

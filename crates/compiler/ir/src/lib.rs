@@ -10,6 +10,7 @@ mod expr;
 mod flow;
 mod history;
 mod injective;
+mod old_tags;
 mod past;
 mod types;
 mod walk;

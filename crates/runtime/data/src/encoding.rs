@@ -113,6 +113,8 @@ pub struct Decoder<'a> {
     pub(crate) is_in_doubt: bool,
     /// How many bytes were left at the last field that had its record's tag, but another type. That field is never skipped.
     pub(crate) left_at_misfit: usize,
+    /// Whether a record passes the fields that it does not declare. Otherwise it leaves them to the records around it.
+    pub(crate) skips_unknown: bool,
 }
 
 impl<'a> Decoder<'a> {
@@ -124,6 +126,7 @@ impl<'a> Decoder<'a> {
             in_payload: false,
             is_in_doubt: false,
             left_at_misfit: 0,
+            skips_unknown: true,
         }
     }
 

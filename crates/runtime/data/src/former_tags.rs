@@ -1,7 +1,10 @@
-//! Merges that may meet their own values as formats 20 and 21 stored them, with [short tags](crate::optional).
+//! Values as formats 20 and 21 stored them, with [short tags](crate::optional). They are never rewritten, since journals, seals
+//! and derived facts depend on their bytes.
 //!
-//! Replicas know a fact by its bytes. So a request first reads the key, and sends the former bytes where the present ones
-//! would pass for a new fact, or lose to a lesser value. Only a value whose bytes have changed pays for that read.
+//! A read shows a field that those formats skipped, unless something may have been stored that follows from its absence. See [`Reader`].
+//!
+//! Replicas know a fact by its bytes. So a merge first reads the key, and sends the former bytes where the present ones
+//! would pass for a new fact, or sort wrongly against a `Max`. Only a value whose bytes have changed pays for that read.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +13,44 @@ use becalm_node::{Bytes, Cx, Facts, Op, Outcome, StepId, TableId};
 use crate::flow::perform;
 use crate::optional::Tags;
 use crate::{Decoder, FactPath, Value, Write};
+
+/// What becomes of a field whose short tag an inner record has too, and does not declare.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reader {
+    /// It goes to the outer record that declares it, as in an export.
+    Whole,
+    /// The inner record skips it. This is for rules, for workflows admitted before format 26, and for requests that store what
+    /// they read before any `once`. It is also for a version whose successor gives the inner record that field.
+    Hiding,
+}
+
+impl Reader {
+    pub(crate) fn in_flow(self, cx: &Cx) -> Reader {
+        if cx.reads_old_tags() { self } else { Reader::Hiding }
+    }
+
+    pub(crate) fn value<T: Value>(self, bytes: &[u8]) -> T {
+        self.value_and_doubt(bytes).0
+    }
+
+    /// Also says whether the value may sort otherwise than its bytes do.
+    #[inline]
+    pub(crate) fn value_and_doubt<T: Value>(self, bytes: &[u8]) -> (T, bool) {
+        let mut input = Decoder::new(bytes);
+        let value = input.take();
+        match input.may_be_unsorted {
+            true if self == Reader::Whole => (whole(bytes).unwrap_or(value), true),
+            may_be_unsorted => (value, may_be_unsorted),
+        }
+    }
+}
+
+/// Gives `None` if the bytes have a field of a later version.
+#[cold]
+fn whole<T: Value>(bytes: &[u8]) -> Option<T> {
+    let mut input = Decoder { skips_unknown: false, is_in_doubt: true, ..Decoder::new(bytes) };
+    T::decode(&mut input).filter(|_| input.rest.is_empty())
+}
 
 /// A write, with the fact that format 21 made of it if that differs.
 pub struct Retagged {
@@ -51,9 +92,9 @@ impl FactPath {
         Retagged { write, former }
     }
 
-    pub fn retagged_max<T: Value>(self, value: &T, can_be_sealed: bool) -> Retagged {
+    pub fn retagged_max<T: Value>(self, value: &T) -> Retagged {
         let (write, value) = (self.max(value), encoded(value, Tags::OfIdentity));
-        let matters = (can_be_sealed || fact_of(&write).1 < &value[..]) && has_former_tags::<T>(&value, Tags::OfMax);
+        let matters = has_former_tags::<T>(&value, Tags::OfMax);
         let has_former_tags = |bytes: &[u8]| has_former_tags::<T>(bytes, Tags::OfMax);
         Retagged { write, former: matters.then_some(Former::Max { value, has_former_tags }) }
     }
@@ -77,16 +118,20 @@ impl Retagged {
         match self.former.as_ref()? {
             Former::Element(path) => Some(Facts::one(path, &[])),
             Former::Max { value, has_former_tags } => {
-                (has_former_tags(stored) && (found.is_sealed || present < &stored[..])).then(|| Facts::one(path, value))
+                // Former bytes sort among themselves as their values do. The present ones are sent only if they win too.
+                let wins = value > stored && present > &stored[..] && !found.is_sealed;
+                (has_former_tags(stored) && !wins).then(|| Facts::one(path, value))
             }
         }
     }
 }
 
-/// Gives each write in the form that its key needs.
+/// Gives each write in the form that its key needs. The journal of a workflow from before format 26 has no read for that.
 pub(crate) async fn choose(cx: &Cx, step: StepId, table: TableId, writes: Vec<Retagged>) -> Vec<Write> {
     let mut wanted = BTreeMap::<&Bytes, BTreeSet<&[u8]>>::new();
-    for (key, path) in writes.iter().filter_map(|it| Some((&it.write.key, it.deciding_path()?))) {
+    for (key, path) in
+        writes.iter().filter(|_| cx.reads_old_tags()).filter_map(|it| Some((&it.write.key, it.deciding_path()?)))
+    {
         wanted.entry(key).or_default().insert(path);
     }
     let mut found = BTreeMap::new();

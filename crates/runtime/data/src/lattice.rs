@@ -17,6 +17,7 @@
 
 use becalm_node::{Bytes, Fact, Facts, RuleInput};
 
+use crate::former_tags::Reader;
 use crate::optional::Tags;
 use crate::{Decoder, Encoder, Fault, Map, Set, Value, int};
 
@@ -119,12 +120,17 @@ pub struct FactReader<'a, 'i> {
     rest: &'i mut dyn Iterator<Item = Fact<'a>>,
     /// `None` under a field that has no fact.
     prefix: Option<&'a [u8]>,
+    reader: Reader,
 }
 
 impl<'a> FactReader<'a, '_> {
     pub fn read<T>(facts: &Facts, read: impl FnOnce(&mut FactReader) -> T) -> T {
+        Self::read_with(Reader::Hiding, facts, read)
+    }
+
+    pub(crate) fn read_with<T>(reader: Reader, facts: &Facts, read: impl FnOnce(&mut FactReader) -> T) -> T {
         let mut rest = facts.iter();
-        read(&mut FactReader { next: rest.next(), rest: &mut rest, prefix: Some(&[]) })
+        read(&mut FactReader { next: rest.next(), rest: &mut rest, prefix: Some(&[]), reader })
     }
 
     /// The next fact, without the prefix, if it is under the prefix.
@@ -174,9 +180,8 @@ impl<'a> FactReader<'a, '_> {
     pub fn set<T: Value>(&mut self) -> Set<T> {
         let (mut items, mut irregular) = (Vec::new(), Vec::new());
         while let Some((bytes, _)) = self.take() {
-            let mut input = Decoder::new(bytes);
-            let item: T = input.take();
-            if input.may_be_unsorted { irregular.push((bytes, item)) } else { items.push(item) }
+            let (item, may_be_unsorted) = self.reader.value_and_doubt::<T>(bytes);
+            if may_be_unsorted { irregular.push((bytes, item)) } else { items.push(item) }
         }
         if irregular.is_empty() {
             return Set::of_sorted(items);
@@ -190,7 +195,8 @@ impl<'a> FactReader<'a, '_> {
     }
 
     pub fn max<T: Value>(&mut self) -> Option<T> {
-        Some(T::from_bytes(self.take()?.1))
+        let (_, bytes) = self.take()?;
+        Some(self.reader.value(bytes))
     }
 
     pub fn min<T: Value>(&mut self) -> Option<T> {

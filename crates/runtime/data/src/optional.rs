@@ -16,11 +16,11 @@
 //! No value begins with `FF` and then a byte above `7F`, so a tag is told from whatever follows the record, and sorts after
 //! it. Tags fall from the innermost record outwards, so the bytes sort as the values do.
 //!
-//! Formats 20 and 21 had only short tags, so an inner record took or skipped the outer one's field. Such bytes still read as
-//! they did, since rules and workflows have acted on that. But a field that is not of the inner one's type is left to the
-//! outer record. An identity is never decoded, and a repeat must have its bytes, so it keeps short tags.
+//! Formats 20 and 21 had only short tags, so an inner record took or skipped the outer one's field. `former_tags` says who sees a
+//! skipped one now. A field that is not of the inner one's type is left to the outer record. An identity is never decoded, and a
+//! repeat must have its bytes, so it keeps short tags.
 //!
-//! In a `Max`, a value must beat an old one whose field is skipped. So it has the high tag in place of the long one, which sorts
+//! In a `Max`, a value must be able to beat an old one. So it has the high tag in place of the long one, which sorts
 //! above all others, unless an inner record with a short tag has `?` fields. No edit can give it any there.
 //!
 //! A version that does not know a field skips it.
@@ -125,7 +125,7 @@ impl Decoder<'_> {
         let Some((_, escaped)) = record.split_tag(self.rest).filter(|tag| tag.0 == index) else { return Some(None) };
         let mut after = Decoder::new(escaped);
         let plain = after.unescaped()?;
-        let is_in_doubt = self.in_payload;
+        let is_in_doubt = self.in_payload || !self.skips_unknown;
         let mut inner = Decoder { rest: &plain, is_in_doubt, left_at_misfit: 0, ..*self };
         let Some(value) = T::decode(&mut inner).filter(|_| inner.rest.is_empty()) else {
             // In a payload, a field of another type is that of an outer record, with its short tag.
@@ -141,7 +141,7 @@ impl Decoder<'_> {
     /// Passes the fields that a later version has given to this record.
     #[inline]
     pub fn skip_unknown(&mut self, record: &impl Value) -> Option<()> {
-        if is_tag(self.rest) { self.skip_fields(record.nesting()) } else { Some(()) }
+        if is_tag(self.rest) && self.skips_unknown { self.skip_fields(record.nesting()) } else { Some(()) }
     }
 
     #[cold]

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use becalm_node::{Bytes, Cx, Derived, Facts, Increment, Op, Outcome, StepId, TableId};
 
 use crate::flow::perform;
+use crate::former_tags::Reader;
 use crate::lattice::by_key;
 use crate::{Encoder, FactReader, Fault, Map, Retagged, Set, Value, Write, budget, former_tags, int};
 
@@ -46,14 +47,30 @@ pub enum Taking<K> {
 pub struct Lattice<K, V> {
     table: TableId,
     read: fn(&mut FactReader) -> V,
+    reader: Reader,
     key: PhantomData<fn(K)>,
 }
 
 impl<K: Value, V: Value> Lattice<K, V> {
     pub const fn new(table: TableId, read: fn(&mut FactReader) -> V) -> Self {
-        Lattice { table, read, key: PhantomData }
+        Lattice { table, read, reader: Reader::Whole, key: PhantomData }
     }
 
+    /// The same state, read without the `?` fields that formats 20 and 21 skipped.
+    pub const fn hiding_fields(&self) -> Self {
+        Lattice { reader: Reader::Hiding, ..*self }
+    }
+
+    fn value_in(&self, cx: &Cx, facts: &Facts) -> V {
+        FactReader::read_with(self.reader.in_flow(cx), facts, self.read)
+    }
+
+    /// Decodes the note of a sealed key.
+    pub fn note<T: Value>(&self, cx: &Cx, note: &[u8]) -> T {
+        self.reader.in_flow(cx).value(note)
+    }
+
+    /// The value as a rule sees it.
     pub fn value(&self, facts: &Facts) -> V {
         FactReader::read(facts, self.read)
     }
@@ -69,9 +86,9 @@ impl<K: Value, V: Value> Lattice<K, V> {
         }
     }
 
-    /// Gives each write in the form that its key needs. It is for merges before `once`, whose reads no journal has.
-    pub async fn as_stored(&self, cx: &Cx, step: StepId, writes: impl Into<Vec<Retagged>>) -> Vec<Write> {
-        former_tags::choose(cx, step, self.table, writes.into()).await
+    /// Merges values that formats 20 and 21 may have stored as other bytes.
+    pub async fn merge_retagged(&self, cx: &Cx, step: StepId, writes: impl Into<Vec<Retagged>>) -> Merged {
+        self.merge(cx, step, former_tags::choose(cx, step, self.table, writes.into()).await).await
     }
 
     /// What a rule merges into this state.
@@ -82,8 +99,8 @@ impl<K: Value, V: Value> Lattice<K, V> {
     pub async fn read(&self, cx: &Cx, step: StepId, key: &K, may_give_up: bool) -> Read<V> {
         let outcome = perform(cx, step, Op::Read { table: self.table, keys: vec![key.to_bytes()], may_give_up });
         match outcome.await {
-            Outcome::Facts(facts) => Read::Value(self.value(&facts[0])),
-            Outcome::Final { facts, payload } => Read::Sealed(self.value(&facts), payload),
+            Outcome::Facts(facts) => Read::Value(self.value_in(cx, &facts[0])),
+            Outcome::Final { facts, payload } => Read::Sealed(self.value_in(cx, &facts), payload),
             other => unread(other),
         }
     }
@@ -92,10 +109,10 @@ impl<K: Value, V: Value> Lattice<K, V> {
     where
         V: 'static,
     {
-        let read = self.read;
-        cx.reduce_with(Rc::new(move |facts| FactReader::read(facts, read).to_bytes()));
+        let (read, reader) = (self.read, self.reader.in_flow(cx));
+        cx.reduce_with(Rc::new(move |facts| FactReader::read_with(reader, facts, read).to_bytes()));
         match perform(cx, step, Op::Read { table: self.table, keys: encoded(keys), may_give_up }).await {
-            Outcome::Facts(facts) => zip(keys, facts.iter().map(|facts| self.value(facts))),
+            Outcome::Facts(facts) => zip(keys, facts.iter().map(|facts| self.value_in(cx, facts))),
             Outcome::Reduced(reduced) => zip(keys, reduced.iter().map(|key| V::from_bytes(&key.value))),
             other => ungathered(other),
         }
@@ -103,7 +120,7 @@ impl<K: Value, V: Value> Lattice<K, V> {
 
     pub async fn seal(&self, cx: &Cx, step: StepId, key: &K) -> Sealing<V> {
         match perform(cx, step, Op::Seal { table: self.table, key: key.to_bytes() }).await {
-            Outcome::SealedValue(facts) => Sealing::Held(self.value(&facts)),
+            Outcome::SealedValue(facts) => Sealing::Held(self.value_in(cx, &facts)),
             Outcome::Busy => Sealing::Busy,
             Outcome::Sealed => Sealing::Sealed,
             Outcome::Unavailable => Sealing::Unavailable,
@@ -168,27 +185,33 @@ impl<K: Value> Bounded<K> {
 pub struct Ordered<K, V> {
     table: TableId,
     initial: fn() -> Result<V, Fault>,
+    reader: Reader,
     key: PhantomData<fn(K)>,
 }
 
 impl<K: Value, V: Value> Ordered<K, V> {
     pub const fn new(table: TableId, initial: fn() -> Result<V, Fault>) -> Self {
-        Ordered { table, initial, key: PhantomData }
+        Ordered { table, initial, reader: Reader::Whole, key: PhantomData }
     }
 
-    fn value(&self, stored: Option<&[u8]>) -> Result<V, Fault> {
-        stored.map_or_else(|| budget::apart(self.initial), |bytes| Ok(V::from_bytes(bytes)))
+    /// See [`Lattice::hiding_fields`].
+    pub const fn hiding_fields(&self) -> Self {
+        Ordered { reader: Reader::Hiding, ..*self }
     }
 
-    fn outcome(&self, stored: &Option<Bytes>) -> Result<V, Fault> {
-        self.value(stored.as_ref().map(|bytes| bytes.as_slice()))
+    fn value(&self, reader: Reader, stored: Option<&[u8]>) -> Result<V, Fault> {
+        stored.map_or_else(|| budget::apart(self.initial), |bytes| Ok(reader.value(bytes)))
+    }
+
+    fn outcome(&self, cx: &Cx, stored: &Option<Bytes>) -> Result<V, Fault> {
+        self.value(self.reader.in_flow(cx), stored.as_ref().map(|bytes| bytes.as_slice()))
     }
 
     pub async fn read(&self, cx: &Cx, step: StepId, key: &K, may_give_up: bool) -> Result<Read<V>, Fault> {
         Ok(
             match perform(cx, step, Op::LeaderRead { table: self.table, keys: vec![key.to_bytes()], may_give_up }).await
             {
-                Outcome::Values(values) => Read::Value(self.outcome(&values[0])?),
+                Outcome::Values(values) => Read::Value(self.outcome(cx, &values[0])?),
                 other => unread(other),
             },
         )
@@ -198,8 +221,8 @@ impl<K: Value, V: Value> Ordered<K, V> {
         match perform(cx, step, Op::LeaderRead { table: self.table, keys: encoded(keys), may_give_up }).await {
             Outcome::Values(values) => {
                 // The keys that were never folded share one initial value, since making it is not paid for.
-                let initial = self.value(None)?;
-                let value = |stored: Option<Bytes>| stored.map_or_else(|| initial.clone(), |it| V::from_bytes(&it));
+                let (initial, reader) = (self.outcome(cx, &None)?, self.reader.in_flow(cx));
+                let value = |stored: Option<Bytes>| stored.map_or_else(|| initial.clone(), |it| reader.value(&it));
                 zip(keys, values.into_iter().map(value))
             }
             other => ungathered(other),
@@ -209,7 +232,7 @@ impl<K: Value, V: Value> Ordered<K, V> {
     /// The value before and after. `event` holds the variables and settings that the update uses.
     pub async fn fold(&self, cx: &Cx, step: StepId, key: &K, event: Encoder) -> Result<(V, V), Fault> {
         match perform(cx, step, Op::Fold { table: self.table, key: key.to_bytes(), event: event.finish() }).await {
-            Outcome::Folded { before, after } => Ok((self.outcome(&before)?, V::from_bytes(&after))),
+            Outcome::Folded { before, after } => Ok((self.outcome(cx, &before)?, V::from_bytes(&after))),
             Outcome::Expired => Err(Fault::Expired),
             Outcome::RuntimeError => Err(Fault::InUpdate),
             other => unexpected(other),
@@ -224,7 +247,7 @@ impl<K: Value, V: Value> Ordered<K, V> {
         update: impl FnOnce(V) -> Result<V, Fault>,
     ) -> Option<Bytes> {
         budget::afresh(budget, || {
-            let after = self.value(stored).and_then(update).ok()?;
+            let after = self.value(self.reader, stored).and_then(update).ok()?;
             Some(budget::sent(&after).ok()?.to_bytes())
         })
     }

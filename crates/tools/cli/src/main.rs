@@ -26,6 +26,7 @@ mod init;
 mod load;
 mod metrics;
 mod new;
+mod old_tags;
 mod optimise;
 mod prepare;
 mod reconcile;
@@ -117,6 +118,8 @@ enum Command {
     Restore(restore::Args),
     /// Write every key of a state, with its value, as JSON lines
     Export(export::Args),
+    /// List the keys in which release 0.3.0 or 0.4.0 stored a `?` field after an enum
+    OldTags(old_tags::Args),
     /// Make a shard go on from one replica, after the others have lost their disks
     ForceRecover(force_recover::Args),
     /// Tell a cluster of the payments and sales that a forced recovery may have forgotten
@@ -165,6 +168,7 @@ fn main() -> ExitCode {
         Command::Backups(args) => backups::run(args),
         Command::Restore(args) => restore::run(args),
         Command::Export(args) => export::run(args),
+        Command::OldTags(args) => old_tags::run(args),
         Command::ForceRecover(args) => force_recover::run(args),
         Command::Reconcile(args) => reconcile::run(args),
         Command::Resume(args) => resume::run(args),

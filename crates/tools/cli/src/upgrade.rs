@@ -121,6 +121,8 @@ fn plan(
     let rolled_back = bygone.iter().filter(|it| it.fate == Fate::RolledBack);
     let order = Vec::from_iter([old].into_iter().chain(rolled_back.map(|it| version_of(&it.version))).chain([old]));
     let mut versions = versions::choose(&edited, vec![served], bygone, workflows_in_flight(running.admin)?, terms)?;
+    let (newest, carried) = (crate::deployed::program(running.admin, None)?, versions.iter().map(|it| &it.program));
+    becalm_launch::old_data::allow_upgrade(running.admin, &newest.program, &Vec::from_iter(carried), &edited.program)?;
     versions::list_returns(&mut versions, &order);
     versions.insert(0, edited);
     let own = versions::clauses(&versions[0]);

@@ -18,6 +18,7 @@ mod latest;
 mod layout;
 mod machine;
 mod nodes;
+pub mod old_data;
 mod past;
 pub mod restored;
 mod sample;

@@ -120,6 +120,11 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         .find(is_served)
         .context("the build lacks the version that `serve` names")?;
     let consent = keep_promises(*served, &settings, dir, options)?;
+    match (is_new, &options.serve) {
+        (true, _) => crate::old_data::note_new_folder(dir)?,
+        (false, None) => crate::old_data::allow_start(source, earlier, dir)?,
+        (false, Some(_)) => {}
+    }
 
     eprintln!("Building {}", source.name);
     let binaries = crate::build(source, earlier, &[], consent, dir)?;
@@ -186,6 +191,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
         }
         files::write_durably(&dir.join(SEEDED_FILE), b"", files::ORDINARY)?;
         key_sets.follow()?;
+        crate::old_data::note(program, dir)?;
         let sample = [sample::request(program)];
         running.announce(source.name, &base, dir, if demo.tries.is_empty() { &sample } else { &demo.tries })?;
         let has_earlier_workflows = crate::in_flight::note(source, earlier, dir);

@@ -31,7 +31,7 @@ pub fn encode_value(program: &Program, ty: &Type, value: &Typed) -> Vec<u8> {
     out
 }
 
-fn write(program: &Program, tags: Tags, ty: &Type, value: &Typed, out: &mut Vec<u8>) {
+pub(crate) fn write(program: &Program, tags: Tags, ty: &Type, value: &Typed, out: &mut Vec<u8>) {
     let mut items = |items: &mut dyn Iterator<Item = Vec<(&Type, &Typed)>>| {
         for parts in items {
             out.push(1);

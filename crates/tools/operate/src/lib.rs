@@ -16,6 +16,7 @@ mod halt;
 pub mod key;
 pub mod machine;
 mod machine_list;
+pub mod old_tags;
 pub mod place;
 pub mod reconcile;
 pub mod rollout;

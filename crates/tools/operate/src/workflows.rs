@@ -162,7 +162,7 @@ pub(crate) fn is_stuck_at(workflow: &WorkflowSummary, key: &str) -> bool {
 }
 
 /// Repeats a look, which must be harmless to repeat, until it `is_settled` or a lead has had the time to move.
-pub(crate) fn look_until<T>(look: impl Fn() -> T, is_settled: impl Fn(&T) -> bool) -> T {
+pub fn look_until<T>(look: impl Fn() -> T, is_settled: impl Fn(&T) -> bool) -> T {
     let mut unsettled_since = None;
     loop {
         let seen = look();

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use becalm_data::{FactPath, Text, budget};
 use becalm_emit_tests::costs::{GATEWAY, ROLES};
 use becalm_interpret::{EVENT_BUDGET, HttpRequest};
-use becalm_node::{Coroutine, Cx, Facts, Next, Op, Outcome, Part, Request};
+use becalm_node::{Budget, Coroutine, Cx, Facts, Next, Op, Outcome, Part, Request};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -51,6 +51,19 @@ fn a_program_with_a_limit_has_a_budget_for_each_replica_in_both_forms() {
     for target in ["/gateway", "/workflow", "/update"] {
         assert_eq!([809, 810].map(|count| twins!(limited).post(target, numbers(count)).status), [200, 422], "{target}");
     }
+}
+
+#[test]
+fn a_workflow_has_the_budget_that_its_journal_gives_it() {
+    let status = |budget, count| {
+        let (mut emitted, body) = (twins!(limited).emitted, numbers(count).to_string());
+        emitted.budget_of_workflows = budget;
+        emitted
+            .run(HttpRequest { method: "POST", target: "/workflow", authorization: None, body: body.as_bytes() })
+            .status
+    };
+    assert_eq!([361, 362].map(|count| status(Budget::Factor(1), count)), [200, 422]);
+    assert_eq!(status(Budget::Unlimited, 2000), 200);
 }
 
 #[test]

@@ -1,8 +1,8 @@
-//! A request that is repeated after an upgrade from format 21 finds the fact that its first try stored.
+//! Values that format 21 stored are read whole, and a request that is repeated after an upgrade finds the fact that its first try stored.
 
 use becalm_data::Value;
 use becalm_interpret::HttpRequest;
-use becalm_node::{Bytes, Facts, Op};
+use becalm_node::{Bytes, Facts, Op, Part};
 use serde_json::{Value as Json, json};
 
 use crate::twins;
@@ -54,10 +54,8 @@ fn a_maximum_with_the_former_tag_gives_way_to_greater_values_alone() {
     }
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the lesser value stays")]
-fn such_a_maximum_gives_way_to_a_workflows_greater_value() {
+fn a_maximum_with_the_former_tag_gives_way_to_a_workflows_greater_value() {
     let mut twins = twins!(former_tags);
     let stored = Facts::one(&[], &[&with_short_tag(1)[..], &5.to_bytes()].concat());
     twins.emitted.facts.insert(place(&twins, "latest", 0), stored);
@@ -66,18 +64,58 @@ fn such_a_maximum_gives_way_to_a_workflows_greater_value() {
     assert_eq!(send(&mut twins, "GET", "/get", json!({})), json!([7]), "the lesser value stays");
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the field is hidden")]
-fn a_field_with_the_former_tag_is_shown() {
+fn a_maximum_with_the_former_tag_is_compared_by_its_field() {
     let mut twins = twins!(former_tags);
-    twins.emitted.facts.insert(place(&twins, "basket", 0), Facts::one(&with_short_tag(1), &[]));
-    assert_eq!(send(&mut twins, "GET", "/list", json!({}))[0]["note"], "n", "the field is hidden");
+    twins.emitted.facts.insert(place(&twins, "last_gift", 0), Facts::one(&[], &with_short_tag(0)));
+    for (note, best) in [("a", "n"), ("x", "x"), ("o", "x")] {
+        let gift = json!({ "gift": { "kind": { "voucher": { "cents": 1 } }, "note": note } });
+        assert_eq!(send(&mut twins, "POST", "/give", gift), json!({}));
+        assert_eq!(send(&mut twins, "GET", "/gift", json!({}))[0]["note"], best);
+    }
 }
 
-// Expected to fail: see docs/known-issues.md.
+fn with_an_old_basket() -> Twins {
+    let mut twins = twins!(former_tags);
+    twins.emitted.facts.insert(place(&twins, "basket", 0), Facts::one(&with_short_tag(1), &[]));
+    twins
+}
+
 #[test]
-#[should_panic(expected = "an entry is missing")]
+fn a_field_with_the_former_tag_is_shown() {
+    let mut twins = with_an_old_basket();
+    assert_eq!(send(&mut twins, "GET", "/list", json!({}))[0]["note"], "n", "the field is hidden");
+    assert_eq!(send(&mut twins, "POST", "/list-once", json!({}))[0]["note"], "n", "the field is hidden");
+}
+
+#[test]
+fn a_workflow_of_an_earlier_release_reads_and_merges_as_it_did() {
+    let mut twins = with_an_old_basket();
+    twins.emitted.workflows_read_old_tags = false;
+    assert_eq!(send(&mut twins, "POST", "/list-once", json!({})), json!([{ "method": { "card": { "last4": 1 } } }]));
+    twins.emitted.performed.clear();
+    let payment = json!({ "method": { "card": { "last4": 1 } }, "note": "n" });
+    send(&mut twins, "POST", "/put-once", json!({ "payment": payment, "version": 7 }));
+    assert!(matches!(twins.emitted.performed[..], [(_, Op::Once { .. }), (_, Op::Merge { .. })]));
+}
+
+#[test]
+fn a_repeat_that_merges_what_it_reads_stores_the_fact_that_it_did_before() {
+    let mut twins = with_an_old_basket();
+    send(&mut twins, "POST", "/copy", json!({}));
+    assert_eq!(twins.emitted.facts[&place(&twins, "basket", 1)], Facts::one(&[9, 9], &[]));
+}
+
+#[test]
+fn a_fold_keeps_a_field_with_the_former_tag() {
+    let Part::Role { folds: [(_, _, update)], .. } = becalm_emit_tests::former_tags::ROLES[0].part else {
+        panic!("the program has one fold")
+    };
+    let with_long_tag = [9, 9, 0xFF, 0xFE, 0, 0xFD, !1, b'n', 1, 1, 0];
+    assert_eq!(update(Some(&with_short_tag(1)), &[]).unwrap()[..], with_long_tag);
+}
+
+#[test]
 fn keys_that_differ_only_in_such_a_field_stay_apart() {
     let mut twins = twins!(former_tags);
     let entry = |key: &[u8], cents: i64| [&[1], key, &cents.to_bytes()].concat();

@@ -50,7 +50,7 @@ fn an_identity_has_the_bytes_that_format_21_gave_it() {
 }
 
 #[test]
-fn a_value_of_format_21_can_be_read_and_is_whole_unless_its_tags_collide() {
+fn a_value_of_format_21_is_shown_whole_and_an_old_workflow_reads_it_as_it_did() {
     for_each_value(|twins, (n, ty), (number, value)| {
         let program = twins.reference.context.program;
         let (old, json, target) =
@@ -58,11 +58,15 @@ fn a_value_of_format_21_can_be_read_and_is_whole_unless_its_tags_collide() {
         let table = program.states.iter().find(|it| it.name == format!("all{n}")).unwrap().table;
         let element = [&0.to_bytes()[..], &old.bytes].concat();
         twins.emitted.facts.insert((table, number.to_bytes()), Facts::one(&element, &[]));
+        // `PUT` reads in a workflow, which is to be one of an earlier release.
         let mut send = |method, body: &str| {
             let body = body.as_bytes();
+            twins.emitted.workflows_read_old_tags = method != "PUT";
             twins.emitted.run(becalm_interpret::HttpRequest { method, target: &target, authorization: None, body }).body
         };
-        let read = send("GET", "");
+        let shown = send("GET", "");
+        assert!(old.is_ambiguous || shown["all"] == json!([json]), "{json} is shown as {shown}");
+        let read = send("PUT", "");
         assert_eq!(read["all"].as_array().unwrap().len(), 1);
         assert!(old.collides || read["all"] == json!([json]), "{json} reads as {read}");
         let former = format_21_reader::read(program, ty, &old.bytes);
@@ -70,14 +74,15 @@ fn a_value_of_format_21_can_be_read_and_is_whole_unless_its_tags_collide() {
         let [now, then] = [read["all"][0].clone(), former.value.to_json(ty, program)]
             .map(|it| if old.is_ambiguous { as_sets(&it, &|_| true) } else { it });
         assert_eq!(now, then, "{json} does not read as it did");
-        // Keys that differ only in a hidden field were one in 0.4.0 too. `former_tags.rs` has that bug.
+        // Keys that differ only in a hidden field were one in 0.4.0 too.
         if !former.has_merged_keys {
             assert_eq!(without_optional_fields(&read["all"][0]), without_optional_fields(&json));
         }
         if !old.is_ambiguous {
             assert!(only_lacks_fields(&read["all"][0], &json), "{json} reads as {read}");
             send("POST", &json!({ "value": json }).to_string());
-            assert_eq!(send("GET", "")["all"], read["all"], "a repeat is the same element");
+            assert_eq!(send("GET", "")["all"], shown["all"], "a repeat is the same element");
+            assert_eq!(send("PUT", "")["all"], read["all"], "a repeat is the same element");
         }
     });
 }

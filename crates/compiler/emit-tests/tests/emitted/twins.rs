@@ -7,8 +7,8 @@ use becalm_data::budget;
 use becalm_interpret::{self as reference, Action, Answer, Context, Event, Held, HttpRequest, Resumed, Scope, Value};
 use becalm_ir::{self as ir, StateId, StateKind};
 use becalm_node::{
-    Abridger, Bytes, Coroutine, Cx, Facts, Flow, MAX_BODY, Next, Op, Outcome, Part, Program, Reply, Request, StepId,
-    Verdict,
+    Abridger, Budget, Bytes, Coroutine, Cx, Facts, Flow, MAX_BODY, Next, Op, Outcome, Part, Program, Reply, Request,
+    StepId, Verdict,
 };
 use serde_json::Value as Json;
 
@@ -59,6 +59,8 @@ impl Twins {
                 performed: Vec::new(),
                 abridger: None,
                 provisos: None,
+                workflows_read_old_tags: true,
+                budget_of_workflows: Budget::OfProgram,
                 notes: None,
             },
             reference: Reference {
@@ -114,6 +116,9 @@ pub struct Emitted {
     /// The abridger of the last call.
     pub abridger: Option<Abridger>,
     pub provisos: Option<&'static becalm_node::Provisos>,
+    /// What the journal of each workflow says.
+    pub workflows_read_old_tags: bool,
+    pub budget_of_workflows: Budget,
     /// The note on each sealed key, if seals are kept.
     notes: Option<BTreeMap<(u16, Bytes), Bytes>>,
 }
@@ -134,7 +139,12 @@ impl Emitted {
         let (mut flow, mut outcome) = (Coroutine::new(cx.clone(), flow), None);
         loop {
             let next = flow.resume(outcome);
-            spent.push(budget::spent());
+            // A merge that first looks for old tags has paid by then, and the reference has no such read.
+            let has_paid = matches!(
+                (&next, self.performed.last()),
+                (Next::Perform(step, Op::Merge { .. }), Some((before, Op::Read { .. }))) if step == before
+            );
+            spent.extend((!has_paid).then(budget::spent));
             self.abridger = flow.abridger().or(self.abridger);
             self.provisos = flow.provisos().or(self.provisos);
             if let Next::Perform(step, op) = &next {
@@ -145,6 +155,8 @@ impl Emitted {
                 Next::Perform(step, Op::Once { role, event, .. }) => {
                     let Part::Role { workflows, .. } = self.roles[usize::from(role)].part else { unreachable!() };
                     let (_, _, start) = workflows.iter().find(|it| it.0 == step).unwrap();
+                    flow.set_reads_old_tags(self.workflows_read_old_tags);
+                    flow.set_budget(self.budget_of_workflows);
                     return self.drive(cx.clone(), start(cx, &event), spent);
                 }
                 Next::Perform(step, op) => self.perform(step, op),

@@ -57,6 +57,7 @@ struct Mailbox {
     settings: Rc<Settings>,
     arrived: Time,
     budget: Cell<Budget>,
+    reads_old_tags: Cell<bool>,
     op: Cell<Option<(StepId, Op)>>,
     outcome: Cell<Option<Outcome>>,
     schedule: Cell<Schedule>,
@@ -87,6 +88,7 @@ impl Cx {
             settings,
             arrived,
             budget: Cell::new(Budget::OfProgram),
+            reads_old_tags: Cell::new(true),
             op,
             outcome,
             schedule,
@@ -111,6 +113,11 @@ impl Cx {
 
     pub fn budget(&self) -> Budget {
         self.0.budget.get()
+    }
+
+    /// This is false for a workflow that was admitted before format 26, which must read and merge as it did then.
+    pub fn reads_old_tags(&self) -> bool {
+        self.0.reads_old_tags.get()
     }
 
     pub fn starts_with(&self, bytes: usize) {
@@ -252,6 +259,11 @@ impl Coroutine {
 
     pub fn set_budget(&self, budget: Budget) {
         self.cx.0.budget.set(budget);
+    }
+
+    /// Tells a flow that has not begun what [`Cx::reads_old_tags`] is.
+    pub fn set_reads_old_tags(&self, reads_them: bool) {
+        self.cx.0.reads_old_tags.set(reads_them);
     }
 
     /// Tells a flow that has not begun how many calls are in its journal.

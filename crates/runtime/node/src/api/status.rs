@@ -315,6 +315,9 @@ pub struct WorkflowSummary {
     /// Whether it may have hit a runtime error that its journal does not show yet, so that a larger budget could set it going.
     #[serde(default)]
     pub may_have_an_unlogged_stop: bool,
+    /// Whether it is at a step that stores something, whose bytes a format before 26 may have logged.
+    #[serde(default)]
+    pub may_be_storing_old_tags: bool,
     /// Names those effects and holds, if it has any such effects.
     pub effects_digest: Option<String>,
     /// Whether an operator may cancel the workflow: it is waiting, and has no lasting effects.

@@ -36,6 +36,7 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                 | JournalEntry::Checked(_)
                 | JournalEntry::Limit(_)
                 | JournalEntry::Budget(_)
+                | JournalEntry::ReadsOldTags
                 | JournalEntry::FoundRoom(_)
                 | JournalEntry::Reserved { .. }
                 | JournalEntry::Readmitted => {}

@@ -46,6 +46,9 @@ pub enum JournalEntry {
     /// How many times the ordinary budget the workflow has, whichever program runs it. This comes with its admission or, if
     /// that was before format 26, with the next entry that it logs.
     Budget(u8),
+    /// The workflow sees the `?` fields that formats 20 and 21 hid, and reads a key that may have some before it merges into it.
+    /// This comes with every admission from format 26 on.
+    ReadsOldTags,
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.

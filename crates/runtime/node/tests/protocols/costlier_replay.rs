@@ -130,11 +130,12 @@ fn a_workflow_keeps_the_budget_that_admitted_it() {
 
 #[test]
 fn a_workflow_is_listed_for_an_operator_only_once_its_halt_is_committed() {
-    COST.set((3, 2));
-    let mut cluster = order(&SMALL, false);
+    COST.set((4, 2));
+    let mut cluster = order(&SMALL, true);
     let leader = cluster.leader(FLOWS);
+    cluster.cut_links.clear();
     cluster.disconnect(&[leader], &FLOWS);
-    cluster.answer_calls();
+    crate::cluster::SETS.into_iter().for_each(|node| cluster.deliver_lost(leader, node));
     cluster.wait(10 * MILLISECOND);
     assert_eq!(listed(&mut cluster).waits_for, WaitsFor::Shard);
     cluster.cut_links.clear();

@@ -308,6 +308,7 @@ impl Workflow {
             next_increment: self.next_increment.as_ref().map(|keys| keys.listed(env)),
             is_changing_a_counter: self.is_changing_a_counter(shared),
             may_have_an_unlogged_stop: self.may_have_an_unlogged_stop(),
+            may_be_storing_old_tags: !self.obligations.reads_old_tags && self.obligations.is_storing(),
             effects_digest: self.effects_digest(shared),
             may_be_cancelled: may_be_ended && !self.has_effects(shared),
             may_be_abandoned: may_be_ended && self.has_effects(shared),

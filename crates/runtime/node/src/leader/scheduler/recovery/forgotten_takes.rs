@@ -138,6 +138,7 @@ impl WorkflowSummary {
             next_increment: None,
             is_changing_a_counter: false,
             may_have_an_unlogged_stop: false,
+            may_be_storing_old_tags: false,
             seals: Vec::new(),
             effects_digest: None,
             may_be_cancelled: true,
