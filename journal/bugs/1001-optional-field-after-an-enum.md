@@ -53,3 +53,13 @@ To keep both entries, their keys would have to show the hidden field. That is th
 
 The test was wrong to expect that entry. It now compares every value with `emitted/format_21_reader.rs`, which reads as 0.4.0 did, and misses an entry only where that does.
 That comparison first failed for two seeds, both times by a fault of the reader's. It sorted a misread set, which 0.4.0 and the runtime leave in the order of its bytes. And it took a tag for a number, as 0.4.0 did, where the runtime now gives the field that was written.
+
+## Outcome in 0.6.0
+[Hidden fields are shown](../tags.md#showing-the-fields), so keys of a map stay apart, and a workflow's value is compared rightly in a `Max`.
+
+**What no system could mend.** If the payload declared a field of the same index and type, `{ method: card({ holder: "n" }) }` and `{ method: card({}), payer: "n" }` were stored as the same bytes,
+and nothing else was stored of the request. Any reader gives one value for both, so it is wrong for one. The same bytes are also today's encoding of the first value, so no scan can tell them from a
+right one. No value has been stored in that way since format 22.
+
+**What is reported and not mended.** Rules still read an old value without its field. A fact that was derived from it cannot be taken back, and is not linked to its source, so to derive again would count it twice.
+A rule cannot read its target either, so in a `Max` its value is compared with an old one by their tags. `becalm old-tags` lists every key of which either can be true, and `up` reports them at each start.

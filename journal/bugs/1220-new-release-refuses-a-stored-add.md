@@ -22,3 +22,6 @@ It also sends the former bytes to a `Max` whose stored value has them, if the ke
 | Read only after `sealed` or `full` | The repeat would still take a second place, and feed rules |
 | Have replicas compare both forms | They know no types, and the long tag does not say what the short one was |
 | Read in workflows too | Journals in flight have no such read, and nothing after a `once` is repeated |
+
+## Outcome in 0.6.0
+A workflow that format 26 admitted makes the read too, since its journal says that it does. A `Max` is now compared [by the whole value](../tags.md#showing-the-fields). A rule still makes no read: see [1001](1001-optional-field-after-an-enum.md#outcome-in-060).

@@ -16,3 +16,6 @@ After an edit that retired a state, it was shipped and got 200. So it was after 
 - Log the budget at admission. That changes the disk format.
 - Put the budget into the version. Then either the programs with a `limit` or those without get new versions, and the frozen examples pin those.
   A former number would still not say which budget it had, and each such edit would change every workflow, so that more edits take two steps.
+
+## Outcome
+Fixed in 0.6.0: [a workflow logs its stop and its budget](../logged-budget.md). `costlier_replay.rs` has the tests, and replaces the script.

@@ -8,3 +8,6 @@ Version 2 was rolled back, and version 3 changed the workflow. The order then go
 **Open.** `verify/bugs/clients/rollback_and_edit_strand_a_paid_workflow.py` is expected to fail. [2003](2003-errored-workflow-goes-on.md) has the fixes that are left to try.
 
 **Rejected, on paper.** To have `yielded_versions` prefer the carried program with the larger budget. If version 2 had lowered the budget instead, a workflow that had overrun it would go on at version 3, which is 2003 again.
+
+## Outcome
+Fixed in 0.6.0: [a workflow keeps the budget that admitted it, and logged work has none](../logged-budget.md). `costlier_replay.rs` has the tests, and replaces the script.
