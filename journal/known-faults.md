@@ -60,8 +60,8 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K52 | A plain `cancel` reopens a key in doubt that may have been paid for. | Fixed | By 1460: a key is in doubt only after a recovery, a held shard gives no seal, and `resume` needs the marks; where only the key's shard forgot, its group keeps it unsealable. So reopening alone cannot lead to a second payment. |
 | K53 | With `resume --keys-stay-frozen`, facts of forgotten requests appear after the resume, even if their repeats were refused. | No fault | An explicit waiver after an accepted loss, and `status` fails meanwhile. By reading. |
 | K54 | A recovery or a restore forgets a workflow that had answered early. The order was confirmed, and is never delivered. A recovery can also tell a deposed leader's answer after the real leader told another. | Impossible | The duty was only on the lost disks. A deposed leader's entry is the same on the survivor's disk whether a lost leader committed and told it, or overwrote it and told another. To keep it is wrong in one case, and to drop it in the other, and the other answer is on no disk. Nobody else has checked this second argument. |
-| K55 | A replaced machine whose process runs on, cut off, passes for intact in a forced recovery. A cancelled request can then be charged. | Partly fixed | 1344. Open where no node that remembers can be reached: `a_replica_that_ran_on_…` is expected to fail. Its process never stopped, so it has the proof of 1340. Nor does any outside witness do, since a replaced machine runs on with all of its nodes. A majority of another shard would, but then every call in flight would wait for an operator whenever two machines of three are lost. Trusting no founder was tried, and taken out (236). |
-| K56 | A forced recovery prefers any log to any copy of a snapshot, however little the log has, and the larger copy to the newer. It can so erase the only copy of acknowledged data. | Open | Reproduced: `a_partial_copy_is_not_lost_…` is expected to fail. A partial copy and a log cannot be joined (210), and neither contains the other, so no ranking loses nothing. Setting the loser aside is not built. |
+| K55 | A replaced machine whose process runs on, cut off, passes for intact in a forced recovery. A cancelled request can then be charged. | Fixed | [No survivor is trusted](assuming-the-worst.md). After 1344 it had stayed open where no node that remembers can be reached. Its process never stopped, so it has the proof of 1340. Nor does any outside witness do, since a replaced machine runs on with all of its nodes. A majority of another shard would, but then every call in flight would wait for an operator whenever two machines of three are lost. Trusting no founder was tried, and taken out (236). |
+| K56 | A forced recovery prefers any log to any copy of a snapshot, however little the log has, and the larger copy to the newer. It can so erase the only copy of acknowledged data. | Fixed | `force-recover` refuses until the operator chooses (235). A partial copy and a log cannot be joined (210), and neither contains the other, so no ranking loses nothing. |
 | K57 | Damage in an older log file sets a replica's whole store aside, so it offers nothing to a forced recovery. The log is checked only at a start, so such damage can lie unseen on several replicas. | Fixed | 1601. 1345 bounds unseen rot to an hour. |
 | K58 | A node on a blank folder overwrites any anchor that it is given, even another node's. An operator can also `prepare` a bare mount point. | No fault (by reading) | An overwritten anchor counts as blank, so its owner waits and catches up, and `status` says so; nothing is answered wrongly. It is one bad disk, made by the operator. |
 | K59 | A false `replaces=` or `account=`, and `prepare --moved` on a backup, are believed. A false `replaces=` charged four carts twice. | Partly fixed; the rest impossible | A false `--moved` is now repaired by the peers that run (protocols/reboots.rs). Beside an absent peer, or for a whole shard, nothing can check it; nor `replaces=`, which only the provider knows. An original that is started again is left to its witnesses (no receipt was built). |

@@ -14,5 +14,12 @@
 ## Cost
 After a recovery, a cluster that has been recut asks about nearly every key of each open take.
 
+## A split
+After a split, such an old take stayed held and unlisted. If one heir listed it, an operator could release the take of a workflow that is suspended in a sibling.
+
+Now a leader refuses a recut while it has found such a take, or has yet to finish its first search. `scale` shows the reason, and goes on after `reconcile takes`. The node refuses, and not the agent, whose last look may be old. It cannot tell a split from a merge, so it refuses both.
+`a_shard_is_not_split_until_its_forgotten_take_with_an_old_name_is_settled` failed before.
+
 ## Still open
-After a split, such an old take stays held and unlisted. `so_it_is_after_a_split` is expected to fail. If one heir listed it, an operator could release the take of a workflow that is suspended in a sibling.
+The other order: a workflow of 0.1.0 or 0.2.0 is suspended with a take across a split, and a recovery then forgets that workflow, or its settlement. `a_take_with_an_old_name_that_is_forgotten_after_a_split_is_listed` is expected to fail.
+The heirs would have to ask each other who has the workflow. The same is left if a group has no leader at the moment when its shard is closed.

@@ -18,6 +18,26 @@ Such data is held if one of its groups has been forced to recover. One `resume` 
 ## Cost
 That shard serves no new `once` request from the upgrade until `resume`, however long ago its recovery was.
 
-## What is left
-Only a group's log shows the recovery. So a shard with no group is not held, and a replica that has yet to fetch its log says that there is no hold, which ends its peers'. `so_is_one_with_a_replica_…` is expected to fail.
-To have that replica begin held would start an audit in shards that were never recovered. Data that 0.2.0, 0.3.0 or 0.4.0 has opened records that it is not held.
+## A replica with no log
+At first only a group's log could show the recovery. A replica that had yet to fetch its log said that there was no hold, which ended its peers'.
+
+| Option | Why not |
+| --- | --- |
+| It begins held | That starts an audit in shards that were never recovered. |
+| It starts as blank | Just after a recovery most replicas have no log, and one cannot tell whether it is among a majority. The shard would need a second recovery. |
+
+Now it *does not know*. It records nothing, its heartbeats give no word, and it decides once it is a member of a group. `unrecorded_holds.rs` has the tests, of which the one with a single such replica was the expected failure.
+
+## A shard with no group
+The record of the founding shows a recovery if it says that a survivor had kept running, or if two peers had stopped with different data. Neither can be so at `init`. Such a shard is now held too.
+
+## Why the rest cannot be fixed
+| Case | Why no program can tell |
+| --- | --- |
+| No group, no survivor that had kept running, and peers with equal data | 0.1.0 stored only the last founding: a time, a nonce, the peers' digests and that flag. If the peers were blank, `init` leaves the same. No count of foundings was kept, and incarnations follow the clock. |
+| 0.2.0 to 0.4.0 has opened the data | They recorded "not held", the very byte that `resume` writes. Data that was recovered under one of them and rightly resumed is the same. |
+
+To hold every shard that might be such a one would stop checkouts at the upgrade of clusters that were never recovered, or were reconciled. The operator of each gave `--accept-loss`, and knows.
+
+So the replica says it. It logs a notice at each start on a recovery of an earlier release's that is not held, and at the upgrade from format 18 if it has no group. The notice names the section of the manual that holds the shard by hand.
+`a_shard_with_no_group_says_so_…` and `a_replica_says_that_an_earlier_releases_recovery_…` test the two.

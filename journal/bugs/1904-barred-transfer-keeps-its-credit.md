@@ -24,4 +24,4 @@ The last option was built later: [a count names its increments](../named-increme
 The test is `a_forgotten_requests_increment_in_another_shard_is_named_…`.
 
 ## A lead
-By reading, `reconcile abandon` takes any cluster that was ever restored for one that has just been. After a later forced recovery of some shards it could release takes that were sold. That procedure does not have the command, and nothing was reproduced. No node records which founding was the restore's.
+By reading, `reconcile abandon` takes any cluster that was ever restored for one that has just been. After a later forced recovery of some shards it could release takes that were sold. That procedure does not have the command, and nothing was reproduced. Now [a founding records that it is the restore's](../assuming-the-worst.md#a-founding-says-why-it-was-made), and `abandon` refuses under any other. `workflows_are_abandoned_in_bulk_only_until_…` tests that.

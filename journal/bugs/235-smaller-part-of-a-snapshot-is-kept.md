@@ -19,3 +19,11 @@ A heartbeat's meaning changes, and so the format does.
 
 ## Review
 Another developer attacked the rule on paper, and noted two choices that the manual now states. The larger copy may be the older. And any log is preferred to any copy, however little that log has.
+
+## Those two choices are now the operator's (K56)
+Neither side contains the other, and they cannot be joined, so no ranking loses nothing. The founder names each replica whose kept copy would lose in any group, and `force-recover` refuses until `--overwrite` names it too.
+To keep the copy, the operator takes the older data away. A restore does not ask, since a majority has the backup.
+
+It also asks when the survivor is the very leader that was sending the copy. A chunk does not say at which index it was read, so nothing can show that the log contains it.
+
+`a_partial_copy_that_an_older_log_would_overwrite_is_named_and_can_be_kept` replaces the expected failure, and `a_forced_recovery_overwrites_only_the_partial_copies_that_are_named` tests the command.

@@ -22,8 +22,11 @@ If the survivor has restarted since its peers were lost, as in a power cut that 
 ## Review
 Another tester reran the first script, with `cancel` and with `resolve`, and put back two replaced disks. No call was made.
 
-## A replica that ran on, with no witness (open)
+## A replica that ran on, with no witness
 Take a replica that is cut off from every node. In one run its peers lose their disks at once. In the other it is replaced, a request is cancelled, and then all that knew of that is lost or restarted. It has the same inputs in both, and so has every node that is left. So no witness can help.
 
 The only fix is to trust no founder, and that was tried. The cancelled request of `a_replica_that_ran_on_…` was then not charged. But 11 other tests failed, of 65 on recoveries, since every call in flight waited for an operator after any forced recovery.
 The manual promises that a survivor which was left running retries them, and forbids leaving a replaced machine running. So it was taken out again, and that test is still expected to fail.
+
+## Outcome
+Closed: [no survivor is trusted](../assuming-the-worst.md). The expected failure is now `a_cancelled_workflow_does_not_pay_after_a_recovery_from_a_replica_that_ran_on_…`.

@@ -18,3 +18,6 @@ A founder that runs remembers nothing, and a second founder still takes the surv
 
 ## Cost
 One flag in memory.
+
+## Outcome
+The flag and that test are gone, since [no survivor is trusted](../assuming-the-worst.md) any more.

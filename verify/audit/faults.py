@@ -412,7 +412,7 @@ class Faults:
                 c.revive(lost + [name for name in c.of(*ROLES) if c.nodes[name].role != role])
                 self.check_founders(survivors, lost)
                 self.found_from(survivors)
-            self.reopen_keys_in_doubt()
+            self.reopen_keys_in_doubt(self.resolve_if_expired, keeps_at_it=True)
             self.heal(2.2)
 
     def reopen_keys_in_doubt(self, meanwhile=lambda row: None, keeps_at_it=False):

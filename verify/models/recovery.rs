@@ -7,9 +7,13 @@
 //! The cases whose names begin with `safe` are the protocol that the runtime has. Every other is a mistake that must be found.
 //!
 //! Scope: the key's 3 replicas, one add, two requests that each seal, may call a service, and commit or release, and one
-//! recovery. That goes back to any earlier log, which is an intact replica's or a backup's, or to none. In the cases that
+//! recovery. That goes back to any earlier log, which is a lagging replica's or a backup's, or to none. A backup stands for
+//! a replica that ran on while it was replaced, too. In the cases that
 //! *lose everything*, one shard has the key too, which goes back to what one replica had at that moment.
 //! The shard is then held, until the operator has kept or refunded each payment that it has forgotten.
+//!
+//! No workflow from before the recovery calls, unless the case *trusts a survivor* that only lagged, as recoveries up to format 25 did.
+//! The mistakes are made in that protocol, since some need such a call.
 //!
 //! It builds on `seal.rs`, which goes reply by reply. Here a quorum is read at one moment. A phase that has been sent
 //! can reach any replica at any time, until a recovery. From then on it spreads only from a replica that has it.
@@ -88,7 +92,7 @@ struct Journal {
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct Log {
     journals: [Journal; 2],
-    /// The tokens up to this are from before a recovery from a backup.
+    /// The tokens up to this are from before a recovery that may have forgotten an operator's decision.
     decisions_doubted: Token,
     /// Whether a commit has ended, or an operator has marked the key as sealed.
     is_marked: bool,
@@ -211,6 +215,7 @@ impl State {
 struct Model {
     mistake: Option<Mistake>,
     loses_everything: bool,
+    trusts_a_survivor: bool,
 }
 
 impl Model {
@@ -444,7 +449,7 @@ impl Model {
             }
             return;
         };
-        if is_backup {
+        if is_backup || !self.trusts_a_survivor {
             log.decisions_doubted = s.last_token;
         }
         let (doubted, recoveries) = (s.last_token, s.recoveries + 1);
@@ -514,6 +519,7 @@ impl State {
 
 const CASES: &[(&str, Option<Mistake>)] = &[
     ("safe", None),
+    ("safe-trusting", None),
     ("thaw-ignores-doubt", Some(ThawIgnoresDoubt)),
     ("fence-ignores-doubt", Some(FenceIgnoresDoubt)),
     ("fence-after-hearing-of-a-seal", Some(FenceAfterHearingOfASeal)),
@@ -530,6 +536,7 @@ const CASES: &[(&str, Option<Mistake>)] = &[
 
 const CASES_THAT_LOSE_EVERYTHING: &[(&str, Option<Mistake>)] = &[
     ("safe-losing-everything", None),
+    ("safe-losing-everything-trusting", None),
     ("no-hold", Some(NoHold)),
     ("call-while-held", Some(CallWhileHeld)),
     ("mark-spares-holders", Some(MarkSparesHolders)),
@@ -541,7 +548,8 @@ fn main() {
     let mut surprises = 0;
     let cases = CASES.iter().map(|it| (it, false)).chain(CASES_THAT_LOSE_EVERYTHING.iter().map(|it| (it, true)));
     for (&(name, mistake), loses_everything) in cases.filter(|it| filter.as_ref().is_none_or(|name| name == it.0 .0)) {
-        let (states, trace) = Model { mistake, loses_everything }.check();
+        let trusts_a_survivor = mistake.is_some() || name.ends_with("trusting");
+        let (states, trace) = Model { mistake, loses_everything, trusts_a_survivor }.check();
         let violation = trace.last().and_then(|it| it.1.violation());
         let verdict = violation.map_or("holds".to_string(), |it| format!("{it:?}"));
         let expected = violation.is_some() == mistake.is_some();

@@ -65,6 +65,7 @@ mod map;
 mod metrics;
 mod orders;
 mod secrets;
+mod seed_share;
 mod setting;
 mod shape;
 mod size;
@@ -103,6 +104,7 @@ pub use map::{
 pub use metrics::metric_help;
 pub use orders::{Handover, Order, Standing};
 pub use secrets::{AdminAnswer, AdminRequest, Key, SECRETS_FILE, Secrets, nonce};
+pub use seed_share::{SEED_SHARE_FILE, SeedShare};
 pub use setting::SettingValue;
 pub use shape::{DEFAULT_FRONTS, Fronts, Placement, default_groups};
 pub use size::Size;

@@ -4,6 +4,7 @@
 //! DIR/prepared    made by `becalm prepare`; without it this is no data folder, and the node does not start
 //! DIR/lock        held while the node runs
 //! DIR/identity    whose data this is, and in which format
+//! DIR/seed-share  this node's share of the cluster's seed
 //! DIR/log/        the batches since the last checkpoint
 //! DIR/store/      the last checkpoint
 //! DIR/purged      dated to the last [purge], if the node makes any

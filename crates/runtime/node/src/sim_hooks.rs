@@ -81,6 +81,8 @@ bugs! {
     WriteBackDoesNotMute,
     FullIgnoresASilentReplica,
     InheritedMergeIsForced,
+    /// A forced recovery takes its survivor to have every decision of an operator's, as those up to format 25 could.
+    TrustSurvivor,
     MergeIgnoresReservations,
     NoReservation,
     NoCheckForRoom,

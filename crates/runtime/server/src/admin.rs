@@ -14,7 +14,7 @@ use std::cell::OnceCell;
 use std::time::SystemTime;
 
 use becalm_cluster::Https;
-use becalm_node::{Abandonment, Decision, Input, Node, Partition, Request, Status, Term, Time};
+use becalm_node::{Abandonment, Decision, FoundingKind, Input, Node, Partition, Request, Status, Term, Time};
 use mio::Registry;
 use serde::Deserialize;
 
@@ -91,6 +91,9 @@ struct Found {
     after_term: u64,
     /// Set by `becalm init`, whose command must not become a forced recovery by arriving late.
     only_if_blank: bool,
+    /// Set where every shard is recovered from one backup.
+    #[serde(default)]
+    is_restore: bool,
 }
 
 impl Admin {
@@ -310,7 +313,7 @@ fn acknowledge_rollback(node: Option<&mut Node>) -> Response<'static> {
 }
 
 fn found(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
-    let Ok(Found { after_term, only_if_blank }) = serde_json::from_slice(body) else {
+    let Ok(Found { after_term, only_if_blank, is_restore }) = serde_json::from_slice(body) else {
         return Response::problem(400, "invalid", "Send JSON with after_term as a number, and only_if_blank.");
     };
     let may_found = |status: Status| status.needs_founding && (status.blank || !only_if_blank);
@@ -318,6 +321,11 @@ fn found(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
         return Response::problem(409, "conflict", "This node's shard does not need to be founded in this way.");
     };
     tracing::warn!(after_term, only_if_blank, "an operator asked to found the shard from this node");
-    node.handle(now, Input::Found { after_term: Term(after_term), is_new: only_if_blank });
+    let kind = match (only_if_blank, is_restore) {
+        (true, _) => FoundingKind::New,
+        (_, true) => FoundingKind::Restore,
+        _ => FoundingKind::Forced,
+    };
+    node.handle(now, Input::Found { after_term: Term(after_term), kind });
     Response::json(200, &b"{}"[..])
 }

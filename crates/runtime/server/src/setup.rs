@@ -215,6 +215,13 @@ impl NodeSetup {
         pairings::bare_addresses(data, self.secrets.hash_seed, &endpoints, &Vec::from_iter(others))
     }
 
+    /// The `data` folder must be known to be this node's. A node whose disk is full must still start.
+    pub fn keep_seed_share(&self, data: &Path) {
+        if let Err(error) = becalm_cluster::SeedShare::new(&self.cluster.name, &self.secrets, self.id).keep_in(data) {
+            tracing::warn!(%error, "cannot write this node's share of the seed in {}", data.display());
+        }
+    }
+
     /// This comes before the `data` folder is upgraded.
     pub fn check_first_pairings(&self, data: &Path) -> Result<()> {
         let served = self.program.versions().nth(self.served).expect("it is carried");

@@ -2,7 +2,7 @@
 
 use crate::cluster::Existing;
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_operate::founding::force_recovery;
+use becalm_operate::founding::{Cause, force_recovery};
 use std::time::Duration;
 
 #[derive(clap::Args)]
@@ -23,6 +23,9 @@ pub struct Args {
     // See `journal/starting.md`.
     #[arg(long, required = true)]
     accept_loss: bool,
+    /// Accept that this replica's part of a snapshot is overwritten, although it may be newer than what is kept
+    #[arg(long, value_name = "NODE", value_delimiter = ',')]
+    overwrite: Vec<String>,
     /// Give up after this long
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
@@ -31,11 +34,12 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.load()?;
     let (admin, id) = (Admin::new(&cluster, TIMEOUT)?, cluster.node_id(&args.node)?);
-    force_recovery(&admin, id, Duration::from_secs(args.wait.into()))?;
+    let overwrite = args.overwrite.iter().map(|name| cluster.node_id(name)).collect::<Result<Vec<_>, _>>()?;
+    force_recovery(&admin, id, Cause::Loss { overwrite: &overwrite }, Duration::from_secs(args.wait.into()))?;
     println!(
         "The shard goes on from {}, and is held until you run `becalm resume`.\n\
          `becalm status --ready --wait 600` shows when the others have caught up. Then reconcile it by the steps in \
-         docs/operations/recovery.md, beginning with `becalm reconcile list`.",
+         docs/operations/recovery.md, beginning with `becalm reconcile calls`, since no call in flight is retried.",
         args.node
     );
     Ok(())

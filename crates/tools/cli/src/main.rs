@@ -30,6 +30,7 @@ mod old_tags;
 mod optimise;
 mod prepare;
 mod reconcile;
+mod recover_secrets;
 mod resolve;
 mod restore;
 mod resume;
@@ -126,6 +127,8 @@ enum Command {
     Reconcile(reconcile::Args),
     /// End the hold that follows a forced recovery, once you have reconciled
     Resume(resume::Args),
+    /// Write a lost file of secrets again, from two replicas' data folders
+    RecoverSecrets(recover_secrets::Args),
     /// Say that replicas' disks did not go back, when they have booted and a peer is away
     TrustDisk(trust_disk::Args),
     /// End a replica's report that it has served with data that was rolled back
@@ -172,6 +175,7 @@ fn main() -> ExitCode {
         Command::ForceRecover(args) => force_recover::run(args),
         Command::Reconcile(args) => reconcile::run(args),
         Command::Resume(args) => resume::run(args),
+        Command::RecoverSecrets(args) => recover_secrets::run(args),
         Command::TrustDisk(args) => trust_disk::run(args),
         Command::AcknowledgeRollback(args) => acknowledge_rollback::run(args),
         Command::Fmt(args) => fmt::run(args),

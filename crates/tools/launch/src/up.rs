@@ -267,7 +267,7 @@ fn furnish(dir: &Path) -> Result<()> {
         let mut nodes = dir.join("data").read_dir()?.flatten();
         if nodes.any(|folder| folder.path().join("identity").exists()) {
             bail!(
-                "{} is missing, and this folder's data is of no use without its `hash_seed`: put a copy back, or use another --dir",
+                "{} is missing, and this folder's data is of no use without its `hash_seed`: put a copy back, run `becalm recover-secrets`, or use another --dir",
                 secrets.display()
             );
         }

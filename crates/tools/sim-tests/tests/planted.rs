@@ -78,6 +78,8 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             Bug::NewcomerInheritsRpc => continue,
             // So do these, with leaders near the end of their numbers, and with keys that are pushed past their limits.
             Bug::NumbersRunIntoTheNextTerm | Bug::InheritedMergeIsForced => continue,
+            // This needs a replica that runs on beside its replacement, which the runtime's own tests script.
+            Bug::TrustSurvivor => continue,
             // Quillmart's workflows merge nothing. The runtime's own tests plant these.
             Bug::NoReservation | Bug::MergeIgnoresReservations => continue,
             Bug::NoPromotion | Bug::RefusedFactIsPromoted => continue,

@@ -76,7 +76,7 @@ impl Cluster {
         let mut cluster = Cluster { layout, replicas, roots, replies, now: Time(1 << 50), items: 0 };
         (0..3).for_each(|node| cluster.start(node));
         cluster.run_until(|it| it.replicas[&0].node.status(it.now).needs_founding);
-        cluster.give(0, Input::Found { after_term: Term(0), is_new: true });
+        cluster.give(0, Input::Found { after_term: Term(0), kind: becalm_node::FoundingKind::New });
         cluster.settle();
         cluster
     }

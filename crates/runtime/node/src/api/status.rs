@@ -37,6 +37,9 @@ pub struct Status {
     /// The nonce of the founding whose history this replica has joined. One that waits has none.
     #[serde(default)]
     pub founding: Option<u64>,
+    /// Whether that founding is the one by which its cluster was restored from a backup.
+    #[serde(default)]
+    pub is_founded_by_restore: bool,
     /// The nonce of the forced recovery by which this replica's shard is held, until an operator resumes it.
     pub held: Option<u64>,
     /// Whether the node is part of a drill, and so sends no call. The host fills it in.
@@ -87,6 +90,9 @@ pub struct Status {
     pub leader: bool,
     /// The shard can go on only if an operator founds it, and this replica is the one that would lose the least.
     pub needs_founding: bool,
+    /// If so, the replicas whose partial copies the founding would overwrite.
+    #[serde(default)]
+    pub overwritten_copies: Vec<NodeId>,
     /// Whether neither the node's data nor its anchor shows that it was ever part of a working shard.
     pub blank: bool,
     /// The replicas, of any shard, that this node knows to have been part of a working one. The host adds the node itself if

@@ -131,6 +131,12 @@ impl Credentials {
         unvouched.map(|it| (it.setting, &it.pairing))
     }
 
+    /// The bare secrets whose pairings are among the `news` for a group that has `known` none for their services.
+    pub fn taken_on_trust(&self, known: &[Pairing], news: &[Pairing]) -> Vec<&'static str> {
+        let is_first = |it: &&Keyring| news.contains(&it.pairing) && known.iter().all(|old| old.service != it.service);
+        self.served_bare().filter(is_first).map(|it| it.setting).collect()
+    }
+
     fn served_bare(&self) -> impl Iterator<Item = &Keyring> {
         self.keyrings.iter().filter(|it| it.is_served && it.is_bare)
     }

@@ -4,13 +4,13 @@
 use std::collections::BTreeSet;
 
 use super::{Change, Group, Log, Membership, Saved};
-use crate::Term;
 use crate::bytes::{decode, decode_all, encode};
 use crate::env::Env;
 use crate::incarnation::Lifecycle;
-use crate::sim_hooks::covered;
+use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::{Disk, GroupRecord, Record};
 use crate::wire::{RaftEntry, RaftHardState, SnapshotMeta};
+use crate::{FoundingKind, Term};
 
 /// How many terms a founder skips. Operation ids and fencing tokens follow from the term, and a lost leader's last
 /// packets may still be on their way from a term that nobody has heard of. Each term took an election, so this is far
@@ -19,16 +19,9 @@ const TERMS_SKIPPED: u64 = 1 << 10;
 
 impl Group {
     /// Commits all of this member's log, if it has one, and then entries that leave it as the only voter. Its peers are
-    /// added as they begin their new incarnations, and get the state as a snapshot. Unless the shard `is_new`, the group
+    /// added as they begin their new incarnations, and get the state as a snapshot. Unless the shard is new, the group
     /// records that it may have forgotten something, even if no log is left to show that.
-    pub fn found(
-        env: &mut Env,
-        disk: &mut Disk,
-        lifecycle: &Lifecycle,
-        index: u8,
-        mut saved: Saved,
-        is_new: bool,
-    ) -> Group {
+    pub fn found(env: &mut Env, disk: &mut Disk, lifecycle: &Lifecycle, index: u8, mut saved: Saved) -> Group {
         let former_term = saved.former.as_ref().map_or(0, |former| former.log.hard_state.term);
         let term = saved.log.hard_state.term.max(former_term).max(lifecycle.identity.highest_term.0) + TERMS_SKIPPED;
         let had_a_log = saved.has_log();
@@ -63,8 +56,8 @@ impl Group {
             let entry = RaftEntry { index: saved.log.end().1 + 1, term, membership: true, data: &encode(&change) };
             log(&mut saved, GroupRecord::Entry(entry));
         }
-        if had_a_log || !is_new {
-            let data = &record_of_recovery(&saved.log, Term(term), lifecycle.identity.founding.has_intact_data);
+        if had_a_log || lifecycle.identity.founding.kind != FoundingKind::New {
+            let data = &record_of_recovery(&saved.log, Term(term));
             let entry = RaftEntry { index: saved.log.end().1 + 1, term, membership: false, data };
             log(&mut saved, GroupRecord::Entry(entry));
         }
@@ -89,7 +82,10 @@ impl Group {
 }
 
 /// The entry that tells later leaders of a forced recovery, and of the journals to which it commits something.
-fn record_of_recovery(log: &Log, term: Term, has_intact_data: bool) -> Vec<u8> {
+///
+/// Any survivor's data counts as old. One that was replaced while it ran on, cut off, has had the same inputs as one that
+/// was not, and lacks the decisions that operators have made since.
+fn record_of_recovery(log: &Log, term: Term) -> Vec<u8> {
     let uncommitted =
         log.unapplied().map(RaftEntry::of).filter(|it| it.index > log.hard_state.commit && !it.membership);
     let mark = |change| match change {
@@ -98,7 +94,7 @@ fn record_of_recovery(log: &Log, term: Term, has_intact_data: bool) -> Vec<u8> {
         _ => None,
     };
     let marks = BTreeSet::from_iter(uncommitted.flat_map(|entry| decode_all(entry.data)).filter_map(mark));
-    let forced =
-        [Change::Forced(term)].into_iter().chain((!has_intact_data).then_some(Change::ForcedFromOldData(term)));
+    let from_old_data = (!planted(Bug::TrustSurvivor)).then_some(Change::ForcedFromOldData(term));
+    let forced = [Change::Forced(term)].into_iter().chain(from_old_data);
     forced.map(|change| encode(&change)).chain(marks).flatten().collect()
 }

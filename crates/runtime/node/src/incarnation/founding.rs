@@ -13,7 +13,7 @@ use crate::env::Env;
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::{Disk, Stage};
 use crate::wire::LogEnd;
-use crate::{Incarnation, Time};
+use crate::{FoundingKind, Incarnation, NodeId, Term, Time};
 
 impl Lifecycle {
     /// Whether the shard can go on only if an operator founds it, and this is the replica to do it. That is one to
@@ -30,6 +30,19 @@ impl Lifecycle {
                 < rank
         };
         self.is_stalled(now, groups) && self.peers.iter().all(ranks_lower)
+    }
+
+    /// The replicas whose partial copy of some group a founding would overwrite, with a log or a longer copy. The two cannot
+    /// be joined, and the partial copy may be the newer.
+    pub fn overwritten_copies(&self, env: &Env, own: &GroupProgress) -> Vec<NodeId> {
+        let peers = self.peers.iter().map(|&(index, node)| (index, node, &self.heard[index].heartbeat.log_ends));
+        let all = Vec::from_iter([(self.replica_index, env.config.node, &own.log_ends)].into_iter().chain(peers));
+        let rank = |at: usize, group: usize| (all[at].2[group], at == 0, Reverse(all[at].0));
+        let is_overwritten = |at: usize, group: usize| {
+            matches!(all[at].2[group], (Term(0), 1..)) && (0..all.len()).any(|it| rank(it, group) > rank(at, group))
+        };
+        let losers = (0..all.len()).filter(|&at| (0..env.groups).any(|group| is_overwritten(at, group)));
+        losers.map(|at| all[at].1).collect()
     }
 
     /// Whether every replica is there, in one history, and one of them waits for a majority that is not caught up.
@@ -51,25 +64,12 @@ impl Lifecycle {
         self.is_majority(self.peers_caught_up(now) + usize::from(self.is_caught_up(groups)))
     }
 
-    /// Notes whether this replica is one of a majority. A disk that was replaced matches its anchor like any other, and lacks
-    /// the halts that every replica has logged since. So a replica that is caught up counts as *intact* only after this.
-    pub fn note_majority(&mut self, now: Time, groups: &GroupProgress) {
-        self.has_been_in_a_majority |= self.is_caught_up(groups) && self.sees_a_majority_caught_up(now, groups);
-    }
-
     /// Begins to ask the peers to stop. A repeated command keeps the nonce, so that slow peers can still echo it.
-    pub fn intend_to_found(&mut self, env: &mut Env, is_new: bool, groups: &GroupProgress) {
-        if self.intent.is_none() {
-            let is_intact = |&(peer, _): &(usize, _)| {
-                self.says_caught_up(env.now, peer) && self.heard[peer].heartbeat.has_been_in_a_majority
-            };
-            self.has_intact_data = self.is_caught_up(groups) && self.has_been_in_a_majority
-                || self.peers.iter().any(is_intact)
-                || self.has_waited_beside_an_intact_peer;
-            self.has_waited_beside_an_intact_peer = self.has_intact_data && self.is_waiting();
-        }
+    pub fn intend_to_found(&mut self, env: &mut Env, kind: FoundingKind) {
         self.intent.get_or_insert(env.random());
-        self.founds_a_new_shard = is_new;
+        // A restore that has yet to be resumed is still reconciled as a whole.
+        let is_restoring = env.held.is_some() && self.identity.founding.kind == FoundingKind::Restore;
+        self.intended_kind = if is_restoring { FoundingKind::Restore } else { kind };
         self.heartbeat_at = env.now;
     }
 
@@ -121,7 +121,7 @@ impl Lifecycle {
     pub fn found(&mut self, env: &mut Env, disk: &mut Disk, own: &GroupProgress) {
         let delegated = std::array::from_fn(|group| self.furthest_log(group).filter(|it| it.1 > own.log_ends[group]));
         let founding = self.new_founding(env.now);
-        note_hold(env, disk, &founding, !self.founds_a_new_shard);
+        note_hold(env, disk, &founding, founding.kind != FoundingKind::New);
         if self.is_waiting() {
             self.begin(env, disk, founding);
         }

@@ -33,7 +33,7 @@ impl Lifecycle {
     pub(super) fn new_founding(&self, now: Time) -> Founding {
         let nonce = self.intent.expect("a founder has asked its peers to stop");
         let present = self.heard.map(|it| it.heartbeat.digest);
-        Founding { seconds: now.0 / SECOND, nonce, present, has_intact_data: self.has_intact_data }
+        Founding { seconds: now.0 / SECOND, nonce, present, kind: self.intended_kind }
     }
 
     /// Whether this replica's data may join the history of a peer.

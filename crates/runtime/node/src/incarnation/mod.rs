@@ -35,7 +35,7 @@ use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::{Disk, Identity, Record, Stage};
 use crate::stored::record::Rollback;
 use crate::wire::{Founding, Header, MAX_REPLICAS};
-use crate::{Anchor, Incarnation, NodeId, Position, SECOND, Shard, Term, Time};
+use crate::{Anchor, FoundingKind, Incarnation, NodeId, Position, SECOND, Shard, Term, Time};
 
 pub struct Lifecycle {
     pub shard: Shard,
@@ -70,15 +70,10 @@ pub struct Lifecycle {
     intent: Option<u64>,
     /// The nonce of the last request to stop that this replica has obeyed.
     last_obeyed: Option<u64>,
-    /// Whether the operator's last command to found the shard said that it has never had data.
-    pub founds_a_new_shard: bool,
-    /// Whether this process has been one of a majority that was caught up. Until then, its disk may be one that was replaced.
-    has_been_in_a_majority: bool,
-    /// Whether some replica was intact when the intent began.
-    has_intact_data: bool,
-    /// Whether a peer was intact at an earlier intent, since which this replica has waited and no peer has restarted. That
-    /// intent may have stopped the peer. But a replica that waits logs nothing, so the peer still has all that every replica has.
-    has_waited_beside_an_intact_peer: bool,
+    /// What the operator's last command to found the shard said of it.
+    intended_kind: FoundingKind,
+    /// Whether the replica has data of format 18, and has yet to find out if its shard was forced to recover.
+    is_hold_unknown: bool,
     pub is_draining: bool,
 }
 
@@ -124,10 +119,8 @@ impl Lifecycle {
             heartbeat_at: env.now,
             intent: None,
             last_obeyed: None,
-            founds_a_new_shard: false,
-            has_been_in_a_majority: false,
-            has_intact_data: false,
-            has_waited_beside_an_intact_peer: false,
+            intended_kind: FoundingKind::Forced,
+            is_hold_unknown: false,
             is_draining: false,
         };
         // The incarnations must be equal. A later one in the data shows only that this is not the anchor that went with
@@ -272,7 +265,7 @@ impl Lifecycle {
         self.end_confirmation(env, disk);
         self.become_trusted(env, disk);
         (self.begins_at, self.is_anchored, self.intent) = (disk.position(), true, None);
-        self.has_waited_beside_an_intact_peer = false;
+        self.is_hold_unknown = false;
     }
 
     /// Records the later incarnations of peers that a peer's header names.

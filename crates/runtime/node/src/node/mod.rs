@@ -156,7 +156,7 @@ impl Node {
             Input::Reopen { attempt } => node.reopen(env, attempt),
             Input::DiskSpace { low } => node.disk.is_low = low,
             Input::DiskUnreadable(is_unreadable) => node.disk.is_unreadable = is_unreadable,
-            Input::Found { after_term, is_new } => node.intend_to_found(env, after_term, is_new),
+            Input::Found { after_term, kind } => node.intend_to_found(env, after_term, kind),
             Input::TrustDisk => node.trust_disk(env),
             Input::Resume { founding } => node.resume(env, founding),
             Input::CommitForgottenTake { take } => {

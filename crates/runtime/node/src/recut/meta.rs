@@ -9,7 +9,9 @@ use crate::sim_hooks::{Bug, planted};
 use crate::stored::key::Space;
 use crate::stored::record::{BackupCut, Identity, Rollback, SavedAudit, Stage};
 use crate::stored::recut::Unmuted;
-use crate::stored::{ClockReadings, ClockState, DIGEST_PARTS, Entries, Founding, LastSeen, Meta, SavedSweep};
+use crate::stored::{
+    ClockReadings, ClockState, DIGEST_PARTS, Entries, Founding, FoundingKind, LastSeen, Meta, SavedSweep,
+};
 use crate::{Bytes, Incarnation, NodeId, Position};
 
 /// Writes all that an heir has beside the keys that follow their partitions, and returns its incarnation.
@@ -87,6 +89,8 @@ impl Estate<'_> {
             });
             readings.max_by_key(|reading| (reading.incarnation, reading.time))
         };
+        let mut kinds = sources.iter().map(|it| it.founding.kind);
+        let kind = kinds.find(|&it| it != FoundingKind::Restore).unwrap_or(FoundingKind::Restore);
         Identity {
             incarnations,
             stage: Stage::CaughtUp,
@@ -101,7 +105,7 @@ impl Estate<'_> {
             delegated: Default::default(),
             // A machine that is rolled back builds this heir again. Any witness that has seen the first serve then exposes it.
             probation_from: Some(Position(0)),
-            founding: Founding { present: Default::default(), ..sources[0].founding },
+            founding: Founding { present: Default::default(), kind, ..sources[0].founding },
             is_unvetted: false,
             stand_ins: Default::default(),
             filled_in: incarnations[replica_index],

@@ -6,7 +6,6 @@
 
 use super::member::Gate;
 use super::{Member, StorageNode};
-use crate::Term;
 use crate::caller::Caller;
 use crate::consensus::{Group, Saved};
 use crate::crdt::CatchUp;
@@ -15,19 +14,28 @@ use crate::incarnation::{GroupProgress, note_hold};
 use crate::sim_hooks::covered;
 use crate::storage::{GroupRecord, Record};
 use crate::wire::{Founding, Header, Heartbeat, LogEnd, PerGroup};
+use crate::{FoundingKind, Term};
 
 impl StorageNode {
     /// Handles the operator's command. The shard is founded once every peer has stopped.
-    pub fn intend_to_found(&mut self, env: &mut Env, after_term: Term, is_new: bool) {
-        let progress = self.group_progress();
-        if self.lifecycle.needs_founding(env.now, &progress) {
+    pub fn intend_to_found(&mut self, env: &mut Env, after_term: Term, kind: FoundingKind) {
+        if self.lifecycle.needs_founding(env.now, &self.group_progress()) {
             self.lifecycle.handle_term(&mut self.disk, after_term);
-            self.lifecycle.intend_to_found(env, is_new, &progress);
+            self.lifecycle.intend_to_found(env, kind);
         }
     }
 
     pub fn resume(&mut self, env: &mut Env, founding: u64) {
         self.lifecycle.resume(env, &mut self.disk, founding);
+    }
+
+    /// A member has applied the entry that adds it, and so any record of a forced recovery before that.
+    pub(super) fn learn_hold(&mut self, env: &mut Env) {
+        if self.lifecycle.known_hold(env).is_none()
+            && let Some(member) = self.members.iter().find(|it| it.is_running(&self.lifecycle) && it.group.is_member())
+        {
+            self.lifecycle.learn_hold(env, &mut self.disk, member.group.resident.forced_in > Term::default());
+        }
     }
 
     pub fn trust_disk(&mut self, env: &mut Env) {
@@ -51,7 +59,6 @@ impl StorageNode {
         }
         self.lifecycle.resume_if_a_peer_has(env, &mut self.disk, heartbeat);
         let progress = self.group_progress();
-        self.lifecycle.note_majority(env.now, &progress);
         self.lifecycle.review_intent(env.now, || progress);
         if self.lifecycle.stop_if_asked(env, &mut self.disk, peer, &progress) {
             covered("stopped for a founding");
@@ -64,7 +71,7 @@ impl StorageNode {
             self.found(env, caller, &progress);
         } else if let Some(delegated) = self.lifecycle.admission(env.now, peer, header, &progress) {
             self.lifecycle.note_predecessor(env.now, peer, header);
-            note_hold(env, &mut self.disk, &heartbeat.founding, heartbeat.is_held);
+            note_hold(env, &mut self.disk, &heartbeat.founding, heartbeat.is_held != Some(false));
             self.begin_new_incarnation(env, heartbeat.founding, delegated);
             self.replica.reservations.cancel_promotions(env, caller);
             if self.lifecycle.identity.is_unvetted {
@@ -76,7 +83,6 @@ impl StorageNode {
     fn found(&mut self, env: &mut Env, caller: &mut Caller, progress: &GroupProgress) {
         covered("shard founded");
         env.notice("founds its shard, from its own data alone");
-        let is_new = self.lifecycle.founds_a_new_shard;
         self.lifecycle.found(env, &mut self.disk, progress);
         self.catch_up = None;
         self.replica.frozen.mute_all();
@@ -84,7 +90,7 @@ impl StorageNode {
         let delegated = self.lifecycle.identity.delegated;
         self.restart_members(env, |this, env, index, saved| match delegated[usize::from(index)] {
             Some(_) => Group::start(env, &this.lifecycle, index, saved),
-            None => Group::found(env, &mut this.disk, &this.lifecycle, index, saved, is_new),
+            None => Group::found(env, &mut this.disk, &this.lifecycle, index, saved),
         });
         for member in &self.members {
             caller.cancel_for_leader(env, &member.group.partitions);
@@ -101,7 +107,7 @@ impl StorageNode {
         self.lifecycle.begin(env, &mut self.disk, founding);
         self.catch_up = Some(CatchUp::default());
         self.restart_members(env, |this, env, index, saved| match delegated[usize::from(index)] {
-            Some(_) => Group::found(env, &mut this.disk, &this.lifecycle, index, saved, false),
+            Some(_) => Group::found(env, &mut this.disk, &this.lifecycle, index, saved),
             None => this.empty_member(env, index, saved),
         });
     }

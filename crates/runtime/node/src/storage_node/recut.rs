@@ -154,6 +154,8 @@ impl StorageNode {
             Some("its shard is held after a forced recovery")
         } else if is_first_shard && journals.any(|journal| decode_all(journal).any(has_old_name)) {
             Some("a workflow that an earlier release began has yet to end or to be suspended")
+        } else if self.members.iter().flat_map(|it| &it.leader).any(|it| it.may_have_forgotten_an_old_take()) {
+            Some("it lists or still looks for forgotten takes, which `becalm reconcile takes` ends")
         } else {
             None
         }

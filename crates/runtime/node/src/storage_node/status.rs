@@ -8,7 +8,7 @@ use crate::leader::Leader;
 use crate::storage::Record;
 use crate::stored::record::Rollback;
 use crate::wire::Header;
-use crate::{MILLISECOND, SECOND, Status, Time};
+use crate::{FoundingKind, MILLISECOND, SECOND, Status, Time};
 
 impl StorageNode {
     pub fn header(&self, env: &Env) -> Header {
@@ -95,6 +95,9 @@ impl StorageNode {
         status.leads = self.members.iter().filter(|it| it.leader.is_some()).map(|it| it.group.id.index).collect();
         status.leader = !status.leads.is_empty();
         status.needs_founding = self.lifecycle.needs_founding(now, &progress);
+        if status.needs_founding {
+            status.overwritten_copies = self.lifecycle.overwritten_copies(env, &progress);
+        }
         status.blank = self.lifecycle.is_blank();
         status.highest_term = self.lifecycle.identity.highest_term;
         status.log_ends = groups().map(Group::furthest_log_end).collect();
@@ -107,6 +110,7 @@ impl StorageNode {
         status.gauges.push(("founded_for_seconds".into(), founded_for / SECOND));
         status.gauges.push(("sure_time_milliseconds".into(), env.clocks.sure.passed() / MILLISECOND));
         status.founding = (!self.is_waiting()).then_some(self.lifecycle.identity.founding.nonce);
+        status.is_founded_by_restore = self.lifecycle.identity.founding.kind == FoundingKind::Restore;
         status.held = env.held.filter(|_| !self.is_waiting());
         status.runs_workflows = self.program.has_workflows_at(&env.config.layout, env.config.node);
         status.served_after_rollback = self.lifecycle.rollback == Rollback::Exposed;

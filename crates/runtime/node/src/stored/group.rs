@@ -33,7 +33,7 @@ pub enum Change<'a> {
     /// A forced recovery has founded the group again, in this term.
     Forced(Term),
     OldForcedJournal(WorkflowNumber),
-    /// The recovery in this term had only data that may be old, such as backups.
+    /// The recovery in this term had only data that may be old. Since format 26 every recovery says so.
     ForcedFromOldData(Term),
     /// Adds to a workflow's resident journal.
     Journal(WorkflowId, #[serde(with = "serde_bytes")] &'a [u8]),

@@ -36,7 +36,9 @@ pub use group::{CalendarState, Change, DeadlineLeads, Recoveries, Resident, Resi
 pub use names::{Checklist, Counter, DedupRecord, Findings, Name, Pairing, Reconciliation, TakeRecords};
 pub use operation::{OperationId, Sender, Senders, Watermark};
 pub use phase::{Phase, SealPayload};
-pub use replica::{ClockReadings, ClockState, Founding, Incarnations, LastSeen, MAX_REPLICAS, PerGroup, Reading};
+pub use replica::{
+    ClockReadings, ClockState, Founding, FoundingKind, Incarnations, LastSeen, MAX_REPLICAS, PerGroup, Reading,
+};
 pub use value::StoredValue;
 
 /// The disk format: that of all that a node writes to its data folder and its anchor. It rises with any change to those,

@@ -21,8 +21,21 @@ pub struct Founding {
     /// A digest of the data that each peer had stopped with, by replica index. A position in its log would not do, since
     /// a rollback uses those again.
     pub present: [Option<u64>; MAX_REPLICAS],
-    /// Whether some replica was caught up until then, and so had whatever every replica had acknowledged.
-    pub has_intact_data: bool,
+    pub kind: FoundingKind,
+}
+
+/// Why a shard was founded. Up to format 25 this was a `bool`, whose two values are encoded as the first two variants are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum FoundingKind {
+    #[default]
+    Unrecorded,
+    /// A forced recovery up to format 25, at which some replica had kept running.
+    ForcedBesideASurvivor,
+    /// The shard had never had data.
+    New,
+    Forced,
+    /// Every shard of the cluster was forced to recover, from one backup.
+    Restore,
 }
 
 impl Founding {

@@ -14,8 +14,6 @@ pub struct Heartbeat {
     pub caught_up: bool,
     /// The same, but that the sender may be on probation or unconfirmed.
     pub has_its_data: bool,
-    /// Whether the sender has been one of a majority that was caught up, since it last started.
-    pub has_been_in_a_majority: bool,
     /// Where each of the sender's logs ends. Term 0 stands for no log, and comes with how much of a snapshot it has.
     pub log_ends: PerGroup<LogEnd>,
     /// The sender's term in each group.
@@ -23,8 +21,8 @@ pub struct Heartbeat {
     /// The groups that the sender, as the shard's founder, asks the receiver to found, each with the least log for that.
     pub delegated: PerGroup<Option<LogEnd>>,
     pub founding: Founding,
-    /// Whether the sender takes that founding to be held.
-    pub is_held: bool,
+    /// Whether the sender takes that founding to be held, if it knows.
+    pub is_held: Option<bool>,
     /// The stand-ins that have handed over to the sender's data.
     pub stand_ins: Incarnations,
     /// A digest of the sender's data, if it is waiting.

@@ -166,7 +166,8 @@ impl Cluster {
         let after_term = self.nodes.keys().map(|&node| self.status(node).highest_term).max().unwrap();
         let shard = self.layout().tiers.into_iter().flatten().find(|shard| shard.contains(&node)).unwrap();
         let is_new = self.nodes.keys().flat_map(|&other| self.status(other).remembers).all(|it| !shard.contains(&it));
-        self.input(node, Input::Found { after_term, is_new });
+        let kind = if is_new { becalm_node::FoundingKind::New } else { becalm_node::FoundingKind::Forced };
+        self.input(node, Input::Found { after_term, kind });
     }
 
     pub fn start(&mut self, node: NodeId) {

@@ -29,12 +29,13 @@ fn declined(cx: Cx, event: &[u8]) -> Flow {
     })
 }
 
-/// Forces a recovery that forgets nothing, and then lets the service answer.
+/// Forces a recovery that forgets nothing, and then lets the service answer, or the operator.
 fn recover(cluster: &mut Cluster) {
     FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Data::default()));
     cluster.found(FLOWS[2]);
     cluster.wait(10 * SECOND);
     cluster.stuck = None;
+    cluster.answer_halted_calls(200);
     cluster.wait(60 * SECOND);
 }
 
@@ -46,7 +47,7 @@ fn cancel_what_is_listed(cluster: &mut Cluster) {
 }
 
 #[test]
-fn a_workflow_that_errs_after_its_call_is_cancelled_first_and_then_its_key() {
+pub fn a_workflow_that_errs_after_its_call_is_cancelled_first_and_then_its_key() {
     let mut cluster = stocked(1);
     cluster.stuck = Some("flawed");
     assert_eq!(cluster.ask("buy flawed 1"), "504");
@@ -61,7 +62,7 @@ fn a_workflow_that_errs_after_its_call_is_cancelled_first_and_then_its_key() {
 }
 
 #[test]
-fn releases_that_wait_for_an_operator_leave_room_for_other_workflows() {
+pub fn releases_that_wait_for_an_operator_leave_room_for_other_workflows() {
     let mut cluster = cramped(1);
     run(&mut cluster, Some(&DECLINES));
     cluster.stuck = Some("k");

@@ -101,8 +101,8 @@ fn a_workflow_that_has_answered_cannot_be_cancelled_and_keeps_its_answer_if_it_i
     assert_eq!([cluster.ask("count u"), cluster.ask("run k 0 tewC")], [scripts::STOCK.to_string(), "early".into()]);
 }
 
-#[test]
-fn a_workflow_that_has_answered_and_is_barred_after_a_forced_recovery_makes_no_call() {
+/// See [`crate::trusted_survivors`].
+pub fn a_workflow_that_has_answered_and_is_barred_after_a_forced_recovery_makes_no_call() {
     for wait in [0, 5 * SECOND] {
         let mut cluster = scripted(|_| {});
         assert_eq!([cluster.ask("run k 0 ewc"), cluster.ask("run k 1 ewc")], ["early"; 2]);

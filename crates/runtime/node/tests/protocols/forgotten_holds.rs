@@ -79,9 +79,10 @@ fn once_an_operator_has_reopened_it_the_same_request_is_charged_under_the_same_k
 }
 
 #[test]
-fn a_workflow_that_was_only_interrupted_goes_on() {
+pub fn a_workflow_that_was_only_interrupted_goes_on() {
     let mut cluster = with_a_journal_that_ends_at_the_take(1);
     recover(&mut cluster);
+    cluster.answer_halted_calls(200);
     assert_eq!(cluster.ask("buy k 1"), "sealed a");
     cluster.quiesce();
     assert!(cluster.status(cluster.leader(FLOWS)).errored.is_empty());
@@ -155,7 +156,7 @@ fn a_seal_that_waits_for_a_key_in_doubt_goes_on_waiting_while_the_keys_shard_is_
 }
 
 #[test]
-fn a_seal_whose_success_was_forgotten_does_not_give_up_while_the_keys_shard_is_away() {
+pub fn a_seal_whose_success_was_forgotten_does_not_give_up_while_the_keys_shard_is_away() {
     let mut cluster = stocked(2);
     assert_eq!(cluster.ask("add k a"), "Done");
     cluster.disconnect(&SETS, &FLOWS);
@@ -172,6 +173,8 @@ fn a_seal_whose_success_was_forgotten_does_not_give_up_while_the_keys_shard_is_a
     cluster.found(SURVIVOR);
     cluster.wait(10 * SECOND);
     cluster.cut_links.clear();
+    cluster.wait(10 * SECOND);
+    cluster.answer_halted_calls(200);
     assert_eq!(cluster.ask("buy k 1"), "sealed a", "a request that has paid is told that it has not");
 }
 

@@ -1,6 +1,6 @@
 //! Units that a forced recovery leaves held, with no workflow to settle them, are listed for an operator to release.
 
-use becalm_node::{Correction, Finding, Input, NodeId, SECOND, WaitsFor};
+use becalm_node::{Correction, Finding, Input, NodeId, RecutState, SECOND, WaitsFor};
 
 use crate::cluster::{Cluster, Data, FLOWS, UNITS};
 use crate::new_leaders_status::successor_ever_seems_well;
@@ -168,21 +168,32 @@ fn a_leader_with_more_takes_than_it_can_list_never_seems_to_have_none_left() {
     assert_eq!(cluster.ask("count u"), format!("Units([{TAKES}])"));
 }
 
-/// How many takes are listed, if one of format 18 is forgotten and its workflows' shard is then recut into so many heirs.
-fn old_takes_listed_after_a_recut(heirs: usize) -> usize {
-    let mut cluster = becalm_node::sim_hooks::with_old_names(|| {
+fn with_a_take_of_format_18(away: &[NodeId]) -> Cluster {
+    becalm_node::sim_hooks::with_old_names(|| {
         let mut cluster = stocked(1);
-        cluster.cut_off.insert(FLOWS[2]);
+        cluster.cut_off.extend(away);
         cluster.send("book forgotten 1");
         cluster.wait(3 * SECOND);
         cluster
-    });
-    recover(&mut cluster, FLOWS);
-    let listed = |it: &Cluster| it.nodes_of(1).into_iter().map(|node| it.status(node).forgotten_takes.len()).sum();
-    assert_eq!(listed(&cluster), 1);
+    })
+}
+
+fn listed_takes(cluster: &Cluster) -> Vec<(NodeId, u64)> {
+    let of = |node| cluster.status(node).forgotten_takes.into_iter().map(move |take| (node, take));
+    cluster.nodes_of(1).into_iter().flat_map(of).collect()
+}
+
+/// How many takes are listed, if a workflows' shard is recut into so many heirs, which then forget a take of format 18.
+fn old_takes_listed_after_a_recut(heirs: usize) -> usize {
+    let mut cluster = with_a_take_of_format_18(&[]);
+    cluster.wait(60 * SECOND);
     cluster.recut_into(1, heirs, 1);
+    for shard in cluster.nodes_of(1).chunks(3) {
+        shard.iter().for_each(|&node| cluster.restart_with(node, Data::default()));
+        cluster.found(shard[0]);
+    }
     cluster.wait(20 * SECOND);
-    listed(&cluster)
+    listed_takes(&cluster).len()
 }
 
 #[test]
@@ -190,10 +201,29 @@ fn a_forgotten_take_with_an_old_name_is_listed_by_an_heir_that_has_its_whole_gro
     assert_eq!(old_takes_listed_after_a_recut(1), 1);
 }
 
+// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the take is not listed")]
-fn so_it_is_after_a_split() {
+fn a_take_with_an_old_name_that_is_forgotten_after_a_split_is_listed() {
     assert_eq!(old_takes_listed_after_a_recut(2), 1, "the take is not listed");
+}
+
+#[test]
+fn a_shard_is_not_split_until_its_forgotten_take_with_an_old_name_is_settled() {
+    let mut cluster = with_a_take_of_format_18(&FLOWS[2..]);
+    recover(&mut cluster, FLOWS);
+    let [(leader, take)] = listed_takes(&cluster)[..] else { panic!("one take is listed") };
+    let attempt = cluster.close(1, 2, 1).attempt;
+    cluster.wait(2 * SECOND);
+    assert!(matches!(cluster.status(leader).recut, RecutState::Refused { why, .. } if why.contains("forgotten takes")));
+    assert!(FLOWS.iter().all(|&node| !matches!(cluster.status(node).recut, RecutState::Prepared(_))));
+    FLOWS.into_iter().for_each(|node| cluster.input(node, Input::Reopen { attempt }));
+    cluster.wait(5 * SECOND);
+    assert_eq!(listed_takes(&cluster).len(), 1, "the take is not listed");
+    cluster.input(cluster.leader(FLOWS), Input::Cancel { workflow: take });
+    cluster.wait(5 * SECOND);
+    cluster.recut_into(1, 2, 1);
+    assert_eq!(cluster.ask("count u"), "Units([1])");
 }
 
 #[test]

@@ -14,7 +14,7 @@ fn lose(cluster: &mut Cluster, [first, second]: [NodeId; 2]) {
 }
 
 #[test]
-fn the_sole_survivor_keeps_its_answers_holds_and_calls() {
+pub fn the_sole_survivor_keeps_its_answers_holds_and_calls() {
     let mut cluster = stocked(3);
     assert_eq!(cluster.ask("buy k 1"), "sealed ");
     cluster.stuck = Some("j");
@@ -27,6 +27,8 @@ fn the_sole_survivor_keeps_its_answers_holds_and_calls() {
     cluster.found(FLOWS[2]);
     cluster.found(UNITS[0]);
     cluster.start(UNITS[0]);
+    cluster.wait(10 * SECOND);
+    cluster.answer_halted_calls(200);
     cluster.quiesce();
     cluster.kill(FLOWS[2]);
     cluster.kill(UNITS[0]);
@@ -69,7 +71,7 @@ fn a_group_that_could_still_recover_is_not_founded_again() {
     cluster.start(UNITS[2]);
     cluster.wait(5 * SECOND);
     assert!(!cluster.status(UNITS[2]).needs_founding);
-    cluster.input(UNITS[2], Input::Found { after_term: Term(0), is_new: false });
+    cluster.input(UNITS[2], Input::Found { after_term: Term(0), kind: becalm_node::FoundingKind::Forced });
     cluster.wait(5 * SECOND);
     cluster.start(UNITS[1]);
     cluster.quiesce();

@@ -106,7 +106,6 @@ fn calls_left_after_a_forced_recovery(group: u8) -> usize {
     let mut left: BTreeSet<_> = cluster.calls.drain(..).collect();
     assert_eq!(left.len(), CALLS);
     cluster.stuck = None;
-    // If no replica went on running, the data could be backups or replaced disks, and no call would be retried.
     lose_anchors(&mut cluster, &FLOWS[1..]);
     let founder = founder(&mut cluster, &FLOWS);
     cluster.found(founder);
@@ -115,9 +114,14 @@ fn calls_left_after_a_forced_recovery(group: u8) -> usize {
     left.len()
 }
 
-/// The founder hands over after a second, so its successor must be able to time the calls too.
 #[test]
-fn calls_in_flight_at_a_forced_recovery_are_retried_in_a_group_that_is_handed_over() {
+fn no_call_in_flight_at_a_forced_recovery_is_made_again_in_any_group() {
+    assert_eq!([0, 1].map(calls_left_after_a_forced_recovery), [3000; 2]);
+}
+
+/// The founder hands over after a second, so its successor must be able to time the calls too.
+/// See [`crate::trusted_survivors`].
+pub fn calls_in_flight_at_a_forced_recovery_are_retried_in_a_group_that_is_handed_over() {
     assert_eq!([0, 1].map(calls_left_after_a_forced_recovery), [0, 0]);
 }
 

@@ -5,7 +5,7 @@ use becalm_node::SECOND;
 use crate::cluster::FLOWS;
 use crate::stocked;
 
-/// Whether the call that is in flight is then left to an operator, as if no replica had been intact.
+/// Whether the call that is in flight is then left to an operator.
 fn halts_the_call(is_interrupted: bool) -> bool {
     let mut cluster = stocked(1);
     cluster.stuck = Some("k");
@@ -37,11 +37,11 @@ fn halts_the_call(is_interrupted: bool) -> bool {
 }
 
 #[test]
-fn a_survivor_is_intact_although_another_replica_is_the_founder() {
-    assert!(!halts_the_call(false));
+fn a_call_is_halted_although_a_peer_of_the_founder_has_kept_running() {
+    assert!(halts_the_call(false));
 }
 
 #[test]
-fn a_survivor_is_still_intact_when_its_founder_begins_again() {
-    assert!(!halts_the_call(true), "the call is left to an operator");
+fn a_call_is_halted_when_the_founder_begins_again() {
+    assert!(halts_the_call(true));
 }

@@ -85,7 +85,9 @@ fn a_declined_payment_frees_its_key_after_a_forced_recovery_that_forgets_nothing
     cluster.stuck = Some("k");
     assert_eq!(cluster.ask("buy k 1"), "504");
     recover(&mut cluster);
-    assert!(is_retried(&mut cluster));
+    cluster.wait(10 * SECOND);
+    cluster.answer_halted_calls(200);
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).stuck_calls.len(), 0);
     assert_eq!(cluster.ask("add k b"), "Done", "the key is still held");
 }
 

@@ -49,6 +49,7 @@ fn a_new_leader_never_seems_well_while_a_key_is_in_doubt() {
     recover(&mut cluster);
     cluster.stuck = None;
     cluster.wait(70 * SECOND);
+    cluster.answer_halted_calls(200);
     assert_eq!(cluster.status(cluster.leader(FLOWS)).errored.len(), 1);
     // The new leader must not take the silence of the key's replicas for good news.
     cluster.disconnect(&SETS, &FLOWS);

@@ -138,13 +138,14 @@ fn commands_that_name_an_earlier_founding_do_nothing_to_the_next_hold() {
 }
 
 #[test]
-fn a_held_shard_refuses_new_requests_and_goes_on_with_stored_answers_and_begun_calls() {
+pub fn a_held_shard_refuses_new_requests_and_goes_on_with_stored_answers_and_begun_calls() {
     let mut cluster = stocked(3);
     assert_eq!(cluster.ask("buy old 1"), "sealed ");
     cluster.stuck = Some("begun");
     assert_eq!(cluster.ask("buy begun 1"), "504");
     recover_and_hold(&mut cluster, &[FLOWS]);
     cluster.stuck = None;
+    cluster.answer_halted_calls(200);
     cluster.history.clear();
     let answers = ["buy old 1", "buy begun 1", "buy new 1", "add new a", "read new"].map(|it| cluster.ask(it));
     assert_eq!(answers, ["sealed ", "sealed ", "503", "Done", "open a"]);
@@ -206,7 +207,7 @@ fn a_fold_and_a_read_of_a_workflow_wait_until_their_shards_are_resumed() {
 }
 
 #[test]
-fn a_workflow_that_may_have_paid_does_not_give_up_at_a_held_shard() {
+pub fn a_workflow_that_may_have_paid_does_not_give_up_at_a_held_shard() {
     let mut cluster = stocked(1);
     cluster.disconnect(&FLOWS, &UNITS);
     cluster.send("buy k 1");
@@ -215,6 +216,7 @@ fn a_workflow_that_may_have_paid_does_not_give_up_at_a_held_shard() {
     cluster.wait(60 * SECOND);
     assert_eq!(the_workflow(&mut cluster).holds, 1);
     resume(&mut cluster);
+    cluster.answer_halted_calls(200);
     assert_eq!(cluster.ask("buy k 1"), "sealed ");
 }
 
@@ -241,8 +243,8 @@ fn seal_wait_and_pay(cx: Cx, event: &[u8]) -> Flow {
     })
 }
 
-#[test]
-fn an_inherited_workflow_makes_its_call_only_once_it_is_resumed_and_not_if_its_key_is_marked() {
+/// See [`crate::trusted_survivors`].
+pub fn an_inherited_workflow_makes_its_call_only_once_it_is_resumed_and_not_if_its_key_is_marked() {
     for (wait, is_marked) in [(SECOND, false), (SECOND, true), (60 * SECOND, false), (60 * SECOND, true)] {
         let mut cluster = running(&PATIENT);
         assert_eq!(cluster.ask("buy k 1"), "504");
@@ -405,7 +407,7 @@ fn a_repeat_that_already_waits_for_a_key_in_doubt_makes_no_call_once_it_is_barre
 }
 
 #[test]
-fn what_a_shard_remembers_is_reported_and_left_as_it_is() {
+pub fn what_a_shard_remembers_is_reported_and_left_as_it_is() {
     let mut cluster = stocked(2);
     assert_eq!(cluster.ask("buy paid 1"), "sealed ");
     cluster.stuck = Some("k");
@@ -421,11 +423,12 @@ fn what_a_shard_remembers_is_reported_and_left_as_it_is() {
     assert_eq!(bar(&mut cluster, 0, "k", "1"), Finding::HasCalled { workflow });
     assert_eq!(mark_sealed(&mut cluster, "k"), Finding::Done);
     cluster.stuck = None;
+    cluster.answer_halted_calls(200);
     assert_eq!([cluster.ask("buy k 1"), cluster.ask("read k")], ["sealed "; 2], "the workflow that has paid commits");
 }
 
-#[test]
-fn a_bar_keeps_a_workflow_that_remembers_one_call_from_making_another() {
+/// See [`crate::trusted_survivors`].
+pub fn a_bar_keeps_a_workflow_that_remembers_one_call_from_making_another() {
     let mut cluster = crate::early_answers::scripted(|_| {});
     assert_eq!([cluster.ask("run k 0 ecwc"), cluster.ask("run k 1 ecwc")], ["early"; 2]);
     cluster.wait(5 * SECOND);

@@ -74,8 +74,8 @@ fn an_answer_that_is_told_again_ends_no_later_hold_and_no_seal() {
 }
 
 /// The forced recovery forgets the giving up, so the seal is completed under the very token that the gateway has.
-#[test]
-fn a_gateway_does_not_reopen_a_key_on_the_word_of_a_shard_that_has_since_been_recovered() {
+/// See [`crate::trusted_survivors`].
+pub fn a_gateway_does_not_reopen_a_key_on_the_word_of_a_shard_that_has_since_been_recovered() {
     let mut cluster = stocked(1);
     assert_eq!(cluster.ask("add k a"), "Done");
     let buy = cluster.send("buy k 1");

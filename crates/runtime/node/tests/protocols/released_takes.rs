@@ -48,7 +48,7 @@ fn at_the_read(key: &str) -> Cluster {
 }
 
 #[test]
-fn a_take_that_was_released_in_what_was_forgotten_is_neither_committed_nor_paid_for() {
+pub fn a_take_that_was_released_in_what_was_forgotten_is_neither_committed_nor_paid_for() {
     for key in ["k", "pays", "prepays"] {
         let mut cluster = at_the_read(key);
         cluster.cut_off.insert(FLOWS[2]);
@@ -67,13 +67,14 @@ fn a_take_that_was_released_in_what_was_forgotten_is_neither_committed_nor_paid_
 }
 
 #[test]
-fn a_take_that_its_counter_still_holds_is_committed_after_a_recovery() {
+pub fn a_take_that_its_counter_still_holds_is_committed_after_a_recovery() {
     for (key, wait) in [("k", SECOND), ("k", 60 * SECOND), ("pays", SECOND), ("prepays", 60 * SECOND)] {
         let mut cluster = at_the_read(key);
         let left = cluster.ask("count u");
         recover_and_hold(&mut cluster, &[FLOWS]);
         cluster.wait(wait);
         resume(&mut cluster);
+        cluster.answer_halted_calls(200);
         assert_eq!([cluster.ask(&format!("buy {key} 1")), cluster.ask("count u")], ["Done".into(), left]);
     }
 }

@@ -32,6 +32,25 @@ impl Cluster {
         self.wait(UNTIL_QUIET);
     }
 
+    /// Gives this status to each call that a forced recovery has halted, once its quiet time is over.
+    pub fn answer_halted_calls(&mut self, status: u16) {
+        let flows = self.nodes_of(1);
+        let halted = |cluster: &Cluster| {
+            let calls =
+                flows.iter().flat_map(|&node| cluster.status(node).stuck_calls.into_iter().map(move |it| (node, it)));
+            Vec::from_iter(calls.filter(|it| it.1.may_have_been_decided))
+        };
+        self.run_until(|cluster| flows.iter().all(|&node| !cluster.status(node).workflows_unexamined));
+        if halted(self).is_empty() {
+            return;
+        }
+        self.wait(UNTIL_QUIET);
+        for (node, StuckCall { workflow, idempotency_key, .. }) in halted(self) {
+            self.input(node, Input::Resolve { workflow, idempotency_key, status, body: Vec::new() });
+        }
+        self.wait(5 * SECOND);
+    }
+
     pub fn resolve_by_hand(&mut self, node: NodeId, workflow: u64, idempotency_key: String) {
         self.input(node, Input::Resolve { workflow, idempotency_key, status: 200, body: Vec::new() });
     }

@@ -396,15 +396,6 @@ fn a_group_lets_a_bare_key_change_with_its_address_and_back() {
     withheld(&mut cluster, "three");
 }
 
-// Expected to fail: see docs/known-issues.md.
-#[test]
-#[should_panic(expected = "another provider has got the key")]
-fn a_group_that_has_known_no_pair_sends_no_bare_key_to_the_address_of_another() {
-    let mut cluster = paired_under("second");
-    cluster.ask("one");
-    assert!(!cluster.keys_sent.contains(&"old second".into()), "another provider has got the key");
-}
-
 #[test]
 fn a_new_leader_that_lacks_a_calls_key_lets_no_workflow_take_its_holds() {
     let mut cluster = crate::stocked(9);
@@ -439,4 +430,23 @@ fn a_request_that_ends_before_its_call_is_answered_while_the_key_is_lacked() {
     assert_eq!(cluster.ask("one"), sold_out);
     restart(&mut cluster, &FLOWS, "old", "second");
     assert_eq!(cluster.ask("two"), sold_out, "the request waits for a key");
+}
+
+#[test]
+fn a_group_that_has_known_no_pair_says_that_it_takes_a_bare_key_on_trust() {
+    let warnings = |cluster: &Cluster| cluster.notices.iter().filter(|it| it.1.contains("only the provider")).count();
+    let mut cluster = paired_under("second");
+    assert_eq!(warnings(&cluster), 1);
+    restart_unaware(&mut cluster, "old", "second");
+    assert_eq!((warnings(&cluster), warnings(&paired_under("address=old key=second"))), (1, 0));
+}
+
+#[test]
+fn a_host_disputes_a_pair_that_its_held_shard_has_recorded() {
+    let mut cluster = paired_under("second");
+    cluster.bare_addresses.insert("bank".into(), Vec::new());
+    restart(&mut cluster, &FLOWS[2..], "old", "second");
+    assert!(cluster.status(FLOWS[2]).unpaired_secrets.is_empty(), "the group's record overrules it");
+    crate::reconciling::recover_and_hold(&mut cluster, &[FLOWS]);
+    assert_eq!(cluster.status(FLOWS[2]).unpaired_secrets, ["key"]);
 }

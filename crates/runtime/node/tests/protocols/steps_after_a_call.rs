@@ -97,7 +97,7 @@ fn a_workflow_that_has_made_a_call_does_not_commit_over_later_adds() {
 }
 
 #[test]
-fn a_workflow_whose_commit_was_forgotten_knows_its_own_seal() {
+pub fn a_workflow_whose_commit_was_forgotten_knows_its_own_seal() {
     let mut cluster = stocked(2);
     cluster.stuck = Some("k");
     assert_eq!(["add k a", "buy k 1"].map(|it| cluster.ask(it)), ["Done", "504"]);
@@ -106,6 +106,7 @@ fn a_workflow_whose_commit_was_forgotten_knows_its_own_seal() {
     cluster.wait(60 * SECOND);
     assert_eq!(["buy k 1", "read k"].map(|it| cluster.ask(it)), ["sealed a"; 2]);
     recover(&mut cluster);
+    cluster.answer_halted_calls(200);
     assert_eq!(cluster.ask("buy k 1"), "sealed a");
     cluster.quiesce();
 }
@@ -128,7 +129,7 @@ fn a_take_between_two_calls_does_not_reopen_a_key_that_the_second_has_paid_for()
 }
 
 #[test]
-fn a_second_call_does_not_pay_for_a_key_that_was_released_in_what_was_forgotten() {
+pub fn a_second_call_does_not_pay_for_a_key_that_was_released_in_what_was_forgotten() {
     let mut cluster = with_a_journal_that_ends_at_the_take(&QUOTE_AND_PAY);
     cluster.wait(5 * SECOND);
     assert_eq!(cluster.ask("add k b"), "Done", "the take has given up");
@@ -271,7 +272,7 @@ fn pay_or_report(cx: Cx, event: &[u8]) -> Flow {
 }
 
 #[test]
-fn a_call_on_another_branch_does_not_reopen_a_key_that_a_forgotten_call_has_paid_for() {
+pub fn a_call_on_another_branch_does_not_reopen_a_key_that_a_forgotten_call_has_paid_for() {
     let mut cluster = running(&REPORTS);
     cluster.disconnect(&FLOWS, &UNITS);
     cluster.send("buy k 1");

@@ -121,7 +121,7 @@ fn with_a_halted_card() -> Cluster {
 }
 
 #[test]
-fn a_declined_call_is_not_made_after_its_workflow_has_paid_another_way() {
+pub fn a_declined_call_is_not_made_after_its_workflow_has_paid_another_way() {
     for is_away_throughout in [false, true] {
         let mut cluster = with_a_stuck_card(if is_away_throughout { &FLOWS[2..] } else { &[] });
         cluster.cut_off.insert(FLOWS[2]);
@@ -129,6 +129,7 @@ fn a_declined_call_is_not_made_after_its_workflow_has_paid_another_way() {
         mend_the_service(&mut cluster);
         recover(&mut cluster);
         cluster.wait(70 * SECOND);
+        (0..2).for_each(|_| cluster.answer_halted_calls(200));
         assert_eq!(cluster.ask("buy k 1"), "Done");
         assert_paid_once(&cluster);
     }
@@ -180,8 +181,8 @@ fn decline_all(cluster: &mut Cluster, nodes: &[NodeId]) {
     cluster.wait(5 * SECOND);
 }
 
-#[test]
-fn nor_is_it_with_several_groups_and_five_replicas_whichever_survives() {
+/// See [`crate::trusted_survivors`].
+pub fn a_declined_call_is_not_made_with_several_groups_and_five_replicas_whichever_survives() {
     let flows = [&FLOWS[..], &[10, 11]].concat();
     let keys = ["a", "b", "c", "d", "e", "f"];
     for (&survivor, hears_of_the_halts) in flows.iter().flat_map(|node| [(node, false), (node, true)]) {
@@ -211,7 +212,7 @@ fn nor_is_it_with_several_groups_and_five_replicas_whichever_survives() {
 }
 
 #[test]
-fn a_workflow_that_was_answered_as_cancelled_never_pays() {
+pub fn a_workflow_that_was_answered_as_cancelled_never_pays() {
     let mut cluster = running(&TWO_WAYS);
     assert_eq!(cluster.ask("order j 1"), "504");
     cluster.cut_off.insert(FLOWS[2]);
@@ -408,8 +409,8 @@ fn nor_is_it_if_a_replaced_disk_is_put_back_with_its_anchor() {
     assert!(only_workflow(&mut cluster).stuck_call.unwrap().may_have_been_decided);
 }
 
-#[test]
-fn a_call_that_an_intact_survivor_knows_of_is_retried() {
+/// See [`crate::trusted_survivors`].
+pub fn a_call_that_an_intact_survivor_knows_of_is_retried() {
     let mut cluster = running(&TWO_WAYS);
     cluster.stuck = Some("card");
     assert_eq!(["buy k 1", "pay k 1"].map(|it| cluster.ask(it)), ["504"; 2]);
@@ -421,7 +422,23 @@ fn a_call_that_an_intact_survivor_knows_of_is_retried() {
 }
 
 #[test]
-fn a_take_that_comes_out_otherwise_does_not_lead_to_a_second_way_of_paying() {
+fn calls_that_a_running_survivor_knows_of_wait_for_an_operators_answers() {
+    let mut cluster = running(&TWO_WAYS);
+    cluster.stuck = Some("card");
+    assert_eq!(["buy k 1", "pay k 1", "order k 1"].map(|it| cluster.ask(it)), ["504"; 3]);
+    recover(&mut cluster);
+    (cluster.stuck, cluster.bodies) = (None, Vec::new());
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.wait(70 * SECOND);
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).stuck_calls.iter().filter(|it| it.expired).count(), 3);
+    cluster.answer_halted_calls(200);
+    assert_eq!(["buy k 1", "pay k 1", "order k 1"].map(|it| cluster.ask(it)), ["Done"; 3]);
+    assert_eq!(payments(&cluster), [].into());
+    assert_eq!((cluster.ask("buy j 1"), payments(&cluster)), ("Done".into(), ["card j".into()].into()));
+}
+
+#[test]
+pub fn a_take_that_comes_out_otherwise_does_not_lead_to_a_second_way_of_paying() {
     let mut cluster = running(&TWO_WAYS);
     cluster.disconnect(&FLOWS, &UNITS);
     cluster.send("pay k 1");
@@ -440,7 +457,7 @@ fn a_take_that_comes_out_otherwise_does_not_lead_to_a_second_way_of_paying() {
 }
 
 #[test]
-fn nor_does_a_call_that_only_a_deposed_leader_had_logged() {
+pub fn a_call_that_only_a_deposed_leader_had_logged_does_not_lead_to_a_second_way_of_paying() {
     let mut cluster = running(&TWO_WAYS);
     let deposed = cluster.leader(FLOWS);
     cluster.disconnect(&UNITS, &FLOWS);
@@ -476,8 +493,7 @@ fn a_request_is_paid_for_in_one_way_when_every_disk_that_knew_of_it_is_lost() {
 
 /// The nodes of other shards, which might have exposed it, were cut off too.
 #[test]
-#[should_panic(expected = "a cancelled workflow has paid")]
-fn a_replica_that_ran_on_while_it_was_replaced_unseen_does_not_pass_for_intact() {
+fn a_cancelled_workflow_does_not_pay_after_a_recovery_from_a_replica_that_ran_on_while_it_was_replaced() {
     let mut cluster = running(&TWO_WAYS);
     assert_eq!(cluster.ask("order j 1"), "504");
     let workflow = only_workflow(&mut cluster).workflow;
@@ -520,48 +536,4 @@ fn the_repeat_of_a_forgotten_payment_is_confirmed_only_if_it_is_resumed_without_
         resume(&mut cluster);
         assert_eq!(cluster.ask("order k 1"), answer);
     }
-}
-
-/// Restarts the shard on its data, less the record of the hold, which format 18 lacks.
-fn restart_as_from_format_18(cluster: &mut Cluster) {
-    const HELD: [u8; 2] = [0, 66];
-    FLOWS.into_iter().for_each(|node| cluster.input_once(node, Input::Checkpoint));
-    cluster.wait(SECOND);
-    FLOWS.into_iter().for_each(|node| cluster.kill(node));
-    for node in FLOWS {
-        let mut data = cluster.data(node);
-        data.store.remove(&HELD[..]).unwrap();
-        cluster.restart_with(node, data);
-    }
-    cluster.cut_off.clear();
-    cluster.wait(3 * SECOND);
-}
-
-fn are_held(cluster: &Cluster) -> [bool; 3] {
-    FLOWS.map(|node| cluster.status(node).held.is_some())
-}
-
-#[test]
-fn a_shard_that_was_recovered_under_format_18_is_held() {
-    let cluster = &mut running(&TWO_WAYS);
-    restart_as_from_format_18(cluster);
-    assert_eq!(are_held(cluster), [false; 3], "it was never recovered");
-
-    let cluster = &mut with_a_forgotten_payment();
-    restart_as_from_format_18(cluster);
-    assert_eq!(are_held(cluster), [true; 3], "it is not held");
-    resume(cluster);
-    FLOWS.into_iter().for_each(|node| cluster.start(node));
-    assert_eq!(are_held(cluster), [false; 3], "one `resume` is enough");
-}
-
-#[test]
-#[should_panic(expected = "it is not held")]
-fn so_is_one_with_a_replica_that_has_yet_to_fetch_its_log() {
-    let cluster = &mut with_a_forgotten_payment();
-    cluster.restart_with(FLOWS[0], Data::default());
-    cluster.run_until(|cluster| !cluster.status(FLOWS[0]).data_missing);
-    cluster.cut_off.insert(FLOWS[0]);
-    restart_as_from_format_18(cluster);
-    assert_eq!(are_held(cluster), [true; 3], "it is not held");
 }

@@ -57,14 +57,14 @@ fn with_an_uncommitted_call() -> Cluster {
 }
 
 #[test]
-fn a_call_that_was_never_committed_does_not_lead_to_a_commit_over_later_adds() {
+pub fn a_call_that_was_never_committed_does_not_lead_to_a_commit_over_later_adds() {
     let mut cluster = with_an_uncommitted_call();
     recover_from_the_deposed_leader(&mut cluster);
     assert_eq!(cluster.ask("read k"), "open ab", "a commit has erased an acknowledged add");
 }
 
 #[test]
-fn a_call_that_was_never_committed_does_not_pay_for_a_key_that_another_has_bought() {
+pub fn a_call_that_was_never_committed_does_not_pay_for_a_key_that_another_has_bought() {
     let mut cluster = with_an_uncommitted_call();
     assert_eq!(cluster.ask("buy k 2"), "sealed ab");
     recover_from_the_deposed_leader(&mut cluster);

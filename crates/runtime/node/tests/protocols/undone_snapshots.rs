@@ -453,8 +453,7 @@ fn a_member_with_no_log_fetches_a_large_partition_in_bounded_memory() {
 }
 
 #[test]
-#[should_panic(expected = "the only copy of a counter is overwritten")]
-fn a_partial_copy_is_not_lost_to_an_older_log() {
+fn a_partial_copy_that_an_older_log_would_overwrite_is_named_and_can_be_kept() {
     let recover = |has_backup: bool| {
         let mut cluster = Cluster::new();
         let backup = if has_backup { cluster.data(UNITS[2]) } else { Data::default() };
@@ -466,6 +465,14 @@ fn a_partial_copy_is_not_lost_to_an_older_log() {
         cluster.restart_with(UNITS[0], Data::default());
         cluster.restart_with(UNITS[2], backup);
         cluster.run_until(|cluster| UNITS.iter().any(|&node| cluster.status(node).needs_founding));
+        let named = Vec::from_iter(UNITS.into_iter().flat_map(|node| cluster.status(node).overwritten_copies));
+        assert_eq!(named, if has_backup { vec![FOUNDER] } else { Vec::new() });
+        if has_backup {
+            cluster.restart_with(UNITS[2], Data::default());
+            cluster.wait(2 * SECOND);
+            assert!(cluster.status(FOUNDER).needs_founding);
+            assert!(cluster.status(FOUNDER).overwritten_copies.is_empty());
+        }
         cluster.found(UNITS.into_iter().find(|&node| cluster.status(node).needs_founding).unwrap());
         cluster.wait(5 * SECOND);
         counts(&mut cluster).contains(&"Units([40])".into())

@@ -240,6 +240,42 @@ fn a_restore_is_resumed_only_once_the_old_cluster_has_stopped_and_all_is_reconci
 }
 
 #[test]
+fn workflows_are_abandoned_in_bulk_only_until_a_restored_cluster_is_forced_to_recover() {
+    let fleet = Fleet::plan_quillmart(&provider(Ledger::default()));
+    fleet.launch();
+    let terminal = Terminal::open(&fleet, "new");
+    terminal.run("becalm backup $CLUSTER --to $PLACE");
+    [1, 2, 3].into_iter().for_each(|machine| fleet.stop(machine));
+    restore_on_three_machines(&fleet, &terminal);
+    let resume = || {
+        let resume = terminal.run("becalm reconcile list .").split_once("run: ").unwrap().1.trim().to_owned();
+        let refusal = terminal.run(&format!("! {resume}"));
+        let waivers = Vec::from_iter(refusal.split('`').filter(|it| it.starts_with("--waive ")));
+        terminal.run(&format!("{resume} {}", waivers.join(" ")));
+    };
+    terminal.run("becalm reconcile abandon .");
+    resume();
+    terminal.run("becalm reconcile abandon .");
+
+    terminal.run(
+        "for ADDRESS in $(head -2 machines); do becalm stop --dir machine-$ADDRESS; done
+         for ADDRESS in $(head -2 machines); do DIR=machine-$ADDRESS
+           rm -r $DIR/data/checkout-*
+           becalm prepare cluster.toml --machine $ADDRESS --dir $DIR
+           becalm start cluster.toml --machine $ADDRESS --bin bin --dir $DIR
+         done",
+    );
+    let founder = wait_for(|| {
+        let status: serde_json::Value =
+            serde_json::from_slice(&terminal.command("becalm status . --json").output().ok()?.stdout).ok()?;
+        status["shards"].as_array()?.iter().find_map(|it| it["recover_from"].as_str().map(String::from))
+    });
+    terminal.run(&format!("becalm force-recover . {founder} --accept-loss && becalm status . --ready --wait 600"));
+    resume();
+    assert!(terminal.run("! becalm reconcile abandon .").contains("forced to recover since"));
+}
+
+#[test]
 fn a_restore_is_not_resumed_without_an_edit_since_the_backup_that_stores_or_promises_more() {
     let adds_a_secret = r#"s|= GET "/carts/{cart}"|& bearer admin_token|"#;
     for edit in [adds_a_secret, "s/after 30 days/after 1 year/", "$ a state spares at Stock: Bounded"] {

@@ -38,6 +38,33 @@ fn a_rolling_restart_with_an_overwritten_bare_key_is_stopped_at_once_in_its_firs
 }
 
 #[test]
+fn a_recovered_shard_is_not_resumed_while_a_replica_disputes_its_bare_key() {
+    let fleet = Fleet::running();
+    overwrite(&fleet, "of-another-provider");
+    [1, 2, 3].into_iter().for_each(|machine| fleet.stop(machine));
+    // Only the third replica's file of pairs is left, so the new group records the wrong pair.
+    let pairings = fs::read(fleet.path("m3/data/desk-3/pairings")).unwrap();
+    for machine in [1, 2, 3] {
+        fs::remove_dir_all(fleet.path(&format!("m{machine}/data"))).unwrap();
+        fleet.prepare(machine);
+    }
+    fs::write(fleet.path("m3/data/desk-3/pairings"), pairings).unwrap();
+    fleet.start_all();
+    let founder =
+        crate::operations::wait_for(|| fleet.status()["shards"][0]["recover_from"].as_str().map(String::from));
+    fleet.ok(&format!("force-recover . {founder} --accept-loss"));
+    fleet.ok("status . --ready --despite-secrets --wait 60");
+    let resume = format!("resume . {}", fleet.status()["shards"][0]["held"].as_str().unwrap());
+    assert!(fleet.fails(&resume).contains("could so be sent to another provider"));
+
+    overwrite(&fleet, &format!("account=mail address=http://127.0.0.1:1 key={MAIL_KEY}"));
+    [1, 2, 3].into_iter().for_each(|machine| restart(&fleet, machine));
+    fleet.ok("status . --ready --wait 60");
+    fleet.resume_with_waivers(&resume);
+    fleet.await_health();
+}
+
+#[test]
 fn a_replica_with_a_new_disk_sends_no_bare_key_to_the_address_of_another() {
     sends_no_overwritten_key_after(|fleet| {
         fs::remove_dir_all(fleet.path("m1")).unwrap();

@@ -11,6 +11,7 @@ use becalm_cluster::Cluster;
 use becalm_operate::admin::Admin;
 use serde_json::Value;
 
+use crate::client::Client;
 use crate::fleet::{Fleet, MACHINES};
 use crate::operations::{send, wait_for};
 
@@ -177,15 +178,21 @@ pub fn force_recoveries(fleet: &Fleet, shards: usize) {
     fleet.ok("status cluster.toml --ready --wait 600");
 }
 
-#[test]
-fn a_counter_is_not_recounted_while_a_payment_for_its_units_is_open() {
-    let charges = Charges::default();
+/// The cart `slow` has one of three vases.
+fn with_a_filled_cart(charges: &Charges) -> (Fleet, Client) {
     let fleet = Fleet::plan_quillmart(&provider(charges.clone()));
     fleet.launch();
     let shop = fleet.client(3);
     shop.ok(r#"PUT /items/vase {"price_cents": 100, "version": 1}"#);
     shop.ok(r#"POST /items/vase/restocks {"id": "first", "qty": 3}"#);
     shop.ok(r#"POST /carts/slow/lines {"id": "a", "sku": "vase", "qty": 1}"#);
+    (fleet, shop)
+}
+
+#[test]
+fn a_counter_is_not_recounted_while_a_payment_for_its_units_is_open() {
+    let charges = Charges::default();
+    let (fleet, shop) = with_a_filled_cart(&charges);
     let stalled_provider = charges.lock().unwrap();
     shop.assert_waits(&checkout("slow", "1"));
     lose_and_recover(&fleet, &["stock"]);
@@ -197,6 +204,27 @@ fn a_counter_is_not_recounted_while_a_payment_for_its_units_is_open() {
     drop(stalled_provider);
     assert_eq!(send(&fleet, &checkout("slow", "1"))["status"], "confirmed");
     fleet.ok("reconcile list cluster.toml");
+}
+
+#[test]
+fn a_call_in_flight_at_a_forced_recovery_waits_for_the_operators_answer() {
+    let charges = Charges::default();
+    let (fleet, shop) = with_a_filled_cart(&charges);
+    let stalled_provider = charges.lock().unwrap();
+    shop.assert_waits(&checkout("slow", "1"));
+    lose_and_recover(&fleet, &["checkout"]);
+
+    let listed = fleet.ok("reconcile calls cluster.toml");
+    assert!(listed.contains("Calls that wait for your answer: 1."), "{listed}");
+    assert!(fleet.fails("status cluster.toml").contains("no longer retried"));
+    let key = listed.lines().find_map(|line| line.split_once(",charge,")).unwrap().0;
+    let body = r#""{""id"": ""pi_by_hand"", ""status"": ""succeeded""}""#;
+    fs::write(fleet.path("calls.csv"), format!("idempotency_key,status,body\n{key},200,{body}\n")).unwrap();
+    assert!(fleet.ok("reconcile answers cluster.toml calls.csv").contains("\tresolved\t"));
+    drop(stalled_provider);
+    assert_eq!(send(&fleet, &checkout("slow", "1"))["charge_id"], "pi_by_hand");
+    fleet.resume();
+    fleet.await_health();
 }
 
 #[test]

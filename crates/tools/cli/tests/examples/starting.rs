@@ -260,12 +260,16 @@ fn no_data_folder_has_the_seed_and_no_node_starts_without_it() {
     assert_nothing_was_lost(&fleet);
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "intact data is of no use")]
 fn data_is_served_again_although_the_file_of_secrets_is_lost() {
     let fleet = stopped_with_one_behind();
+    let two = "recover-secrets . m1/data/desk-1 m3/data/desk-3/seed-share";
+    assert!(fleet.fails(two).contains("File exists"));
     fs::remove_file(fleet.path("cluster.secrets")).unwrap();
+    assert!(fleet.fails("recover-secrets . m1/data/desk-1 m1/data/desk-1").contains("no two of these shares fit"));
+    assert!(fleet.fails("recover-secrets . m1/data/desk-1 m3/data").contains("cannot read a share"));
+    assert!(!fleet.path("cluster.secrets").exists());
+    fleet.ok(two);
     assert!(
         MACHINES.map(|machine| fleet.start(machine)).iter().all(|it| it.status.success()),
         "intact data is of no use"

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use becalm_cluster::Cluster;
-use becalm_node::{NodeId, Status};
+use becalm_node::{FoundingKind, NodeId, Status};
 use serde_json::json;
 
 use crate::admin::{Admin, Answer};
@@ -95,7 +95,7 @@ impl<'a> Init<'a> {
                         return Ok(Some(absence));
                     }
                     self.told.insert(founder);
-                    awaited = Some(survey.found(self.admin, founder, true));
+                    awaited = Some(survey.found(self.admin, founder, FoundingKind::New));
                 }
                 Some(_) => refused.push(names),
                 _ if ready == shard.len() || !is_ours && 2 * ready > shard.len() => {}
@@ -118,22 +118,33 @@ impl<'a> Init<'a> {
     }
 }
 
+/// Why a shard is forced to recover.
+#[derive(Clone, Copy)]
+pub enum Cause<'a> {
+    /// It has lost a majority. The operator gives up the partial copies of these replicas too.
+    Loss { overwrite: &'a [NodeId] },
+    /// Its cluster is being restored. A majority has the backup's data, so no partial copy has more.
+    Restore,
+}
+
 /// Makes a stalled shard go on from what its replicas have. `id` must be the one that `status` names.
-pub fn force_recovery(admin: &Admin, id: NodeId, timeout: Duration) -> Result<()> {
-    let mut recovery = Recovery { named: id, had_data: None };
+pub fn force_recovery(admin: &Admin, id: NodeId, cause: Cause, timeout: Duration) -> Result<()> {
+    let mut recovery = Recovery { named: id, cause, had_data: None };
+    let kind = if matches!(cause, Cause::Restore) { FoundingKind::Restore } else { FoundingKind::Forced };
     repeat(timeout, || {
         let survey = Survey::take(admin);
         Ok(match recovery.next_step(&survey)? {
             Step::Done => None,
             Step::Await(awaited) => Some(awaited),
-            Step::Tell(founder) => Some(survey.found(admin, founder, false)),
+            Step::Tell(founder) => Some(survey.found(admin, founder, kind)),
         })
     })
 }
 
-struct Recovery {
+struct Recovery<'a> {
     /// The replica that the operator named.
     named: NodeId,
+    cause: Cause<'a>,
     /// The replicas that had data when the command was first sent. The operator has not accepted the loss of these.
     had_data: Option<Vec<NodeId>>,
 }
@@ -145,7 +156,7 @@ enum Step {
     Done,
 }
 
-impl Recovery {
+impl Recovery<'_> {
     fn next_step(&mut self, survey: &Survey) -> Result<Step> {
         survey.refuse_a_mixture()?;
         let (name, has_told) = (survey.names(&[self.named]), self.had_data.is_some());
@@ -173,6 +184,16 @@ impl Recovery {
             "recover from `{}`, which has at least as much as `{name}`",
             survey.names(&[founder])
         );
+        if let (Cause::Loss { overwrite }, Ok(status)) = (self.cause, &survey.answers[founder as usize]) {
+            let unnamed = status.overwritten_copies.iter().find(|id| !overwrite.contains(id));
+            if let Some(copy) = unnamed.map(|&id| survey.names(&[id])) {
+                bail!(
+                    "`{copy}` has a part of a snapshot, which this would overwrite, and which may be newer than what would be \
+                     kept. To give it up, add `--overwrite {copy}`. To keep it instead, stop the replicas whose data is older, \
+                     move their data folders away, and prepare and start them. See `A partial copy` in docs/operations/recovery.md"
+                );
+            }
+        }
         if let Some(absence) = survey.absence() {
             return Ok(Step::Await(absence));
         }
@@ -250,10 +271,11 @@ impl<'a> Survey<'a> {
     }
 
     /// Sends the command, and returns what to wait for. A failure is not final: the next look shows what came of it.
-    fn found(&self, admin: &Admin, id: NodeId, only_if_blank: bool) -> String {
+    fn found(&self, admin: &Admin, id: NodeId, kind: FoundingKind) -> String {
         let after_term = self.answers.iter().flatten().map(|status| status.highest_term).max().unwrap_or_default();
-        let (node, body) =
-            (&self.cluster.nodes[id as usize], json!({ "after_term": after_term, "only_if_blank": only_if_blank }));
+        let (only_if_blank, is_restore) = (kind == FoundingKind::New, kind == FoundingKind::Restore);
+        let body = json!({ "after_term": after_term, "only_if_blank": only_if_blank, "is_restore": is_restore });
+        let node = &self.cluster.nodes[id as usize];
         let failure = admin.tell(node, "/found", &body.to_string()).err().map(|error| format!(" ({error:#})"));
         format!("`{}` to found its shard{}", node.name, failure.unwrap_or_default())
     }

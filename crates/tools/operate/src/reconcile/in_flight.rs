@@ -1,15 +1,18 @@
-//! Ends, in bulk, the workflows that were in flight when a backup was taken. A busy cluster has thousands.
+//! Ends, in bulk, the workflows that were in flight at a backup or a forced recovery. A busy cluster has thousands.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::Node;
-use becalm_node::{Abandonment, LastingEffect, ResolveRefusal, SECOND, StuckCall, Tuning, WaitsFor, WorkflowSummary};
+use becalm_node::{
+    Abandonment, LastingEffect, NodeId, ResolveRefusal, SECOND, StuckCall, Tuning, WaitsFor, WorkflowSummary,
+};
 
 use super::TIME_LIMIT;
 use crate::admin::{Admin, at_once};
 use crate::decisions::Fate;
+use crate::founding::shards;
 use crate::workflows::look_until;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
@@ -26,7 +29,7 @@ pub enum Answered {
 }
 
 impl Admin<'_> {
-    /// The calls from before a recovery from old data, once their quiet time is over. `report` is told the seconds that are left.
+    /// The calls from before a recovery, once their quiet time is over. `report` is told the seconds that are left.
     pub fn restored_calls(&self, patience: Duration, mut report: impl FnMut(u64)) -> Result<Vec<StuckCall>> {
         let deadline = Instant::now() + patience;
         loop {
@@ -104,10 +107,13 @@ impl Admin<'_> {
     pub fn abandon_untouched(&self) -> Result<Vec<WorkflowSummary>> {
         let answers = self.ask_all();
         let replicas = || answers.iter().flatten().filter(|it| !it.shard.is_empty());
+        let has_joined = |shard: &&[NodeId]| replicas().any(|it| it.shard == *shard && it.founding.is_some());
         ensure!(
-            self.cluster.restore.is_some()
+            replicas().all(|it| it.is_founded_by_restore || it.founding.is_none())
+                && shards(&answers).iter().all(has_joined)
                 && (replicas().all(|it| it.held.is_some()) || replicas().all(|it| it.held.is_none())),
-            "nothing was abandoned, since this is only for a cluster that has just been restored. Use `becalm cancel`"
+            "nothing was abandoned, since this is only for a cluster that has just been restored, and of which no shard has \
+             been forced to recover since. Use `becalm cancel`"
         );
         let (mut ended, mut moved_at) = (BTreeMap::new(), Instant::now());
         let id = |leader: &Node, it: &WorkflowSummary| (leader.role.clone(), it.workflow, it.partition);

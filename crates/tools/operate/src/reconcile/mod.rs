@@ -22,6 +22,7 @@ pub use old_cluster::{OLD_CLUSTER, STATEMENT, STATEMENT_OPTION};
 
 use crate::admin::{Admin, Answer};
 use crate::founding;
+use crate::status::refuse_disputed_secrets;
 
 /// How long a batch of corrections, or a shard that is told to resume, may take. That is enough for an election.
 const TIME_LIMIT: Duration = Duration::from_secs(20);
@@ -177,7 +178,8 @@ impl Admin<'_> {
         waived: &[String],
         old_cluster_is_stopped: bool,
     ) -> Result<Vec<HeldShard>> {
-        let mut held = held_shards(&self.ask_all());
+        let answers = self.ask_all();
+        let mut held = held_shards(&answers);
         let is_named = |shard: &&HeldShard| foundings.contains(&founding::name(shard.founding));
         if let Some(shard) = held.iter().find(|shard| !is_named(shard)) {
             bail!(
@@ -186,6 +188,9 @@ impl Admin<'_> {
                 self.names(&shard.replicas),
                 founding::name(shard.founding)
             );
+        }
+        if held.iter().any(|shard| !shard.is_drill) {
+            refuse_disputed_secrets(self.cluster, &answers).context("nothing was resumed")?;
         }
         let mut obstacles = self.obstacles()?.but_for(waivers);
         // Their counters hold these units, which cannot be sold again meanwhile.

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use becalm_node::{NodeId, Status};
 
 use crate::admin::{Admin, Answer};
-use crate::founding::{Stall, force_recovery};
+use crate::founding::{Cause, Stall, force_recovery};
 
 impl Admin<'_> {
     /// Recovers the shard if these `answers` show that it waits for that. Its replicas' anchors are blank, so only a
@@ -24,6 +24,6 @@ impl Admin<'_> {
             "no majority of the shard of `{name}` has the backup's data. Stop its blank replicas, delete their data \
              folders, and run `becalm restore data` for them, or copy them again"
         );
-        force_recovery(self, stall.founder, patience)
+        force_recovery(self, stall.founder, Cause::Restore, patience)
     }
 }

@@ -24,6 +24,7 @@ pub use clocks::WrongClock;
 pub(crate) use mixtures::odd_ones_out;
 pub use problems::Problem;
 pub use readiness::await_roll_call;
+pub use secrets::refuse_disputed_secrets;
 pub use text::describe_lacked_key;
 
 const HOT_KEYS_SHOWN: usize = 5;

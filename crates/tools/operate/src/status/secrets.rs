@@ -1,9 +1,10 @@
 //! Bare secrets that have changed without their services' addresses, or the reverse. New calls are then withheld, and
 //! each further restart adds to them, so the cluster is not ready.
 
+use becalm_cluster::Cluster;
 use becalm_node::{Pairing, Status};
 
-use super::{Node, Problem};
+use super::{Node, Problem, Report};
 use crate::admin::Answer;
 
 pub const ADVICE: &str = "Restart no others yet. Write the secret as `account=NAME address=URL key=KEY`, with `replaces=OLD_KEY` \
@@ -32,4 +33,17 @@ pub fn find(nodes: &[Node], answers: &[Answer]) -> Option<Problem> {
         advice: ADVICE,
         nodes,
     })
+}
+
+/// Fails if any node has known a bare key or its address with another half.
+pub fn refuse_disputed_secrets(cluster: &Cluster, answers: &[Answer]) -> anyhow::Result<()> {
+    let report = Report::new(cluster, answers, None, None);
+    match report.problems.iter().find(|it| ["unpaired_secrets", "mixed_secrets"].contains(&it.name)) {
+        Some(Problem { title, nodes, .. }) => anyhow::bail!(
+            "{title}, as at `{}`. A key could so be sent to another provider. Write the secret as `account=NAME address=URL \
+             key=KEY`, and restart the nodes",
+            nodes[0].0
+        ),
+        None => Ok(()),
+    }
 }

@@ -78,7 +78,10 @@ impl Shop {
             Shop { now, nodes, network: VecDeque::new(), replies: Vec::new(), bytes_sent: 0, bytes_logged: 0 };
         for _ in 0..50 {
             for founder in [0, 3, 6] {
-                shop.nodes[founder].handle(shop.now, Input::Found { after_term: Term::default(), is_new: true });
+                shop.nodes[founder].handle(
+                    shop.now,
+                    Input::Found { after_term: Term::default(), kind: becalm_node::FoundingKind::New },
+                );
             }
             (0..100 * MILLISECOND / (4 * TURN)).for_each(|_| shop.turn(4 * TURN));
         }

@@ -172,7 +172,6 @@ impl World<'_> {
         self.backups.clear();
         for shard in Vec::from_iter(self.layout.shards()) {
             self.recovery.insert(shard, Recovery::AnchorsLost);
-            self.note_survivors(self.layout.clone().replicas(shard));
         }
     }
 }

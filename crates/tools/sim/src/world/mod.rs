@@ -249,7 +249,6 @@ impl<'s> World<'s> {
             Event::Packet { from, to, sent, bytes } => {
                 let heard = self.machines[to as usize].heard.entry(from).or_default();
                 *heard = sent.max(*heard);
-                self.note_contact(from, to);
                 self.note_late_reading(from, to, sent.0);
                 self.handle(to, becalm_node::Input::Packet { from, bytes: &bytes })
             }

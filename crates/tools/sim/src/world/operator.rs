@@ -3,7 +3,8 @@
 use std::iter::successors;
 
 use becalm_node::{
-    Abandonment, Input, LastingEffect, NodeId, Partition, Status, StuckCall, Time, WaitsFor, WorkflowSummary,
+    Abandonment, FoundingKind, Input, LastingEffect, NodeId, Partition, Status, StuckCall, Time, WaitsFor,
+    WorkflowSummary,
 };
 
 use super::inject::Recovery;
@@ -94,7 +95,8 @@ impl World<'_> {
                 self.note_command_to_found(node, after_term);
                 self.remark(format!("the operator founds the shard of node {node}"));
                 self.counts.add("operator: forced recovery", u64::from(!status.blank));
-                self.handle(node, Input::Found { after_term, is_new: status.blank });
+                let kind = if status.blank { FoundingKind::New } else { FoundingKind::Forced };
+                self.handle(node, Input::Found { after_term, kind });
             }
         }
     }
@@ -184,9 +186,9 @@ impl World<'_> {
         let runs = self.runs_at(node, stuck.workflow, Some(stuck.partition));
         let Some(last) = self.flows.calls.iter().rfind(|begun| runs.contains(&begun.run)) else { return Ok(()) };
         let run = last.run;
-        if stuck.may_have_been_decided && !self.doubts.may_have_been_decided(run) {
+        if stuck.may_have_been_decided && !self.doubts.is_from_before_a_recovery(run) {
             let detail = format!("{run:?} is halted at a call, though no recovery can have forgotten a decision");
-            return Err(Violation::new("only a recovery with no intact replica stops every call", detail));
+            return Err(Violation::new("only a forced recovery stops every call", detail));
         }
         // After a forced recovery, a call is left to the operator however young it is, if something may have taken its place.
         let is_in_doubt = stuck.may_have_been_decided || !stuck.forgotten_calls.is_empty();

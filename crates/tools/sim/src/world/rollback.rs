@@ -51,7 +51,7 @@ pub enum Step {
     Synced(Position),
     Checkpointed,
     DiskFailed,
-    Found(Term, bool),
+    Found(Term, becalm_node::FoundingKind),
     Called(CallId, Option<becalm_node::CallResponse>),
     Resolve(u64, String, u16, Vec<u8>),
     HaltCall(u64, String),
@@ -161,7 +161,7 @@ impl Step {
             Input::Synced(position) => Step::Synced(*position),
             Input::Checkpointed => Step::Checkpointed,
             Input::DiskFailed => Step::DiskFailed,
-            Input::Found { after_term, is_new } => Step::Found(*after_term, *is_new),
+            Input::Found { after_term, kind } => Step::Found(*after_term, *kind),
             Input::Called { id, response } => Step::Called(*id, response.clone().ok()),
             Input::Resolve { workflow, idempotency_key, status, body } => {
                 Step::Resolve(*workflow, idempotency_key.clone(), *status, body.clone())
@@ -204,7 +204,7 @@ impl Step {
             }
             Step::Checkpointed => node.handle(now, Input::Checkpointed),
             Step::DiskFailed => node.handle(now, Input::DiskFailed),
-            Step::Found(after_term, is_new) => node.handle(now, Input::Found { after_term, is_new }),
+            Step::Found(after_term, kind) => node.handle(now, Input::Found { after_term, kind }),
             Step::Called(id, response) => {
                 node.handle(now, Input::Called { id, response: response.ok_or_else(Default::default) })
             }

@@ -56,6 +56,7 @@ impl<'s> World<'s> {
         call: Call,
         headers: &'static [&'static str],
     ) {
+        self.check_that_call_is_not_inherited(process.node, &call);
         self.flows
             .calls
             .iter_mut()

@@ -59,7 +59,6 @@ impl World<'_> {
         if self.stop_replicas(random, nodes, Recovery::AnchorsLost, until).is_none() {
             return UNAFFORDABLE;
         }
-        self.note_survivors(nodes);
         nodes.iter().for_each(|&node| self.machines[node as usize].disk.anchor = None);
         "fault: anchors lost permanently"
     }

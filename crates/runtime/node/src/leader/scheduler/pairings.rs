@@ -11,6 +11,12 @@ impl Scheduler {
         let key = Name::Pairings(first_partition).key(cx.disk, 0);
         let mut known: Vec<Pairing> = cx.proposer.read_once(cx.disk, &key).unwrap_or_default();
         let news = cx.env.credentials.news_for(&known);
+        for setting in cx.env.credentials.taken_on_trust(&known, &news) {
+            cx.env.effects.push_back(Effect::Notice(format!(
+                "takes the bare secret `{setting}` to be for its service's present address, which only the provider can \
+                 check. To say so yourself, write it as `account=NAME address=URL key=KEY`"
+            )));
+        }
         if !news.is_empty() {
             known.extend(news);
             cx.proposer.put(key, &known);

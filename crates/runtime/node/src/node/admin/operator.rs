@@ -91,7 +91,9 @@ impl Node {
             status.unusable_key_sets = gateway.unusable_key_sets;
             status.quiescent &= gateway.requests() == 0;
         }
-        let unpaired = self.env.credentials.unvouched().filter(|(_, pairing)| !self.has_recorded(pairing));
+        // A held shard may have forgotten its record, and have taken a new one from a leader whose disk knew no better.
+        let is_overruled = |pairing| self.env.held.is_none() && self.has_recorded(pairing);
+        let unpaired = self.env.credentials.unvouched().filter(|(_, pairing)| !is_overruled(pairing));
         status.unpaired_secrets.extend(unpaired.map(|(setting, _)| setting.into()));
         status.unpaired_secrets.sort();
         status.unpaired_secrets.dedup();

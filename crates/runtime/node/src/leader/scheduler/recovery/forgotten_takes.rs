@@ -81,6 +81,12 @@ impl ForgottenTakes {
         self.audits.values().any(|audit| !audit.has_reported)
     }
 
+    /// Whether a take of format 18 or 19 may be among them. Its name has no partition, so no heir of a split could list it.
+    fn may_have_an_old_name(&self) -> bool {
+        let mut found = self.audits.values().flat_map(|audit| audit.found_before.keys().chain(audit.listed.keys()));
+        self.may_be_incomplete() || found.any(|(_, sender)| matches!(sender, Sender::Group(_)))
+    }
+
     /// The groups that are being audited, in order.
     pub fn audited(&self) -> Vec<GroupId> {
         let mut groups = Vec::from_iter(self.audits.values().map(|audit| audit.group));
@@ -150,6 +156,10 @@ impl WorkflowSummary {
 }
 
 impl Scheduler {
+    pub fn may_have_forgotten_an_old_take(&self) -> bool {
+        self.forgotten_takes.may_have_an_old_name()
+    }
+
     /// Audits every group that has counters.
     pub(in crate::leader::scheduler) fn audit_all_counters(&mut self, env: &Env) {
         let layout = &env.config.layout;
