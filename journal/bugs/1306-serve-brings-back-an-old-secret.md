@@ -35,3 +35,6 @@ The cost is that stale binaries of the later version put the guard back, and so 
 **Still open.** The very binaries that undid the edit take the old secret after it has been made again. A gateway that restarts on them states just what a new undoing would, with the same bytes.
 Other binaries that follow some version lift the guard at their start, until a gateway of the later version answers. Nor is a cycle seen through if the later version's build did not carry theirs.
 Only a mark of each build's age could tell these apart, and a build by hand has no cluster to ask. `nor_do_the_binaries_that_undid_the_edit` is expected to fail.
+
+## Closed in 0.6.0
+By [one rule](../served-once.md), which replaces the mechanisms above. A text that comes back is a new version, so there is no cycle. The tests are `no_old_binaries_bring_back_a_secret_…` and, on real processes, `the_binaries_that_undid_the_edit_of_a_secret_…`.

@@ -17,3 +17,6 @@ A build by hand also puts the older sources of its folder into its binaries. `a_
 
 **Still open.** A build by hand in a new folder is given no cluster and no history, so it cannot know more than it is told.
 To have `upgrade` ask for `--accept-repeats` whenever a source is missing was dropped: that would waive the check of the edit itself, at every upgrade. `so_does_a_build_by_hand_in_a_new_folder` is expected to fail.
+
+## Closed in 0.6.0
+By [one rule](../served-once.md), which replaces the mechanisms above. Nodes serve no build that was not judged against every version that they list. The tests are `a_build_by_hand_in_a_new_folder_goes_out_only_…` and `a_build_that_knows_nothing_of_a_served_version_…`.

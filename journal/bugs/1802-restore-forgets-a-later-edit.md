@@ -25,3 +25,5 @@ Independent testing of this fix found that it missed a route's new `bearer` secr
 It is asked for too, and needs the waiver. We found no fix that keeps a retry's binaries. Let an upgrade fail in its first pass, roll it back, and take a backup. Then either lose the cluster at once, or retry the upgrade, serve it, and lose the cluster.
 The retry uses the binaries that the nodes have already, so both leave the same backup and the same binaries. Not to ask would bring this bug back in the second case. Only the operator knows which it was, so the advice now begins with that question.
 [Its test](../../verify/bugs/operators/restore_asks_for_a_version_that_never_served.py) is expected to fail.
+
+The cluster's [list of versions](../served-once.md) does not help: in both cases the backup lacks the version.

@@ -23,3 +23,6 @@ The tests are `a_build_by_hand_remembers_a_rollback`, the two after it, and `a_r
 
 **Left.** A build by hand judges the edit against such a version only if `--keep` names it. Its folder cannot tell a version that was rolled back from a draft that never ran.
 To judge both was dropped on paper: each corrected draft would need `--accept-repeats`, which waives the check against the served version too. `a_build_by_hand_judges_a_version_that_may_…` is expected to fail.
+
+## Closed in 0.6.0
+By [one rule](../served-once.md), which replaces the mechanisms above. The nodes know which versions were rolled back, and object to a build that does not keep them. The tests are `a_build_by_hand_goes_out_only_if_it_keeps_…` and, on real processes, `a_build_by_hand_that_forgets_a_rolled_back_version_…`.

@@ -11,3 +11,6 @@
 **Test.** `a_rollback_does_not_pass_for_a_consent`.
 
 **Left.** From the second upgrade after the rollback on, only that file remembers it. Nodes report their older sources, but not which were rolled back, and to add that changes what they send. It was not tried. `an_upgrade_from_a_new_folder_knows_…` is expected to fail.
+
+## Closed in 0.6.0
+By [one rule](../served-once.md), which replaces the mechanisms above. Only the version that is served vouches for a consent, so old rollbacks need not be remembered. `a_rollback_does_not_pass_for_a_consent` now makes each upgrade from a new folder.

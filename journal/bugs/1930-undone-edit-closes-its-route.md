@@ -21,3 +21,6 @@ The binaries that undid the edit take the older secret if version 3 goes out aga
 An edit is served, is replaced by another text, and fails to go out a second time. An upgrade to the very text from before the edit then closes the route.
 Its gateways state just what stale ones would after a third attempt had succeeded, and guards have no order. A closed route was preferred to an older secret. Any change of the text, such as a comment, opens it.
 `so_it_can_if_it_was_replaced_and_then_failed_to_go_out_again` is expected to fail. It was not tried on real processes.
+
+## Closed in 0.6.0
+By [one rule](../served-once.md), which replaces the mechanisms above. The text that comes back is a new version, and an edit that failed is not listed. The test is `an_edit_can_be_undone_although_it_was_replaced_…`.

@@ -6,7 +6,7 @@ use becalm_node::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::Clauses;
-use crate::guards::Guards;
+use crate::guards::{Guards, Judgement};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Deployed {
@@ -16,6 +16,8 @@ pub struct Deployed {
     /// See [`crate::guards::BuildTerms::history`]. The same request gives their texts.
     #[serde(default)]
     pub history: Vec<Version>,
+    #[serde(default)]
+    pub judgement: Judgement,
     pub serves: Version,
     /// Those of the node's data folder, if it has one. `--check` gives those of the newest version.
     pub clauses: Clauses,

@@ -24,6 +24,7 @@ impl NodeSetup {
             serves: carries[self.served],
             carries,
             history: self.terms.history.iter().map(|(version, _)| *version).collect(),
+            judgement: self.terms.judgement.clone(),
             clauses: self.cluster_identity.carried.versions[0].clauses.clone(),
             consent: self.terms.consent.clone(),
             identity: self.cluster_identity.digest(),

@@ -141,8 +141,9 @@ fn program_of(admin: &Admin) -> Result<Program> {
     let all = Vec::from_iter(admin.deployed().into_iter().filter_map(|(node, deployed)| Some((node, deployed?))));
     let versions = Vec::from_iter(all.iter().map(|(node, it)| (*node, &it.carries[..], it.serves)));
     let (node, first) = &all[representative(&versions)?];
-    let versions = first.carries.iter().map(|&version| Ok((version, admin.source(node, version)?)));
-    Ok(Program { name: first.name.clone(), serves: first.serves, versions: versions.collect::<Result<_>>()? })
+    let texts = |all: &[Version]| all.iter().map(|&it| Ok((it, admin.source(node, it)?))).collect::<Result<_>>();
+    let (versions, history) = (texts(&first.carries)?, texts(&first.history)?);
+    Ok(Program { name: first.name.clone(), serves: first.serves, versions, history })
 }
 
 /// Given what each node carries and serves, finds the index of one whose program is the cluster's. All must carry the same

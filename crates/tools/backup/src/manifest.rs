@@ -80,6 +80,9 @@ pub struct Program {
     pub serves: Version,
     /// Each version with its text, the newest first.
     pub versions: Vec<(Version, String)>,
+    /// The same for the versions that had served and that it did not carry. Edits are judged against them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub history: Vec<(Version, String)>,
 }
 
 /// What every release can read of a manifest.

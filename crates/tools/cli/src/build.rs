@@ -21,6 +21,8 @@ pub struct Args {
     #[arg(long, value_name = "PATH")]
     carry: Vec<PathBuf>,
     #[command(flatten)]
+    pub unknown: versions::Unknown,
+    #[command(flatten)]
     pub consent: versions::Consent,
     #[command(flatten)]
     pub optimise: optimise::Args,
@@ -48,8 +50,14 @@ impl Args {
         self.dir.clone().unwrap_or_else(|| loaded.source.path.with_file_name(".becalm"))
     }
 
-    pub fn earlier(&self, loaded: &Loaded, terms: Terms) -> anyhow::Result<Vec<Loaded>> {
-        let mut all = versions::earlier(loaded, &self.keep, &self.dir(loaded), terms)?;
+    /// See [`versions::numbered`].
+    pub fn numbered(&self, loaded: Loaded) -> anyhow::Result<Loaded> {
+        versions::numbered_in(&self.dir(&loaded), loaded, self.keep.first())
+    }
+
+    pub fn earlier(&self, loaded: &Loaded, terms: Terms) -> anyhow::Result<versions::Earlier> {
+        let mut earlier = versions::earlier(loaded, &self.keep, &self.unknown, &self.dir(loaded), terms)?;
+        let all = &mut earlier.carried;
         let mut order = Vec::new();
         for path in &self.carry {
             let version = load_leniently(path)?;
@@ -62,27 +70,27 @@ impl Args {
                 all.push(version);
             }
         }
-        versions::list_returns(&mut all, &order);
-        Ok(all)
+        earlier.history.retain(|it| !order.contains(&versions::version_of(it)));
+        earlier.judgement.rolled_back_unlisted.extend(versions::rolled_back_in(&order));
+        Ok(earlier)
     }
 }
 
 pub fn run(Command { args, served, no_old_tags }: Command) -> anyhow::Result<()> {
     let loaded = load_sparing(&args.path, |_| served)?;
-    let dir = args.dir(&loaded);
+    let (dir, loaded) = (args.dir(&loaded), if served { loaded } else { args.numbered(loaded)? });
     let earlier = args.earlier(&loaded, if served { versions::BYGONE } else { args.consent.terms() })?;
     for path in args.keep.iter().take(1).filter(|_| !no_old_tags && !served) {
         becalm_launch::old_data::allow_build(&load_leniently(path)?.program, &loaded.program)?;
     }
-    let history = versions::history(&loaded, &earlier, &dir)?;
     let source = |loaded| args.optimise.apply(loaded);
     let accepts_expiry = args.consent.terms().accepts_expiry;
     let consent = accepts_expiry.then(|| Guards::default().fresh_consent(becalm_emit::version(loaded.to_emit())));
-    let [carried, history] = [&earlier, &history].map(|all| Vec::from_iter(all.iter().map(source)));
-    let binaries = becalm_launch::build(source(&loaded), &carried, &history, consent, &dir)?;
+    let binaries = becalm_launch::build(source(&loaded), &earlier.to_emit(source), consent, &dir)?;
     eprintln!("The emitted Rust is in {}", dir.join("rust").display());
     eprintln!("This is {}", versions::describe(&loaded));
-    earlier.iter().for_each(|version| eprintln!("It also carries {}", versions::describe(version)));
+    versions::announce_number(&loaded);
+    earlier.carried.iter().for_each(|version| eprintln!("It also carries {}", versions::describe(version)));
     binaries.iter().for_each(|binary| println!("{}", binary.display()));
     Ok(())
 }
@@ -110,13 +118,13 @@ lose |> once order at Order[order] |> fold stage[order] from old to new = lost o
         let args: Args =
             clap::FromArgMatches::from_arg_matches(&command.get_matches_from(["build", &third, option, &first]))
                 .unwrap();
-        args.earlier(&load_leniently(&args.path).unwrap(), Terms::default()).map(|all| all.len()).ok()
+        args.earlier(&load_leniently(&args.path).unwrap(), Terms::default()).map(|it| it.carried.len()).ok()
     };
     assert_eq!(["--keep", "--carry"].map(carried), [None, Some(1)]);
 }
 
 #[test]
-fn a_restore_carries_a_version_again_after_those_that_were_rolled_back_to_it() {
+fn a_restore_knows_which_versions_an_earlier_release_had_rolled_back() {
     let folder = tempfile::tempdir().unwrap();
     let [first, second, third] = [1, 2, 3].map(|edit| {
         let path = folder.path().join(format!("{edit}.calm"));
@@ -126,6 +134,7 @@ fn a_restore_carries_a_version_again_after_those_that_were_rolled_back_to_it() {
     let words = ["build", &third, "--carry", &first, "--carry", &second, "--carry", &first];
     let command = <Args as clap::Args>::augment_args(clap::Command::new("build"));
     let args: Args = clap::FromArgMatches::from_arg_matches(&command.get_matches_from(words)).unwrap();
-    let carried = args.earlier(&load_leniently(&args.path).unwrap(), Terms::default()).unwrap();
-    assert_eq!(Vec::from_iter(carried.iter().map(|it| it.source.text.chars().last().unwrap())), ['1', '2', '1']);
+    let earlier = args.earlier(&load_leniently(&args.path).unwrap(), Terms::default()).unwrap();
+    assert_eq!(Vec::from_iter(earlier.carried.iter().map(|it| it.source.text.chars().last().unwrap())), ['1', '2']);
+    assert_eq!(earlier.judgement.rolled_back_unlisted, [versions::version_of(&earlier.carried[1])]);
 }

@@ -4,6 +4,7 @@ use crate::load::{Loaded, load_leniently};
 use crate::rollout::Running;
 use anyhow::{Context, Result};
 use becalm_operate::admin::Admin;
+use std::collections::BTreeSet;
 use std::path::Path;
 
 /// The program at `path`, which some node must carry; or without that, the newest version that any node does.
@@ -11,7 +12,12 @@ use std::path::Path;
 /// That is not always the one that is served. After a rollback, only the newest has every field of the stored values.
 pub fn program(admin: &Admin, path: Option<&Path>) -> Result<Loaded> {
     if let Some(path) = path {
-        let loaded = load_leniently(path)?;
+        // The nodes may have this text with a number.
+        let running = Running::even_while_moving(admin).ok();
+        let carried = BTreeSet::from_iter(running.iter().flat_map(|it| &it.nodes).flat_map(|(_, it)| &it.carries));
+        let texts =
+            Vec::from_iter(carried.into_iter().filter_map(|&it| Some(running.as_ref()?.load(it).ok()?.source.text)));
+        let loaded = crate::versions::numbered_like(load_leniently(path)?, texts.iter().map(String::as_str));
         admin.expect_program(becalm_emit::version(loaded.to_emit()))?;
         return Ok(loaded);
     }

@@ -9,6 +9,7 @@ use becalm_syntax::{Diagnostic, Style, render, render_warnings};
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
+#[derive(Clone)]
 pub struct Source {
     /// The path of the `.calm` file itself.
     pub path: PathBuf,

@@ -146,6 +146,7 @@ fn folder(Folder { chosen, dir, damaged }: Folder) -> Result<()> {
     let carried = Vec::from_iter(versions.iter().map(|(_, text)| text.as_str()));
     let newest = becalm_resolve::resolve(carried[0]).ok().context("this release cannot read the backup's program")?;
     restoring.offer_settings(&newest, backup.of_up.as_deref().unwrap_or_default())?;
+    crate::versions::keep_history(&dir, backup.program.history.iter().map(|(_, text)| text.as_str()))?;
     restoring.finish(&cluster, backup.hash_seed, backup.of_up.as_deref().unwrap_or_default(), &served.1, &carried)?;
     announce(&backup, &cluster);
     println!("Start it with your program's own folder in place of the first path. As it is, this starts a drill:");
@@ -252,6 +253,13 @@ fn write_program(Backup { program, .. }: &Backup, folder: &Path) -> Result<Strin
         if *version != main {
             arguments += &format!(" --carry {}", path.display());
         }
+    }
+    for (version, text) in &program.history {
+        fs::create_dir_all(folder.join("history"))?;
+        becalm_cluster::write_durably(&folder.join(format!("history/{version:016x}.calm")), text.as_bytes(), 0o666)?;
+    }
+    if !program.history.is_empty() {
+        arguments += &format!(" --history {}", folder.join("history").display());
     }
     [&folder.join("carried"), folder].into_iter().try_for_each(becalm_cluster::sync_name)?;
     Ok(arguments)

@@ -18,9 +18,9 @@ pub fn run(rollout: Args) -> Result<()> {
     let running = Running::ask(&admin, &cluster)?;
     let builds = Vec::from_iter(running.nodes.iter().map(|(_, it)| (&it.carries[..], it.serves)));
     let (index, previous) = way_back(&builds, rollout.way_back()?)?;
-    let Deployed { carries: latest, consent, .. } = &running.nodes[index].1;
-    let versions = latest.iter().map(|&it| running.load(it)).collect::<Result<Vec<_>>>()?;
-    check_settings(&cluster, &versions, previous)?;
+    let latest @ Deployed { consent, .. } = &running.nodes[index].1;
+    let (newest, others) = running.build_of(latest)?;
+    check_settings(&cluster, &newest, &others, previous)?;
     let earlier = running.load(previous)?;
     let shortfalls = running.shortfalls(&cluster, &earlier, consent.clone());
     let (of_durations, of_tokens): (Vec<_>, Vec<_>) = shortfalls.into_iter().partition(|it| it.term.is_a_duration());
@@ -36,7 +36,7 @@ pub fn run(rollout: Args) -> Result<()> {
         );
     }
     notes.iter().for_each(|note| println!("- {note}"));
-    let build = rollout.build(&versions, &running.history()?, consent.clone())?;
+    let build = rollout.build(&newest, &others, consent.clone())?;
     println!("Having every node serve version {previous:016x}");
     rollout.pass(&admin, &cluster, &build, previous)?;
     println!("Every node serves version {previous:016x}.");

@@ -7,14 +7,14 @@ use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_cluster::guards::{Consents, Guards, Shortfall};
+use becalm_cluster::guards::{Consents, Guards, Judgement, Shortfall};
 use becalm_cluster::{Cluster, Deployed, Duty, Machine, Node, SettingValue};
 use becalm_launch::{PRIVATE, write_durably};
 use becalm_operate::admin::{Admin, TIMEOUT};
 
 use crate::cluster::{Existing, with_the_map_of};
 use crate::load::{Loaded, Source};
-use crate::versions::version_of;
+use crate::versions::{Earlier, version_of};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -37,6 +37,7 @@ pub struct Args {
 pub struct Build {
     bin: PathBuf,
     newest: u64,
+    judgement: Judgement,
     consent: Option<String>,
 }
 
@@ -86,6 +87,13 @@ impl<'a> Running<'a> {
             .collect()
     }
 
+    /// Fetches all that is needed to build a node's binaries again.
+    pub fn build_of(&self, deployed: &Deployed) -> Result<(Loaded, Earlier)> {
+        let load = |all: &[u64]| all.iter().map(|&it| self.load(it)).collect::<Result<_>>();
+        let (carried, history) = (load(&deployed.carries[1..])?, load(&deployed.history)?);
+        Ok((self.load(deployed.carries[0])?, Earlier { carried, history, judgement: deployed.judgement.clone() }))
+    }
+
     /// Fetches a version that some node has named.
     pub fn load(&self, version: u64) -> Result<Loaded> {
         let (node, deployed) = self
@@ -100,8 +108,9 @@ impl<'a> Running<'a> {
 }
 
 /// A node would refuse to start for any of these reasons, half way through the rollout. Only it can read its files and its environment.
-pub fn check_settings(cluster: &Cluster, versions: &[Loaded], served: u64) -> Result<()> {
-    for version in versions {
+pub fn check_settings(cluster: &Cluster, newest: &Loaded, earlier: &Earlier, served: u64) -> Result<()> {
+    let versions = Vec::from_iter([newest].into_iter().chain(&earlier.carried));
+    for version in &versions {
         let program = &version.program;
         let needed = match version_of(version) == served {
             true => Vec::from_iter(&program.settings),
@@ -184,39 +193,29 @@ impl Args {
         Ok(builds)
     }
 
-    /// Gives the binaries that carry these versions, the newest first. They keep the texts of the others in the `history`,
-    /// and are built only once.
-    pub fn build(&self, versions: &[Loaded], history: &[Loaded], consent: Option<String>) -> Result<Build> {
-        let mut seen = BTreeSet::from_iter(versions.iter().map(version_of));
-        let history = Vec::from_iter(history.iter().filter(|it| seen.insert(version_of(it))));
-        let dir = self.builds()?.join(format!("{:016x}", version_of(&versions[0])));
-        let listing: String =
-            versions.iter().chain(history.iter().copied()).map(|it| format!("{:016x}\n", version_of(it))).collect();
-        let (listing, record) = (
-            format!("{}\n{listing}{} carried\n{consent:?}\n", becalm_operate::Release::this(), versions.len()),
-            dir.join("built"),
-        );
+    /// Gives the binaries of a version, which are built only once.
+    pub fn build(&self, newest: &Loaded, earlier: &Earlier, consent: Option<String>) -> Result<Build> {
+        let dir = self.builds()?.join(format!("{:016x}", version_of(newest)));
+        let Earlier { carried, history, judgement } = earlier;
+        let [carried, history] = [carried, history].map(|all| Vec::from_iter(all.iter().map(version_of)));
+        let (release, record) = (becalm_operate::Release::this(), dir.join("built"));
+        let listing = format!("{release}\n{carried:x?}\n{history:x?}\n{judgement:x?}\n{consent:?}\n");
         if fs::read_to_string(&record).ok().as_ref() != Some(&listing) {
             println!("Building in {}", dir.display());
             becalm_cluster::own_folder(&dir)?;
             write_durably(&record, b"", PRIVATE)?;
-            becalm_launch::build(
-                versions[0].to_emit(),
-                &Vec::from_iter(versions[1..].iter().map(Loaded::to_emit)),
-                &Vec::from_iter(history.iter().map(|it| it.to_emit())),
-                consent.clone(),
-                &dir,
-            )?;
+            becalm_launch::build(newest.to_emit(), &earlier.to_emit(Loaded::to_emit), consent.clone(), &dir)?;
             write_durably(&record, listing.as_bytes(), PRIVATE)?;
         }
-        Ok(Build { bin: dir.join("bin"), newest: version_of(&versions[0]), consent })
+        Ok(Build { bin: dir.join("bin"), newest: version_of(newest), judgement: judgement.clone(), consent })
     }
 
     /// Makes every node run the binaries, and serve the version `served`. Spares come last, so that a dead one holds up no rollback.
     pub fn pass(&self, admin: &Admin, cluster: &Cluster, build: &Build, served: u64) -> Result<()> {
         self.rewrite(|text| with_serve(text, served))?;
         let is_wanted = |it: &Deployed| {
-            it.carries.first() == Some(&build.newest) && it.consent == build.consent && it.serves == served
+            let is_built_alike = it.consent == build.consent && it.judgement == build.judgement;
+            it.carries.first() == Some(&build.newest) && is_built_alike && it.serves == served
         };
         admin.roll(is_wanted, Duration::from_secs(self.wait.into()), &mut |machine, nodes| {
             check_unmoved(admin, cluster)?;

@@ -53,6 +53,7 @@ pub fn run(
     Args { build, listen, host, first_port, https, settings, nodes, shape, memory, quiet_seconds, moved, restored }: Args,
 ) -> Result<()> {
     let loaded = load_sparing(&build.path, |it| has_served(&build.dir(it), &it.source.text))?;
+    let loaded = build.numbered(loaded)?;
     let sources = settings.sources(&loaded.program)?;
     let settings = settings.values(&loaded.program)?;
     let folder = loaded.source.path.with_file_name(".");
@@ -81,17 +82,17 @@ pub fn run(
     };
     let earlier = match options.serve {
         // An edit that stays unserved needs no consent.
-        Some(_) => versions::earlier(&loaded, &[], &options.dir, versions::BYGONE)?,
+        Some(_) => versions::earlier(&loaded, &[], &build.unknown, &options.dir, versions::BYGONE)?,
         None => build.earlier(&loaded, becalm_edits::Terms { is_at_once: true, ..build.consent.terms() })?,
     };
     let source = |loaded| build.optimise.apply(loaded);
-    becalm_launch::up(source(&loaded), &Vec::from_iter(earlier.iter().map(source)), &options)
+    becalm_launch::up(source(&loaded), &earlier.to_emit(source), &options)
 }
 
 /// Whether this text is what the cluster in `dir` last ran. The first releases did not record that.
 fn has_served(dir: &std::path::Path, text: &str) -> bool {
     let served = std::fs::read_to_string(dir.join(becalm_launch::SERVED_FILE));
-    served.map_or_else(|_| dir.join("data").exists(), |served| served == text)
+    served.map_or_else(|_| dir.join("data").exists(), |served| versions::is_same_text(&served, text))
         || served_in_place_of(dir, text).is_ok_and(|it| it.is_some())
 }
 

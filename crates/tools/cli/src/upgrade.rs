@@ -9,10 +9,10 @@ use becalm_cluster::{Cluster, Deployed};
 use becalm_edits::Terms;
 use becalm_operate::admin::{Admin, TIMEOUT};
 
-use crate::load::{Loaded, Source, load_sparing};
+use crate::load::{Loaded, load_sparing};
 use crate::reconcile::needed;
 use crate::rollout::{self, Running, check_settings};
-use crate::versions::{self, Bygone, Fate, REMEMBERED, version_of};
+use crate::versions::{self, Bygone, Earlier, Fate, REMEMBERED, version_of};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -22,20 +22,26 @@ pub struct Args {
     /// The edited program: a .calm file, or a folder with exactly one
     path: PathBuf,
     #[command(flatten)]
+    unknown: versions::Unknown,
+    #[command(flatten)]
     consent: versions::Consent,
 }
 
-pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
+pub fn run(Args { rollout, path, unknown, consent }: Args) -> Result<()> {
     let cluster = rollout.load_cluster()?;
     let edited = load_sparing(&path, |it| is_served(&cluster, it).unwrap_or(false))?;
     let admin = Admin::new(&cluster, TIMEOUT)?;
-    let (running, new) = (Running::ask(&admin, &cluster)?, version_of(&edited));
+    let running = Running::ask(&admin, &cluster)?;
+    let (guards, served) = (running.guards(), served_texts(&running)?);
+    let edited = versions::numbered(edited, &Vec::from_iter(served.iter().map(String::as_str)), &guards.served());
+    let new = version_of(&edited);
     let old = match Vec::from_iter(running.served().into_iter().filter(|&it| it != new))[..] {
         [] => None,
         [old] => Some(old),
         _ => bail!("the nodes serve several other versions: finish that upgrade first, or run `becalm rollback`"),
     };
-    let own = |(_, it): &&(_, Deployed)| is_for_the_upgrade(&it.carries, old, new);
+    let own =
+        |(_, it): &&(_, Deployed)| is_for_the_upgrade(it, old, new) && guards.objection(new, &it.judgement).is_none();
     // After a rollback to this version, the nodes' build has a newer one too.
     let begun = running.nodes.iter().find(own).or(running.nodes.first().filter(|_| old.is_none())).map(|(_, it)| it);
     let terms = consent.terms();
@@ -43,21 +49,21 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
     let mut shortfalls = running.shortfalls(&cluster, &edited, consent.clone());
     // The nodes' own environment may accept a setting, and without that they lose nothing by it.
     shortfalls.retain(|it| it.is_up_to_the_build || !it.term.is_a_duration());
-    let (versions, history) = match (begun, old) {
+    let (newest, earlier) = match (begun, old) {
         (Some(deployed), None) if deployed.carries[0] != new && deployed.consent == consent => {
             println!("The nodes serve version {new:016x} already.");
             return Ok(());
         }
-        (Some(deployed), _) => {
-            // Its consents were given when it was built, but a build by hand may only have meant to carry the old version.
-            let given = Terms { accepts_repeats: true, accepts_expiry: true, ..terms };
-            old.iter().try_for_each(|&old| versions::allow_edit(&running.load(old)?, &edited, given))?;
-            (deployed.carries.iter().map(|&it| running.load(it)).collect::<Result<_>>()?, running.history()?)
+        // Its consents were given when it was built.
+        (Some(deployed), _) => running.build_of(deployed)?,
+        (None, old) => {
+            let served = running.load(old.expect("another version is served"))?;
+            let earlier = plan(&running, &rollout.builds()?, &edited, served, &unknown, terms)?;
+            (edited, earlier)
         }
-        (None, old) => plan(&running, &rollout.builds()?, edited, old.expect("another version is served"), terms)?,
     };
-    old.iter().chain([&new]).try_for_each(|&served| check_settings(&cluster, &versions, served))?;
-    check_new_roles(&cluster, &versions[0])?;
+    old.iter().chain([&new]).try_for_each(|&served| check_settings(&cluster, &newest, &earlier, served))?;
+    check_new_roles(&cluster, &newest)?;
     becalm_launch::terms::refuse(&shortfalls)?;
     old.iter().try_for_each(|&old| rollout.note_way_back(old))?;
     if cluster.restore.is_some() {
@@ -65,7 +71,8 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
         let awaited = is_held.then(|| needed::later_version(&rollout.cluster, &running)).transpose()?;
         rollout.note_awaited(awaited.flatten())?;
     }
-    let build = rollout.build(&versions, &history, consent)?;
+    let build = rollout.build(&newest, &earlier, consent)?;
+    versions::announce_number(&newest);
     if let Some(old) = old.filter(|_| !running.served().contains(&new)) {
         println!("Giving every node version {new:016x}, while {old:016x} is served");
         rollout.pass(&admin, &cluster, &build, old)?;
@@ -77,12 +84,17 @@ pub fn run(Args { rollout, path, consent }: Args) -> Result<()> {
 }
 
 /// Whether a build was judged as the `new` version's way out from the `old` one. After a restore, nodes may serve a much older one.
-fn is_for_the_upgrade(carries: &[u64], old: Option<u64>, new: u64) -> bool {
-    carries[0] == new && old.is_none_or(|old| carries.get(1) == Some(&old))
+fn is_for_the_upgrade(build: &Deployed, old: Option<u64>, new: u64) -> bool {
+    build.carries[0] == new && old.is_none_or(|old| build.judgement.follows.first() == Some(&old))
+}
+
+fn served_texts(running: &Running) -> Result<Vec<String>> {
+    running.served().into_iter().map(|it| Ok(running.load(it)?.source.text)).collect()
 }
 
 fn is_served(cluster: &Cluster, version: &Loaded) -> Result<bool> {
-    Ok(Running::ask(&Admin::new(cluster, TIMEOUT)?, cluster)?.served().contains(&version_of(version)))
+    let texts = served_texts(&Running::ask(&Admin::new(cluster, TIMEOUT)?, cluster)?)?;
+    Ok(texts.iter().any(|it| versions::is_same_text(it, &version.source.text)))
 }
 
 /// The consent for the build. An upgrade that has `begun` keeps its own for as long as that will do, and so its binaries.
@@ -103,29 +115,26 @@ fn choose_consent(
     }
 }
 
-/// Judges the edit, and gives the versions to build: the edited one, the `old` one that is served, and earlier ones.
-/// With them come all that have served before.
+/// Judges the edit of the version that is `served`, and chooses the earlier versions of its build.
 fn plan(
     running: &Running,
     builds: &Path,
-    edited: Loaded,
-    old: u64,
+    edited: &Loaded,
+    served: Loaded,
+    unknown: &versions::Unknown,
     terms: Terms,
-) -> Result<(Vec<Loaded>, Vec<Loaded>)> {
-    let served = running.load(old)?;
+) -> Result<Earlier> {
     let changes = becalm_edits::changes(&served.to_emit().edition(), &edited.to_emit().edition());
-    let bygone = versions::with_the_forgotten(builds, &served, bygone(running, &served)?)?;
-    let sources = bygone.iter().filter(|it| it.fate != Fate::Built).map(|it| &it.version.source);
-    let history =
-        sources.filter_map(|it| Source { path: it.path.clone(), text: it.text.clone() }.load_quietly()).collect();
-    let rolled_back = bygone.iter().filter(|it| it.fate == Fate::RolledBack);
-    let order = Vec::from_iter([old].into_iter().chain(rolled_back.map(|it| version_of(&it.version))).chain([old]));
-    let mut versions = versions::choose(&edited, vec![served], bygone, workflows_in_flight(running.admin)?, terms)?;
-    let (newest, carried) = (crate::deployed::program(running.admin, None)?, versions.iter().map(|it| &it.program));
-    becalm_launch::old_data::allow_upgrade(running.admin, &newest.program, &Vec::from_iter(carried), &edited.program)?;
-    versions::list_returns(&mut versions, &order);
-    versions.insert(0, edited);
-    let own = versions::clauses(&versions[0]);
+    let (guards, of_nodes) = (running.guards(), bygone(running, &served)?);
+    let bygone = versions::with_the_folder(builds, [&served, edited], of_nodes, &guards, unknown)?;
+    let mut earlier = versions::choose(edited, vec![served], bygone, workflows_in_flight(running.admin)?, terms)?;
+    earlier.satisfy(&guards, edited, unknown)?;
+    // The latest version that has served may have been rolled back. A draft has stored nothing.
+    let place = |it: &&Loaded| guards.served().iter().position(|&listed| listed == version_of(it));
+    let latest = earlier.carried.iter().rev().max_by_key(place).expect("the served version is carried");
+    let carried = Vec::from_iter(earlier.carried.iter().map(|it| &it.program));
+    becalm_launch::old_data::allow_upgrade(running.admin, &latest.program, &carried, &edited.program)?;
+    let own = versions::clauses(edited);
     for (node, stored) in running.nodes.iter().map(|(node, it)| (node, it.clauses.clone().without_values())) {
         ensure!(
             own.covers(&stored),
@@ -135,7 +144,7 @@ fn plan(
         );
     }
     changes.iter().for_each(|change| println!("- {change}"));
-    Ok((versions, history))
+    Ok(earlier)
 }
 
 /// The other versions that the nodes carry, and then those of their history.
@@ -143,22 +152,17 @@ fn bygone(running: &Running, served: &Loaded) -> Result<Vec<Bygone>> {
     let mut seen = BTreeSet::from([version_of(served)]);
     let others = running.nodes.iter().flat_map(|(_, it)| &it.carries).filter(|&&it| seen.insert(it));
     let builds = || running.nodes.iter().map(|(_, it)| it);
+    let listed = running.guards().served();
     let describe = |(age, &name): (usize, &u64)| {
         let version = running.load(name)?;
-        let clauses = versions::clauses(&version);
-        let returns = Vec::from_iter(builds().filter_map(|it| returned_to(&it.carries, name)));
-        let fate = match builds().any(|it| it.carries[0] == name) || returns.contains(&version_of(served)) {
-            _ if !builds().any(|it| it.clauses.covers(&clauses)) => Fate::Built,
-            true => Fate::RolledBack,
-            false if returns.is_empty() => Fate::Replaced,
-            false => Fate::RolledBackEarlier,
+        // The list lacks what served before 0.6.0, whose versions a build that is no edit carries.
+        let vouches = |it: &Deployed| {
+            it.judgement.covers(name) || it.judgement.follows.is_empty() && it.carries[1..].contains(&name)
         };
-        Ok(Bygone {
-            version,
-            fate,
-            is_recent: fate == Fate::RolledBack || age + 1 < REMEMBERED,
-            has_its_settings: true,
-        })
+        let is_stored = || builds().any(|it| it.clauses.covers(&versions::clauses(&version)));
+        let has_served = listed.contains(&name) || builds().any(vouches) && is_stored();
+        let fate = if has_served { Fate::Replaced } else { Fate::Built };
+        Ok(Bygone { version, fate, is_recent: age + 1 < REMEMBERED, has_its_settings: true })
     };
     let mut all = others.enumerate().map(describe).collect::<Result<Vec<_>>>()?;
     // A restore can bring back the workflows of a version that has been dropped since.
@@ -168,15 +172,7 @@ fn bygone(running: &Running, served: &Loaded) -> Result<Vec<Bygone>> {
         Bygone { has_its_settings, ..Bygone::uncarried(version) }
     };
     all.extend(running.history()?.into_iter().filter(|it| seen.insert(version_of(it))).map(uncarried));
-    // The first node may have an older build than the others.
-    all.sort_by_key(|it| it.fate != Fate::RolledBack);
     Ok(all)
-}
-
-/// The version that this one was rolled back to before a build was made. The build lists that on both sides of it.
-fn returned_to(carries: &[u64], version: u64) -> Option<u64> {
-    let (later, earlier) = carries.split_at(carries.iter().position(|&it| it == version)?);
-    later.iter().copied().find(|it| earlier.contains(it))
 }
 
 fn workflows_in_flight(admin: &Admin) -> Result<BTreeSet<u64>> {
@@ -206,12 +202,11 @@ fn check_new_roles(cluster: &Cluster, edited: &Loaded) -> Result<()> {
 
 #[test]
 fn a_build_is_kept_only_for_the_edit_that_it_was_judged_for() {
-    assert!(is_for_the_upgrade(&[3, 2, 1], Some(2), 3) && is_for_the_upgrade(&[3, 2, 1], None, 3));
-    assert!(!is_for_the_upgrade(&[3, 2, 1], Some(1), 3) && !is_for_the_upgrade(&[2, 1], Some(2), 3));
-}
-
-#[test]
-fn a_build_tells_which_of_its_versions_were_rolled_back() {
-    let returns = [5, 4, 3, 2, 1].map(|version| returned_to(&[5, 2, 4, 3, 2, 1], version));
-    assert_eq!(returns, [None, Some(2), Some(2), None, None]);
+    let build = |follows: &[u64]| {
+        let judgement = becalm_cluster::guards::Judgement { follows: follows.into(), ..Default::default() };
+        Deployed { carries: vec![3, 2, 1], judgement, ..Deployed::default() }
+    };
+    assert!(is_for_the_upgrade(&build(&[2]), Some(2), 3) && is_for_the_upgrade(&build(&[2]), None, 3));
+    assert!(!is_for_the_upgrade(&build(&[2]), Some(1), 3) && !is_for_the_upgrade(&build(&[2]), Some(2), 4));
+    assert!(!is_for_the_upgrade(&build(&[]), Some(2), 3), "a version that was only carried passes for judged");
 }

@@ -32,33 +32,37 @@ mod usable;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use becalm_cluster::guards::BuildTerms;
+use becalm_cluster::guards::{BuildTerms, Judgement};
 use becalm_emit::{Pass, Passes, Source};
 
 pub use becalm_operate::copies::Provenance;
 pub use cache::{Cache, Package};
 pub use examples::{example_names, write_example};
 pub use files::{PRIVATE, private_folder, write_durably};
-pub use in_flight::workflows_in_flight;
+pub use in_flight::{assume_in_flight, workflows_in_flight};
 pub use layout::Endpoints;
 pub use nodes::CLUSTER_FILE;
 pub use settings::{needed_when_carried, new_cluster_name};
 pub use up::{Options, SERVED_FILE, up};
 pub use usable::{Values, usable};
 
+/// What a build has of the versions before its newest.
+#[derive(Default)]
+pub struct Earlier<'a> {
+    pub carried: Vec<Source<'a>>,
+    /// See [`BuildTerms::history`].
+    pub history: Vec<Source<'a>>,
+    pub judgement: Judgement,
+}
+
 /// Emits and compiles a program into `dir`, and gives the binary of each role, the gateway's, and then the one for all roles.
-/// See [`BuildTerms::history`] and [`BuildTerms::consent`].
-pub fn build(
-    source: Source,
-    earlier: &[Source],
-    history: &[Source],
-    consent: Option<String>,
-    dir: &Path,
-) -> Result<Vec<PathBuf>> {
+/// See [`BuildTerms::consent`].
+pub fn build(source: Source, earlier: &Earlier, consent: Option<String>, dir: &Path) -> Result<Vec<PathBuf>> {
+    let (history, judgement, earlier) = (&earlier.history, earlier.judgement.clone(), &earlier.carried);
     let versions = [&source].into_iter().chain(earlier).map(|&version| terms::terms_of(version)).collect();
     let credentials = [&source].into_iter().chain(earlier).flat_map(|&version| terms::credentials(version)).collect();
     let history = history.iter().map(|&version| (becalm_emit::version(version), version.text.into())).collect();
-    let terms = serde_json::to_string_pretty(&BuildTerms { versions, credentials, consent, history })?;
+    let terms = serde_json::to_string_pretty(&BuildTerms { versions, credentials, consent, history, judgement })?;
     let becalm_emit::Package { files, mains, all_roles } = becalm_emit::package(source, earlier, terms);
     let roles = source.program.roles.iter().map(|role| role.name.as_str()).chain([becalm_cluster::GATEWAY]);
     let binaries = roles.map(becalm_cluster::binary_name).zip(mains);

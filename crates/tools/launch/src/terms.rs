@@ -1,5 +1,6 @@
 //! Works out a program's [terms](becalm_cluster::guards::Terms), and judges them by a cluster's guards before they go out.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -114,9 +115,34 @@ pub fn credentials(source: Source) -> Vec<Credential> {
         claims: (request.params.iter())
             .map(|&id| (program.first_name_of_param(id).into(), request.claim_of(id).map(Into::into)))
             .collect(),
+        fields: fields_of(program, request),
         parts: request.token.map_or(Vec::from_iter(request.bearer.map(setting)), |id| signed(&program.tokens[id])),
     };
     program.requests.iter().map(credential).collect()
+}
+
+/// See [`Credential::fields`]. The path has no names.
+fn fields_of(program: &Program, request: &Request) -> BTreeSet<String> {
+    fn add(program: &Program, name: String, ty: &Type, all: &mut BTreeSet<String>) {
+        let mut add_part = |part: &str, ty: &Type| add(program, format!("{name}.{part}"), ty, all);
+        match ty {
+            Type::Option(ty) | Type::List(ty) | Type::Set(ty) => add(program, name.clone(), ty, all),
+            Type::Map(key, value) => [("key", key), ("value", value)].iter().for_each(|(part, ty)| add_part(part, ty)),
+            Type::Record(fields) => fields.iter().for_each(|(part, ty)| add_part(part, ty)),
+            Type::Enum(id) => program.variants_in_use(*id).iter().for_each(|(part, ty)| {
+                add_part(part, ty.as_ref().unwrap_or(&Type::Bool));
+            }),
+            _ => {}
+        }
+        all.insert(name);
+    }
+    let mut all = BTreeSet::new();
+    for &id in request.params.iter().filter(|&&id| !request.path.contains(&Segment::Param(id))) {
+        let name =
+            request.claim_of(id).map_or(program.first_name_of_param(id).into(), |claim| format!("claim {claim}"));
+        add(program, name, &program.variables[id].ty, &mut all);
+    }
+    all
 }
 
 fn pattern_of(program: &Program, request: &Request) -> Pattern {
@@ -143,7 +169,7 @@ pub fn route_of(request: &Request) -> String {
 }
 
 /// The guards in the data folders under `dir`. A folder whose identity cannot be read is set aside by its node.
-pub(crate) fn guards_in(dir: &Path) -> Guards {
+pub fn guards_in(dir: &Path) -> Guards {
     let read = |folder: std::fs::DirEntry| {
         let text = std::fs::read_to_string(folder.path().join("identity")).ok()?;
         let mut identity: serde_json::Value = serde_json::from_str(text.lines().next()?).ok()?;

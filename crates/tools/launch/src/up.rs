@@ -70,7 +70,8 @@ pub struct Options {
     pub accepts_expiry: bool,
 }
 
-pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
+pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Result<()> {
+    let earlier = &before_it.carried;
     let (program, dir) = (source.program, &std::path::absolute(&options.dir)?);
     let _lock = claim(dir)?;
     let said = restored::awaits_recovery(dir)?.then_some(Provenance::Restored).or(options.provenance);
@@ -127,7 +128,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     }
 
     eprintln!("Building {}", source.name);
-    let binaries = crate::build(source, earlier, &[], consent, dir)?;
+    let binaries = crate::build(source, before_it, consent, dir)?;
     addresses.release();
     let group = Group::new()?;
     let stubs = stubs.iter().map(|it| it.start(&group, &options.folder, dir)).collect::<Result<_>>()?;
@@ -156,6 +157,7 @@ pub fn up(source: Source, earlier: &[Source], options: &Options) -> Result<()> {
     }
     witness.count(false)?;
     Copies::open(&cluster)?.map_or(Ok(()), |copies| copies.start(dir, said))?;
+    crate::in_flight::expect(source, earlier, dir)?;
     let backup = (!is_new).then(|| Backup::of(dir, program)).transpose()?;
     let key_sets = crate::key_sets::KeySets::new(program, &options.sources, dir)?;
     let start = || {

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Deployed, Machine, Node};
 use becalm_node::Version;
 
-use crate::admin::Admin;
+use crate::admin::{Admin, Answer};
 use crate::status::{Report, await_roll_call};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
@@ -48,7 +48,10 @@ impl<'a> Admin<'a> {
             let silent = Vec::from_iter(all.iter().filter(|(_, it)| it.is_none()).map(|&(node, _)| node));
             let outdated = all.iter().find(|(_, it)| !it.as_ref().is_some_and(&is_wanted)).map(|&(node, _)| node);
             let is_due = |node: &Node| count(node) == 0 || count(node) == 1 && since.elapsed() > START_LIMIT;
-            let next = match (silent.first(), self.obstacle(silent.first().map(|node| &*node.machine)), outdated) {
+            let is_outdated =
+                |node: &Node| all.iter().any(|(own, it)| *own == node && !it.as_ref().is_some_and(&is_wanted));
+            let obstacle = self.obstacle(silent.first().map(|node| &*node.machine), is_outdated);
+            let next = match (silent.first(), obstacle, outdated) {
                 (Some(&node), None, _) if is_due(node) => node,
                 (None, None, None) => return Ok(()),
                 (None, None, Some(node)) if count(node) == 0 => node,
@@ -75,8 +78,14 @@ impl<'a> Admin<'a> {
     }
 
     /// Why no machine may be stopped now; or, if one is `ailing`, why the others cannot do without it.
-    fn obstacle(&self, ailing: Option<&str>) -> Option<String> {
-        let answers = self.ask_all();
+    fn obstacle(&self, ailing: Option<&str>, is_outdated: impl Fn(&Node) -> bool) -> Option<String> {
+        // The cure for a build that may not go out is to replace it.
+        let excused = |mut answers: Vec<Answer>| {
+            let outdated = answers.iter_mut().zip(&self.cluster.nodes).filter(|(_, node)| is_outdated(node));
+            outdated.flat_map(|(answer, _)| answer).for_each(|status| status.unjudged_build = None);
+            answers
+        };
+        let answers = excused(self.ask_all());
         let report = Report::new(self.cluster, &answers, None, None);
         if let Some(machine) = ailing {
             let mut others =
@@ -85,7 +94,7 @@ impl<'a> Admin<'a> {
         } else if !report.ready {
             return Some(report.to_string());
         }
-        let answers = await_roll_call(self, ROLL_CALL_LIMIT);
+        let answers = excused(await_roll_call(self, ROLL_CALL_LIMIT));
         let report = Report::new(self.cluster, &answers, None, None).with_roll_call(&answers);
         (!report.ready).then(|| report.to_string())
     }

@@ -1,14 +1,18 @@
 //! Once a gateway has served an edit of a route's `bearer` secret, key set or audience, no gateway serves the former ones.
+//! Nor does one serve a request of which it would ignore a field that a later version has read, unless it can tell such requests.
 //!
-//! Any edit may change those, and any restart their values, so no guard has them. A guard only says that one version of a build
-//! has been served in place of another. Binaries that know nothing of the later version go by the guards' names alone.
+//! Any edit may change a credential, and any restart its value, so no guard has it. A guard only says that one version has
+//! changed a request of another. Binaries that know nothing of the later version go by the guards' names alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_node::Version;
 use serde::{Deserialize, Serialize};
 
-use super::{BuildTerms, Guards, Pattern, Promise, Shortfall, Term, Terms};
+use super::{BuildTerms, Guards, Pattern, Shortfall, Term, Terms};
+
+/// Gives the value of a setting, by its name.
+pub(super) type Settings<'a> = dyn Fn(&str) -> Option<String> + 'a;
 
 /// What a client must show for one request of one version.
 #[derive(Clone, Serialize, Deserialize)]
@@ -23,6 +27,8 @@ pub struct Credential {
     pub issuer: Option<CredentialPart>,
     /// The first name of each parameter, and the claim that gives it, if one does.
     pub claims: BTreeMap<String, Option<String>>,
+    /// The names that lead to each value which the request reads, joined by dots.
+    pub fields: BTreeSet<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,7 +41,7 @@ pub struct CredentialPart {
 impl Credential {
     /// Whether a request of an `earlier` version, with this one's name or a route that overlaps, admits other clients or trusts
     /// them further.
-    pub fn shuts_out(&self, earlier: &Credential, setting: &impl Fn(&str) -> Option<String>) -> bool {
+    pub fn shuts_out(&self, earlier: &Credential, setting: &Settings) -> bool {
         let value = |part: &CredentialPart| {
             part.setting.as_deref().and_then(setting).or_else(|| part.text.clone()).ok_or_else(|| part.setting.clone())
         };
@@ -58,98 +64,80 @@ impl Credential {
 }
 
 impl BuildTerms {
-    /// The further terms of a gateway that serves the version with this index.
-    pub fn of_credentials(&self, served: usize, setting: impl Fn(&str) -> Option<String>) -> Vec<Term> {
-        let of = |index: usize| self.credentials.iter().filter(move |it| it.version == self.versions[index].version);
-        let term = |guard, subject: &str, promise| Term { guard, subject: subject.into(), promise, setting: None };
-        let (name, mut terms) = (format!("{:016x}", self.versions[served].version), Vec::new());
-        for other in (0..self.versions.len()).filter(|&other| other != served) {
-            let (is_later, their_name) = (served < other, format!("{:016x}", self.versions[other].version));
-            // This version is no way back from an edit of a credential that has failed, and may go out again.
-            let may_follow =
-                !is_later || (their_name != name && self.is_a_failed_edit(self.versions[other].version, &setting));
-            terms.extend(is_later.then(|| term(successors_of(&their_name) + &name, "", Promise::Credential)));
-            for (own, theirs) in of(served).flat_map(|own| of(other).map(move |theirs| (own, theirs))) {
-                if is_later && own.shuts_out(theirs, &setting) {
-                    terms.push(term(guard_of_edit(own, theirs), &own.request, Promise::Credential));
-                    for owner in [&theirs.first_name, &own.route] {
-                        let outdated = format!("{}{name} {owner}", outdated_in(&their_name));
-                        terms.push(term(outdated, &own.request, Promise::Credential));
-                    }
-                }
-                if may_follow && theirs.shuts_out(own, &setting) {
-                    terms.push(term(guard_of_edit(theirs, own), &own.request, Promise::Nothing));
+    /// The names of the guards that a gateway leaves if it serves the version with this index.
+    pub(super) fn changes_of_requests(&self, served: usize, setting: &Settings) -> Vec<String> {
+        let of = |version: Version| self.credentials.iter().filter(move |it| it.version == version);
+        let (version, mut names) = (self.versions[served].version, Vec::new());
+        for other in self.versions[served + 1..].iter().map(|it| it.version) {
+            names.push(comparison(version, other));
+            for (own, theirs) in of(version).flat_map(|own| of(other).map(move |theirs| (own, theirs))) {
+                if own.shuts_out(theirs, setting) {
+                    let owners = [&theirs.first_name, &own.route];
+                    names.extend(owners.map(|owner| format!("{}{owner}", outdated_by(version, other))));
                 }
             }
+            let reads_more = |own: &&Credential| {
+                let mut met = of(other).filter(|theirs| own.pattern.overlaps(&theirs.pattern));
+                match of(other).find(|theirs| theirs.route == own.route) {
+                    Some(theirs) => !own.fields.is_subset(&theirs.fields),
+                    None => met.any(|theirs| !own.fields.is_subset(&theirs.fields)),
+                }
+            };
+            if served == 0 && self.judgement.follows.contains(&other) {
+                names.extend(of(version).filter(reads_more).map(|own| more_fields_in(version) + &own.route));
+            }
         }
-        terms
-    }
-
-    /// Whether this version was rolled back to one that it shuts out. No rollback does that once it has been served.
-    ///
-    /// A build lists the version that a rollback returned to on both sides of those that it undid.
-    fn is_a_failed_edit(&self, version: Version, setting: &impl Fn(&str) -> Option<String>) -> bool {
-        let of = |version: Version| self.credentials.iter().filter(move |it| it.version == version);
-        let at = self.versions.iter().position(|it| it.version == version).expect("it is carried");
-        let (later, earlier) = self.versions.split_at(at);
-        let returned_to = later.iter().filter(|one| earlier.iter().any(|other| one.version == other.version));
-        returned_to.flat_map(|it| of(it.version)).any(|kept| of(version).any(|own| own.shuts_out(kept, setting)))
+        names
     }
 }
 
-fn guard_of_edit(later: &Credential, earlier: &Credential) -> String {
-    format!("credential of {} in {:016x} after {:016x}", later.route, later.version, earlier.version)
+/// The name of the guard which says that a gateway has compared the credentials of these versions.
+fn comparison(later: Version, earlier: Version) -> String {
+    format!("successor of {earlier:016x}: {later:016x}")
 }
 
-/// The later and the earlier version, if this is the guard of an edit of a credential.
-pub(super) fn versions_of_edit(guard: &str) -> Option<(&str, &str)> {
-    guard.strip_prefix("credential of ")?.rsplit_once(" in ")?.1.split_once(" after ")
+/// The start of the name of each guard that ends with the first name or the route of a request whose credential has changed.
+fn outdated_by(later: Version, earlier: Version) -> String {
+    format!("outdated credential of {earlier:016x}: {later:016x} ")
 }
 
-/// The start of the name of each guard that ends with a version which has been served after this one.
-fn successors_of(version: &str) -> String {
-    format!("successor of {version}: ")
-}
-
-/// The start of the name of each guard that ends with a later version, and the first name or the route of a request whose
-/// credential that has changed.
-fn outdated_in(version: &str) -> String {
-    format!("outdated credential of {version}: ")
+/// The start of the name of each guard that ends with a route from which this version was the first to read some field.
+fn more_fields_in(version: Version) -> String {
+    format!("more fields in {version:016x}: ")
 }
 
 impl Guards {
-    /// The requests whose credentials have changed since the `served` version, unless later edits have led back to it.
-    pub(super) fn outdated_credentials(&self, served: &Terms) -> Vec<Shortfall> {
-        let (name, mut all) = (format!("{:016x}", served.version), Vec::new());
-        let successors = BTreeSet::from_iter(self.names_after(&successors_of(&name)));
-        for version in self.descendants(&name) {
-            for (later, request) in self.names_after(&outdated_in(version)).filter_map(|rest| rest.split_once(' ')) {
-                // A successor has compared its routes with these, types and all, and has named each request that is outdated.
-                let is_indirect = version != name;
-                let is_undone = self.descendants(later).contains(&*name)
-                    && (is_indirect || later == name || !self.has_been_made_again(later, served));
-                if (is_indirect && successors.contains(later)) || is_undone {
-                    continue;
+    /// The requests of the `served` version that later ones have changed. A gateway refuses those with more fields one by one, if
+    /// it has `carried` that version.
+    pub(super) fn outdated_requests(&self, served: &Terms, carried: &[Version]) -> Vec<Shortfall> {
+        let (all_later, mut all) = (self.served_after(served.version), Vec::new());
+        let mut close = |request: &str, by_overlap: bool, change: &dyn Fn(&str) -> String| {
+            let is_outdated = |owner: &str| {
+                owner == Term::owner_of_request(request)
+                    || (by_overlap && Pattern::parse(owner).overlaps(&Pattern::parse(request)))
+            };
+            for term in served.all.iter().filter(|it| it.guard.strip_prefix("user of ").is_some_and(is_outdated)) {
+                let cure = "Give this node the present binaries and cluster file; or roll this version out as an edit";
+                let difference = change(&term.subject);
+                all.push(Shortfall { term: term.clone(), difference, cure: cure.into(), is_up_to_the_build: false });
+            }
+        };
+        for (index, &later) in all_later.iter().enumerate() {
+            // A version that was compared with this one, types and all, has named each request that is outdated.
+            let is_compared = self.0.contains_key(&comparison(later, served.version));
+            for &earlier in if is_compared { std::slice::from_ref(&served.version) } else { &all_later[..index] } {
+                for request in self.names_after(&outdated_by(later, earlier)) {
+                    close(request, !is_compared, &|name| {
+                        format!(
+                            "version {later:016x} has given request `{name}` another `bearer` secret, keys or audience"
+                        )
+                    });
                 }
-                let is_outdated = |owner: &str| {
-                    owner == Term::owner_of_request(request)
-                        || (is_indirect && Pattern::parse(owner).overlaps(&Pattern::parse(request)))
-                };
-                let terms =
-                    served.all.iter().filter(|term| term.guard.strip_prefix("user of ").is_some_and(is_outdated));
-                all.extend(terms.map(|term| {
-                    Shortfall {
-                        term: term.clone(),
-                        difference: format!(
-                            "version {later} has given request `{}` another `bearer` secret, keys or audience",
-                            term.subject
-                        ),
-                        cure:
-                            "Give this node the present binaries and cluster file; or roll this version out as an edit"
-                                .into(),
-                        is_up_to_the_build: false,
-                    }
-                }));
+            }
+            for route in self.names_after(&more_fields_in(later)).filter(|_| !carried.contains(&later)) {
+                close(route, true, &|name| {
+                    format!("version {later:016x}, which this build lacks, has read more fields of request `{name}`")
+                });
             }
         }
         all.sort_by(|one, other| one.term.subject.cmp(&other.term.subject));
@@ -157,26 +145,10 @@ impl Guards {
         all
     }
 
-    /// Whether an edit from the `served` version to a `later` one stands, although edits have led back. A gateway that is
-    /// built to follow the later version may be undoing it now, so for that one it does not.
-    fn has_been_made_again(&self, later: &str, served: &Terms) -> bool {
-        let name = format!("{:016x}", served.version);
-        let way_back = successors_of(later) + &name;
-        served.all.iter().all(|term| term.guard != way_back)
-            && self.0.keys().any(|guard| versions_of_edit(guard) == Some((later, &name)) && !self.is_lifted(guard))
-    }
-
-    /// This version, and each to which a chain of edits has led from it.
-    pub(super) fn descendants<'a>(&'a self, version: &'a str) -> BTreeSet<&'a str> {
-        let (mut seen, mut unvisited) = (BTreeSet::from([version]), vec![version]);
-        while let Some(version) = unvisited.pop() {
-            unvisited.extend(self.names_after(&successors_of(version)).filter(|&next| seen.insert(next)));
-        }
-        seen
-    }
-
-    /// The rest of each guard's name that begins with `start`.
-    pub(super) fn names_after<'a>(&'a self, start: &str) -> impl Iterator<Item = &'a str> {
-        self.0.range(start.to_owned()..).map_while(move |(name, _)| name.strip_prefix(start))
+    /// Whether 0.5.0 had seen an edit of a credential undone, and not made again. It left a guard at each such turn.
+    pub(super) fn had_undone_its_edit(&self, later: Version, earlier: Version) -> bool {
+        let edit = format!(" in {later:016x} after {earlier:016x}");
+        let mut guards = self.names_after("credential of ").filter(|rest| rest.ends_with(&edit));
+        guards.any(|rest| self.names_after(&format!("turn of credential of {rest}: ")).count() % 2 == 1)
     }
 }

@@ -4,11 +4,12 @@
 mod consents;
 mod credentials;
 mod routes;
+mod served;
+mod serving;
 mod shortfall;
 mod terms;
 #[cfg(test)]
 mod tests;
-mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,8 @@ use serde::{Deserialize, Serialize};
 pub use consents::{Consents, ERASE_SECONDS};
 pub use credentials::{Credential, CredentialPart};
 pub use routes::{Matcher, Pattern};
+pub use served::Judgement;
+pub use serving::{Serving, Verdict};
 pub use shortfall::Shortfall;
 pub use terms::{BuildTerms, FOR_EVER, Promise, Term, Terms};
 
@@ -122,16 +125,20 @@ impl Guards {
         after.state(terms, consents, None);
         let judge = |term: &Term| {
             let guard = after.guards.0.get(&term.guard).filter(|guard| !term.promise.meets(&guard.promise))?;
-            (!after.guards.is_lifted(&term.guard)).then(|| Shortfall::new(terms.version, term, guard, self))
+            Some(Shortfall::new(terms.version, term, guard, self))
         };
         terms.all.iter().filter_map(judge).collect()
     }
 
-    /// The same for a node that has stated these terms. They include the requests whose credentials are outdated.
-    pub fn shortfalls_of_node(&self, terms: &Terms, consents: &Consents) -> Vec<Shortfall> {
-        let (all, mut outdated) = (self.shortfalls(terms, consents), self.outdated_credentials(terms));
-        outdated.retain(|it| all.iter().all(|known| known.term.subject != it.term.subject));
-        [all, outdated].concat()
+    /// Adds a guard whose name says all.
+    fn mark(&mut self, name: String) {
+        let term = Term { guard: name, subject: String::new(), promise: Promise::Credential, setting: None };
+        self.0.entry(term.guard.clone()).or_insert_with(|| Guard::of(&term));
+    }
+
+    /// The rest of each guard's name that begins with `start`.
+    fn names_after<'a>(&'a self, start: &str) -> impl Iterator<Item = &'a str> {
+        self.0.range(start.to_owned()..).map_while(move |(name, _)| name.strip_prefix(start))
     }
 
     /// A consent to the lifetimes of this version that no guard has taken.
@@ -163,9 +170,6 @@ impl Memory {
     /// from one start to the next gives its id as `gateway`.
     pub fn state(&mut self, terms: &Terms, consents: &Consents, gateway: Option<NodeId>) {
         for term in terms.all.iter().filter(|term| term.promise != Promise::Nothing) {
-            if term.promise == Promise::Credential {
-                self.guards.set_lifted(&term.guard, false);
-            }
             let guard = self.guards.0.entry(term.guard.clone()).or_insert_with(|| Guard::of(term));
             let before = term.is_a_duration().then(|| self.own.insert(term.guard.clone(), term.promise.clone()));
             let has_risen = before.flatten().is_some_and(|before| term.promise.safety() > before.safety())

@@ -31,11 +31,6 @@ impl Shortfall {
             (Promise::Claim(claim), _) => {
                 format!("request `{subject}` no longer takes what it took from the claim `{claim}` of a signed token")
             }
-            (Promise::Credential, _) => {
-                format!(
-                    "request `{subject}` no longer needs the `bearer` secret, keys or audience of its token that an edit gave it"
-                )
-            }
             _ => format!("request `{subject}` no longer needs a signed token"),
         };
         let consent = term.change_of_setting().map(|change| consents::unused(&change, all.0.values()));

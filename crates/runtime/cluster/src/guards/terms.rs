@@ -16,6 +16,7 @@ pub struct BuildTerms {
     pub consent: Option<String>,
     /// The versions that have served and that it does not carry, with their texts, the latest first. Edits are judged against them.
     pub history: Vec<(Version, String)>,
+    pub judgement: super::Judgement,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -46,7 +47,7 @@ pub enum Promise {
     Issuer(String),
     /// A request takes this claim from its token.
     Claim(String),
-    /// A request needs the secret, keys and audience that an edit has given it.
+    /// The guard's name says all. The first such guards were about credentials.
     Credential,
 }
 

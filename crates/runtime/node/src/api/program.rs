@@ -126,13 +126,6 @@ impl Program {
         std::iter::once(self).chain(self.earlier.iter().copied())
     }
 
-    /// The versions that came after the `served` one: the newest, and those that were rolled back to it.
-    pub fn newer_than(&self, served: Version) -> impl Iterator<Item = &Program> {
-        let runs = Vec::from_iter(self.earlier.split(|it| it.schema.version == served));
-        let rolled_back = if let [_, between, _] = runs[..] { between } else { &[] };
-        (self.schema.version != served).then_some(self).into_iter().chain(rolled_back.iter().copied())
-    }
-
     /// Whether any role that this node has in the layout has a `once`.
     pub fn has_workflows_at(&self, layout: &Layout, node: NodeId) -> bool {
         let is_own = |role| layout.shard_and_index(node).is_some_and(|(shard, _)| layout.hosts(shard, role));

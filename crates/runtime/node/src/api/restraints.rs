@@ -10,4 +10,6 @@ pub struct Restraints {
     pub keeps_everything: bool,
     /// The names of the requests that get 503.
     pub closed_requests: Vec<String>,
+    /// The versions that have served later than the one that this node serves.
+    pub later_versions: Vec<crate::Version>,
 }

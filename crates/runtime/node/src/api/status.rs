@@ -78,6 +78,9 @@ pub struct Status {
     /// The same for the durations of an earlier version, which a rollout or a rollback may serve.
     #[serde(default)]
     pub kept_durations: Vec<String>,
+    /// Why the node's build may not go out, given the versions that the cluster has served. The host fills it in.
+    #[serde(default)]
+    pub unjudged_build: Option<String>,
     /// How many files of tokens' keys this gateway or front cannot read, or finds no key in.
     #[serde(default)]
     pub unusable_key_sets: u64,
@@ -172,6 +175,7 @@ impl Status {
             ("lacks_key", self.lacks_key.into()),
             ("unpaired_secrets", self.unpaired_secrets.len() as u64),
             ("shortfalls", self.shortfalls.len() as u64),
+            ("unjudged_build", self.unjudged_build.is_some().into()),
             ("unusable_key_sets", self.unusable_key_sets),
             ("rules_stopped", self.rules_stopped.into()),
             ("workflows_unexamined", self.workflows_unexamined.into()),

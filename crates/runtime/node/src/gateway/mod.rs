@@ -38,6 +38,8 @@ pub struct Gateway {
     /// The versions that came after the served one. A request of which one of them understands more may have
     /// taken effect at another gateway, so this one must neither call it invalid nor carry out a part of it.
     newer: Vec<crate::Edition>,
+    /// Each version of the build, the newest first.
+    carried: Vec<(Version, crate::Edition)>,
     pub version: Version,
     route: RouteFn,
     /// See [`crate::Restraints::closed_requests`].
@@ -102,10 +104,11 @@ impl Gateway {
         let Some((Program { schema, part, .. }, settings)) = selected else {
             panic!("the host selects only a version that the gateway carries")
         };
-        Gateway {
+        let mut gateway = Gateway {
             version: schema.version,
             served: schema.edition,
-            newer: program.newer_than(schema.version).map(|it| it.schema.edition).collect(),
+            newer: Vec::new(),
+            carried: program.versions().map(|it| (it.schema.version, it.schema.edition)).collect(),
             route: part.route(),
             closed: Vec::new(),
             settings: settings.clone(),
@@ -116,7 +119,15 @@ impl Gateway {
             started_at: env.now,
             ready: false,
             reopenings: Reopenings::default(),
-        }
+        };
+        gateway.follow_later_versions(&[]);
+        gateway
+    }
+
+    /// Takes these versions to be newer than the served one, and so the newest of the build.
+    pub fn follow_later_versions(&mut self, later: &[Version]) {
+        let is_newer = |version| version != self.version && (version == self.carried[0].0 || later.contains(&version));
+        self.newer = self.carried.iter().filter(|it| is_newer(it.0)).map(|it| it.1).collect();
     }
 
     /// Ends any request that still has the id under which a new one comes. It is not answered, since whatever is said
@@ -514,9 +525,7 @@ fn held() -> Reply {
 }
 
 fn closed() -> Reply {
-    Reply::refused(
-        "This node cannot check this route's token as the service requires. Nothing was stored; try another.",
-    )
+    Reply::refused("This node cannot serve this route as the service requires. Nothing was stored; try another.")
 }
 
 fn for_a_newer_version() -> Reply {

@@ -13,6 +13,7 @@ impl Node {
             storage_node.replica.audit.review();
         }
         if let Some(gateway) = &mut self.gateway {
+            gateway.follow_later_versions(&restraints.later_versions);
             gateway.close_requests(&mut self.env, &mut self.caller, restraints.closed_requests);
         }
     }

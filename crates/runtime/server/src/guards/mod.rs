@@ -13,9 +13,9 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
-use becalm_cluster::guards::{Consents, Guards, Memory, Shortfall, Terms};
+use becalm_cluster::guards::{Consents, Guards, Memory, Serving, Shortfall, Verdict};
 use becalm_disk::old_file;
-use becalm_node::{Micros, Node, NodeId, Restraints, SECOND, Status, Time};
+use becalm_node::{Micros, Node, NodeId, Restraints, SECOND, Status, Time, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::setup::NodeSetup;
@@ -27,12 +27,12 @@ const SAVE_AGAIN_AFTER: Micros = 5 * SECOND;
 /// The default has no terms of its own, and suits a hub.
 #[derive(Default)]
 pub struct Keeper {
-    terms: Terms,
+    serving: Serving,
     consents: Consents,
     /// The node's id, if it has no disk.
     gateway: Option<NodeId>,
-    /// Whether the node serves an earlier version than its newest, as it does in a rollout or after a rollback.
-    serves_an_earlier_version: bool,
+    /// The versions that may have been rolled back, for all that a node without guards knows.
+    maybe_later: Vec<Version>,
     /// Whether the node has yet to be told of a change.
     is_due: AtomicBool,
     state: Mutex<State>,
@@ -47,9 +47,9 @@ struct State {
     has_news: bool,
     has_link: bool,
     is_informed: bool,
-    has_stated: bool,
     save_at: Option<Time>,
     shortfalls: Vec<Shortfall>,
+    objection: Option<String>,
 }
 
 impl State {
@@ -72,12 +72,7 @@ impl Keeper {
     /// A replica has a `disk`, in a data folder.
     pub fn new(setup: &NodeSetup, disk: Option<(&Disk, &Path)>) -> Result<Keeper> {
         let (served, mut state) = (&setup.terms.versions[setup.served], State::default());
-        let mut terms = served.with_settings(|name| setup.served_setting(name));
-        terms
-            .all
-            .extend(setup.terms.of_credentials(setup.served, |name| setup.cluster.settings.get(name)?.read().ok()));
-        // A node without a public port checks no token, and so protects no route.
-        terms.all.retain(|term| term.is_a_duration() || setup.node().http.is_some());
+        let terms = served.with_settings(|name| setup.served_setting(name));
         if let Some((disk, folder)) = disk {
             let mut memory = disk.guards();
             if memory.is_empty() {
@@ -87,11 +82,15 @@ impl Keeper {
             state.change(|own| *own = memory);
         }
         state.has_link = setup.cluster.nodes.iter().filter(|node| !node.is_retired).count() == 1;
+        let setting = |name: &str| setup.cluster.settings.get(name)?.read().ok();
+        let has_replicas = setup.cluster.nodes.iter().any(|node| node.keeps_data());
         Ok(Keeper {
-            terms,
+            serving: setup.terms.serving(setup.served, terms, setup.node().http.map(|_| &setting as _)),
             consents: Consents::given(setup.terms.consent.clone()),
             gateway: disk.is_none().then_some(setup.id),
-            serves_an_earlier_version: setup.served > 0,
+            maybe_later: (setup.terms.versions.iter().map(|it| it.version))
+                .filter(|_| has_replicas && setup.served > 0)
+                .collect(),
             is_due: true.into(),
             state: state.into(),
         })
@@ -155,10 +154,7 @@ impl Keeper {
     fn save_and_restrain(&self, now: Time, node: &mut Node, disk: Option<&Disk>) {
         let state = &mut *self.state();
         if state.is_informed {
-            state.change(|memory| memory.state(&self.terms, &self.consents, self.gateway));
-            if !std::mem::replace(&mut state.has_stated, true) {
-                state.change(|memory| memory.lift_undone_edits(&self.terms));
-            }
+            state.change(|memory| self.serving.state(memory, &self.consents, self.gateway));
         }
         let error = disk.and_then(|disk| disk.save_guards(&state.memory).err());
         if let (Some(error), None) = (&error, state.save_at) {
@@ -166,28 +162,33 @@ impl Keeper {
         }
         state.save_at = error.map(|_| now + SAVE_AGAIN_AFTER);
 
-        let shortfalls = state.memory.guards.shortfalls_of_node(&self.terms, &self.consents);
+        let Verdict { shortfalls, objection, closed_requests, later } =
+            self.serving.verdict(&state.memory.guards, &self.consents);
+        if let Some(objection) = objection.as_ref().filter(|_| objection != state.objection) {
+            tracing::error!("this build cannot go out: {objection}");
+        }
         for line in Shortfall::lines(shortfalls.iter().filter(|it| !state.shortfalls.contains(it))) {
             tracing::warn!("keeps to what the cluster has promised: {line}");
         }
-        let of_requests = shortfalls.iter().filter(|it| !it.term.is_a_duration());
         let restraints = Restraints {
             durations: state.memory.guards.durations().collect(),
             keeps_everything: !state.is_informed,
-            closed_requests: of_requests.map(|it| it.term.subject.clone()).collect(),
+            closed_requests,
+            later_versions: if state.memory.is_empty() { self.maybe_later.clone() } else { later },
         };
         node.restrain(now, restraints);
         if let Some((disk, within)) = disk.zip(node.erased_within()) {
             disk.purge_within(Duration::from_micros(within));
         }
-        state.shortfalls = shortfalls;
+        (state.shortfalls, state.objection) = (shortfalls, objection);
     }
 
     /// A rollback may go back to a shorter lifetime, so that is no fault.
     pub fn report(&self, status: &mut Status) {
         let state = self.state();
-        let is_expected = |it: &&Shortfall| self.serves_an_earlier_version && it.term.is_a_duration();
+        let is_expected = |it: &&Shortfall| self.serving.is_of_an_earlier_version() && it.term.is_a_duration();
         let (expected, others): (Vec<_>, Vec<_>) = state.shortfalls.iter().partition(is_expected);
         (status.kept_durations, status.shortfalls) = (Shortfall::lines(expected), Shortfall::lines(others));
+        status.unjudged_build = state.objection.clone();
     }
 }

@@ -4,9 +4,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
+use becalm_cluster::guards::Judgement;
 use becalm_edits::Terms;
 
-use super::{allow_beside, allow_carrying, allow_edit, clauses, reject_edit, version_of};
+use super::{Earlier, allow_beside, allow_carrying, allow_edit, clauses, reject_edit, version_of, workflows_of};
 use crate::load::Loaded;
 
 /// A version that is not served any more, if it ever was.
@@ -30,14 +31,12 @@ impl Bygone {
 pub enum Fate {
     /// It came after the version that is served now.
     RolledBack,
-    /// It was rolled back to a version that has since been replaced.
-    RolledBackEarlier,
     Replaced,
     /// It is not known to have served.
     Built,
 }
 
-/// Gives the earlier versions to carry: all that are `served`, and then some that are `bygone`. Those come the latest first.
+/// The earlier versions to carry are all that are `served`, the first of which is now, and then some that are `bygone`. Those come the latest first.
 /// `in_flight` has the version of each workflow that is known not to have ended.
 pub fn choose(
     present: &Loaded,
@@ -45,7 +44,7 @@ pub fn choose(
     bygone: Vec<Bygone>,
     in_flight: BTreeSet<u64>,
     terms: Terms,
-) -> Result<Vec<Loaded>> {
+) -> Result<Earlier> {
     // An edit that some release has accepted already is not judged again.
     let is_new_edit = !terms.is_bygone && served.first().is_some_and(|it| version_of(it) != version_of(present));
     for version in served.iter().filter(|it| version_of(it) != version_of(present)) {
@@ -54,6 +53,8 @@ pub fn choose(
     if is_new_edit {
         allow_after(&served, &bygone, present, terms)?;
     }
+
+    let judgement = if is_new_edit { judgement(&served, &bygone, present) } else { Judgement::default() };
 
     let mut seen = BTreeSet::from([version_of(present)]);
     served.retain(|version| seen.insert(version_of(version)));
@@ -74,27 +75,63 @@ pub fn choose(
         is_carried.push(is_wanted && *has_its_settings && obstacle.is_none());
         carried.extend(is_carried[index].then_some(version));
     }
-    let carried = bygone.into_iter().zip(is_carried).filter(|(_, is_carried)| *is_carried);
-    Ok(served.into_iter().chain(carried.map(|(it, _)| it.version)).collect())
+    warn_of_stranded(&bygone, &carried, &in_flight);
+    let (mut earlier, own) = (Earlier { carried: served, history: Vec::new(), judgement }, clauses(present));
+    for (Bygone { version, fate, .. }, is_carried) in bygone.into_iter().zip(is_carried) {
+        let is_new = earlier.carried.iter().chain([present]).all(|it| version_of(it) != version_of(&version));
+        if is_carried {
+            earlier.carried.push(version);
+        } else if is_new && fate != Fate::Built && own.covers(&clauses(&version)) {
+            // Other clusters may be built for in the same folder.
+            earlier.history.push(version);
+        }
+    }
+    Ok(earlier)
+}
+
+fn judgement(served: &[Loaded], bygone: &[Bygone], present: &Loaded) -> Judgement {
+    let with = |fate| bygone.iter().filter(move |it| it.fate == fate).map(|it| &it.version);
+    let mut seen = BTreeSet::from([version_of(present)]);
+    let follows = served.iter().chain(with(Fate::RolledBack)).map(version_of).filter(|&it| seen.insert(it)).collect();
+    let earlier = with(Fate::Replaced).map(version_of).filter(|&it| seen.insert(it)).collect();
+    Judgement { follows, earlier, ..Judgement::default() }
+}
+
+/// Names the workflows that will wait for their version, which no edit of the present one would help.
+fn warn_of_stranded(bygone: &[Bygone], carried: &[&Loaded], in_flight: &BTreeSet<u64>) {
+    for warning in stranded(bygone, carried, in_flight) {
+        eprintln!(
+            "warning: {warning}. Any that are in flight will wait: see `becalm workflows`, and docs/operations/workflows.md"
+        );
+    }
+}
+
+pub(super) fn stranded(bygone: &[Bygone], carried: &[&Loaded], in_flight: &BTreeSet<u64>) -> BTreeSet<String> {
+    let dropped = bygone.iter().filter(|it| is_needed(&it.version, in_flight, carried)).map(|it| {
+        let why =
+            if it.has_its_settings { "they cannot use the data any more" } else { "a setting of theirs has no value" };
+        format!("this build cannot run the workflows of version {:016x}, since {why}", version_of(&it.version))
+    });
+    let known =
+        Vec::from_iter(bygone.iter().map(|it| &it.version).chain(carried.iter().copied()).flat_map(workflows_of));
+    let lost = in_flight.iter().filter(|it| !known.contains(it));
+    dropped.chain(lost.map(|it| format!("no text is at hand for the workflows with the `version` {it:016x}"))).collect()
 }
 
 /// Whether some workflow in flight may be of this version, and no `carried` one would read it alike. A workflow that formats 18
 /// to 21 admitted has one number in programs whose enums differ.
 fn is_needed(version: &Loaded, in_flight: &BTreeSet<u64>, carried: &[&Loaded]) -> bool {
-    let workflows = |it: &Loaded| Vec::from_iter(becalm_emit::workflow_versions(&it.program).iter().map(|it| it.1));
     let runs = |other: &Loaded, workflow| {
-        workflows(other).contains(&workflow)
+        workflows_of(other).contains(&workflow)
             && other.to_emit().edition().has_variants_of(&version.to_emit().edition(), workflow)
     };
-    workflows(version).into_iter().any(|it| in_flight.contains(&it) && !carried.iter().any(|other| runs(other, it)))
+    workflows_of(version).into_iter().any(|it| in_flight.contains(&it) && !carried.iter().any(|other| runs(other, it)))
 }
 
 /// A client may repeat a request across several edits, and a counter keeps its identities for ever. So the edit is judged against
-/// every version that has served, in whatever no version since has been. One that was rolled back has had no successor.
-/// The version that a rollback returned to was never judged against it, so their differences show no consent.
+/// every version that has served. The one that is served now was judged against those before it, so what it does has had its consent.
 fn allow_after(served: &[Loaded], bygone: &[Bygone], present: &Loaded, terms: Terms) -> Result<()> {
     let mut since = Vec::from_iter(served.iter().map(|it| &it.program));
-    let mut returned_to = since.len().saturating_sub(1);
     for Bygone { version, fate, .. } in bygone.iter().filter(|it| it.fate != Fate::Built) {
         let (old, new) = (&version.program, &present.program);
         reject_edit(version, present, &becalm_edits::reused_identities(old, &since, new))?;
@@ -102,14 +139,7 @@ fn allow_after(served: &[Loaded], bygone: &[Bygone], present: &Loaded, terms: Te
             allow_edit(version, present, Terms { is_at_once: true, is_bygone: true, accepts_expiry: true, ..terms })?;
             reject_edit(version, present, becalm_edits::lowered_budget(old, new).as_slice())?;
         } else {
-            let mut judged = since.clone();
-            if *fate == Fate::RolledBackEarlier {
-                judged.remove(returned_to);
-            }
-            reject_edit(version, present, &becalm_edits::repeats(old, &judged, new, terms))?;
-        }
-        if *fate == Fate::Replaced {
-            returned_to = since.len();
+            reject_edit(version, present, &becalm_edits::repeats(old, &since[..1], new, terms))?;
         }
         since.push(old);
     }
@@ -123,7 +153,7 @@ fn obstacle<'a>(index: usize, bygone: &'a [Bygone], served: &'a [Loaded], presen
     let has_served = |it: &'a Bygone| (it.fate != Fate::Built).then_some(&it.version);
     let is_later = |other: &&Loaded| {
         let theirs = clauses(other);
-        theirs.covers(&own) && (matches!(fate, Fate::Replaced | Fate::RolledBackEarlier) || !own.covers(&theirs))
+        theirs.covers(&own) && (*fate == Fate::Replaced || !own.covers(&theirs))
     };
     let later = served.iter().chain(bygone[..index].iter().filter_map(has_served)).filter(is_later);
     let own = version.to_emit().edition();

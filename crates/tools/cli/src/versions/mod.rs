@@ -2,22 +2,26 @@
 //! finish the workflows that they began.
 
 mod choice;
-mod returns;
+mod numbering;
 mod sources;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use becalm_cluster::guards::{Guards, Judgement};
 use becalm_cluster::{Clauses, Cluster};
 use becalm_edits::Terms;
+use becalm_launch::terms::guards_in;
 use becalm_launch::{CLUSTER_FILE, SERVED_FILE};
+use becalm_node::Version;
 
 use crate::load::{Loaded, Source, load_leniently};
 pub use choice::{Bygone, Fate, choose};
-pub use returns::list_returns;
+pub use numbering::{announce_number, is_same_text, numbered, numbered_like, version_of_text};
 use sources::{Sources, read_if_any};
 
 /// So many earlier versions are carried even if no workflow is known to need them. Each makes the build longer.
@@ -53,33 +57,116 @@ impl Consent {
     }
 }
 
+// What an operator says of versions that the cluster has served, and of which the command has no text.
+#[derive(Default, clap::Args)]
+pub struct Unknown {
+    /// The text of a version that has served before, or a folder of them, such as the `versions` of an earlier --dir
+    #[arg(long, value_name = "PATH")]
+    history: Vec<PathBuf>,
+    /// Judge no edit against this version any more, since its text is lost. No client may repeat a request of it
+    // This lets a cluster be edited without that text. It is off because a repeat could take effect twice. Turn it on only
+    // if no folder, binary or backup has the text. There is no gain to measure. See `journal/served-once.md`.
+    #[arg(long, value_name = "VERSION", value_parser = |text: &str| Version::from_str_radix(text, 16))]
+    forget: Vec<Version>,
+}
+
+impl Unknown {
+    fn sources(&self) -> Result<Vec<Source>> {
+        let mut paths = Vec::new();
+        for path in &self.history {
+            if !path.is_dir() {
+                paths.push(path.clone());
+                continue;
+            }
+            let entries = path.read_dir().with_context(|| format!("cannot read {}", path.display()))?;
+            let all = entries.map(|entry| Ok(entry?.path())).collect::<Result<BTreeSet<_>>>()?;
+            paths.extend(all.into_iter().filter(|it| it.extension().is_some_and(|extension| extension == "calm")));
+        }
+        paths.iter().map(|path| Ok(load_leniently(path)?.source)).collect()
+    }
+}
+
+/// What a build has of the versions before its newest.
+#[derive(Default)]
+pub struct Earlier {
+    pub carried: Vec<Loaded>,
+    /// The others that have served, the latest first. The binaries keep only their texts.
+    pub history: Vec<Loaded>,
+    pub judgement: Judgement,
+}
+
+impl Earlier {
+    pub fn to_emit<'a>(&'a self, source: impl Fn(&'a Loaded) -> becalm_emit::Source<'a>) -> becalm_launch::Earlier<'a> {
+        let [carried, history] = [&self.carried, &self.history].map(|all| all.iter().map(&source).collect());
+        becalm_launch::Earlier { carried, history, judgement: self.judgement.clone() }
+    }
+
+    /// Fails if nodes with these guards would not serve the `present` version.
+    pub fn satisfy(&mut self, guards: &Guards, present: &Loaded, unknown: &Unknown) -> Result<()> {
+        self.judgement.forgotten = unknown.forget.clone();
+        match guards.objection(version_of(present), &self.judgement) {
+            Some(objection) => bail!("nothing was changed, because {objection}"),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Releases before 0.6.0 carried a version again after those that were rolled back to it. Gives those, from such an `order`.
+pub fn rolled_back_in(order: &[Version]) -> Vec<Version> {
+    let between = |(first, version)| &order[first..order.iter().rposition(|it| it == version).unwrap_or(first)];
+    order.iter().enumerate().flat_map(|it| between(it).iter().skip(1)).copied().collect()
+}
+
 /// For a version of which only workflows are left. The guards have its lifetimes and tokens, and [`choose`] judges its repeats.
 pub const BYGONE: Terms =
     Terms { is_at_once: true, is_bygone: true, accepts_repeats: true, accepts_repeats_of: &[], accepts_expiry: true };
 
+/// The version as which a program goes out from `dir`. Without data, only a build that `keeps` another knows what has served.
+pub fn numbered_in(dir: &Path, program: Loaded, keeps: Option<&PathBuf>) -> Result<Loaded> {
+    let (sources, mut listed) = (Sources::read(dir)?, guards_in(dir).served());
+    let served = match keeps.filter(|_| listed.is_empty()) {
+        Some(path) => {
+            let kept = load_kept(path, &sources)?.source;
+            listed.extend(sources.served.iter().rev().chain([&kept]).map(|it| version_of_text(&it.text)));
+            Some(kept)
+        }
+        None => read_if_any(&dir.join(SERVED_FILE))?,
+    };
+    Ok(numbered(program, served.as_ref().map(|it| &*it.text).as_slice(), &listed))
+}
+
+/// The operator's own file lacks the number that a build in this folder has given it.
+fn load_kept(path: &Path, sources: &Sources) -> Result<Loaded> {
+    Ok(numbered_like(load_leniently(path)?, sources.built.iter().chain(&sources.served).map(|it| &*it.text)))
+}
+
 /// [Chooses](choose) among the versions that were `named`, those that the data in `dir` has been used with, and the last few that
 /// were built there. Unless that refuses the edit, it records it for later builds.
-pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path, terms: Terms) -> Result<Vec<Loaded>> {
-    let mut served = named.iter().map(|path| load_leniently(path)).collect::<Result<Vec<_>>>()?;
+pub fn earlier(present: &Loaded, named: &[PathBuf], unknown: &Unknown, dir: &Path, terms: Terms) -> Result<Earlier> {
+    let (mut sources, stored, guards) = (Sources::read(dir)?, Stored::in_folder(dir), guards_in(dir));
+    let mut served = named.iter().map(|path| load_kept(path, &sources)).collect::<Result<Vec<_>>>()?;
     becalm_cluster::own_folder(dir)?;
-    let (mut sources, stored) = (Sources::read(dir)?, Stored::in_folder(dir));
-    let load = |source: &Source| Source { path: source.path.clone(), text: source.text.clone() }.load_quietly();
-    let noted = read_if_any(&dir.join(SERVED_FILE))?.and_then(Source::load_quietly);
-    let last = stored
-        .as_ref()
-        .and_then(|stored| noted.or_else(|| sources.built.iter().filter_map(load).find(|it| stored.is_of(it))));
-    // A restore lists a version twice among those that were built, as an operator may among those that are named.
-    let mut orders = vec![
-        Vec::from_iter(served.iter().map(version_of)),
-        Vec::from_iter(sources.built.iter().filter_map(load).map(|it| version_of(&it))),
-    ];
-    if let Some(kept) = served.first().filter(|_| !terms.is_at_once) {
-        let others = sources.add_successor(&kept.source, &present.source).filter_map(load).map(|it| version_of(&it));
-        orders.push([version_of(kept)].into_iter().chain(others).chain([version_of(kept)]).collect());
-    }
+    let load = |source: &Source| source.clone().load_quietly();
+    let built = Vec::from_iter(sources.built.iter().filter_map(load));
+    let mut in_flight = becalm_launch::workflows_in_flight(dir)?;
+    let is_assumed = sources.is_inherited && stored.is_some();
+    in_flight.extend(built.iter().filter(|_| is_assumed).flat_map(workflows_of));
+    let rolled_back_unlisted = rolled_back_in(&Vec::from_iter(built.iter().map(version_of)));
+
+    let listed = guards.served();
+    sources.add_earlier(unknown.sources()?);
+    sources.follow(&listed);
+    // The nodes may have been killed before they listed the version that came up.
+    let is_listed = |it: &Source| listed.is_empty() || listed.contains(&version_of_text(&it.text));
+    let noted = read_if_any(&dir.join(SERVED_FILE))?.filter(is_listed);
+    let noted = noted.or_else(|| sources.served.first().filter(|it| !listed.is_empty() && is_listed(it)).cloned());
+    let last = stored.as_ref().and_then(|stored| {
+        noted.and_then(Source::load_quietly).or_else(|| built.into_iter().find(|it| stored.is_of(it)))
+    });
     served.iter().rev().for_each(|named| sources.add(&present.source, Some(&named.source)));
     sources.add(&present.source, last.as_ref().map(|it| &it.source));
-    served.extend(last);
+    let rolled_back = last.as_ref().map(|it| guards.served_after(version_of(it))).unwrap_or_default();
+    served.splice(..0, last);
 
     // The folder's cluster file still has the settings of the versions that its last build carried.
     let cluster = read_if_any(&dir.join(CLUSTER_FILE))?.and_then(|file| Cluster::parse(&file.text).ok());
@@ -88,46 +175,71 @@ pub fn earlier(present: &Loaded, named: &[PathBuf], dir: &Path, terms: Terms) ->
     let has = |list: &[Source], source: &Source| list.iter().any(|it| it.text == source.text);
     let unserved = sources.built.iter().filter(|source| !has(&sources.served, source));
     let bygone = unserved.chain(&sources.served).filter_map(load).map(|version| Bygone {
-        fate: if has(&sources.served, &version.source) { Fate::Replaced } else { Fate::Built },
-        is_recent: has(sources.recent(), &version.source),
+        fate: match has(&sources.served, &version.source) {
+            true if rolled_back.contains(&version_of(&version)) => Fate::RolledBack,
+            true => Fate::Replaced,
+            false => Fate::Built,
+        },
+        is_recent: has(sources.recent(), &version.source)
+            || rolled_back.iter().chain(&rolled_back_unlisted).any(|&it| it == version_of(&version)),
         has_its_settings: becalm_launch::needed_when_carried(&version.program)
             .iter()
             .all(|it| given.contains(&it.name)),
         version,
     });
-    let mut versions = choose(present, served, bygone.collect(), becalm_launch::workflows_in_flight(dir)?, terms)?;
-    orders.iter().for_each(|order| list_returns(&mut versions, order));
+    let mut earlier = choose(present, served, bygone.collect(), in_flight.clone(), terms)?;
     stored.iter().try_for_each(|stored| stored.allow(present, dir))?;
-    sources.save().map(|()| versions)
-}
-
-/// The versions that have served before this one, as far as `dir` knows, and that its build does not carry.
-pub fn history(present: &Loaded, carried: &[Loaded], dir: &Path) -> Result<Vec<Loaded>> {
-    let is_carried = |version: &Loaded| carried.iter().chain([present]).any(|it| version_of(it) == version_of(version));
-    let (own, served) = (clauses(present), Sources::read(dir)?.served.into_iter().filter_map(Source::load_quietly));
-    // Other clusters may be built for in the same folder.
-    Ok(served.filter(|it| !is_carried(it) && own.covers(&clauses(it))).collect())
-}
-
-/// Adds to the versions that a cluster's nodes carry those that they carried at an earlier upgrade from this folder.
-pub fn with_the_forgotten(dir: &Path, served: &Loaded, mut bygone: Vec<Bygone>) -> Result<Vec<Bygone>> {
-    let (mut sources, stored) = (Sources::read(dir)?, clauses(served));
-    let has_served = bygone.iter().rev().filter(|it| it.fate != Fate::Built).map(|it| &it.version);
-    has_served.chain([served]).for_each(|it| sources.add(&served.source, Some(&it.source)));
-    let rolled_back = bygone.iter().filter(|it| matches!(it.fate, Fate::RolledBack | Fate::RolledBackEarlier));
-    rolled_back.for_each(|it| sources.set_rolled_back(&it.version.source, true));
-    sources.set_rolled_back(&served.source, false);
-    sources.save()?;
-    sources
-        .served
-        .retain(|source| bygone.iter().map(|it| &it.version).chain([served]).all(|it| it.source.text != source.text));
-    // Other clusters may be upgraded from the same folder.
-    let forgotten = sources.served.drain(..).filter_map(Source::load_quietly).filter(|it| stored.covers(&clauses(it)));
-    bygone.extend(forgotten.map(Bygone::uncarried));
-    for it in bygone.iter_mut().filter(|it| it.fate == Fate::Replaced && sources.is_rolled_back(&it.version.source)) {
-        it.fate = Fate::RolledBackEarlier;
+    earlier.judgement.rolled_back_unlisted = rolled_back_unlisted;
+    // A restore may carry a version that stays unserved.
+    if !terms.is_bygone {
+        earlier.satisfy(&guards, present, unknown)?;
     }
+    if is_assumed {
+        sources.save_served()?;
+        becalm_launch::assume_in_flight(dir, &in_flight)?;
+    }
+    sources.save(&earlier.carried).map(|()| earlier)
+}
+
+/// Gives a restored folder the texts of the versions that had served, and that its backup's binaries did not carry.
+pub fn keep_history<'a>(dir: &Path, texts: impl Iterator<Item = &'a str>) -> Result<()> {
+    let mut sources = Sources::read(dir)?;
+    sources.add_earlier(texts.map(|text| Source { path: PathBuf::new(), text: text.into() }));
+    sources.save_served()
+}
+
+/// Adds to the versions that a cluster's nodes have those that only this folder or the operator has, and keeps all their texts.
+/// The `guards` then say which were rolled back from the `served` one.
+pub fn with_the_folder(
+    dir: &Path,
+    [served, edited]: [&Loaded; 2],
+    mut bygone: Vec<Bygone>,
+    guards: &Guards,
+    unknown: &Unknown,
+) -> Result<Vec<Bygone>> {
+    let (mut sources, stored, listed) = (Sources::read(dir)?, clauses(served), guards.served());
+    let has_served = bygone.iter().rev().filter(|it| it.fate != Fate::Built).map(|it| &it.version);
+    has_served.chain([served]).for_each(|it| sources.add(&edited.source, Some(&it.source)));
+    sources.add_earlier(unknown.sources()?);
+    sources.follow(&listed);
+    sources.save(&[])?;
+    let known = Vec::from_iter(bygone.iter().map(|it| &it.version).chain([served]).map(version_of));
+    // Other clusters may be upgraded from the same folder.
+    let is_missing = |it: &Loaded| {
+        !known.contains(&version_of(it)) && (listed.contains(&version_of(it)) || stored.covers(&clauses(it)))
+    };
+    bygone
+        .extend(sources.served.into_iter().filter_map(Source::load_quietly).filter(is_missing).map(Bygone::uncarried));
+    let rolled_back = guards.served_after(version_of(served));
+    for it in bygone.iter_mut().filter(|it| rolled_back.contains(&version_of(&it.version))) {
+        (it.fate, it.is_recent) = (Fate::RolledBack, true);
+    }
+    bygone.sort_by_key(|it| it.fate != Fate::RolledBack);
     Ok(bygone)
+}
+
+fn workflows_of(version: &Loaded) -> Vec<u64> {
+    becalm_emit::workflow_versions(&version.program).iter().map(|it| it.1).collect()
 }
 
 pub fn version_of(loaded: &Loaded) -> u64 {

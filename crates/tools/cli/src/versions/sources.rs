@@ -3,66 +3,58 @@
 //! Each source is in a file of its own, named after its version, and lists name them, the latest first. A source is
 //! durable before any list names it, so a full disk or a power cut loses none.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use becalm_launch::{PRIVATE, private_folder, write_durably};
+use becalm_node::Version;
 
-use super::REMEMBERED;
-use crate::load::Source;
+use super::{REMEMBERED, version_of_text};
+use crate::load::{Loaded, Source};
 
 const BUILT: &str = "built";
 const SERVED: &str = "served";
-const ROLLED_BACK: &str = "rolled-back";
-const SUCCESSORS: &str = "successors";
 
 pub struct Sources {
     folder: PathBuf,
     pub built: Vec<Source>,
     pub served: Vec<Source>,
-    /// The names of those that have served, and were rolled back.
-    rolled_back: BTreeSet<String>,
-    /// The names of those that were built to follow the one that served last.
-    successors: BTreeSet<String>,
+    /// Whether a restore or a release before 0.5.0 wrote the folder. The data may have workflows of any source that was `built`.
+    pub is_inherited: bool,
 }
 
 impl Sources {
     pub fn read(dir: &Path) -> Result<Sources> {
         let folder = dir.join("versions");
         let listed = |list: Source| list.text.lines().map(|name| Source::read(&folder.join(name))).collect();
-        let built: Result<_> = match read_if_any(&folder.join(BUILT))? {
+        let list = read_if_any(&folder.join(BUILT))?;
+        let is_inherited = list.is_none();
+        let built: Result<_> = match list {
             Some(list) => listed(list),
             // A restore names the sources by their ages, as releases before 0.5.0 did.
             None => (0..).map_while(|age| read_if_any(&folder.join(format!("{age}.calm"))).transpose()).collect(),
         };
         let served = read_if_any(&folder.join(SERVED))?.map_or(Ok(Vec::new()), listed)?;
-        let names = |list: &str| -> Result<_> {
-            Ok(read_if_any(&folder.join(list))?.iter().flat_map(|list| list.text.lines().map(String::from)).collect())
-        };
-        let (rolled_back, successors) = (names(ROLLED_BACK)?, names(SUCCESSORS)?);
-        Ok(Sources { built: built?, served, rolled_back, successors, folder })
+        Ok(Sources { built: built?, served, is_inherited, folder })
     }
 
-    /// Notes that `present` is built to follow `kept`, before that is [added](Sources::add). Gives the earlier builds that were
-    /// too. Any of them may have been served, and rolled back.
-    pub fn add_successor(&mut self, kept: &Source, present: &Source) -> impl Iterator<Item = &Source> + use<'_> {
-        if self.served.first().is_none_or(|last| last.text != kept.text) {
-            self.successors.clear();
+    /// Adds sources that served before those which it has.
+    pub fn add_earlier(&mut self, sources: impl IntoIterator<Item = Source>) {
+        for source in sources {
+            if self.served.iter().all(|it| it.text != source.text) {
+                self.served.push(source);
+            }
         }
-        self.successors.insert(name_of(present));
-        self.built.iter().filter(|source| self.successors.contains(&name_of(source)))
     }
 
-    pub fn is_rolled_back(&self, source: &Source) -> bool {
-        self.rolled_back.contains(&name_of(source))
-    }
-
-    pub fn set_rolled_back(&mut self, source: &Source, is_rolled_back: bool) {
-        self.rolled_back.remove(&name_of(source));
-        self.rolled_back.extend(is_rolled_back.then(|| name_of(source)));
+    /// Takes the cluster's word for which sources have served, and in which order. Its list has the oldest first.
+    pub fn follow(&mut self, listed: &[Version]) {
+        let place = |source: &Source| listed.iter().position(|&it| it == version_of_text(&source.text));
+        self.add_earlier(Vec::from_iter(self.built.iter().filter(|it| place(it).is_some()).cloned()));
+        self.served.sort_by_cached_key(|it| Reverse(place(it)));
     }
 
     /// Puts the `present` source first among those that were built, and the `last` one first among those that have served.
@@ -70,7 +62,7 @@ impl Sources {
         for (list, source) in [(&mut self.built, Some(present)), (&mut self.served, last)] {
             let Some(source) = source else { continue };
             list.retain(|other| other.text != source.text);
-            list.insert(0, Source { path: source.path.clone(), text: source.text.clone() });
+            list.insert(0, source.clone());
         }
     }
 
@@ -79,31 +71,40 @@ impl Sources {
         &self.built[..self.built.len().min(1 + REMEMBERED)]
     }
 
-    pub fn save(&self) -> Result<()> {
-        private_folder(&self.folder)?;
-        for (list, names) in [(ROLLED_BACK, &self.rolled_back), (SUCCESSORS, &self.successors)] {
-            let names = String::from_iter(names.iter().map(|name| format!("{name}\n")));
-            if !names.is_empty() || self.folder.join(list).exists() {
-                write_durably(&self.folder.join(list), names.as_bytes(), PRIVATE)?;
-            }
-        }
-        let path = |source: &Source| self.folder.join(name_of(source));
-        let mut unlisted = Vec::from_iter(self.built.iter().map(|source| source.path.clone()));
-        for (list, sources) in [(SERVED, &self.served[..]), (BUILT, self.recent())] {
-            let mut fresh = sources.iter().filter(|source| source.path != path(source));
-            fresh.try_for_each(|source| write_durably(&path(source), source.text.as_bytes(), PRIVATE))?;
-            let names = String::from_iter(sources.iter().map(|source| name_of(source) + "\n"));
-            write_durably(&self.folder.join(list), names.as_bytes(), PRIVATE)?;
-            unlisted.retain(|old| sources.iter().all(|source| path(source) != *old));
-        }
+    /// Of those that were only built, it keeps the recent ones and any that are `carried`.
+    pub fn save(&self, carried: &[Loaded]) -> Result<()> {
+        let is_kept =
+            |(age, it): &(usize, &Source)| *age <= REMEMBERED || carried.iter().any(|own| own.source.text == it.text);
+        let built = Vec::from_iter(self.built.iter().enumerate().filter(is_kept).map(|(_, it)| it.clone()));
+        self.save_served()?;
+        self.write(BUILT, &built)?;
+        let is_listed = |old: &PathBuf| built.iter().chain(&self.served).any(|it| self.path_of(it) == *old);
         // The first is the user's own file. Any other that stays does no harm.
-        unlisted.iter().filter(|&old| *old != self.built[0].path).for_each(|old| _ = fs::remove_file(old));
+        let unlisted =
+            self.built.iter().map(|it| &it.path).filter(|old| **old != self.built[0].path && !is_listed(old));
+        unlisted.for_each(|old| _ = fs::remove_file(old));
         Ok(())
+    }
+
+    pub fn save_served(&self) -> Result<()> {
+        private_folder(&self.folder)?;
+        self.write(SERVED, &self.served)
+    }
+
+    fn write(&self, list: &str, sources: &[Source]) -> Result<()> {
+        let mut fresh = sources.iter().filter(|source| source.path != self.path_of(source));
+        fresh.try_for_each(|source| write_durably(&self.path_of(source), source.text.as_bytes(), PRIVATE))?;
+        let names = String::from_iter(sources.iter().map(|source| name_of(source) + "\n"));
+        write_durably(&self.folder.join(list), names.as_bytes(), PRIVATE)
+    }
+
+    fn path_of(&self, source: &Source) -> PathBuf {
+        self.folder.join(name_of(source))
     }
 }
 
 fn name_of(source: &Source) -> String {
-    format!("{:016x}.calm", xxhash_rust::xxh3::xxh3_64(source.text.as_bytes()))
+    format!("{:016x}.calm", version_of_text(&source.text))
 }
 
 /// A file that cannot be read is an error, and is not taken to be absent.

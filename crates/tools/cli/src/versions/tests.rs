@@ -26,6 +26,21 @@ fn loaded(text: &str) -> Loaded {
     Source { path: "program.calm".into(), text: text.into() }.load_quietly().expect("it compiles")
 }
 
+fn texts_of(earlier: Earlier) -> Vec<String> {
+    earlier.carried.into_iter().map(|it| it.source.text).collect()
+}
+
+/// The guards of a cluster that has served these texts in turn, as its folders spell them.
+fn listing(texts: &[&str]) -> Guards {
+    let entry = |(text, place): (&&str, usize)| {
+        (
+            format!("served version {:016x}: {place}", version_of_text(text)),
+            serde_json::json!({"promise": "credential"}),
+        )
+    };
+    serde_json::from_value(serde_json::Map::from_iter(texts.iter().zip(1..).map(entry)).into()).unwrap()
+}
+
 struct Folder(tempfile::TempDir);
 
 impl Folder {
@@ -40,16 +55,31 @@ impl Folder {
     /// Gives the texts that the build carries.
     fn build(&self, text: &str, accepts_repeats: bool) -> Result<Vec<String>> {
         let terms = Terms { is_at_once: true, accepts_repeats, ..Terms::default() };
-        Ok(earlier(&loaded(text), &[], self.0.path(), terms)?.into_iter().map(|it| it.source.text).collect())
+        Ok(texts_of(earlier(&loaded(text), &[], &Unknown::default(), self.0.path(), terms)?))
     }
 
-    fn build_keeping(&self, text: &str, kept: &[&str]) -> Result<Vec<String>> {
+    /// Gives the version that is built too.
+    fn build_keeping(&self, text: &str, kept: &[&str], unknown: &Unknown) -> Result<(Version, Earlier)> {
         let paths = Vec::from_iter((0..kept.len()).map(|index| self.path(&format!("kept-{index}.calm"))));
         paths.iter().zip(kept).try_for_each(|(path, text)| fs::write(path, text))?;
-        Ok(earlier(&loaded(text), &paths, self.0.path(), Terms::default())?
-            .into_iter()
-            .map(|it| it.source.text)
-            .collect())
+        let present = numbered_in(self.0.path(), loaded(text), paths.first())?;
+        Ok((version_of(&present), earlier(&present, &paths, unknown, self.0.path(), Terms::default())?))
+    }
+
+    /// Whether nodes that have served these texts, the oldest first, would serve such a build.
+    fn goes_out(&self, text: &str, kept: &[&str], unknown: &Unknown, served: &[&str]) -> bool {
+        let build = self.build_keeping(text, kept, unknown);
+        build.is_ok_and(|(version, earlier)| listing(served).objection(version, &earlier.judgement).is_none())
+    }
+
+    /// Judges an edit as `upgrade` does, where the nodes have the `others` and have `listed` these texts.
+    fn upgrade(&self, listed: &[&str], served: &str, others: &[&str], text: &str) -> Result<Earlier> {
+        let (guards, unknown) = (listing(listed), Unknown::default());
+        let (present, served) = (numbered(loaded(text), &[served], &guards.served()), loaded(served));
+        let others = others.iter().map(|it| Bygone::uncarried(loaded(it))).collect();
+        let bygone = with_the_folder(self.0.path(), [&served, &present], others, &guards, &unknown)?;
+        let mut earlier = choose(&present, vec![served], bygone, Default::default(), Terms::default())?;
+        earlier.satisfy(&guards, &present, &unknown).map(|()| earlier)
     }
 
     fn up(&self, text: &str, accepts_repeats: bool) -> Result<Vec<String>> {
@@ -171,38 +201,35 @@ fn a_workflow_of_format_21_keeps_the_version_that_has_its_enum() {
 #[test]
 fn an_upgrade_judges_a_request_that_no_node_carries_any_more() {
     let (folder, first) = (Folder::new(), FUND.to_owned() + PLEDGE);
-    let follows = |served: &str, present: &str| {
-        let bygone = with_the_forgotten(folder.0.path(), &loaded(served), Vec::new()).unwrap();
-        choose(&loaded(present), vec![loaded(served)], bygone, Default::default(), Terms::default())
-            .map(|it| it.len())
-            .ok()
+    let follows = |listed: &[&str], text: &str| {
+        folder.upgrade(listed, listed[listed.len() - 1], &[], text).map(|it| it.carried.len()).ok()
     };
-    assert_eq!(follows(&first, FUND), Some(1));
-    assert_eq!(follows(FUND, &first.replace("by id", "by id + 1")), None);
-    assert_eq!(follows(FUND, &(first + "\n")), Some(1));
+    assert_eq!(follows(&[&first], FUND), Some(1));
+    assert_eq!(follows(&[&first, FUND], &first.replace("by id", "by id + 1")), None);
+    assert_eq!(follows(&[&first, FUND], &format!("{first}\n")), Some(1));
+    let refusal = Folder::new().upgrade(&[&first, FUND], FUND, &[], &format!("{first}\n")).err().unwrap();
+    assert!(refusal.to_string().contains("--forget"), "{refusal}");
 }
 
 /// Builds a version without `pledge` in the first folder, and then in the second one that has it back, changed.
-fn is_put_back_by_hand(folders: [&Folder; 2]) -> bool {
-    let (first, changed) = (FUND.to_owned() + PLEDGE, FUND.to_owned() + &PLEDGE.replace("by id", "by id + 1"));
-    let build = |folder: &Folder, text: &str, kept: &str| {
-        fs::write(folder.path("kept.calm"), kept).unwrap();
-        earlier(&loaded(text), &[folder.path("kept.calm")], folder.0.path(), Terms::default()).is_ok()
-    };
-    assert!(build(folders[0], FUND, &first));
-    build(folders[1], &changed, FUND)
+fn is_put_back_by_hand(folders: [&Folder; 2], unknown: &Unknown, identity: &str) -> bool {
+    let (first, changed) = (FUND.to_owned() + PLEDGE, format!("{FUND}\n{}", PLEDGE.replace("by id", identity)));
+    assert!(folders[0].goes_out(FUND, &[&first], &Unknown::default(), &[&first]));
+    folders[1].goes_out(&changed, &[FUND], unknown, &[&first, FUND])
 }
 
 #[test]
 fn a_build_by_hand_judges_each_version_that_was_kept_in_its_folder() {
-    assert!(!is_put_back_by_hand([&Folder::new(); 2]));
+    let goes_out = |identity| is_put_back_by_hand([&Folder::new(); 2], &Unknown::default(), identity);
+    assert_eq!(["by id", "by id + 1"].map(goes_out), [true, false]);
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the edit is accepted")]
-fn so_does_a_build_by_hand_in_a_new_folder() {
-    assert!(!is_put_back_by_hand([&Folder::new(), &Folder::new()]), "the edit is accepted");
+fn a_build_by_hand_in_a_new_folder_goes_out_only_if_it_is_given_the_history_and_passes() {
+    let (old, nothing) = (Folder::new(), Unknown::default());
+    let given = Unknown { history: vec![old.path("versions")], ..Unknown::default() };
+    let cases = [(&nothing, "by id + 1"), (&given, "by id + 1"), (&given, "by id")];
+    assert_eq!(cases.map(|it| is_put_back_by_hand([&old, &Folder::new()], it.0, it.1)), [false, false, true]);
 }
 
 #[test]
@@ -220,52 +247,77 @@ fn a_merge_or_a_path_that_is_put_back_changed_needs_consent() {
 
 #[test]
 fn a_rollback_does_not_pass_for_a_consent() {
-    let (folder, first) = (Folder::new(), FUND.to_owned() + PLEDGE);
-    let follows = |served: &str, carried, present: &str| {
-        let bygone = with_the_forgotten(folder.0.path(), &loaded(served), carried).unwrap();
-        choose(&loaded(present), vec![loaded(served)], bygone, Default::default(), Terms::default()).is_ok()
+    let first = &*(FUND.to_owned() + PLEDGE);
+    let (second, third) = (&*with_another_identity(first), &*format!("{first}\n"));
+    // Each upgrade is from a new folder.
+    let follows = |listed: &[&str], served, text: &str| {
+        let others = Vec::from_iter(listed.iter().rev().copied().filter(|&it| it != served));
+        Folder::new().upgrade(listed, served, &others, text).is_ok()
     };
-    let second = first.replace("id: Int", "id: Int, other: Option<Int>").replace("by id", "by other ?? id");
-    let undone = Bygone { version: loaded(&second), fate: Fate::RolledBack, is_recent: true, has_its_settings: true };
-    assert!(follows(&first, vec![undone], FUND));
-    assert!(!follows(FUND, Vec::new(), &format!("{first}\n")));
-    assert!(follows(FUND, Vec::new(), &format!("{second}\n")));
-    assert!(follows(&format!("{first}\n"), Vec::new(), &format!("{first}\n\n")), "a consent is asked for twice");
+    assert!(follows(&[first, second], first, FUND) && !follows(&[first, second], first, third));
+    assert!(!follows(&[first, second, FUND], FUND, third), "the edit is accepted");
+    assert!(follows(&[first, second, FUND], FUND, &format!("{second}\n")));
+    assert!(follows(&[first, second, FUND, third], third, &format!("{third}\n")), "a consent is asked for twice");
 }
 
 #[test]
-fn a_build_by_hand_remembers_a_rollback() {
-    let (folder, second) = (Folder::new(), FUND.to_owned() + PLEDGE);
-    fs::write(folder.path("first.calm"), FUND).unwrap();
-    fs::write(folder.path("second.calm"), &second).unwrap();
-    let kept = ["first.calm", "second.calm", "first.calm"].map(|name| folder.path(name));
-    let carried = earlier(&loaded(&format!("{FUND}\n")), &kept, folder.0.path(), Terms::default()).unwrap();
-    assert!(carried.iter().map(|it| &it.source.text).eq([FUND, &second, FUND]), "the rollback is forgotten");
-}
-
-#[test]
-fn so_it_does_if_it_was_only_told_to_keep_the_same_version_again() {
-    let (folder, texts) = (Folder::new(), [0, 1, 2, 3, 4].map(|edit| FUND.to_owned() + &"\n".repeat(edit)));
-    let build = |version: usize, kept: &[usize]| {
-        let carried = folder.build_keeping(&texts[version], &Vec::from_iter(kept.iter().map(|&it| &*texts[it])));
-        Vec::from_iter(carried.unwrap().iter().map(|text| texts.iter().position(|it| it == text).unwrap()))
+fn a_text_that_comes_back_gets_the_first_number_that_has_not_been_replaced() {
+    let next = |served: &str, listed: &[&str], text: &str| {
+        numbered(loaded(text), &[served], &listing(listed).served()).source.text
     };
-    assert!(build(0, &[]).is_empty());
-    assert_eq!(build(1, &[0]), [0]);
-    assert_eq!(build(2, &[1]), [1, 0]);
-    assert_eq!(build(2, &[1]), [1, 0]);
-    assert_eq!(build(3, &[1, 0]), [1, 2, 1, 0]);
-    assert_eq!(build(4, &[3]), [3, 2, 1]);
+    let other = &*(FUND.to_owned() + PLEDGE);
+    let back = &*next(other, &[FUND, other], FUND);
+    assert!(back != FUND && is_same_text(back, FUND));
+    assert_eq!(next(FUND, &[FUND, other], other), other, "an upgrade that was rolled back keeps its version");
+    assert_eq!(next(other, &[FUND, other, back], FUND), back);
+    assert_eq!(next(back, &[FUND, other, back], FUND), back, "a restart is an edit");
+    let forth = &*next(back, &[FUND, other, back], other);
+    for text in [FUND, back] {
+        assert!(next(forth, &[FUND, other, back, forth], text).ends_with(": 3\n"));
+    }
 }
 
 #[test]
-fn so_does_a_restored_folder() {
+fn a_build_by_hand_numbers_a_text_that_comes_back_and_then_knows_it_by_its_own_file() {
+    let (folder, other) = (Folder::new(), &*(FUND.to_owned() + PLEDGE));
+    let build = |text, kept| folder.build_keeping(text, &[kept], &Unknown::default()).unwrap();
+    build(other, FUND);
+    let (back, _) = build(FUND, other);
+    assert!(back != version_of_text(FUND) && build(FUND, other).0 == back);
+    assert_eq!(build(&format!("{FUND}\n"), FUND).1.judgement.follows, [back]);
+}
+
+#[test]
+fn a_folder_that_was_restored_from_an_earlier_release_knows_what_was_rolled_back() {
     let (folder, [first, second, third]) = (Folder::new(), [0, 1, 2].map(|edit| FUND.to_owned() + &"\n".repeat(edit)));
     fs::create_dir(folder.path("versions")).unwrap();
     for (age, text) in [&third, &first, &second, &first].into_iter().enumerate() {
         fs::write(folder.path(&format!("versions/{age}.calm")), text).unwrap();
     }
-    (0..2).for_each(|_| assert_eq!(folder.build(&third, false).unwrap(), [&*first, &second, &first]));
+    for _ in 0..2 {
+        let (_, earlier) = folder.build_keeping(&third, &[], &Unknown::default()).unwrap();
+        assert_eq!(earlier.judgement.rolled_back_unlisted, [version_of_text(&second)]);
+        assert_eq!(texts_of(earlier), [&*first, &second]);
+    }
+}
+
+#[test]
+fn a_restored_folder_carries_every_version_that_its_data_may_have_workflows_of() {
+    let (folder, edit) = (Folder::new(), |points: usize| BADGES.replace("=> 2", &format!("=> {points}")));
+    folder.up(&edit(0), false).unwrap();
+    fs::remove_dir_all(folder.path("versions")).and_then(|()| fs::create_dir(folder.path("versions"))).unwrap();
+    (0..7).for_each(|age| fs::write(folder.path(&format!("versions/{age}.calm")), edit(age)).unwrap());
+    (0..2).for_each(|_| assert_eq!(folder.build(&edit(0), false).unwrap(), Vec::from_iter((1..7).map(edit))));
+}
+
+#[test]
+fn a_build_names_the_workflows_that_it_cannot_run() {
+    let (old, new) = (|| loaded(BADGES), loaded(&BADGES.replace("=> 2", "=> 3")));
+    let in_flight = BTreeSet::from([workflows_of(&old())[0]]);
+    let said =
+        |bygone: &[Bygone], carried: &[&Loaded]| String::from_iter(choice::stranded(bygone, carried, &in_flight));
+    assert!(said(&[Bygone::uncarried(old())], &[&new]).contains(&format!("{:016x}", version_of(&old()))));
+    assert!(said(&[], &[&new]).contains("no text") && said(&[], &[&new, &old()]).is_empty());
 }
 
 /// Counts by another identity, if a request has a field that the first version ignores.
@@ -273,23 +325,13 @@ fn with_another_identity(first: &str) -> String {
     first.replace("id: Int", "id: Int, other: Option<Int>").replace("by id", "by other ?? id")
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the edit is accepted")]
-fn a_build_by_hand_judges_a_version_that_may_have_been_rolled_back() {
-    let (folder, first) = (Folder::new(), FUND.to_owned() + PLEDGE);
-    folder.build_keeping(&with_another_identity(&first), &[&first]).unwrap();
-    assert!(folder.build_keeping(&format!("{first}\n"), &[&first]).is_err(), "the edit is accepted");
-}
-
-// Expected to fail: see docs/known-issues.md.
-#[test]
-#[should_panic(expected = "the edit is accepted")]
-fn an_upgrade_from_a_new_folder_knows_of_a_rollback_long_ago() {
-    let (folder, first) = (Folder::new(), FUND.to_owned() + PLEDGE);
-    let history = [&first, &with_another_identity(&first)].map(|text| Bygone::uncarried(loaded(text)));
-    let bygone = with_the_forgotten(folder.0.path(), &loaded(FUND), history.into()).unwrap();
-    let chosen =
-        choose(&loaded(&format!("{first}\n")), vec![loaded(FUND)], bygone, Default::default(), Terms::default());
-    assert!(chosen.is_err(), "the edit is accepted");
+fn a_build_by_hand_goes_out_only_if_it_keeps_the_version_that_was_rolled_back_and_passes() {
+    let (folder, first, nothing) = (Folder::new(), &*(FUND.to_owned() + PLEDGE), &Unknown::default());
+    let (second, third) = (&*with_another_identity(first), &*format!("{first}\n"));
+    assert!(folder.goes_out(second, &[first], nothing, &[first]));
+    assert!(folder.goes_out(third, &[first], nothing, &[first]), "a draft that never served holds an edit back");
+    assert!(!folder.goes_out(third, &[first], nothing, &[first, second]), "the edit is accepted");
+    assert!(!folder.goes_out(third, &[first, second], nothing, &[first, second]));
+    assert!(folder.goes_out(FUND, &[first, second], nothing, &[first, second]));
 }

@@ -181,7 +181,7 @@ impl Report {
         let mut overdue_copies = Vec::new();
         for (node, status) in answered() {
             overdue_copies.extend(status.overdue_copies.iter().map(|copy| (node.name.clone(), copy.clone())));
-            for words in status.shortfalls.iter().chain(&status.kept_durations) {
+            for words in status.shortfalls.iter().chain(&status.kept_durations).chain(&status.unjudged_build) {
                 kept_promises.entry(words.clone()).or_default().push(node.name.clone());
             }
             for (state, hex, takes_per_s) in status.hot_keys.iter().cloned() {
@@ -207,7 +207,8 @@ impl Report {
         let other = !ready || answered().any(|(_, status)| status.disk_unreadable);
         let (missing_version, mixed_secrets) = (versions::find(&nodes, answers), secrets::find(&nodes, answers));
         let half_changed_secret = mixed_secrets.is_some() || answered().any(|(_, it)| !it.unpaired_secrets.is_empty());
-        let obstacles = Obstacles { missing_version: missing_version.is_some(), half_changed_secret, other };
+        let has_wrong_build = missing_version.is_some() || answered().any(|(_, it)| it.unjudged_build.is_some());
+        let obstacles = Obstacles { missing_version: has_wrong_build, half_changed_secret, other };
         let ready = obstacles == Obstacles::default();
         let mut problems = problems::find(answered().map(|(node, status)| (node.name.as_str(), status)));
         problems.extend(mixtures::other_releases(&nodes));

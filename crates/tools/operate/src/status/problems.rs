@@ -131,6 +131,11 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "They keep data for as long as was promised, and give 503 where they cannot check a token. Restart them as the \
              list of promises says.",
         ),
+        "unjudged_build" => (
+            "Nodes have a build that was not judged against every version that the cluster has served",
+            "Restart no others, and leave `serve` as it was: gateways give 503 in place of serving it. Run `becalm upgrade`, or \
+             build again as the list of promises says.",
+        ),
         "unusable_key_sets" => (
             "The file of a token's keys cannot be read, or has no key",
             "Mend that file; the node's log names the cause. While it is no JSON Web Key Set, the keys from before still work.",
@@ -190,6 +195,7 @@ mod tests {
             (Status { unreachable_shards: 1, ..well() }, "mend the network"),
             (Status { unpaired_secrets: vec!["key".into()], ..well() }, "replaces=OLD_KEY"),
             (Status { shortfalls: vec!["less".into()], ..well() }, "promises less"),
+            (Status { unjudged_build: Some("why".into()), ..well() }, "Restart no others"),
             (Status { unusable_key_sets: 1, ..well() }, "Mend that file"),
             (Status { rules_stopped: true, ..well() }, "tries those keys again"),
             (Status { awaiting_version: vec![1, 2], ..well() }, "store-1: 2"),

@@ -1,0 +1,108 @@
+//! The cluster lists the versions that it has served, in the order in which each first did.
+//!
+//! A version joins the list only from a build that was judged against all of it, and it joins once. So the versions after the
+//! one that a node serves are those that were rolled back, or of which its binaries know nothing. See `journal/served-once.md`.
+
+use std::collections::BTreeMap;
+
+use becalm_node::Version;
+use serde::{Deserialize, Serialize};
+
+use super::Guards;
+
+const SERVED: &str = "served version ";
+const FORGOTTEN: &str = "forgotten version ";
+
+/// What the newest version of a build was judged against.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Judgement {
+    /// The version that it is to replace, and then any that were rolled back to that. There are none if it is no edit.
+    pub follows: Vec<Version>,
+    /// Those that served before, whose requests may still be repeated.
+    pub earlier: Vec<Version>,
+    /// Those whose texts are lost, and without which the operator has agreed to go on.
+    pub forgotten: Vec<Version>,
+    /// Those that a release before 0.6.0, which kept no list, had rolled back.
+    pub rolled_back_unlisted: Vec<Version>,
+}
+
+impl Judgement {
+    pub fn covers(&self, version: Version) -> bool {
+        self.follows.contains(&version) || self.earlier.contains(&version)
+    }
+}
+
+impl Guards {
+    /// The place of each listed version. Nodes that list one at the same moment may differ, and the best informed counts.
+    fn places(&self) -> BTreeMap<Version, usize> {
+        let entry = |rest: &str| {
+            let (version, place) = rest.split_once(": ")?;
+            Some((Version::from_str_radix(version, 16).ok()?, place.parse().ok()?))
+        };
+        let mut entries = Vec::from_iter(self.names_after(SERVED).filter_map(entry));
+        entries.sort();
+        entries.into_iter().collect()
+    }
+
+    /// The listed versions, the oldest first.
+    pub fn served(&self) -> Vec<Version> {
+        let mut all = Vec::from_iter(self.places());
+        all.sort_by_key(|&(_, place)| place);
+        all.into_iter().map(|(version, _)| version).collect()
+    }
+
+    /// Those that first served later than this one did. There are none if it is not listed.
+    pub fn served_after(&self, version: Version) -> Vec<Version> {
+        let places = self.places();
+        let is_later = |other: &Version| places.get(&version).is_some_and(|own| places[other] > *own);
+        self.served().into_iter().filter(is_later).collect()
+    }
+
+    /// Adds a version to the end of the list, unless that has it.
+    pub(super) fn list(&mut self, version: Version) {
+        let places = self.places();
+        if !places.contains_key(&version) {
+            self.mark(format!("{SERVED}{version:016x}: {}", places.values().max().map_or(1, |last| last + 1)));
+        }
+    }
+
+    /// Adds a version that served before the list began.
+    pub(super) fn list_first(&mut self, version: Version) {
+        self.mark(format!("{SERVED}{version:016x}: 0"));
+    }
+
+    /// No later build need be judged against this version.
+    pub(super) fn forget(&mut self, version: Version) {
+        self.mark(format!("{FORGOTTEN}{version:016x}"));
+    }
+
+    /// Why a build may not bring its `newest` version into service, in words for an operator.
+    pub fn objection(&self, newest: Version, judgement: &Judgement) -> Option<String> {
+        let served = self.served();
+        if served.contains(&newest) {
+            return self.served_after(newest).iter().any(|it| judgement.follows.contains(it)).then(|| {
+                format!(
+                    "version {newest:016x} has served before, and cannot follow a later one. Add a comment to its text"
+                )
+            });
+        }
+        let replaced = judgement.follows.first().filter(|it| served.contains(it)).or(served.last())?;
+        let of_late = [vec![*replaced], self.served_after(*replaced)].concat();
+        let is_settled = |&version: &Version| {
+            judgement.forgotten.contains(&version)
+                || self.0.contains_key(&format!("{FORGOTTEN}{version:016x}"))
+                || if of_late.contains(&version) {
+                    judgement.follows.contains(&version)
+                } else {
+                    judgement.covers(version)
+                }
+        };
+        let missing = served.iter().rev().find(|it| !is_settled(it))?;
+        let option =
+            if of_late.contains(missing) { "`--keep` (to `becalm upgrade`, with `--history`)" } else { "`--history`" };
+        Some(format!(
+            "version {newest:016x} was not judged against version {missing:016x}, which this cluster has served. Give its text \
+             with {option}; or, if that is lost and no client will repeat its requests, give `--forget {missing:016x}`"
+        ))
+    }
+}

@@ -1,0 +1,121 @@
+//! What one node's build and settings add to the guards, and what the guards then let it do.
+
+use becalm_node::{NodeId, Version};
+
+use super::credentials::Settings;
+use super::{BuildTerms, Consents, Guards, Judgement, Memory, Shortfall, Terms};
+
+#[derive(Default)]
+pub struct Serving {
+    /// Those of the version that the node serves.
+    terms: Terms,
+    /// The versions of its build, the newest first.
+    carried: Vec<Version>,
+    judgement: Judgement,
+    /// The names of the guards that say how its requests differ from those of the other versions.
+    changes: Vec<String>,
+}
+
+#[derive(Default)]
+pub struct Verdict {
+    pub shortfalls: Vec<Shortfall>,
+    /// Why the node's build may not go out.
+    pub objection: Option<String>,
+    /// The names of the requests that get 503.
+    pub closed_requests: Vec<String>,
+    /// The versions that have served later than the node's own.
+    pub later: Vec<Version>,
+}
+
+impl BuildTerms {
+    /// For a node that serves the version with this index, whose `terms` have their settings. Only a node with a public port
+    /// has the `settings` of every version.
+    pub fn serving(&self, served: usize, mut terms: Terms, settings: Option<&Settings>) -> Serving {
+        // A node without a public port checks no token, and so protects no route.
+        terms.all.retain(|term| term.is_a_duration() || settings.is_some());
+        Serving {
+            terms,
+            carried: self.versions.iter().map(|it| it.version).collect(),
+            judgement: self.judgement.clone(),
+            changes: settings.map(|it| self.changes_of_requests(served, it)).unwrap_or_default(),
+        }
+    }
+}
+
+impl Serving {
+    /// Whether the node serves an earlier version than its newest, as it does in a rollout or after a rollback.
+    pub fn is_of_an_earlier_version(&self) -> bool {
+        self.carried.first().is_some_and(|&newest| newest != self.terms.version)
+    }
+
+    /// Makes the guards remember what this node serves, unless it may not. See [`Memory::state`].
+    pub fn state(&self, memory: &mut Memory, consents: &Consents, gateway: Option<NodeId>) {
+        if !self.carried.is_empty() && self.enlist(&mut memory.guards).is_ok() {
+            self.changes.iter().for_each(|name| memory.guards.mark(name.clone()));
+            memory.state(&self.terms, consents, gateway);
+        }
+    }
+
+    /// Holds whether or not the node has stated its terms.
+    pub fn verdict(&self, guards: &Guards, consents: &Consents) -> Verdict {
+        let (mut guards, mut verdict) = (guards.clone(), Verdict::default());
+        if self.carried.is_empty() {
+            return verdict;
+        }
+        let refusal = self.enlist(&mut guards).err();
+        let (shortfalls, mut outdated) =
+            (guards.shortfalls(&self.terms, consents), guards.outdated_requests(&self.terms, &self.carried));
+        outdated.retain(|it| shortfalls.iter().all(|known| known.term.subject != it.term.subject));
+        verdict.shortfalls = [shortfalls, outdated].concat();
+        let closed = match refusal {
+            Some(_) => Vec::from_iter(&self.terms.all),
+            None => verdict.shortfalls.iter().map(|it| &it.term).collect(),
+        };
+        verdict.closed_requests = closed.iter().filter(|it| !it.is_a_duration()).map(|it| it.subject.clone()).collect();
+        verdict.closed_requests.sort();
+        verdict.closed_requests.dedup();
+        verdict.later = guards.served_after(self.terms.version);
+        verdict.objection = refusal.or_else(|| self.objection_to_the_next_pass(&guards));
+        verdict
+    }
+
+    /// Lists the version that the node serves, or says why it may not be served.
+    fn enlist(&self, guards: &mut Guards) -> Result<(), String> {
+        let (own, newest, listed) = (self.terms.version, self.carried[0], guards.served());
+        let is_an_edit = !self.judgement.follows.is_empty();
+        if own == newest {
+            guards.objection(own, &self.judgement).map_or(Ok(()), Err)?;
+            self.judgement.forgotten.iter().for_each(|&it| guards.forget(it));
+        } else if listed.is_empty() && !is_an_edit {
+            // A release that kept no list has rolled the others back.
+            guards.list(own);
+            let mut later = Vec::from_iter(self.judgement.rolled_back_unlisted.iter().rev().chain([&newest]).copied());
+            later.retain(|&it| !guards.had_undone_its_edit(it, own));
+            later.into_iter().for_each(|it| guards.list(it));
+        } else if !listed.is_empty() && !listed.contains(&own) {
+            // It is older than the list, or a restore has forgotten it. Or it is a draft, which nothing has judged.
+            let is_older = self.carried.iter().take_while(|&&it| it != own).any(|it| listed.contains(it));
+            if !(self.judgement.covers(own) || is_older && !is_an_edit) {
+                return Err(format!("this cluster has never served version {own:016x}. Roll it out as an edit"));
+            } else if is_older {
+                guards.list_first(own);
+            }
+        }
+        guards.list(own);
+        Ok(())
+    }
+
+    /// A node that goes on serving a listed version does no harm, but the rollout of its newest must stop.
+    fn objection_to_the_next_pass(&self, guards: &Guards) -> Option<String> {
+        let (own, newest, listed) = (self.terms.version, self.carried[0], guards.served());
+        // A restore may serve a version from well before its binaries.
+        let replaced = self.judgement.follows.first().filter(|it| listed.contains(it))?;
+        if *replaced != own && !listed.contains(&newest) {
+            return Some(format!(
+                "version {newest:016x} was built to follow version {replaced:016x}, but {own:016x} is served. Give that to \
+                 `--keep` first"
+            ));
+        }
+        guards.objection(newest, &self.judgement)
+    }
+}
