@@ -26,5 +26,7 @@ Such a program must move its `once` up at its next edit, and has the bug until t
 We first gave that 410 to a new request at an erased key too, thinking that it could not be told from a repeat. It denied the merge that had been made. An erased answer leaves a marker, so the two differ, except in a group that has been recovered by force.
 `after_a_merge_only_a_repeat_is_told_410_by_an_erased_key` failed with the first fix.
 
-## Still open
-The two tests of `interpret/tests/served_programs.rs` show what a served program keeps of this bug and of 1301, and are expected to fail.
+## A program that has served
+It keeps this bug and 1301 until it is edited, since it does what its text says. Its journals, keys and identities depend on that text, and only its author can choose among the mends, which mean different things.
+To stop serving it would lose more. So `status` fails until it is mended, and no other text is built with such an error: see [the decision](../judging-old-edits.md).
+`served_errors.rs` runs that on real processes. It replaces two tests that asked the interpreter for answers which the text does not give.

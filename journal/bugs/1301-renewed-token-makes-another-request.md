@@ -22,3 +22,5 @@ Such a step, or a wait that a setting decides, may not lie on the way to a `once
 `nor_does_it_keep_a_repeat_…`, `a_setting_does_not_keep_a_repeat_…` and `nor_does_it_by_a_wait` failed before. At its next edit, such a program must put its `once` first, give the divisor a range without zero, or add a mark.
 
 To make such a wait a fork, as a claim's is, was dropped. That would reject a vote that is counted and then waits for a quorum which is a setting, and the reference allows that.
+
+**A program that has served** fails `status` until it is mended, as in [1211](1211-expired-answer-says-that-a-paid-request-stopped-short.md#a-program-that-has-served).

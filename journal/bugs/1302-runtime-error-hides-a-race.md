@@ -17,6 +17,10 @@ Any growing sum can overflow, so to reject that would reject `until a + b >= 10`
 **Amounts.** A rule that an amount which a moving value lets through must be known, or declared, not to be negative was built and undone. Independent testing found safe programs of 0.4.0 that it rejected:
 a product of ranged fields, an amount that an earlier `if` had tested, and a field from a read of several keys. Mending those would still reject an amount that another request tests before it stores it. That needs an analysis of all that each state can hold.
 
-**Still open.** An overflow that needs a huge parameter or stored number, a negative amount among growing facts, and the budget.
-No check can remove the first or the last and keep the language: two counters can always overflow their sum, and any loop over a key with no `limit` can pass any finite budget.
-To saturate would change what running programs compute, and their workflows' replays. No further fix was tried. The three tests in `any_order/runtime_errors.rs` are expected to fail.
+**Amounts, again.** That analysis is now `growth/amounts.rs`. It follows an amount back through variables, functions and every merge into the states that it came from, to literals, tests and the ranges of inputs.
+So it accepts the four kinds of safe program above, and believes no range of a stored number. It knows only its own version: a negative number that an earlier text stored still gives 422.
+The test is `a_negative_amount_may_not_tell_what_has_arrived`, and `any_order` leaves out the guard of one amount in four.
+
+**Overflow and the budget are limits.** A machine is finite, and a key with no `limit` is not. So for any width of number and any budget, some facts make `a + b` or a loop over a key fail, and fewer facts do not.
+A system can then give a wrong value, or refuse. Wider numbers move the point, and unbounded ones turn an overflow into an overrun of memory. A checker could only reject every sum of counters and every loop over a set, that is, the language.
+Becalm refuses, with 422 `out_of_range`, and the step has no effect. After a lasting effect it says [that instead](../../docs/language.md#a-runtime-error-after-a-lasting-effect). The two tests in `any_order/runtime_errors.rs` check the refusal.

@@ -15,7 +15,8 @@ To do that on every route would hide its clients' mistakes for good. The tests a
 
 **Malformed objects.** One that ends with its brace, has no escape and names no field, such as `{pay:1}`, can hide no field. So it is ignored too. The new cases of the first of those tests failed before.
 
-**Still open.** A body that is no text, or is an object that was cut short, is refused, since it may be a new request whose field would be lost. So is any such text once no version in the build lacks the fields.
-The same bytes may be either, so a gateway cannot serve both. `so_does_it_ignore_a_broken_object` is expected to fail.
+**The rest.** A body that is no text, or is an object that was cut short, is refused, since it may be a new request whose field would be lost. The same bytes may be either, so no gateway can serve both.
+So the edit is what gives way: a first field needs `--accept-repeats` if the request merges or has a `once`. The test is `a_first_field_needs_consent_…`, in place of one that asked a gateway to serve both.
+Gateways stay lenient, since 0.5.0 let such edits out with no consent.
 
 **With the fix taken out,** `odd_bodies_get_the_documented_answers` and the two later tests fail.

@@ -14,4 +14,6 @@
 
 **Dropped.** To ignore whether the old state is still read would refuse the manual's way to change a type, which is to declare a new state.
 
-**Left.** A move between kinds, as from a counter to a set that no rule counts, is still taken for two changes. To refuse it would refuse nearly every pair of such edits. `a_merge_moves_to_another_kind_…` is expected to fail.
+**Other kinds.** A move between kinds, as from a counter to a set, was first taken for two changes. It now needs consent too, and so does a move to or from a fold, a take, a call or a new `once`.
+So does a move across a `once` that both versions have: only two effects that both follow it are safe. `--accept-repeats=NAME` keeps that consent from waiving the other requests' checks.
+The tests are `a_merge_moves_to_another_kind_…` and `an_effect_gives_way_to_another_…`.

@@ -18,6 +18,10 @@ Their former versions are still recognised. The new one never equals a former on
 - To keep the version, and leave it to the carried program. New workflows would then run on the old code too.
 - To give every workflow with a stored enum a new version. The frozen examples pin the versions that gateways name.
 
-**Still open.** A workflow that an earlier release admitted is still taken over, if it is in flight at such an edit: `nor_is_a_workflow_that_an_earlier_release_admitted_…`.
-Its journal has one number for both programs. To give that number to the older one would change the calls that the newer one has in flight at an upgrade of Becalm.
-A workflow that only *replies* with such an enum goes on under the new code, so its answer has the payload's new names.
+**Workflows of earlier releases.** Such a journal has one number for both programs. To give that number to the older one would change the calls that the newer one has in flight at an upgrade of Becalm.
+So the edit waits: it is refused while such a workflow is in flight, unless the workflow gets another version in the same edit. `upgrade` asks the nodes. `up` finds them stopped, so it notes
+the versions that were in flight at its first start, and strikes them out as they end. `build` cannot tell, and needs `--accept-takeover`. So does an `up` that brings the release and the edit at once.
+The test is `an_edited_enum_takes_over_no_workflow_of_an_earlier_release`.
+
+**Replies.** A workflow that only replied with such an enum went on under the new code, and gave the payload's new names. That edit is now refused unless it changes the workflow too, whatever is in flight: under a rolling upgrade, more begin after the check.
+A new version for each such workflow was built first, and undone. `auction` has one, and its version is frozen. To change the version only at a `was` would not do, since the edited program must still recognise the number that 0.5.0 gave it, which is the unedited one's.

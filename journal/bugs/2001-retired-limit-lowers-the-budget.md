@@ -16,3 +16,6 @@ A wrong effect is worse than a wait, and that fix brought it to programs which n
 **Rejected.** To take the largest budget of the carried versions lasts only while they are carried, and has the fault of 2003 too.
 
 **Left to try.** For workflows, see 2003. Repeats and folds need more: a `retired` line that says what `limit` and role its state had would keep the budget, and raise none.
+
+**Outcome for repeats and folds.** No edit may lower the budget below that of the served version, or of one that was rolled back. The state stays, unused. Older history is ignored, since a retired state cannot return, and
+it is no clause, since data whose program has made that edit must still open. The test is `no_edit_lowers_the_budget`.

@@ -95,6 +95,7 @@ class Cluster:
         self.down, self.unsure, self.cuts, self.one_way = set(), set(), [], False
         self.damaged = set()  # Nodes that may rightly stop, because their files are corrupt.
         self.states, self.troubles, self.notes = [], [], []
+        self.status_options = []
         self.wanted = ["cards that needed authentication"]  # What the record must show, or a fault had no effect.
         self.editions, self.versions = {}, {}  # For each edition: the folder of its binaries, and its name in `serve`.
         self.mounts, self.polls, self.former_roles = [], [], {}
@@ -216,7 +217,8 @@ class Cluster:
             return log.read()[-400:]
 
     def status(self):
-        status = subprocess.run([self.becalm, "status", self.folder, "--json", "--timeout", "2"], capture_output=True)
+        status = subprocess.run([self.becalm, "status", self.folder, "--json", "--timeout", "2", *self.status_options],
+                                capture_output=True)
         said = json.loads(status.stdout or '{"healthy": false, "problems": [], "shards": [], "stuck_calls": []}')
         problems = {problem["name"]: [name for name, _ in problem["nodes"]] for problem in said["problems"]}
         return {**said, "problems": problems, "exit": status.returncode}

@@ -12,6 +12,7 @@ mod finiteness;
 mod flow;
 mod growth;
 mod holds;
+mod identities;
 mod marks;
 mod merge;
 mod misuse;
@@ -44,7 +45,8 @@ pub fn errors_unless_deployed(program: &Program) -> Vec<Diagnostic> {
     let mut claims = retry::unmarked_claims(program);
     claims.retain(|error| checker.errors.iter().all(|other| other.primary != error.primary));
     let errors = [retry::settings_errors(program), claims, services::errors(program).collect(), checker.hidden_races];
-    errors.into_iter().flatten().chain(expiry::hidden_answers(program)).take(MAX_DIAGNOSTICS).collect()
+    let errors = errors.into_iter().flatten().chain(identities::errors(program));
+    errors.chain(expiry::hidden_answers(program)).take(MAX_DIAGNOSTICS).collect()
 }
 
 /// Whether release 0.4.0 overlooked all the errors that [`check`] finds, so that a cluster or a backup may have this program.

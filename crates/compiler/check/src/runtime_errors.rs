@@ -20,7 +20,7 @@ impl Checker<'_> {
         let title = "a runtime error can depend on arrival order";
         let error = Diagnostic::new(title, at, "whether this fails depends on what has arrived")
             .explain("The error ends the event, so of two requests one could go on and the other not, as their order falls.")
-            .hint("test first that the divisor is not zero; or use `take` or `fold` to admit only so many; or mark the read");
+            .hint("test first that a divisor is not zero, or an amount not negative; or use `take` or `fold` to admit only so many; or mark the read");
         self.hidden_races.push(gate.into_iter().fold(error, |error, gate| error.also(gate, "this is still growing")));
     }
 }

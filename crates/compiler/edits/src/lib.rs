@@ -111,6 +111,8 @@ pub struct Terms<'a> {
     pub accepts_repeats_of: &'a [String],
     /// Keys or answers may expire sooner than the old version says.
     pub accepts_expiry: bool,
+    /// No workflow that an earlier release began is in flight, so [`takeovers`] do no harm.
+    pub accepts_takeover: bool,
 }
 
 /// Why `new` may not follow `old`, as errors in the text of `new`. There are none if it may.
@@ -128,6 +130,7 @@ pub fn refusals(old: &Edition, new: &Edition, terms: Terms) -> Vec<Diagnostic> {
         let mut hazards = repeats::hazards_since(old.program, &[], new.program, terms);
         hazards.retain(|hazard| errors.iter().all(|it| it.title != hazard.title));
         errors.extend(hazards);
+        errors.extend(takeovers::of_present_versions(old, new).into_iter().filter(|_| !terms.is_bygone));
         errors.extend(lowered_budget(old.program, new.program).filter(|_| !terms.is_bygone));
         errors.extend(expiry::retired(old, new));
         errors.extend(expiry::shortened(old, new).into_iter().filter(|_| !terms.accepts_expiry));

@@ -31,6 +31,13 @@ impl Program {
         !fields.shared.is_empty()
     }
 
+    /// Whether two values of this type can have the same bytes under the old tags, which identities keep.
+    pub fn has_ambiguous_old_tags(&self, ty: &Type) -> bool {
+        let mut fields = Fields::default();
+        fields.add(self, ty, Vec::new());
+        !fields.shared.is_disjoint(&fields.declared)
+    }
+
     pub fn may_have_old_tags(&self, state: &State) -> bool {
         !self.fields_of(state).shared.is_empty()
     }

@@ -39,6 +39,7 @@ mod rollout;
 mod routes;
 mod run;
 mod scale;
+mod served_errors;
 mod settings;
 mod shape;
 mod sim;

@@ -46,6 +46,11 @@ pub struct Args {
     // `journal/bugs/413-overwritten-key-stops-all-calls.md`.
     #[arg(long, requires = "ready")]
     despite_secrets: bool,
+    /// Pass although the program that is served has errors which an earlier release overlooked
+    // This keeps `status` useful until an edit mends them. It is off because such a program can give wrong answers. Turn it
+    // on once you have read the errors. There is no gain to measure. See `journal/judging-old-edits.md`.
+    #[arg(long)]
+    despite_errors: bool,
     /// A node that takes longer to answer is down
     #[arg(long, value_name = "SECONDS", default_value_t = 5)]
     timeout: u32,
@@ -105,6 +110,10 @@ fn report_on(args: &Args, cluster: becalm_cluster::Cluster) -> Result<()> {
     {
         report.problems.push(problem);
         report.healthy = false;
+    }
+    // Only nodes that are well are asked for their program, so that none is waited for twice.
+    if report.healthy && !args.ready && !args.despite_errors {
+        report.problems.extend(crate::served_errors::problem(&admin)?.inspect(|_| report.healthy = false));
     }
     let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
     std::io::stdout().write_all(printable(&text).as_bytes())?;

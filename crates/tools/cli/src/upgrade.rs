@@ -127,7 +127,9 @@ fn plan(
     let changes = becalm_edits::changes(&served.to_emit().edition(), &edited.to_emit().edition());
     let (guards, of_nodes) = (running.guards(), bygone(running, &served)?);
     let bygone = versions::with_the_folder(builds, [&served, edited], of_nodes, &guards, unknown)?;
-    let mut earlier = versions::choose(edited, vec![served], bygone, workflows_in_flight(running.admin)?, terms)?;
+    let (in_flight, before) = (workflows_in_flight(running.admin)?, bygone.iter().map(|it| &it.version));
+    versions::allow_takeovers(edited, [&served].into_iter().chain(before), Some(&in_flight), terms)?;
+    let mut earlier = versions::choose(edited, vec![served], bygone, in_flight, terms)?;
     earlier.satisfy(&guards, edited, unknown)?;
     // The latest version that has served may have been rolled back. A draft has stored nothing.
     let place = |it: &&Loaded| guards.served().iter().position(|&listed| listed == version_of(it));

@@ -197,7 +197,9 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
         let sample = [sample::request(program)];
         running.announce(source.name, &base, dir, if demo.tries.is_empty() { &sample } else { &demo.tries })?;
         let has_earlier_workflows = crate::in_flight::note(source, earlier, dir);
+        crate::inherited::note(dir);
         running.serve();
+        crate::inherited::note(dir);
         if has_earlier_workflows {
             crate::in_flight::note(source, earlier, dir);
         }

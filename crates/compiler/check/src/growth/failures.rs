@@ -14,6 +14,7 @@ use becalm_ir::{
     Type, VarId,
 };
 
+use super::amounts::Amounts;
 use super::divisors::{Place, Root, nonzero_if, place_of};
 use super::{Growth, Monotonicity, Shape};
 use crate::merge::address;
@@ -51,6 +52,8 @@ pub struct Failures<'a> {
     tested: Vec<Place>,
     /// Whether each variable is known not to be zero, by its definition.
     is_nonzero: Vec<bool>,
+    /// Only the search for what arrival decides in requests has this.
+    amounts: Option<Amounts<'a>>,
 }
 
 impl<'a> Failures<'a> {
@@ -62,12 +65,14 @@ impl<'a> Failures<'a> {
             is_in_request: false,
             tested: Vec::new(),
             is_nonzero: vec![false; program.variables.len()],
+            amounts: None,
         }
     }
 
     pub fn of_requests(program: &'a Program) -> Self {
         let magnitudes = vec![SMALL; program.variables.len()];
-        let mut this = Failures { is_in_request: true, magnitudes, ..Failures::new(program) };
+        let mut this =
+            Failures { is_in_request: true, magnitudes, amounts: Some(Amounts::of(program)), ..Failures::new(program) };
         for &param in program.requests.iter().flat_map(|request| &request.params) {
             this.is_nonzero[param] = excludes_zero(&program.variables[param].ty);
         }
@@ -76,7 +81,11 @@ impl<'a> Failures<'a> {
 
     /// Compares a request's first try with a retry, at which these settings may have other values.
     pub fn of_retries(program: &'a Program, changing: BTreeSet<SettingId>) -> Self {
-        Failures { growth: Growth { changing, ..Growth::new(program) }, ..Failures::of_requests(program) }
+        Failures {
+            growth: Growth { changing, ..Growth::new(program) },
+            amounts: None,
+            ..Failures::of_requests(program)
+        }
     }
 
     /// Returns the first such failure in a step, or else in the answer. `shape_of` gives the shapes of their variables.
@@ -102,6 +111,14 @@ impl<'a> Failures<'a> {
                 exprs.drain(..clauses.len());
             }
             _ => {}
+        }
+        if let Some(Op::Merge(merge)) = step.map(|step| &step.op)
+            && gate.is_some()
+            && merge.identity.is_some()
+            && !self.growth.shape(&merge.value).non_negative()
+            && self.amounts.as_mut().is_some_and(|amounts| amounts.may_be_negative(merge))
+        {
+            return Err(Failure { at: merge.value.span, gate });
         }
         self.greatest(exprs, gate).map(drop)
     }

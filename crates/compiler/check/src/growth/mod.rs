@@ -3,6 +3,7 @@
 //! Its promise: evaluate an expression twice, with variables related as their shapes say. If neither run faults, the
 //! two results are related as the expression's shape says. `tests/soundness` tries that on random expressions.
 
+mod amounts;
 mod divisors;
 mod failures;
 mod monotonicity;

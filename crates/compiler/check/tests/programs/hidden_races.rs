@@ -93,3 +93,59 @@ fn arithmetic_that_arrival_cannot_make_fail_needs_no_mark() {
     }
     assert_eq!(further_errors(r#"read voters[poll] as all ordered "an estimate" |> reply 1 / count(all)"#), "");
 }
+
+#[test]
+fn a_negative_amount_may_not_tell_what_has_arrived() {
+    let is_rejected = |pledge: &str, steps: &str| {
+        let (program, _) = check(&format!(
+            r#"role Fund by id: Text, replicas 3
+            state pledges at Fund: Set<{{ id: Text, cents: Int(0..99), change: Int }}>  state sums at Fund: Counter
+            fn twice(n: Int) -> Int = 2 * n
+            request pledge(id: Text, any: Int, ranged: Int(0..99)) = POST "/pledge"
+            request total(id: Text, ids: Set<Text>, any: Int, ranged: Int(0..99)) = POST "/total"
+            pledge |> {pledge} into pledges[id] |> reply {{}}
+            total |> read pledges[id] as all |> {steps} |> reply {{}}"#
+        ));
+        !becalm_check::errors_unless_deployed(&program).is_empty()
+    };
+    let [ranged, any] = ["ranged", "any"].map(|it| format!("merge {{ id, cents: {it}, change: any }}"));
+    let each = |amount: &str| format!("merge {amount} into sums[id] by it.id for it in all");
+    let gated = |amount: &str| format!("merge {amount} into sums[id] by id if count(all) > 2");
+    let refuse = |test: &str| format!(r#"if {test} => error 400 "no" "No." |> "#);
+    for steps in
+        [each("it.change"), gated("any"), gated("ranged - 1"), gated("twice(any)"), refuse("any > 0") + &gated("any")]
+    {
+        assert!(is_rejected(&ranged, &steps), "{steps}");
+    }
+    assert!(is_rejected(&any, &each("it.cents")), "a stored number need not keep to its range");
+    assert!(!is_rejected(&(refuse("any < 0") + &any), &each("it.cents")));
+    for steps in [
+        each("it.change") + " if it.change >= 0",
+        each("twice(it.cents) * ranged + 1"),
+        each("if it.change > 0 then it.change else 0"),
+        refuse("any < 0") + &gated("any"),
+        "read pledges[k] for k in ids as many |> merge it.cents into sums[id] by it.id for k, own in many for it in own".into(),
+        "merge any into sums[id] by k for k in ids".into(),
+    ] {
+        assert!(!is_rejected(&ranged, &steps), "{steps}");
+    }
+}
+
+#[test]
+fn no_identity_has_two_fields_that_are_stored_alike() {
+    let is_rejected = |card: &str, payment: &str, step: &str| {
+        let (program, _) = check(&format!(
+            r#"role Shop by id: Text, replicas 3  state sales at Shop: Counter
+            enum Method {{ cash, card({{ last4: Int{card} }}) }}
+            request pay(id: Text, payment: {{ method: Method{payment} }}) = POST "/pay"
+            pay |> {step} |> reply {{}}"#
+        ));
+        !becalm_check::errors_unless_deployed(&program).is_empty()
+    };
+    let (holder, payer) = (", holder?: Text", ", payer?: Text");
+    for step in ["once payment at Shop[id]", "merge 1 into sales[id] by payment"] {
+        assert!(is_rejected(holder, payer, step), "{step}");
+        assert!(!is_rejected("", payer, step) && !is_rejected(holder, "", step), "{step}");
+        assert!(!is_rejected(holder, payer, &step.replace("payment", "{ how: payment.method, who: payment.payer }")));
+    }
+}

@@ -123,17 +123,3 @@ fn keys_that_differ_only_in_such_a_field_stay_apart() {
     twins.emitted.facts.insert(place(&twins, "tallies", 0), Facts::one(&map, &[]));
     assert_eq!(send(&mut twins, "GET", "/sums", json!({})), json!([3]), "an entry is missing");
 }
-
-// Expected to fail: see docs/known-issues.md.
-#[test]
-#[should_panic(expected = "they count as one")]
-fn identities_differ_if_another_record_has_their_field() {
-    let identity = |payment: Json| {
-        let mut twins = twins!(former_tags);
-        send(&mut twins, "POST", "/put-once", json!({ "payment": payment, "version": 1 }));
-        let (_, Op::Once { identity, .. }) = &twins.emitted.performed[0] else { panic!("a `once` comes first") };
-        identity.clone()
-    };
-    let inner = identity(json!({ "method": { "card": { "last4": 1, "holder": "n" } } }));
-    assert_ne!(inner, identity(json!({ "method": { "card": { "last4": 1 } }, "payer": "n" })), "they count as one");
-}

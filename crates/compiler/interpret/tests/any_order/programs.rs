@@ -164,12 +164,12 @@ impl Writer<'_> {
         let (value, key) = (self.number(&scope, 1), self.pick(&["key", "key", "1 - key"]));
         match self.pick(&["items", "items", "others", "best", "least", "flag", "total", "gifts", "gifts"]).as_str() {
             "flag" => format!("merge {} into flag[{key}]{clauses}", self.test(&scope, 1)),
-            // A negative amount is a runtime error that is outside the analysis.
             state @ ("total" | "gifts") => {
                 let (amount, is_sealed) = (self.pick(&scope.numbers), state == "gifts" && may_have_arms);
                 let (state, arm) =
                     if is_sealed { (state, " else sealed => error 409 \"no\" \"No.\"") } else { ("total", "") };
-                format!("merge {amount} into {state}[{key}] by {value}{clauses} if {amount} >= 0{arm}")
+                let guard = if self.rng.usize(..4) == 0 { String::new() } else { format!(" if {amount} >= 0") };
+                format!("merge {amount} into {state}[{key}] by {value}{clauses}{guard}{arm}")
             }
             state => format!("merge {value} into {state}[{key}]{clauses}"),
         }

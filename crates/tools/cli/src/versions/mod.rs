@@ -4,6 +4,7 @@
 mod choice;
 mod numbering;
 mod sources;
+mod takeovers;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ use crate::load::{Loaded, Source, load_leniently};
 pub use choice::{Bygone, Fate, choose};
 pub use numbering::{announce_number, is_same_text, numbered, numbered_like, version_of_text};
 use sources::{Sources, read_if_any};
+pub use takeovers::allow_takeovers;
 
 /// So many earlier versions are carried even if no workflow is known to need them. Each makes the build longer.
 pub const REMEMBERED: usize = 3;
@@ -43,6 +45,11 @@ pub struct Consent {
     // back. Turn it on once you have checked the duration. There is no gain to measure. See `journal/expiry.md`.
     #[arg(long)]
     accept_expiry: bool,
+    /// Say that no workflow which a release before 0.6.0 began is in flight, where the command cannot tell
+    // This lets a build by hand edit an enum that a workflow exchanges. It is off because such a workflow would send or read
+    // other JSON. There is no gain to measure. See `journal/bugs/2000-edited-enum-changes-a-call-in-flight.md`.
+    #[arg(long)]
+    accept_takeover: bool,
 }
 
 impl Consent {
@@ -53,6 +60,7 @@ impl Consent {
             accepts_repeats: self.accept_repeats.iter().any(|it| it == EVERY_REQUEST),
             accepts_repeats_of: &self.accept_repeats,
             accepts_expiry: self.accept_expiry,
+            accepts_takeover: self.accept_takeover,
         }
     }
 }
@@ -118,8 +126,14 @@ pub fn rolled_back_in(order: &[Version]) -> Vec<Version> {
 }
 
 /// For a version of which only workflows are left. The guards have its lifetimes and tokens, and [`choose`] judges its repeats.
-pub const BYGONE: Terms =
-    Terms { is_at_once: true, is_bygone: true, accepts_repeats: true, accepts_repeats_of: &[], accepts_expiry: true };
+pub const BYGONE: Terms = Terms {
+    is_at_once: true,
+    is_bygone: true,
+    accepts_repeats: true,
+    accepts_repeats_of: &[],
+    accepts_expiry: true,
+    accepts_takeover: true,
+};
 
 /// The version as which a program goes out from `dir`. Without data, only a build that `keeps` another knows what has served.
 pub fn numbered_in(dir: &Path, program: Loaded, keeps: Option<&PathBuf>) -> Result<Loaded> {
@@ -187,7 +201,11 @@ pub fn earlier(present: &Loaded, named: &[PathBuf], unknown: &Unknown, dir: &Pat
             .all(|it| given.contains(&it.name)),
         version,
     });
-    let mut earlier = choose(present, served, bygone.collect(), in_flight.clone(), terms)?;
+    let bygone = Vec::from_iter(bygone);
+    let before = bygone.iter().filter(|_| !served.is_empty()).map(|it| &it.version);
+    let known = becalm_launch::inherited_workflows(dir).map(|inherited| &inherited | &in_flight);
+    allow_takeovers(present, served.iter().chain(before), known.as_ref(), terms)?;
+    let mut earlier = choose(present, served, bygone, in_flight.clone(), terms)?;
     stored.iter().try_for_each(|stored| stored.allow(present, dir))?;
     earlier.judgement.rolled_back_unlisted = rolled_back_unlisted;
     // A restore may carry a version that stays unserved.

@@ -156,10 +156,18 @@ fn a_stored_enum_that_is_only_sent_gains_a_variant_in_one_edit() {
 }
 
 #[test]
-#[should_panic = "an earlier release's workflow is taken over"]
-fn nor_is_a_workflow_that_an_earlier_release_admitted_taken_over() {
-    let (former, after) = (*versions(CARDS).last().unwrap(), edited(CARDS, CHANGED_CALLS[0]));
-    assert!(!versions(&after).contains(&former), "an earlier release's workflow is taken over");
+fn a_new_name_in_a_stored_enum_that_is_only_replied_takes_over_no_workflow() {
+    let before = edited(CARDS, ("charge(method) as;;reply 1", "charge(Method.cash) as;;reply method"));
+    let before = edited(&before, ("json { method }", "json { n: 1 }"));
+    for edit in &CHANGED_CALLS[..2] {
+        let after = edited(&before, *edit);
+        assert!(refusals(&before, &after, at_once()).contains("that are in flight"), "{edit:?}");
+        let apart = edited(&after, ("at Desk[user]\n", "at Desk[user] |> let edit = 2\n"));
+        assert_eq!(refusals(&before, &apart, at_once()), "", "{edit:?}");
+        assert!(!versions(&apart).contains(&versions(&before)[0]), "{edit:?}");
+    }
+    let grown = edited(&before, ("brand: Brand })", "brand: Brand }), bank({ iban: Text })"));
+    assert_eq!(refusals(&before, &grown, at_once()), "");
 }
 
 fn budget_factor(text: &str) -> usize {

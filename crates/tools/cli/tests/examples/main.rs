@@ -57,6 +57,7 @@ mod rolled_back;
 mod rotation;
 mod runbook;
 mod seats;
+mod served_errors;
 mod service;
 mod settings;
 mod several_keys;
