@@ -31,3 +31,6 @@ To doubt every merge that meets an expiry would end that, but would leave a work
 **An attempt.** A gateway was made to trust no clock: if its check had found the key open, any later tombstone left its merge in doubt. The 37 tests of expiry in `protocols` passed, but it was undone.
 It did not cure the test, whose state has no check, so every add to an expiring state would need one more round trip. And with no fault at all, an add at the last moment would get 504, where the reference promises that it renews its key or gets 410.
 A stopped clock shows the gateway nothing, so to keep both promises the replicas would have to time the merge themselves. That changes what nodes store and send.
+
+## Closed
+A merge is also timed by the clocks of the replicas that answer it. `a_stored_merge_is_not_told_expired_if_its_gateways_clock_…` got `Expired` before. [The design](../no-single-clock.md) has the rule and the attacks on it.

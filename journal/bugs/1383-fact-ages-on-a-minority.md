@@ -26,3 +26,6 @@ If every other disk of the shard is replaced within that lifetime, and each take
 
 A fix is left to try: a new disk takes the least of all its peers' ages, and none where one lacks the key. That must be done at the first replacement, since by the last both peers have the early age.
 Ages come only with entries, so it would copy each key from every peer, or need a new message. It was not built. To take no age would keep a key for as long as disks are replaced.
+
+## Closed
+A new disk takes no age for an open key, and `status` reports keys that new disks keep late. `two_disks_that_are_replaced_in_turn_take_no_early_age` found the key expired before. [The design](../no-single-clock.md) has the rule and the attacks on it.

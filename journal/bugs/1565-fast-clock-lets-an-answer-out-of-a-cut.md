@@ -20,3 +20,6 @@ Refusing every cut while any gateway is silent would stop all backups beside a d
 ## Test
 `a_gateway_whose_fast_clock_lets_an_answer_out_of_a_cut_says_so` shows the early answer, that the images still count, and that the gateway reports it. `a_cut_counts_only_if_each_node_that_was_there_before_it_says_that_it_waited` has the command's check.
 The test of the gateway's report failed when that was taken out. That of the command failed with either half of its check taken out.
+
+## Closed
+A timeout now voids a cut, and closes nothing, so the command needs no word from any gateway. `no_answer_leaves_a_cut_through_a_fast_gateway_…` failed before. [The design](../no-single-clock.md) has the rule and the attacks on it.

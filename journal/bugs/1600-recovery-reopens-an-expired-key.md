@@ -32,3 +32,6 @@ The notice is sent once. So a sealed key can still come back if it expires while
 | --- | --- |
 | The replica waits for the group's word | Idle keys do that, and do not expire while their leader is busy. Every paid cart would then stay for as long as the load did. |
 | A stamp in the seal's marker | The marker names no state, and so no lifetime. The group's time also lags the replicas'. |
+
+## Closed
+A sealed key goes only once its group has logged that. An open key whose expiry a recovery interrupts expires if it is still frozen, and otherwise gets a seal with no note. `a_sealed_key_expires_only_once_…` and `a_recovery_reopens_no_key_whose_leader_…` replace the two expected failures. [The design](../no-single-clock.md) has the rule and the attacks on it.

@@ -374,7 +374,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1223 | [`seal |> commit |> erase` left paid workflows to an operator, with no fault](1223-closing-an-inbox-strands-gifts-with-no-fault.md) | Partly fixed |
 | 1224 | [`up` cut the last line break from a setting that `--set-env` gave](1224-env-setting-loses-its-last-line-break.md) | Fixed |
 | 1225 | [A served program that bug 1204's fix rejects could not be built](1225-served-program-cannot-be-built-or-restored.md) | Fixed |
-| 1240 | [A merge that was stored and read was told 410, and its hold was released](1240-stored-merge-told-expired.md) | Partly fixed |
+| 1240 | [A merge that was stored and read was told 410, and its hold was released](1240-stored-merge-told-expired.md) | Fixed |
 | 1300 | [Safe edits needed `--accept-repeats`, or were refused](1300-safe-edits-needed-consent.md) | Fixed |
 | 1301 | [A renewed token made a repeat another request](1301-renewed-token-makes-another-request.md) | Partly fixed |
 | 1302 | [A runtime error hid a race from the checker](1302-runtime-error-hides-a-race.md) | Partly fixed |
@@ -400,7 +400,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1380 | [An erased key came back, or was never erased, and could not be erased again](1380-erased-key-comes-back.md) | Partly fixed |
 | 1381 | [After a forced recovery, a paid cart took adds that could never be bought](1381-paid-cart-takes-adds.md) | Fixed |
 | 1382 | [Erased bytes outstayed their time, and `status` passed](1382-erased-bytes-outstay-their-time.md) | Partly fixed |
-| 1383 | [A fact aged on a minority, and its key expired just after the fact's 200](1383-fact-ages-on-a-minority.md) | Partly fixed |
+| 1383 | [A fact aged on a minority, and its key expired just after the fact's 200](1383-fact-ages-on-a-minority.md) | Fixed |
 | 1384 | [Large expired values kept their space](1384-large-expired-values-keep-their-space.md) | Fixed |
 | 1385 | [An operator's bar kept the name of its request for ever](1385-bar-keeps-a-name.md) | Fixed |
 | 1420 | [A clock that was put right after a restore skipped the quiet time](1420-clock-step-skips-the-quiet-time.md) | Fixed |
@@ -446,12 +446,12 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1562 | [A late copy of a manifest lists a backup that was dropped](1562-late-manifest-lists-a-dropped-backup.md) | Fixed |
 | 1563 | [A machine whose disk is full cannot be removed](1563-full-disk-cannot-be-removed.md) | Fixed |
 | 1564 | [An agent whose disk is reverted in place can vote twice](1564-reverted-ledger-votes-twice.md) | Fixed |
-| 1565 | [A fast clock lets an answer out of a backup's cut](1565-fast-clock-lets-an-answer-out-of-a-cut.md) | Partly fixed |
+| 1565 | [A fast clock lets an answer out of a backup's cut](1565-fast-clock-lets-an-answer-out-of-a-cut.md) | Fixed |
 | 1566 | [An upgrade misses the machines that `scale` adds meanwhile](1566-upgrade-misses-what-scale-adds.md) | Fixed |
 | 1567 | [A backup of `up` is restored with too few gateways, and `scale` names the wrong node](1567-restore-of-up-loses-gateways.md) | Fixed |
 | 1568 | [A replacement can put two replicas of a shard on one machine](1568-two-replicas-on-one-machine.md) | Fixed |
 | 1569 | [The copy of a move that is called off goes without proof](1569-staged-copy-goes-without-proof.md) | Fixed |
-| 1600 | [A forced recovery reopened a key that had expired](1600-recovery-reopens-an-expired-key.md) | Partly fixed |
+| 1600 | [A forced recovery reopened a key that had expired](1600-recovery-reopens-an-expired-key.md) | Fixed |
 | 1601 | [Damage in an older log file left a replica with nothing for a forced recovery](1601-severed-log-sets-the-store-aside.md) | Fixed |
 | 1602 | [A recut hid a take that a forced recovery had forgotten](1602-recut-hides-a-forgotten-take.md) | Partly fixed |
 | 1640 | [A unit prepared a bare mount point](1640-unit-prepares-a-bare-mount-point.md) | Fixed |

@@ -5,6 +5,7 @@
 //! Scope: one key, 3 replicas, 2 facts, and the key's deciding group. It begins either just after a forced recovery of the
 //! replicas, each of which may have any part of what had happened; or as an edit makes the key's state erasable, of which
 //! each node hears at its own time. The key may be erased at any time, and a commit whose fence was forgotten may come late.
+//! A decision to expire whose fence was forgotten counts as a seal, and may come after a fact has been acknowledged.
 //!
 //! A quorum is an earlier reply, held for any length of time, and one made now. `seal.rs` has the protocol without recoveries.
 
@@ -214,14 +215,23 @@ fn after_a_recovery() -> Vec<State> {
     all
 }
 
+/// The replicas were audited before the group decided on an expiry, and may be again.
+fn after_a_forgotten_expiry() -> Vec<State> {
+    let replicas = [OLD | NEW, OLD | NEW, OLD].map(|facts| Replica { facts, audit: Audit::Sweeping, ..Replica::default() });
+    let state = State { replicas, marker: Phase::Sealed, is_acknowledged: true, group_knows_the_state: true, ..State::default() };
+    [None, Some(Phase::Sealed)].map(|sending| State { sending, ..state }).into()
+}
+
 fn before_an_edit() -> Vec<State> {
     [0, OLD].map(|facts| State { replicas: [Replica { facts, ..Replica::default() }; 3], ..State::default() }).into()
 }
 
 fn main() {
-    let cases: [(fn() -> Vec<State>, _, _); 9] = [
+    let cases: [(fn() -> Vec<State>, _, _); 11] = [
         (after_a_recovery, None, None),
         (before_an_edit, None, None),
+        (after_a_forgotten_expiry, None, None),
+        (after_a_forgotten_expiry, Some(SealReplacesFacts), Some(Violation::LostAnAcknowledgedFact)),
         (after_a_recovery, Some(NoVerdicts), Some(Violation::CameBack)),
         (before_an_edit, Some(NoVerdicts), Some(Violation::CameBack)),
         (after_a_recovery, Some(ServesBeforeAsking), Some(Violation::CameBack)),

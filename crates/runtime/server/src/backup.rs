@@ -21,19 +21,12 @@ use becalm_net::os;
 pub const LEASE: Micros = 20 * SECOND;
 /// The node's thread signs and sends each slice, so this bounds what a request can wait behind.
 const SLICE_BYTES: u64 = 512 << 10;
-static PROCESS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(becalm_net::os::random);
 
 #[derive(Serialize, Deserialize)]
 pub struct Standing {
     /// How the last cut that this node was told to open has ended, if it has.
     pub outcome: Option<Result<ClosedCut, String>>,
     pub point: Option<CutPoint>,
-    /// See [`Node::timed_out_cut`].
-    #[serde(default)]
-    pub timed_out: u64,
-    /// Tells this process from the node's others, whose `timed_out` it does not know.
-    #[serde(default)]
-    pub process: u64,
     /// The length of that point's manifest once its image is pinned, or else what went wrong.
     pub manifest_bytes: Option<Result<u64, String>>,
 }
@@ -86,6 +79,7 @@ impl Backup {
         let (target, node) = (request.target.strip_prefix("/backup")?, node?);
         let (command, query) = target.split_once('=').unwrap_or((target, ""));
         let numbers: Vec<u64> = serde_json::from_str(&format!("[{query}]")).ok()?;
+        self.0.take_if(|kept| node.has_given_up(&kept.point));
         let mut named = self.0.as_mut().filter(|kept| Some(&kept.point.number) == numbers.first());
         named.iter_mut().for_each(|kept| kept.until = now + LEASE);
         match (request.method, command, &numbers[..], named) {
@@ -108,8 +102,6 @@ impl Backup {
         Standing {
             outcome: node.cut_outcome().cloned(),
             point: self.0.as_ref().map(|kept| kept.point.clone()),
-            timed_out: node.timed_out_cut(),
-            process: *PROCESS,
             manifest_bytes: self.0.as_ref().and_then(|kept| match &kept.stage {
                 Stage::Pinning(_) => None,
                 Stage::Pinned(reader) => Some(Ok(reader.manifest_bytes)),

@@ -58,9 +58,6 @@ pub fn take(admin: &Admin, cluster: &Cluster, attempt: usize, own: &mut BTreeSet
         "another backup of this cluster is being taken, or was until under 20 s ago"
     );
 
-    let living = (0..).zip(&cluster.nodes).filter(|(_, node)| !node.is_retired && !node.is_hub()).map(|it| it.0);
-    let standings = |ids, number| for_each((admin, cluster), &ids, |node| standing(admin, node, number).ok());
-    let before = standings(living.clone().collect(), 0);
     let (began, closed) = (Utc::now(), open(admin, opener).context("the cut has failed"));
     let (layout, points) = (map.layout(), points());
     own.extend(points.values().map(|it| it.number));
@@ -68,7 +65,6 @@ pub fn take(admin: &Admin, cluster: &Cluster, attempt: usize, own: &mut BTreeSet
         let chosen = closed.choose(&layout, &points).map_err(|shard| {
             anyhow!("no majority of {} took part in the cut", names(cluster, layout.replicas(shard)))
         })?;
-        check_clocks(&cluster.nodes, [before, standings(living.collect(), closed.number)], closed.number)?;
         Ok(Cut { number: closed.number, began, map, program, chosen })
     });
     let is_unwanted = |id: &NodeId| !cut.as_ref().is_ok_and(|cut| cut.chosen.contains(id));
@@ -89,22 +85,6 @@ fn open(admin: &Admin, opener: &Node) -> Result<ClosedCut> {
         }
     }
     bail!("`{}` has not ended it", opener.name)
-}
-
-/// Fails if any node has stopped waiting for the cut before it was told to, or was there `before` it and can no longer say.
-fn check_clocks(nodes: &[Node], [before, after]: [BTreeMap<NodeId, Standing>; 2], number: u64) -> Result<()> {
-    for (Node { name, .. }, id) in nodes.iter().zip(0..) {
-        let after = after.get(&id);
-        ensure!(
-            after.is_none_or(|it| it.timed_out != number),
-            "`{name}` did not wait for the end of the cut, as when its clock runs fast"
-        );
-        ensure!(
-            before.get(&id).is_none_or(|before| after.is_some_and(|it| it.process == before.process)),
-            "`{name}` failed during the cut, so nothing shows that it waited for the end of that"
-        );
-    }
-    Ok(())
 }
 
 /// Fails unless they are a majority of every shard, and none is held.
@@ -165,25 +145,6 @@ fn names(cluster: &Cluster, ids: &[NodeId]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_cut_counts_only_if_each_node_that_was_there_before_it_says_that_it_waited() {
-        let said = |answer: Option<(u64, u64)>| {
-            let standing = |(process, timed_out)| Standing {
-                outcome: None,
-                point: None,
-                timed_out,
-                process,
-                manifest_bytes: None,
-            };
-            BTreeMap::from_iter(answer.map(|it| (0, standing(it))))
-        };
-        let counts = |before, after| check_clocks(&[Node::default()], [said(before), said(after)], 7).is_ok();
-        let (waited, timed_out, restarted) = (Some((1, 6)), Some((1, 7)), Some((2, 0)));
-        assert!(counts(waited, waited) && counts(None, None) && counts(None, restarted));
-        assert!(!counts(waited, timed_out) && !counts(None, timed_out));
-        assert!(!counts(waited, None) && !counts(waited, restarted));
-    }
 
     #[test]
     fn an_edit_is_out_once_every_node_carries_it_and_every_gateway_serves_it() {

@@ -58,6 +58,9 @@ pub struct Status {
     /// Where erased bytes may have outstayed the program's `within`. The host adds its files.
     #[serde(default)]
     pub overdue_copies: Vec<String>,
+    /// The states whose open keys this replica's disk is too new to find idle, each with the seconds until it can.
+    #[serde(default)]
+    pub expiry_waits: Vec<(String, u64)>,
     /// How often the snapshots that this node is fetching have had to begin again, because they fell behind the writes.
     pub snapshot_restarts: u64,
     /// Whether two peers agree that this node's clock has all but stopped. The node does not lead meanwhile.

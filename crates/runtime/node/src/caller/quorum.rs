@@ -243,6 +243,7 @@ impl Quorum {
         if self.asked == 0 {
             self.eras = env.eras.of(env.replicas(self.shard));
         }
+        self.read_clocks(env, peers);
         self.first_incarnations = match self.stage {
             Stage::Fence { .. } => peers.witnessed(env, self.shard),
             _ => peers.incarnations(env, self.shard),
@@ -478,6 +479,7 @@ impl Quorum {
     pub fn turn_to_heir(&mut self, env: &mut Env, sent_as: Option<CorrelationId>) {
         self.shard = env.shard_of(self.table, &self.key);
         (self.incarnations, self.vouched, self.coordinator, self.tally) = Default::default();
+        self.start.forget_readings();
         sent_as.into_iter().for_each(|correlation_id| self.start_again(env, correlation_id));
     }
 

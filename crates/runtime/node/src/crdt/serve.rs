@@ -150,6 +150,12 @@ impl Replica {
             ToReplica::WriteSealBack { payload: sent, .. } if stored.is_gone() || sent == SealPayload::WITHOUT_NOTE => {
                 FromReplica::Final(facts, payload)
             }
+            // A key that is to expire has lost its fence if it has been sealed instead.
+            ToReplica::SealDecision { phase: Phase::SEALED, payload: sent, .. }
+                if SealPayload::is_gone(sent) && !stored.is_gone() =>
+            {
+                FromReplica::Stored(Phase::default())
+            }
             ToReplica::SealDecision { .. }
             | ToReplica::SealByDigest { .. }
             | ToReplica::WriteBack { .. }

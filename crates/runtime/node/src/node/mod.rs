@@ -116,10 +116,13 @@ impl Node {
                 let is_out_of_service = self.disk_failed || self.is_waiting();
                 let gateway = self.gateway.as_mut().expect("only a gateway or a front is given requests");
                 gateway.take_back_id(&mut self.env, &mut self.caller, id);
+                let earlier_effects = self.env.effects.len();
                 match is_out_of_service {
                     true => gateway.refuse(&mut self.env, id, &request),
                     false => gateway.request(&mut self.env, &mut self.caller, id, &request, waited),
                 }
+                // What is answered at once, as an invalid request is, has read nothing.
+                self.cuts.exempt(&mut self.env.effects, earlier_effects);
             }
             Input::Drain => {
                 self.is_draining = true;

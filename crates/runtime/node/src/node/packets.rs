@@ -88,7 +88,7 @@ impl Node {
     }
 
     fn handle_message(&mut self, node: NodeId, header: &Header, message: Message) {
-        self.note_presence(node, header, &message);
+        self.handle_cut_message(node, header, &message);
         let (env, caller) = (&mut self.env, &mut self.caller);
         let replica = env.shard_and_index(node).map(|(_, replica_index)| Responder { node, replica_index, header });
         if replica.is_none() && matches!(message, Message::ToReplica(..) | Message::Forward(_, Forwarded::Quorum(..))) {
@@ -112,6 +112,7 @@ impl Node {
             (Message::Recall(nonce), _, Some(storage_node)) if storage_node.is_on_probation() => {
                 env.outbox.send_durably(node, &Message::Recalled(nonce))
             }
+            (Message::VoidCut(_) | Message::CutVoided(_), ..) => {}
             (Message::Recall(nonce), ..) => env.outbox.send(node, &Message::Recalled(nonce)),
             (Message::Recalled(nonce), _, Some(storage_node)) => storage_node.handle_recalled(env, node, nonce),
             (Message::Reopen(correlation_id, key, phase, decider), _, Some(_)) if phase.is_open() => {
@@ -194,7 +195,7 @@ impl Node {
     }
 }
 
-/// Whether a message asks what a node remembers, or answers that. It is heard whatever state the two nodes are in.
+/// Whether a message asks what a node remembers, or to void a cut, or answers that. It is heard whatever state the two nodes are in.
 fn is_recall(message: &Message) -> bool {
-    matches!(message, Message::Recall(_) | Message::Recalled(_))
+    matches!(message, Message::Recall(_) | Message::Recalled(_) | Message::VoidCut(_) | Message::CutVoided(_))
 }

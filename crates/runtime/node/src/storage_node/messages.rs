@@ -191,6 +191,7 @@ impl StorageNode {
             Message::Idle(group, keys) => {
                 _ = self.lead(env, caller, group, |leader, parts| leader.handle_idle(parts.env, keys))
             }
+            Message::Expired(keys) if self.lifecycle.is_serving() => self.replica.let_go(env, &mut self.disk, keys),
             Message::Wake(workflows) => {
                 for workflow in workflows {
                     self.lead_at(env, caller, workflow.partition, |leader, parts| leader.wake(parts.env, workflow));

@@ -116,6 +116,9 @@ impl StorageNode {
         status.served_after_rollback = self.lifecycle.rollback == Rollback::Exposed;
         status.unpromoted_reservations = replica.promotion_sweep.outstanding();
         replica.audit.describe(now, env, status);
+        if self.lifecycle.is_serving() {
+            replica.expiry.describe(now, env, &self.disk, self.lifecycle.identity.founding.seconds, status);
+        }
         status.digest = replica.digest();
         status.recut = self.recut_state(env);
         status.quiescent &= self.is_ready()

@@ -71,8 +71,8 @@ pub enum Marker {
     Gone,
     /// This says what [`Name::Sealed`](super::Name::Sealed) does, of a key whose name must not outlive it.
     Sealed,
-    /// The group has decided that the key goes, while it was frozen under this token. A majority of the key's replicas may
-    /// not know that yet.
+    /// What [`Marker::Expiring`] was up to format 25. The key may have been in use since a forced recovery forgot the fence, so
+    /// no audit acts on it.
     Condemned(FencingToken),
     /// What [`Marker::Erased`] was up to format 23. It took the key only from the states that were erasable then, and others
     /// may have acknowledged facts of it since. So no audit acts on it.
@@ -82,9 +82,17 @@ pub enum Marker {
     Erased([u8; 8]),
     /// A lattice's open key has expired. These are the hash and the name of its tombstone.
     Expired([u8; 4], [u8; 8]),
+    /// The group has decided that the key goes, while it was frozen under this token. A majority of the key's replicas may
+    /// not know that yet.
+    Expiring(FencingToken),
 }
 
 impl Marker {
+    /// The token of the fence under which the key is to expire, if it is.
+    pub fn condemning_token(self) -> Option<FencingToken> {
+        if let Marker::Condemned(token) | Marker::Expiring(token) = self { Some(token) } else { None }
+    }
+
     /// The digest of the answer that this spares, if it is an erasure.
     pub fn eraser(self) -> Option<[u8; 8]> {
         if let Marker::Erased(digest) | Marker::ErasedInNamedStates(digest) = self { Some(digest) } else { None }

@@ -62,18 +62,10 @@ pub enum PeerMessage<'a> {
     Group(u8, #[serde(borrow)] GroupMessage<'a>),
     /// Some replicas nominate these keys. The receiver adds its own word where it can.
     Second {
-        supporters: Supporters,
+        /// A mask of replica indexes.
+        supporters: u8,
         keys: Vec<super::Nomination>,
     },
-}
-
-/// The replicas that find some keys idle.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Supporters {
-    /// One bit for each replica index.
-    pub mask: u8,
-    /// Whether one of them has its age from a peer, which may be another of them. Then only all replicas together suffice.
-    pub has_adopted_age: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

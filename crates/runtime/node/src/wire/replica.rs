@@ -22,8 +22,8 @@ pub struct Nomination {
 }
 
 impl Nomination {
-    /// In place of a digest, this says that the key was sealed, and that the sender has let it go already.
-    pub const GONE: u128 = 0;
+    /// In place of a digest, this says that the key has been sealed for its lifetime.
+    pub const SEALED: u128 = 0;
 
     /// Clients choose facts, so this takes the layout's secret seed.
     pub fn digest(seed: u64, facts: FactsRef) -> u128 {

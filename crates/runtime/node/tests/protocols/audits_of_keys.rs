@@ -233,34 +233,63 @@ fn a_forced_recovery_brings_back_no_sealed_key_that_has_expired() {
 }
 
 #[test]
-#[should_panic(expected = "an expired key is back")]
-fn nor_a_sealed_one_that_expired_while_its_deciding_group_was_away() {
+fn a_sealed_key_expires_only_once_its_deciding_group_has_logged_that() {
     let cluster = &mut with_a_survivor_that_stops_after_a_seal();
     cluster.disconnect(&SETS, &FLOWS);
     cluster.wait(crate::expiry::LATEST);
-    assert_eq!(cluster.ask("read old"), "Expired");
+    assert_eq!(cluster.ask("read old"), "sealed a");
     cluster.cut_links.clear();
     cluster.wait(10 * SECOND);
+    assert_eq!(cluster.ask("read old"), "Expired");
     SETS[..2].iter().for_each(|&node| cluster.kill(node));
     cluster.start(SURVIVOR);
     recover(cluster);
     assert_eq!(cluster.ask("read old"), "Expired", "an expired key is back");
 }
 
-#[test]
-#[should_panic(expected = "an expired key is back")]
-fn nor_one_whose_leader_had_yet_to_hear_that_its_tombstone_was_stored() {
-    let cluster = &mut cluster_of(&EXPIRING);
+/// Returns as the leader finds that the key `k` is to expire, which it has yet to commit.
+fn with_a_key_about_to_expire(survivor_has_the_fence: bool) -> Cluster {
+    let mut cluster = cluster_of(&EXPIRING);
     assert_eq!(cluster.ask("add k a"), "Done");
     cluster.wait(SECOND);
-    cluster.cut_off.insert(SURVIVOR);
+    cluster.cut_off.extend((!survivor_has_the_fence).then_some(SURVIVOR));
     cluster.run_until(|cluster| FLOWS.iter().any(|&node| cluster.figure(node, "expired_keys") > 0));
+    cluster.cut_off.insert(SURVIVOR);
+    cluster
+}
+
+#[test]
+fn a_recovery_reopens_no_key_whose_leader_had_yet_to_hear_that_its_tombstone_was_stored() {
+    for (survivor_has_the_fence, answer) in [(false, "500"), (true, "Expired")] {
+        for leader_is_lost in [false, true] {
+            let cluster = &mut with_a_key_about_to_expire(survivor_has_the_fence);
+            cluster.disconnect(&SETS, &FLOWS);
+            cluster.wait(100 * MILLISECOND);
+            assert_eq!(cluster.ask("read k"), "Expired");
+            if leader_is_lost {
+                cluster.start(cluster.leader(FLOWS));
+            }
+            cluster.cut_links.clear();
+            recover(cluster);
+            assert_eq!(["read k", "add k b"].map(|it| cluster.ask(it)), [answer; 2], "an expired key is back");
+            assert_ne!(cluster.ask("run k 1 sC"), ":sealed a:committed");
+            cluster.quiesce();
+        }
+    }
+}
+
+#[test]
+fn a_key_that_was_sealed_in_place_of_its_expiry_is_not_deleted_by_a_later_audit() {
+    let cluster = &mut with_a_key_about_to_expire(false);
     cluster.disconnect(&SETS, &FLOWS);
     cluster.wait(100 * MILLISECOND);
-    assert_eq!(cluster.ask("read k"), "Expired");
+    cluster.start(cluster.leader(FLOWS));
     cluster.cut_links.clear();
     recover(cluster);
-    assert_eq!(cluster.ask("read k"), "Expired", "an expired key is back");
+    // The seal has the new leader pick the expiry up, and find the key sealed by the audit.
+    assert_eq!(["read k", "run k 1 sC"].map(|it| cluster.ask(it)), ["500", ":Sealed"]);
+    recover(cluster);
+    assert_eq!(cluster.ask("read k"), "500");
 }
 
 #[test]

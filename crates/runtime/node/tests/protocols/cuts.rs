@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_node::sim_hooks::{Bug, with_planted};
-use becalm_node::{ClosedCut, CutPoint, Input, MILLISECOND, Node, NodeId, SECOND, Shard, Time};
+use becalm_node::{ClosedCut, CutPoint, Input, MILLISECOND, Node, NodeId, RequestId, SECOND, Shard, Time};
 
 use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS, UNITS};
 
@@ -53,7 +53,8 @@ fn close(cluster: &mut Cluster) -> Result<ClosedCut, String> {
 }
 
 fn points(cluster: &mut Cluster) -> BTreeMap<NodeId, CutPoint> {
-    (0..GATE).filter_map(|id| Some((id, with(cluster, id, Node::take_cut_point)??))).collect()
+    let point = |node: &mut Node| node.take_cut_point().filter(|point| !node.has_given_up(point));
+    (0..GATE).filter_map(|id| Some((id, with(cluster, id, point)??))).collect()
 }
 
 fn left_out(cluster: &mut Cluster, cut: &ClosedCut) -> Result<Vec<NodeId>, Shard> {
@@ -93,26 +94,91 @@ fn no_cut_is_opened_while_a_shard_has_no_majority_that_is_caught_up() {
     assert_eq!(with(&mut cluster, OPENER, |node| node.latest_cut()), Some((0, false)));
 }
 
-#[test]
-fn a_gateway_whose_fast_clock_lets_an_answer_out_of_a_cut_says_so() {
+/// The gateway withholds the answer to a write, and one shard has yet to hear of the cut.
+fn with_a_withheld_answer() -> (Cluster, RequestId) {
     let mut cluster = Cluster::new();
     open(&mut cluster);
     cluster.cut_off.extend(FLOWS);
     let late = cluster.send("add k late");
     cluster.wait(100 * MILLISECOND);
-    cluster.cut_off.insert(GATE);
-    cluster.fast.insert(GATE, SECOND);
-    cluster.flush(GATE);
-    assert_eq!(cluster.answer_so_far(late).as_deref(), Some("Done"));
-    cluster.cut_off.retain(|&node| node == GATE);
-    let cut = close(&mut cluster).unwrap();
-    assert!(left_out(&mut cluster, &cut).is_ok(), "no replica can tell");
-    assert_eq!(with(&mut cluster, GATE, |node| node.timed_out_cut()), Some(cut.number));
+    (cluster, late)
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "an answer has left a cut that counts")]
+fn a_gateway_with_a_fast_clock_answers_once_a_majority_of_one_shard_has_voided_the_cut() {
+    let (mut cluster, late) = with_a_withheld_answer();
+    cluster.disconnect(&Vec::from_iter((0..=GATE).filter(|&id| id != OPENER)), &[OPENER]);
+    cluster.fast.insert(GATE, SECOND);
+    cluster.flush(GATE);
+    cluster.drain();
+    assert_eq!(cluster.answer_so_far(late).as_deref(), Some("Done"));
+    let kept = points(&mut cluster).into_keys().filter(|id| SETS.contains(id)).count();
+    assert_eq!(kept, 0, "a replica that has voided the cut still has its point");
+}
+
+#[test]
+fn the_word_of_a_minority_lets_no_answer_out_of_a_cut_and_leaves_it_counting() {
+    let (mut cluster, late) = with_a_withheld_answer();
+    cluster.disconnect(&[GATE], &[SETS[1], SETS[2], UNITS[0], UNITS[1]]);
+    cluster.fast.insert(GATE, SECOND);
+    cluster.flush(GATE);
+    cluster.wait(250 * MILLISECOND);
+    assert_eq!(cluster.answer_so_far(late), None);
+    cluster.cut_off.clear();
+    let cut = close(&mut cluster).unwrap();
+    let left_out = left_out(&mut cluster, &cut).unwrap();
+    assert!(left_out.contains(&SETS[0]) && left_out.contains(&UNITS[2]), "{left_out:?}");
+}
+
+#[test]
+fn a_gateway_that_can_reach_nobody_during_a_cut_says_that_it_does_not_know() {
+    let (mut cluster, late) = with_a_withheld_answer();
+    cluster.cut_off.insert(GATE);
+    let invalid = cluster.send("invalid k");
+    assert_eq!(cluster.answer_so_far(invalid).as_deref(), Some("400"), "an answer that has read nothing waits");
+    cluster.wait(1500 * MILLISECOND);
+    assert_eq!(cluster.answer_so_far(late).as_deref(), Some("504"));
+    assert_eq!(cluster.ask("read k"), "503");
+    cluster.cut_off.clear();
+    assert_eq!(cluster.ask("read k"), "open late");
+}
+
+#[test]
+fn a_call_that_a_cut_has_held_back_for_long_is_never_sent() {
+    let mut cluster = crate::stocked(1);
+    let leader = cluster.leader(FLOWS);
+    open(&mut cluster);
+    cluster.kill(OPENER);
+    cluster.input_once(UNITS[1], Input::Disconnected { peer: OPENER });
+    cluster.input_once(UNITS[2], Input::Disconnected { peer: OPENER });
+    cluster.send("buy k 1");
+    cluster.wait(900 * MILLISECOND);
+    assert!(cluster.calls.is_empty() && cluster.figure(leader, "calls") == 1, "the call is withheld");
+    cluster.cut_off.insert(leader);
+    cluster.wait(10 * SECOND);
+    assert_eq!(cluster.calls.len(), 1, "the next leader makes the call");
+    cluster.cut_off.clear();
+    cluster.wait(5 * SECOND);
+    assert_eq!((cluster.calls.len(), is_open_at(&mut cluster, leader)), (1, false));
+}
+
+#[test]
+fn a_process_that_started_after_the_roll_call_gives_no_point_that_counts() {
+    let mut cluster = Cluster::new();
+    open(&mut cluster);
+    let (replica, others) = (SETS[0], Vec::from_iter(0..GATE));
+    let (before, anchor) = (cluster.data(replica), cluster.anchors[&replica]);
+    cluster.cut_off.extend(FLOWS);
+    cluster.disconnect(&[replica], &others);
+    cluster.drain();
+    cluster.anchors.insert(replica, anchor);
+    cluster.restart_with(replica, before);
+    (cluster.cut_links, cluster.cut_off) = Default::default();
+    let cut = close(&mut cluster).unwrap();
+    assert_eq!(left_out(&mut cluster, &cut), Ok(vec![replica]));
+}
+
+#[test]
 fn no_answer_leaves_a_cut_through_a_fast_gateway_that_cannot_be_asked() {
     let mut cluster = Cluster::new();
     open(&mut cluster);

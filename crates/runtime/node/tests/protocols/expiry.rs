@@ -125,10 +125,8 @@ fn a_new_fact_renews_a_key_through_a_restart_and_a_repeat_or_a_released_seal_doe
     assert_eq!([cluster.ask("read renewed"), cluster.ask("read same")], ["open xy", "Expired"]);
 }
 
-#[test]
-fn a_key_keeps_its_age_when_every_disk_is_replaced() {
-    let cluster = &mut cluster_of(&EXPIRING);
-    assert_eq!(cluster.ask("add k x"), "Done");
+/// The key `k` is past its lifetime, and stays only because its deciding group is cut off. Then every disk is replaced.
+fn replace_every_disk_under_a_due_key(cluster: &mut Cluster) {
     cluster.disconnect(&SETS, &FLOWS);
     cluster.wait(LATEST);
     for node in SETS {
@@ -136,7 +134,46 @@ fn a_key_keeps_its_age_when_every_disk_is_replaced() {
         cluster.quiesce();
     }
     cluster.cut_links.clear();
+}
+
+#[test]
+fn a_sealed_key_keeps_its_age_when_every_disk_is_replaced() {
+    let cluster = &mut cluster_of(&EXPIRING);
+    assert_eq!(["add k x", "run k 1 sC"].map(|it| cluster.ask(it)), ["Done", ":sealed x:committed"]);
+    cluster.quiesce();
+    replace_every_disk_under_a_due_key(cluster);
     cluster.wait(LIFETIME / 2 + SECOND);
+    assert_eq!(cluster.ask("read k"), "Expired");
+}
+
+#[test]
+fn an_open_key_lasts_a_lifetime_on_new_disks_and_their_replicas_report_the_wait() {
+    let cluster = &mut cluster_of(&EXPIRING);
+    let waiting = |cluster: &Cluster| SETS.map(|node| cluster.status(node).expiry_waits.len());
+    assert_eq!(cluster.ask("add k x"), "Done");
+    assert_eq!(waiting(cluster), [0; 3], "the first disks keep no key late");
+    replace_every_disk_under_a_due_key(cluster);
+    cluster.wait(LIFETIME / 2 + SECOND);
+    assert_eq!((cluster.ask("read k"), waiting(cluster)), ("open x".into(), [1; 3]));
+    cluster.wait(LATEST - LIFETIME / 2 - SECOND);
+    assert_eq!((cluster.ask("read k"), waiting(cluster)), ("Expired".into(), [0; 3]));
+}
+
+#[test]
+fn an_open_key_whose_age_an_earlier_release_adopted_begins_anew() {
+    const STAMP: [u8; 2] = [0x81, 0];
+    let cluster = &mut cluster_of(&EXPIRING);
+    assert_eq!(cluster.ask("add k x"), "Done");
+    checkpoint(cluster);
+    for node in SETS {
+        let mut data = cluster.data(node);
+        let stamped = data.store.iter_mut().filter(|(key, value)| key.ends_with(b"k") && value.starts_with(&STAMP));
+        assert_eq!(stamped.map(|(_, value)| value[2..6].copy_from_slice(&(-1000i32).to_be_bytes())).count(), 1);
+        cluster.restart_with(node, data);
+    }
+    cluster.wait(LIFETIME);
+    assert_eq!(cluster.ask("read k"), "open x");
+    cluster.wait(LATEST);
     assert_eq!(cluster.ask("read k"), "Expired");
 }
 
@@ -280,10 +317,8 @@ fn a_new_disk_that_adopts_the_one_early_age_makes_no_majority() {
     assert_a_fact_that_raced_renews_its_key(|cluster| cluster.restart_with(SETS[2], Data::default()));
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the key has expired early")]
-fn nor_do_two_that_adopt_it_in_turn() {
+fn two_disks_that_are_replaced_in_turn_take_no_early_age() {
     assert_a_fact_that_raced_renews_its_key(|cluster| {
         let began = cluster.now;
         for node in [SETS[1], SETS[2]] {

@@ -44,6 +44,15 @@ fn route(cx: Cx, request: &Request) -> Result<Routed, Reply> {
         b"give" => (10, once(1)),
         b"erase" => (20, once(2)),
         b"seal" => (30, once(2)),
+        // Only a request's first write waits to hear from its shard.
+        b"restock-and-add" => {
+            let increments = vec![Increment { key: key.clone(), identity: key.clone(), amount: 1 }];
+            let flow = Box::pin(async move {
+                cx.perform(1, Op::Increment { table: 1, increments }).await;
+                show(cx.perform(2, merge(&key, b"b")).await)
+            });
+            return Ok(Routed { name: "", durable: false, flow });
+        }
         _ => {
             let Part::Gateway { route } = scripts::GATEWAY.part else { unreachable!() };
             return route(cx, request);
@@ -298,17 +307,46 @@ fn a_merge_that_was_read_is_not_told_expired_if_a_recovery_has_forgotten_the_era
 }
 
 #[test]
-#[should_panic(expected = "a merge that was stored is told that it was not")]
-fn nor_is_one_whose_gateways_clock_stands_still_for_a_lifetime() {
+fn a_stored_merge_is_not_told_expired_if_its_gateways_clock_stands_still_for_a_lifetime() {
+    for (schema, coordinators) in [(&EXPIRING, false), (&EXPIRING, true), (&ERASABLE, false), (&ERASABLE, true)] {
+        let cluster = &mut cluster_of(schema);
+        cluster.coordinators = coordinators;
+        cluster.start(GATE);
+        cluster.quiesce();
+        cluster.fast.insert(GATE, 3 * LIFETIME);
+        let add = merge_unheard(cluster, "add k a", &[GATE]);
+        cluster.pause(GATE, |cluster| {
+            cluster.wait(3 * LIFETIME);
+            cluster.fast.clear();
+            cluster.cut_links.clear();
+        });
+        assert_eq!(cluster.answer(add), "504", "a merge that was stored is told that it was not");
+        assert_eq!(cluster.ask("add k a"), "Expired");
+    }
+}
+
+#[test]
+fn a_stored_gift_is_not_told_expired_if_its_shard_is_suspended_with_its_clocks() {
     let cluster = &mut cluster_of(&EXPIRING);
-    cluster.fast.insert(GATE, 3 * LIFETIME);
-    let add = merge_unheard(cluster, "add k a", &[GATE]);
-    cluster.pause(GATE, |cluster| {
-        cluster.wait(3 * LIFETIME);
-        cluster.fast.clear();
-        cluster.cut_links.clear();
-    });
-    assert_ne!(cluster.answer(add), "Expired", "a merge that was stored is told that it was not");
+    FLOWS.into_iter().for_each(|node| _ = cluster.fast.insert(node, 3 * LIFETIME));
+    cluster.wait(5 * SECOND);
+    merge_unheard(cluster, "give k", &FLOWS);
+    let paused = FLOWS.map(|node| cluster.swap(node, None));
+    cluster.wait(3 * LIFETIME);
+    assert_eq!(cluster.ask("read k"), "Expired");
+    cluster.fast.clear();
+    cluster.cut_links.clear();
+    FLOWS.into_iter().zip(paused).for_each(|(node, paused)| _ = cluster.swap(node, paused));
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.status(cluster.leader(FLOWS)).errored.len(), 1);
+}
+
+#[test]
+fn a_gateway_with_no_recent_reading_of_a_shard_still_tells_a_merge_that_its_key_has_expired() {
+    let cluster = &mut cluster_of(&EXPIRING);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.wait(3 * LIFETIME);
+    assert_eq!(cluster.ask("restock-and-add k"), "Expired");
 }
 
 // Expected to fail: see docs/known-issues.md.

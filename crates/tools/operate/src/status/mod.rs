@@ -141,6 +141,8 @@ pub struct Shard {
     pub held: Option<String>,
     /// The replicas that answer us, but that a peer finds silent or far behind.
     pub lagging: Vec<String>,
+    /// The states whose open keys cannot expire until a majority of its disks is a lifetime old, with the seconds until then.
+    pub late_expiry: BTreeMap<String, u64>,
 }
 
 #[derive(Serialize)]
@@ -319,6 +321,17 @@ impl Totals {
     }
 }
 
+/// The states that too few of a shard's `replicas` can find idle, each with the seconds until a majority can.
+fn late_expiry<'a>(replicas: usize, statuses: impl Iterator<Item = &'a Status>) -> BTreeMap<String, u64> {
+    let mut waits = BTreeMap::<_, Vec<_>>::new();
+    statuses.flat_map(|it| &it.expiry_waits).for_each(|(state, wait)| waits.entry(state).or_default().push(*wait));
+    let of_a_majority = |(state, mut waits): (&String, Vec<u64>)| {
+        waits.sort_unstable_by(|a, b| b.cmp(a));
+        Some((state.clone(), *waits.get((replicas - 1) / 2)?))
+    };
+    waits.into_iter().filter_map(of_a_majority).collect()
+}
+
 impl Shard {
     fn new(ids: &[NodeId], layout: Option<&becalm_node::Layout>, nodes: &[Node], answers: &[Answer]) -> Shard {
         let replicas = || ids.iter().map(|&id| (id, &nodes[id as usize]));
@@ -343,6 +356,7 @@ impl Shard {
             uninherited: sources.into_iter().flatten().map(|&id| nodes[id as usize].name.clone()).collect(),
             held: statuses().find_map(|it| it.held).map(founding::name),
             lagging: replicas().filter(lags).map(name).collect(),
+            late_expiry: late_expiry(ids.len(), statuses()),
         }
     }
 

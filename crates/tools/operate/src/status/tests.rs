@@ -38,6 +38,17 @@ fn a_clock_that_is_far_from_the_others_is_named() {
 }
 
 #[test]
+fn open_keys_are_reported_late_once_most_disks_are_too_new_to_let_them_go() {
+    let new_disk = |hours: u64| Ok(Status { expiry_waits: vec![("carts".into(), hours * 3600)], ..well() });
+    assert!(report([new_disk(700), Ok(well()), Ok(well())]).shards[0].late_expiry.is_empty());
+    let late = report([new_disk(700), new_disk(300), new_disk(20)]);
+    assert!(
+        late.healthy && late.to_string().contains("`carts` at store-1, store-2, store-3, for 300 h more"),
+        "{late}"
+    );
+}
+
+#[test]
 fn nodes_of_another_release_are_named_and_are_not_taken_for_down() {
     let answer = |json: serde_json::Value| crate::admin::read_status(json.to_string().as_bytes());
     let of = |release| answer(serde_json::to_value(Status { release, ..well() }).unwrap());

@@ -7,6 +7,9 @@ use becalm_node::{LackedKey, Release};
 
 use super::{Node, Numbers, Problem, Report, Shard, State, Stuck, WrongClock};
 
+const IF_NEW_DISKS: &str = "Most of the shard's disks have served for less than these keys' lifetime. \
+    The keys stay for as long as that is so: keep the present disks until then.";
+
 /// The most lines that are shown of any one list.
 const LINES_SHOWN: usize = 8;
 
@@ -85,6 +88,11 @@ impl Display for Report {
             self.wrong_clocks.iter().map(describe_clock),
             IF_WRONG_CLOCK,
         )?;
+        let late = shards().flat_map(|it| it.late_expiry.iter().map(move |(state, wait)| (it, state, wait)));
+        let late = late.map(|(it, state, wait)| {
+            format!("`{state}` at {}, for {} h more", it.replicas.join(", "), wait.div_ceil(3600))
+        });
+        advise(out, "Open keys that cannot expire yet", late, IF_NEW_DISKS)?;
         let kept = self.kept_promises.iter().map(|(words, nodes)| format!("{}: {words}.", nodes.join(", ")));
         list(out, "Promises that nodes keep in spite of their program or settings", kept)?;
         let erring = self.nodes.iter().filter(|node| get(&node.counters, "rule_errors") > 0.0);

@@ -132,6 +132,9 @@ impl World<'_> {
         let (mut images, is_to_be_restored) = (std::mem::take(&mut attempt.images), attempt.is_to_be_restored);
         // A replica may also die while its image is being copied.
         images.retain(|&id, (process, ..)| self.machines[id as usize].process == *process && random.chance(0.9));
+        images.retain(|&id, (_, point, _)| {
+            self.machines[id as usize].node.as_ref().is_none_or(|node| !node.has_given_up(point))
+        });
         let points = images.iter().map(|(&id, (_, point, _))| (id, point.clone())).collect();
         let chosen = cut.choose(&self.layout, &points);
         self.counts.add(if chosen.is_ok() { "backup: taken" } else { "backup: cuts that lacked a majority" }, 1);

@@ -35,7 +35,7 @@ impl Quorum {
                 self.write_seal_back(env, correlation_id, unfenced);
             }
             // Only a forced recovery can make a majority forget a fence. The decision would erase what has been
-            // acknowledged since. So a key that was to expire stays, and one that was to be sealed keeps all of its facts.
+            // acknowledged since. So the key keeps all of its facts. The group of one that was to expire must log that first.
             Stage::SealDecision { ref payload, .. } if majority(self.flagged) => {
                 env.notice("a key's shard has forgotten a fence, so the key keeps the facts that it has now");
                 if SealPayload::is_gone(payload) {

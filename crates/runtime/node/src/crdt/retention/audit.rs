@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::bytes::try_decode;
 use crate::caller::{Caller, Owner, RpcId, Work};
-use crate::crdt::retention::verdicts::{Fate, verdict_of_seal};
+use crate::crdt::retention::verdicts::{Fate, fate_of_sealed, verdict_of_seal};
 use crate::crdt::{Replica, Source, StoredValue};
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::covered;
@@ -306,6 +306,10 @@ impl Replica {
                 match outcome {
                     Outcome::Expired | Outcome::Late => self.impose(disk, &key, Fate::Erased),
                     Outcome::Sealed if self.audit.saved.owes_seals => self.impose(disk, &key, Fate::Sealed),
+                    Outcome::InDoubt { token, .. } if self.audit.saved.owes_seals => {
+                        let fate = fate_of_sealed(disk, &key, |fence| fence.0 == token);
+                        self.impose(disk, &key, fate)
+                    }
                     _ => {}
                 }
             }

@@ -1,8 +1,10 @@
 //! A replica's part in expiry: it stamps keys with its sure time, and sweeps for those that have been the same for long enough.
 //!
-//! A sealed key never changes, so any one replica may let it go. It then tells [the group that decides its seals](crate::leader).
-//! An open key may be gaining a fact elsewhere, or be about to be sealed. So the replica only *nominates* it, and that group does the rest.
-//! A nomination needs a majority, since a fact may have been on one replica for long before it could be acknowledged.
+//! A replica deletes nothing on its own word. It *nominates* a key to [the group that decides on it](crate::leader), which logs
+//! the key's end before any replica has the tombstone. So a forced recovery of the replicas cannot forget an expiry.
+//!
+//! A sealed key never changes, so any one replica may nominate it. An open key needs a majority that has held its facts for a
+//! lifetime, each on its own disk, since a fact may have been on one replica for long before it could be acknowledged.
 
 use std::collections::BTreeMap;
 
@@ -14,8 +16,8 @@ use crate::storage::key::{Key, Space, split};
 use crate::storage::{Disk, Record, Slot, Sweep};
 use crate::stored::parts::Head;
 use crate::stored::{GONE, Stamp};
-use crate::wire::{Entries, Message, Nomination, PeerMessage, Phase, Supporters};
-use crate::{Expiring, GroupId, Micros, SECOND, TableId, TableKind, Time};
+use crate::wire::{Entries, Message, Nomination, PeerMessage, Phase};
+use crate::{Bytes, Expiring, GroupId, Micros, SECOND, Status, TableId, TableKind, Time};
 
 pub struct Expiry {
     /// This shard's lattices that expire, each with the lifetimes of its open keys and of its sealed ones.
@@ -45,6 +47,16 @@ impl Expiry {
         lifetimes_at(&self.tables, key).map(|_| Stamp::at(sure_time))
     }
 
+    /// Names the states whose lifetime the shard has outlasted, and this disk has not. It can nominate none of their open keys.
+    pub fn describe(&self, now: Time, env: &Env, disk: &Disk, founded_at_seconds: u64, status: &mut Status) {
+        let shard_age = env.clocks.wall(now).since(Time(founded_at_seconds.saturating_mul(SECOND)));
+        let waits = self.tables.iter().filter(|(_, [open, _])| (disk.sure_time..shard_age).contains(open));
+        let named = |&(table, [open, _]): &(TableId, [Micros; 2])| {
+            (env.known_table(table).name.into(), (open - disk.sure_time) / SECOND)
+        };
+        status.expiry_waits = waits.map(named).collect();
+    }
+
     pub fn next_timer(&self) -> Option<Time> {
         self.sweep.as_ref().map(|sweep| sweep.step_at)
     }
@@ -67,6 +79,8 @@ fn ageing_of(tables: &[(TableId, [Micros; 2])], now: Micros, key: &[u8], stamp: 
     let lifetime = match Head::decode(key, value).is_none().then(|| StoredValue::decode(value).phase) {
         None => open.min(sealed),
         Some(Phase::SEALED) => sealed,
+        // Up to format 25 a new disk took a peer's age for an open key too. Such a stamp is negative, and may be early.
+        Some(phase) if phase.is_open() && stamp < Some(Stamp(0)) && open < Micros::MAX => return Ageing::Unknown,
         Some(phase) if phase.is_open() => open,
         Some(_) => Micros::MAX,
     };
@@ -83,7 +97,7 @@ impl Replica {
         }
         let found =
             sweep.step(env.now, disk, |key, stamp, value| ageing_of(tables, now, key, stamp, value) != Ageing::Young);
-        let (mut gone, mut nominations) = (Entries::new(), Vec::new());
+        let (mut sealed, mut open) = (Vec::new(), Vec::new());
         for key in &found {
             if disk.lacks_room_for(key, true) {
                 continue;
@@ -94,49 +108,53 @@ impl Replica {
             match (ageing_of(&self.expiry.tables, now, key, stamp, value), StoredValue::decode(value)) {
                 (Ageing::Young, _) => {}
                 (Ageing::Unknown, _) => restamp(disk, key, Stamp::at(now)),
-                (Ageing::Due, StoredValue { phase: Phase::SEALED, .. }) => {
-                    covered("sealed key expired");
-                    env.counts.expired_keys += 1;
-                    self.bury(disk, key, Source::Repair);
-                    gone.push((key[..].into(), GONE.into()));
-                }
-                (Ageing::Due, StoredValue { facts, .. }) => {
+                (Ageing::Due, StoredValue { phase, facts, .. }) => {
                     let (table, key) = split(Space::Lattice, key).expect("it is a lattice's key");
-                    let digest = Nomination::digest(env.config.layout.seed, facts);
-                    nominations.push((Nomination { table, key: key.into(), digest }, is_adopted(stamp)));
+                    let (keys, digest) = match phase {
+                        Phase::SEALED => (&mut sealed, Nomination::SEALED),
+                        _ => (&mut open, Nomination::digest(env.config.layout.seed, facts)),
+                    };
+                    keys.push(Nomination { table, key: key.into(), digest });
                 }
             }
         }
-        if !gone.is_empty() {
-            tell_groups(env, &gone);
-            tell_peers(env, gone);
+        tell_groups(env, sealed);
+        support(env, 0, open);
+    }
+
+    /// Deletes sealed keys whose end their group has logged. A replica that lacks a seal gets the tombstone by anti-entropy.
+    pub fn let_go(&mut self, env: &Env, disk: &mut Disk, keys: Vec<(TableId, Bytes)>) {
+        for (table, key) in keys {
+            let key = disk.keys.lattice(table, &key);
+            if env.held.is_none() && disk.keys.owns(&key) && !disk.lacks_room_for(&key, true) {
+                self.large.write_back(&mut disk.cache, &key);
+                if StoredValue::decode(disk.cache.get(&key)).phase == Phase::SEALED {
+                    self.bury(disk, &key, Source::Repair);
+                }
+            }
         }
-        support(env, Supporters::default(), nominations);
     }
 
     /// Supports those of its peers' nominations whose facts this replica has held for a lifetime too.
-    pub fn second(&mut self, env: &mut Env, disk: &mut Disk, supporters: Supporters, keys: Vec<Nomination>) {
-        let keys = keys.into_iter().filter_map(|nomination| {
-            let Nomination { table, key, digest } = &nomination;
+    pub fn second(&mut self, env: &mut Env, disk: &mut Disk, supporters: u8, mut keys: Vec<Nomination>) {
+        keys.retain(|Nomination { table, key, digest }| {
             let (key, now) = (disk.keys.lattice(*table, key), disk.sure_time);
             if env.held.is_some() || !disk.keys.owns(&key) || disk.lacks_room_for(&key, true) {
-                return None;
+                return false;
             }
             self.large.write_back(&mut disk.cache, &key);
             let slot = &mut Slot::of(&key);
             let (stamp, value) = (disk.cache.stamp_at(slot), disk.cache.get_at(slot));
             let StoredValue { phase, facts, .. } = StoredValue::decode(value);
-            let is_idle = phase.is_open()
+            phase.is_open()
                 && ageing_of(&self.expiry.tables, now, &key, stamp, value) == Ageing::Due
-                && Nomination::digest(env.config.layout.seed, facts) == *digest;
-            is_idle.then(|| (nomination, is_adopted(stamp)))
+                && Nomination::digest(env.config.layout.seed, facts) == *digest
         });
-        let keys = keys.collect();
         support(env, supporters, keys);
     }
 
     /// The ages of these entries in whole seconds, for a peer that is catching up. They are 0 where none is known, and
-    /// never too high. Without them, a key would stay for as long as each disk was replaced within its lifetime.
+    /// never too high. Without them, a sealed key would stay for as long as each disk was replaced within its lifetime.
     pub(in crate::crdt) fn ages_of(&self, disk: &Disk, entries: &Entries) -> Vec<u32> {
         let age = |key: &[u8]| {
             let stamp = lifetimes_at(&self.expiry.tables, key).and_then(|_| disk.cache.stamp_uncached(key))?;
@@ -146,12 +164,12 @@ impl Replica {
         entries.map(|(key, _)| age(key).unwrap_or(0)).collect()
     }
 
-    /// Takes on a peer's age for each key that has just been merged, and is now the same as the peer's. That age may be
-    /// early, so it is taken only if its stamp will show that it was adopted.
+    /// Takes on a peer's age for each sealed key that has just been merged, and is now the same as the peer's. An open key
+    /// begins anew, since that peer may have been alone with its last fact.
     pub(in crate::crdt) fn adopt_ages(&mut self, disk: &mut Disk, entries: &Entries, ages: &[u32]) {
         for ((key, value), &age) in entries.iter().zip(ages) {
             if age == 0
-                || StoredValue::decode(value).phase != Phase::SEALED
+                || StoredValue::received(value).is_none_or(|it| it.phase != Phase::SEALED)
                 || lifetimes_at(&self.expiry.tables, key).is_none()
                 || !disk.keys.owns(key)
             {
@@ -159,10 +177,7 @@ impl Replica {
             }
             self.large.write_back(&mut disk.cache, key);
             let (slot, theirs) = (&mut Slot::of(key), Stamp::of_age(Micros::from(age) * SECOND, disk.sure_time));
-            if is_adopted(Some(theirs))
-                && *disk.cache.get_at(slot) == value[..]
-                && disk.cache.stamp_at(slot).is_none_or(|own| theirs < own)
-            {
+            if *disk.cache.get_at(slot) == value[..] && disk.cache.stamp_at(slot).is_none_or(|own| theirs < own) {
                 covered("key's age adopted");
                 restamp(disk, &Key::from_slice(key), theirs);
             }
@@ -175,70 +190,31 @@ fn restamp(disk: &mut Disk, key: &Key, stamp: Stamp) {
     disk.log(&Record::Stamped { key, stamp });
 }
 
-/// This is not sent again, since anti-entropy brings a peer the tombstones.
-fn tell_peers(env: &mut Env, gone: Entries) {
-    let (own, layout) = (env.config.node, env.config.layout.clone());
-    let (shard, _) = env.shard_and_index(own).expect("a replica is in a shard");
-    let message = Message::from(PeerMessage::Repair { number: 0, entries: gone });
-    let peers = layout.replicas(shard).iter().filter(|&&node| node != own);
-    peers.for_each(|&node| env.outbox.send_durably(node, &message));
-}
-
-/// A group then keeps each tombstone, in case a forced recovery loses it. This is not sent again, so that expiry waits for no leader.
-fn tell_groups(env: &mut Env, gone: &Entries) {
-    let notices = gone.iter().map(|(stored, _)| {
-        let (table, key) = split(Space::Lattice, stored).expect("it is a lattice's key");
-        Nomination { table, key: key.into(), digest: Nomination::GONE }
-    });
-    let layout = env.config.layout.clone();
-    for (group, keys) in by_group(env, notices) {
-        let message = Message::Idle(group.index, keys);
-        layout.replicas(group.shard).iter().for_each(|&node| env.outbox.send_durably(node, &message));
-    }
-}
-
-/// Sorts these by the groups that decide on their keys. It leaves out the states that have no such role.
-fn by_group(env: &Env, keys: impl IntoIterator<Item = Nomination>) -> BTreeMap<GroupId, Vec<Nomination>> {
-    let mut by_group = BTreeMap::<_, Vec<_>>::new();
-    for nomination in keys {
-        if let Some(role) = env.known_table(nomination.table).sealed_at {
-            by_group.entry(env.config.layout.group_of(role, &nomination.key)).or_default().push(nomination);
-        }
-    }
-    by_group
-}
-
-/// Whether a stamp is from before this data began to count its time.
-fn is_adopted(stamp: Option<Stamp>) -> bool {
-    stamp < Some(Stamp(0))
-}
-
-/// Adds this replica to the supporters of these nominations. Each comes with whether its age here is adopted.
-fn support(env: &mut Env, supporters: Supporters, keys: Vec<(Nomination, bool)>) {
-    let (adopted, own): (Vec<_>, Vec<_>) = keys.into_iter().partition(|it| it.1 || supporters.has_adopted_age);
-    for (keys, has_adopted_age) in [(adopted, true), (own, false)] {
-        pass_on(env, Supporters { has_adopted_age, ..supporters }, keys.into_iter().map(|it| it.0).collect());
-    }
-}
-
-/// Sends nominations to their groups if this replica and the supporters suffice, and otherwise to the next replicas.
-/// Nothing is sent again, since the next round nominates the keys too.
-fn pass_on(env: &mut Env, mut supporters: Supporters, keys: Vec<Nomination>) {
+/// Adds this replica to the `supporters` of these nominations, which are a mask of replica indexes. Sends them to their groups
+/// if that makes a majority, and otherwise to the next replicas.
+fn support(env: &mut Env, supporters: u8, keys: Vec<Nomination>) {
     let layout = env.config.layout.clone();
     let (shard, index) = env.shard_and_index(env.config.node).expect("a replica is in a shard");
-    supporters.mask |= 1 << index;
-    let replicas = layout.replicas(shard);
-    let needed = if supporters.has_adopted_age { replicas.len() } else { replicas.len() / 2 + 1 };
-    if keys.is_empty() {
-        return;
-    } else if (supporters.mask.count_ones() as usize) < needed {
+    let (supporters, replicas) = (supporters | 1 << index, layout.replicas(shard));
+    if supporters.count_ones() as usize > replicas.len() / 2 {
+        tell_groups(env, keys);
+    } else if !keys.is_empty() {
         let message = Message::from(PeerMessage::Second { supporters, keys });
         // Round the ring of indexes, every majority is joined by steps of at most half of it.
         let next = (1..=replicas.len() / 2).map(|step| (index + step) % replicas.len());
-        let unasked = next.filter(|index| supporters.mask & 1 << index == 0);
-        return unasked.for_each(|index| env.outbox.send(replicas[index], &message));
+        next.filter(|index| supporters & 1 << index == 0).for_each(|index| env.outbox.send(replicas[index], &message));
     }
-    for (group, keys) in by_group(env, keys) {
+}
+
+/// Sends nominations to the groups that decide on their keys. Nothing is sent again, since the next round nominates them too.
+fn tell_groups(env: &mut Env, keys: Vec<Nomination>) {
+    let (layout, mut by_group) = (env.config.layout.clone(), BTreeMap::<GroupId, Vec<_>>::new());
+    for nomination in keys {
+        if let Some(role) = env.known_table(nomination.table).sealed_at {
+            by_group.entry(layout.group_of(role, &nomination.key)).or_default().push(nomination);
+        }
+    }
+    for (group, keys) in by_group {
         let message = Message::Idle(group.index, keys);
         layout.replicas(group.shard).iter().for_each(|&node| env.outbox.send(node, &message));
     }

@@ -65,7 +65,8 @@ impl Context<'_> {
         is_young: bool,
         may_have_forgotten: bool,
     ) -> Outcome {
-        let is_condemned = matches!(self.marker(&decision_of(self, &(table, key.clone()))), Some(Marker::Condemned(_)));
+        let is_condemned =
+            self.marker(&decision_of(self, &(table, key.clone()))).and_then(Marker::condemning_token).is_some();
         if is_condemned || self.has_expired(table, &key) {
             Outcome::after_expiry(is_young)
         } else if self.erasure_of(role, &key).is_none() {

@@ -10,7 +10,10 @@
 //! The marker is the only journal, and shares an entry with whatever else the group does. If the leader is lost before that, the key
 //! is an orphan, and is thawed. If it is lost after, the key stays frozen, and whoever would fence or thaw it takes step 4 first.
 //!
-//! A sealed key needs no decision, but the group is told when one has gone, and keeps a copy of that tombstone too.
+//! If the replicas have forgotten the fence, a client may have been told that the key is gone, or that it has a new fact. Nobody
+//! knows which, so the key gets a seal with no note, which keeps its facts and shows none.
+//!
+//! A sealed key needs no fence. The group commits a copy of its tombstone, and then tells the replicas to delete it.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -21,7 +24,7 @@ use crate::leader::workflow::{Lock, LockKey, News, SchedulerState, was_sealed};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::Key;
 use crate::stored::{Marker, Name, Phase};
-use crate::wire::Nomination;
+use crate::wire::{Message, Nomination};
 use crate::{Facts, Fence, FencingToken, Micros, Outcome, SECOND, Time, Trace};
 
 /// Further nominations are dropped, and are made again in the sweep's next round.
@@ -34,8 +37,9 @@ const FENCE_TIME: Micros = 2 * SECOND;
 pub struct IdleKeys {
     /// Each majority sends a key's nomination, and one attempt serves them all.
     nominated: BTreeMap<LockKey, u128>,
-    /// The sealed keys that have gone, and whose tombstones have yet to be copied.
-    gone: Vec<LockKey>,
+    /// The sealed keys that are nominated; and, in numbered batches, those whose markers have yet to be committed.
+    sealed: Vec<LockKey>,
+    marked: BTreeMap<u64, Vec<LockKey>>,
     /// Each has its key's lock, and a number of its own. An inherited token may be another shard's.
     attempts: BTreeMap<u64, (Fence, Stage)>,
     /// When each fence is given up, soonest first.
@@ -44,36 +48,35 @@ pub struct IdleKeys {
 
 #[derive(Clone, Copy)]
 enum Stage {
-    Locking { digest: u128 },
-    Fencing { digest: u128, rpc: RpcId },
+    Locking {
+        digest: u128,
+    },
+    Fencing {
+        digest: u128,
+        rpc: RpcId,
+    },
     Condemned,
+    /// The replicas have forgotten the fence, and are to seal the key.
+    Closing,
 }
 
 impl IdleKeys {
-    pub fn nominate(&mut self, nomination: Nomination) {
-        if self.nominated.len() < MOST_NOMINATED {
-            self.nominated.insert((nomination.table, nomination.key), nomination.digest);
+    pub fn nominate(&mut self, Nomination { table, key, digest }: Nomination) {
+        match digest {
+            Nomination::SEALED if self.sealed.len() < MOST_NOMINATED => self.sealed.push((table, key)),
+            Nomination::SEALED => {}
+            _ if self.nominated.len() < MOST_NOMINATED => _ = self.nominated.insert((table, key), digest),
+            _ => {}
         }
     }
+}
 
-    pub fn note_gone(&mut self, notice: Nomination) {
-        if self.gone.len() < MOST_NOMINATED {
-            self.gone.push((notice.table, notice.key));
-        }
-    }
-
-    pub fn keep_tombstones(&mut self, cx: &mut Context) {
-        while cx.proposer.has_room()
-            && let Some(key) = self.gone.pop()
-        {
-            if !was_sealed(cx, cx.disk.keys.partition(&key.1), key.0, &key.1) {
-                continue;
-            }
-            let tombstone = cx.disk.keys.tombstone(&cx.disk.keys.lattice(key.0, &key.1));
-            cx.elapsed.begin(cx.proposer);
-            cx.put_marker(&end_of_seal(cx, &key), Marker::of_tombstone(&tombstone));
-            cx.proposer.may_end_entry(cx.env);
-        }
+/// Tells the replicas of these sealed keys to delete them. If this is lost, they nominate the keys again.
+fn tell_replicas(cx: &mut Context, keys: Vec<LockKey>) {
+    let (layout, mut by_shard) = (cx.env.config.layout.clone(), BTreeMap::<_, Vec<_>>::new());
+    keys.into_iter().for_each(|key| by_shard.entry(cx.env.shard_of(key.0, &key.1)).or_default().push(key));
+    for (shard, keys) in by_shard {
+        cx.env.outbox.send_to_each(layout.replicas(shard).iter().copied(), &Message::Expired(keys));
     }
 }
 
@@ -88,6 +91,33 @@ pub(super) fn decision_of(cx: &Context, (table, key): &LockKey) -> Key {
 }
 
 impl SchedulerState {
+    /// Logs the end of the sealed keys that are nominated. One whose workflow is still spreading its seal stays.
+    pub fn expire_sealed_keys(&mut self, cx: &mut Context) {
+        let mut marked = Vec::new();
+        while cx.proposer.has_room()
+            && let Some(key) = self.idle_keys.sealed.pop()
+        {
+            if self.lock(cx, cx.disk.keys.partition(&key.1), &key).is_some() {
+                continue;
+            }
+            cx.elapsed.begin(cx.proposer);
+            let end = end_of_seal(cx, &key);
+            if cx.marker(&end).is_none() {
+                covered("sealed key expired");
+                cx.env.counts.expired_keys += 1;
+                let tombstone = cx.disk.keys.tombstone(&cx.disk.keys.lattice(key.0, &key.1));
+                cx.put_marker(&end, Marker::of_tombstone(&tombstone));
+                cx.proposer.may_end_entry(cx.env);
+            }
+            marked.push(key);
+        }
+        if !marked.is_empty() {
+            let number = self.numbers.next();
+            self.idle_keys.marked.insert(number, marked);
+            cx.proposer.then(Then::Expiry(number));
+        }
+    }
+
     /// Begins attempts for the keys that are nominated, for as long as no request is waiting for this node.
     pub fn expire_idle_keys(&mut self, cx: &mut Context) {
         while !self.idle_keys.nominated.is_empty()
@@ -113,7 +143,7 @@ impl SchedulerState {
         if !cx.elapsed.has_begun() || planted(Bug::CondemnationForgotten) {
             return false;
         }
-        let Some(Marker::Condemned(token)) = cx.marker(&decision_of(cx, key)) else { return false };
+        let Some(token) = cx.marker(&decision_of(cx, key)).and_then(Marker::condemning_token) else { return false };
         covered("expiry picked up by a new leader");
         self.begin_attempt(cx, Fence { table: key.0, key: key.1.clone(), token }, Stage::Condemned);
         true
@@ -128,16 +158,19 @@ impl SchedulerState {
 
     /// Goes on with an attempt, now that all before it is committed.
     pub fn expiry_committed(&mut self, cx: &mut Context, number: u64) {
+        if let Some(keys) = self.idle_keys.marked.remove(&number) {
+            return tell_replicas(cx, keys);
+        }
         let (Fence { table, key, token }, stage) = self.idle_keys.attempts[&number].clone();
         let owner = Owner::Expiry(self.partitions.start, number);
         let Stage::Locking { digest } = stage else {
             // A replica takes this only while it is frozen under the token, as it does a seal.
             let payload = token.0.to_be_bytes()[..].into();
-            cx.caller.begin(
-                cx.env,
-                owner,
-                Work::seal_decision(cx.env, table, key, Phase::SEALED, Facts::default(), payload),
-            );
+            let work = match stage {
+                Stage::Closing => Work::seal_without_note(cx.env, table, key),
+                _ => Work::seal_decision(cx.env, table, key, Phase::SEALED, Facts::default(), payload),
+            };
+            cx.caller.begin(cx.env, owner, work);
             return;
         };
         cx.env.trace(|| Trace::FencedToExpire(Fence { table, key: key.clone(), token }));
@@ -165,7 +198,7 @@ impl SchedulerState {
             (Stage::Fencing { digest, .. }, Outcome::SealedValue(facts)) if is_nominated(digest, &facts) => {
                 covered("idle key expired");
                 cx.env.counts.expired_keys += 1;
-                cx.put_marker(&decision, Marker::Condemned(fence.token));
+                cx.put_marker(&decision, Marker::Expiring(fence.token));
                 self.set_stage(number, Stage::Condemned);
                 return cx.proposer.then(Then::Expiry(number));
             }
@@ -175,7 +208,14 @@ impl SchedulerState {
                 let work = Work::reopen(cx.env, fence.table, fence.key, fence.token, doubted_below);
                 cx.caller.begin(cx.env, Owner::Reopening, work);
             }
-            // The replicas have forgotten the fence, and keep the key.
+            // The marker changes first. A successor that found the old one could take the seal for a tombstone.
+            (Stage::Condemned, Outcome::HoldLost) if cx.marker(&decision) == Some(Marker::Expiring(fence.token)) => {
+                covered("expiring key sealed");
+                cx.put_marker(&decision, Marker::Sealed);
+                self.set_stage(number, Stage::Closing);
+                return cx.proposer.then(Then::Expiry(number));
+            }
+            // The marker is an earlier release's, under which the key may have been in use ever since a recovery.
             (Stage::Condemned, Outcome::HoldLost) => cx.proposer.remove(Name::marker_of(cx.disk.keys, &decision)),
             (Stage::Condemned, _) => {
                 let tombstone = cx.disk.keys.tombstone(&cx.disk.keys.lattice(fence.table, &fence.key));

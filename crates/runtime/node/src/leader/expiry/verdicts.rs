@@ -2,9 +2,9 @@
 //!
 //! Each is made from the store, after a commit. So it has every erasure that began before the question came, under any leader.
 
-use super::idle_keys::end_of_seal;
+use super::idle_keys::{decision_of, end_of_seal};
 use crate::bytes::{decode, encode, try_decode};
-use crate::crdt::verdict_of_seal;
+use crate::crdt::{verdict_of_fence, verdict_of_seal};
 use crate::leader::Context;
 use crate::leader::workflow::was_sealed;
 use crate::storage::key::{Hashes, Space, in_space, split};
@@ -26,6 +26,8 @@ impl Context<'_> {
                     Outcome::Late
                 } else if was_sealed(self, self.disk.keys.partition(&key), table, &key) {
                     Outcome::Sealed
+                } else if let Some(Marker::Expiring(token)) = self.marker(&decision_of(self, &(table, key.clone()))) {
+                    Outcome::InDoubt { table, key, token: token.0 }
                 } else {
                     Outcome::Done
                 }
@@ -40,26 +42,28 @@ impl Context<'_> {
             Some((_, [Name::SEALED, ..])) => with_seals,
             Some((_, [Name::MARKER, ..])) => match decode(value) {
                 Marker::Erased(_) => true,
-                Marker::Sealed | Marker::Expired(..) => with_seals,
+                Marker::Sealed | Marker::Expired(..) | Marker::Expiring(_) => with_seals,
                 Marker::Gone | Marker::Condemned(_) | Marker::ErasedInNamedStates(_) => false,
             },
             _ => false,
         };
         let hashes = hashes.start..hashes.end.min(hashes.start + self.disk.hashes_per_search());
         let (found, end) = self.disk.cache.search_hashes(Space::Group, hashes, BYTES_PER_PAGE, is_wanted);
-        let verdicts = found.into_iter().filter_map(|key| {
-            let verdict = match split(Space::Group, &key) {
+        let mut verdicts = Vec::new();
+        for key in found {
+            match split(Space::Group, &key) {
                 // The key may be of another partition than the workflow that sealed it.
-                Some((table, [Name::SEALED, name @ ..])) => {
-                    verdict_of_seal(self.disk, &self.disk.keys.lattice(table, try_decode(name)?))
-                }
+                Some((table, [Name::SEALED, name @ ..])) => verdicts
+                    .extend(try_decode(name).map(|it| verdict_of_seal(self.disk, &self.disk.keys.lattice(table, it)))),
                 _ => {
                     let marker: Marker = decode(&self.disk.cache.get_uncached(&key));
-                    marker.tombstone().unwrap_or_else(|| in_space(Space::Lattice, &key))
+                    let verdict = marker.tombstone().unwrap_or_else(|| in_space(Space::Lattice, &key));
+                    verdicts.extend(marker.condemning_token().map(|token| verdict_of_fence(&verdict, token)));
+                    verdicts.push(verdict);
                 }
-            };
-            Some(Bytes::from(&verdict[..]))
-        });
+            }
+        }
+        let verdicts = verdicts.iter().map(|it| Bytes::from(&it[..]));
         Outcome::Values(vec![Some(encode(&(Vec::from_iter(verdicts), end)).into())])
     }
 }

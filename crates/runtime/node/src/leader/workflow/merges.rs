@@ -26,7 +26,7 @@ use crate::consensus::journal::{Intent, JournalEntry};
 use crate::env::Env;
 use crate::leader::Context;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::{Bytes, Facts, Op, Outcome, Reserved, StepId, TableId, TableKind, Time};
+use crate::{Bytes, Facts, Op, Outcome, Reserved, StepId, TableId, TableKind};
 
 impl Workflow {
     pub(super) fn must_check_merge(env: &Env, table: TableId) -> bool {
@@ -78,9 +78,8 @@ impl Workflow {
         is_inherited: bool,
     ) -> Work {
         let work = self.undated_merge_work(env, table, writes, full_keys, is_inherited);
-        // Too low an age could deny a merge that was seen, so the greatest by any clock counts.
-        match self.obligations.checked.as_ref().and_then(|since| env.clocks.latest(env.now).ages(since).max()) {
-            Some(age) => work.begun_at(Time(env.now.0.saturating_sub(age))),
+        match &self.obligations.checked {
+            Some(start) => work.begun_at(env, start),
             None => work,
         }
     }
