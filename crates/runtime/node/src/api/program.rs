@@ -377,6 +377,12 @@ impl Reply {
         )
     }
 
+    /// What a repeat is told if a forced recovery cannot tell which answer its request was given.
+    pub fn answer_lost() -> Reply {
+        let detail = "This request may have taken effect, and a disaster has lost its answer.";
+        Reply::plain_problem(500, "lost", detail)
+    }
+
     /// The answer of an event that went over its budget before it had stored anything.
     pub fn over_budget() -> Reply {
         Fault::OverBudget.reply()

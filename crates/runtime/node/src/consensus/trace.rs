@@ -37,6 +37,7 @@ pub fn trace_journal_entries(env: &mut Env, raft_entry: &[u8]) {
                 | JournalEntry::Limit(_)
                 | JournalEntry::Budget(_)
                 | JournalEntry::ReadsOldTags
+                | JournalEntry::EarlyAnswerLost
                 | JournalEntry::FoundRoom(_)
                 | JournalEntry::Reserved { .. }
                 | JournalEntry::Readmitted => {}

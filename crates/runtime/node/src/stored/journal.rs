@@ -49,6 +49,8 @@ pub enum JournalEntry {
     /// The workflow sees the `?` fields that formats 20 and 21 hid, and reads a key that may have some before it merges into it.
     /// This comes with every admission from format 26 on.
     ReadsOldTags,
+    /// A forced recovery has committed the pending early answer, in whose place another leader may have told another.
+    EarlyAnswerLost,
 }
 
 /// An effect, with whatever the runtime chose for it. Every attempt at it, by any leader, is the same.
