@@ -49,7 +49,7 @@ fn stored(old: &Edition, new: &Edition) -> Vec<String> {
                 format!("a new rule merges into {subject}: it will also run on every key that `{name}` has now")
             }
             (None, Topic::Home) => format!("{subject} is new, and starts empty"),
-            (None, Topic::Place) => format!("{subject} is new: it joins the first role's nodes"),
+            (None, Topic::Place) => format!("{subject} is new: it shares the nodes of an earlier role"),
             (None, Topic::LatticeField) if is_known() => format!("{subject} gains `{name}`, which starts empty"),
             (None, Topic::OptionalField(..)) if is_known() => {
                 format!("{subject} gains `{name}?`, which is `none` in what is stored")

@@ -43,7 +43,7 @@ pub fn uncovered(old: &Edition, new: &Edition, is_bygone: bool) -> Vec<Diagnosti
     errors
 }
 
-/// A new role joins the nodes of the first one, which roles with as many replicas may share.
+/// A new role joins the nodes of a role that has as many replicas, and has Raft groups if it needs them.
 pub fn new_roles(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
     let (known, added) = new.program.roles.split_at(old.program.roles.len());
     let has_groups = |role: &Role| {
@@ -57,11 +57,11 @@ pub fn new_roles(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
             None => {
                 error.explain("The cluster has only gateways.").hint("it has no data either, so set up a new cluster")
             }
-            Some(first) if first.replicas != role.replicas => error
-                .explain("A new role joins the nodes of the first role.")
+            Some(first) if known.iter().all(|it| it.replicas != role.replicas) => error
+                .explain("A new role joins the nodes of a role that has as many replicas.")
                 .hint(format!("write `replicas {}`", first.replicas)),
             _ if has_groups(role) && !known.iter().any(|it| it.replicas == role.replicas && has_groups(it)) => error
-                .explain("A new role joins the nodes of the first role, and those have no Raft groups.")
+                .explain("A new role joins the nodes of a role that has as many replicas, and none has Raft groups.")
                 .hint("give it no `once`, `Bounded`, `Ordered` or expiry"),
             _ => return None,
         })
@@ -294,5 +294,5 @@ fn changed_groups(now: &Clause, new: &Edition) -> Diagnostic {
     let span = onces.chain(states.map(|it| it.span)).chain(expiries).next().unwrap_or(now.span);
     Diagnostic::new(format!("{subject} has no Raft groups"), span, "this needs them")
         .explain("A shard's groups are made when it is founded.")
-        .hint("put this at a role that already has a `once`, a `Bounded` or an `Ordered`")
+        .hint("put this at a role that already has a `once`, a `Bounded` or an `Ordered`; if there is one, a new role will do too")
 }

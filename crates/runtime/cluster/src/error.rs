@@ -24,7 +24,7 @@ pub enum Error {
     MapOfAnotherRestore { map: String, file: String },
     #[error("the map is of a program with other roles")]
     MapOfOtherRoles,
-    #[error("the new role `{0}` needs Raft groups, and the nodes of the first role, which it joins, have none")]
+    #[error("no node has the role `{0}`, which needs Raft groups, and no role with as many replicas has any to share")]
     NoGroupsForRole(String),
     #[error("the cluster file has no node `{0}`")]
     UnknownNode(String),

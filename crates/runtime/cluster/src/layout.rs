@@ -14,17 +14,24 @@ impl Cluster {
     /// The layout that nodes run with. A tier with only lattices runs no Raft, so its shards are not split into groups.
     pub fn layout_of(&self, schema: &Schema, seed: u64) -> Result<Layout, Error> {
         let roles: Vec<_> = schema.roles.iter().map(|role| (role.name, role.replicas)).collect();
-        let layout = self.layout(&roles)?;
-        let has_groups = schema.is_any_coordinated(layout.roles_in(0));
-        if let Some(role) = schema.roles[layout.tier_of.len()..].iter().find(|role| role.coordinated && !has_groups) {
-            return Err(Error::NoGroupsForRole(role.name.into()));
-        }
+        let layout = self.layout_with_added_roles(&roles, |role| schema.roles[role].coordinated)?;
         if self.map.is_some() {
             return Ok(Layout { seed, ..layout });
         }
         let groups = |tier| if schema.is_any_coordinated(layout.roles_in(tier)) { self.groups() } else { 1 };
-        Ok(Layout::new(layout.version, seed, layout.tiers.clone(), layout.nodes, groups)
-            .with_roles_in(layout.tier_of.clone()))
+        let split = Layout::new(layout.version, seed, layout.tiers.clone(), layout.nodes, groups);
+        Ok(Layout { tier_of: layout.tier_of, tier_of_added: layout.tier_of_added, ..split })
+    }
+
+    /// [`Cluster::layout`], with a tier for each role that an edit has added too. `needs_groups` is given a role's index.
+    pub fn layout_with_added_roles(
+        &self,
+        roles: &[(&str, usize)],
+        needs_groups: impl Fn(usize) -> bool,
+    ) -> Result<Layout, Error> {
+        let needs =
+            Vec::from_iter(roles.iter().enumerate().map(|(role, &(_, replicas))| (replicas, needs_groups(role))));
+        self.layout(roles)?.with_added_roles(&needs).map_err(|role| Error::NoGroupsForRole(roles[role].0.into()))
     }
 
     /// `roles` are the program's, in order: each one's name and number of replicas.
@@ -54,13 +61,13 @@ impl Cluster {
         Ok(layout.with_roles_in(roles.iter().map(|&(role, _)| tier_of(role)).collect()))
     }
 
-    /// The program's `roles`, less those that edits have added. Those come last and no node names them. They run in the first
-    /// tier, which must have as many replicas.
+    /// The program's `roles`, less those that edits have added. Those come last and no node names them. They run on the
+    /// nodes of a role that has as many replicas.
     pub fn founding_roles<'r, 'n>(&self, roles: &'r [(&'n str, usize)]) -> &'r [(&'n str, usize)] {
-        let node_of = |role: &str| self.nodes.iter().find(|node| node.has_role(role));
-        let host = roles.first().filter(|(role, _)| node_of(role).is_some());
-        let is_added =
-            |(role, replicas): &&(&str, usize)| host.is_some_and(|it| it.1 == *replicas) && node_of(role).is_none();
+        let has_nodes = |role: &str| self.nodes.iter().any(|node| node.has_role(role));
+        let is_added = |(role, replicas): &&(&str, usize)| {
+            !has_nodes(role) && roles.iter().any(|host| host.1 == *replicas && has_nodes(host.0))
+        };
         &roles[..roles.len() - roles.iter().rev().take_while(is_added).count()]
     }
 

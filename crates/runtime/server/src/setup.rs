@@ -73,9 +73,11 @@ impl NodeSetup {
             Part::Role { role, .. } => schema.roles[role as usize].name,
             Part::AllRoles(_) => ALL_ROLES,
         };
-        let roles = Vec::from_iter(schema.roles.iter().map(|role| (role.name, role.replicas)));
-        let has_added_roles = cluster.founding_roles(&roles).len() < roles.len() && node.has_role(roles[0].0);
-        let fits = node.binary().eq_ignore_ascii_case(role) || has_added_roles && role == ALL_ROLES;
+        let layout = cluster.layout_of(schema, 0)?;
+        let tier = layout.shard_and_index(id).map(|(shard, _)| shard.tier);
+        let added = schema.roles[layout.tier_of.len()..].iter().zip(&layout.tier_of_added);
+        let added = added.filter(|(_, own)| Some(**own) == tier).map(|(role, _)| role.name).next();
+        let fits = node.binary().eq_ignore_ascii_case(role) || added.is_some() && role == ALL_ROLES;
         ensure!(
             fits,
             "`{}` has the role `{}`, but this binary is for `{role}`: run `{}`",
@@ -84,10 +86,9 @@ impl NodeSetup {
             node.binary()
         );
         // The cluster file does not name the roles that edits add, so whoever has started this node cannot know of them.
-        if has_added_roles && role != ALL_ROLES {
+        if let Some(added) = added.filter(|_| role != ALL_ROLES) {
             let binary = std::env::current_exe()?.with_file_name(ALL_ROLES);
             let error = Command::new(&binary).args(std::env::args_os().skip(1)).exec();
-            let added = roles[roles.len() - 1].0;
             anyhow::bail!(
                 "no node has the role `{added}`, so this one takes it, but cannot run {}: {error}",
                 binary.display()
@@ -95,7 +96,7 @@ impl NodeSetup {
         }
 
         let secrets = cluster.load_secrets()?;
-        let layout = Arc::new(cluster.layout_of(schema, secrets.hash_seed)?);
+        let layout = Arc::new(Layout { seed: secrets.hash_seed, ..layout });
         let versions: Vec<_> = program.versions().map(|it| it.schema).collect();
         let (served, settings) = (cluster.served(&versions)?, cluster.resolve_settings(&versions)?);
         let first = cluster.map.as_ref().map_or(&*layout, |map| &map.first);

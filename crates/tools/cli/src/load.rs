@@ -78,6 +78,13 @@ impl Loaded {
         [becalm_check::infer(&self.program).1, becalm_check::errors_unless_deployed(&self.program)].concat()
     }
 
+    /// Which of the cluster's tiers runs each of this program's roles.
+    pub fn layout_in(&self, cluster: &becalm_cluster::Cluster) -> Result<becalm_node::Layout> {
+        let roles = Vec::from_iter(self.program.roles.iter().map(|role| (role.name.as_str(), role.replicas)));
+        let plan = self.to_emit().plan();
+        Ok(cluster.layout_with_added_roles(&roles, |role| plan.needs_consensus(role))?)
+    }
+
     pub fn to_emit(&self) -> becalm_emit::Source<'_> {
         let name = self.source.path.file_stem().and_then(|stem| stem.to_str()).unwrap_or("program");
         becalm_emit::Source {

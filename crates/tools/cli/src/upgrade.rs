@@ -63,7 +63,7 @@ pub fn run(Args { rollout, path, unknown, consent }: Args) -> Result<()> {
         }
     };
     old.iter().chain([&new]).try_for_each(|&served| check_settings(&cluster, &newest, &earlier, served))?;
-    check_new_roles(&cluster, &newest)?;
+    newest.layout_in(&cluster)?;
     becalm_launch::terms::refuse(&shortfalls)?;
     old.iter().try_for_each(|&old| rollout.note_way_back(old))?;
     if cluster.restore.is_some() {
@@ -183,23 +183,6 @@ fn workflows_in_flight(admin: &Admin) -> Result<BTreeSet<u64>> {
         bail!("a group of `{}` has no leader, so its workflows cannot be listed: see `becalm status`", node.name);
     }
     Ok(listing.workflows.iter().map(|(_, it)| it.version).collect())
-}
-
-/// A new role joins the first role's nodes, which would refuse to start if it needed Raft groups and they had none.
-fn check_new_roles(cluster: &Cluster, edited: &Loaded) -> Result<()> {
-    let roles = Vec::from_iter(edited.program.roles.iter().map(|role| (role.name.as_str(), role.replicas)));
-    let (founded, plan) = (cluster.founding_roles(&roles).len(), edited.to_emit().plan());
-    let is_with_the_first =
-        |id: usize| cluster.nodes.iter().any(|it| it.has_role(roles[0].0) && it.has_role(roles[id].0));
-    let has_groups = (0..founded).any(|id| is_with_the_first(id) && plan.needs_consensus(id));
-    if let Some(id) = (founded..roles.len()).find(|&id| plan.needs_consensus(id) && !has_groups) {
-        bail!(
-            "the new role `{}` joins the nodes of `{}`, which have no Raft groups: put its `once`, `Bounded`, `Ordered` or expiry at a role that has one",
-            roles[id].0,
-            roles[0].0
-        );
-    }
-    Ok(())
 }
 
 #[test]

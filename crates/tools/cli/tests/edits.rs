@@ -270,6 +270,17 @@ fn a_program_with_one_role_can_gain_another_that_its_nodes_can_take() {
 }
 
 #[test]
+fn new_role_may_join_any_role_with_as_many_replicas() {
+    let first = "role A by a: Int, replicas 3 state x at A: Flag role B by b: Int, replicas 5 state y at B: Bounded";
+    let with = |replicas: usize| {
+        let added = format!("{first} role C by c: Text, replicas {replicas} state z at C: Bounded");
+        refusals(first, &added, Terms::default())
+    };
+    assert_eq!(with(5), "");
+    assert!(with(3).contains("give it no `once`"));
+}
+
+#[test]
 fn a_field_gets_no_values_while_a_live_fold_builds_its_record_without_it() {
     let declared = edited(PROGRAM, ("total: Int", "total: Int, tip?: Int"));
     let kept = edited(&declared, ("{ total: cents }", "{ ..before, total: cents }"));

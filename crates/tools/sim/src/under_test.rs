@@ -185,12 +185,8 @@ impl Emitted<'_> {
     fn carrying(self, earlier: &[Emitted<'static>]) -> (Emitted<'static>, &'static Program) {
         let with = |own: &Program, earlier: Vec<&'static Program>| leak(Program { earlier: earlier.leak(), ..*own });
         let of_role = |role: usize| earlier.iter().filter_map(|it| it.roles.get(role).copied()).collect();
-        let mut roles = Vec::from_iter(self.roles.iter().enumerate().map(|(role, own)| with(own, of_role(role))));
+        let roles = Vec::from_iter(self.roles.iter().enumerate().map(|(role, own)| with(own, of_role(role))));
         let all_roles = self.all_roles(&Vec::from_iter(earlier.iter().map(|it| it.all_roles(&[]))));
-        // The first role's nodes take the roles that edits add.
-        if earlier.iter().any(|it| it.roles.len() < roles.len()) {
-            roles[0] = all_roles;
-        }
         let gateway = with(self.gateway, earlier.iter().map(|it| it.gateway).collect());
         (Emitted { gateway, roles: roles.leak() }, all_roles)
     }

@@ -36,8 +36,11 @@ pub struct Layout {
     /// The replicas of each shard, by tier and then by shard, whether or not that is retired. Every tier has a shard, and
     /// a node is in at most one. The rest are gateways.
     pub tiers: Vec<Vec<Vec<NodeId>>>,
-    /// The tier of each role.
+    /// The tier of each role that the cluster was founded with.
     pub tier_of: Vec<TierId>,
+    /// The tier of each role that an edit has added. It follows from the program, so it is never stored or sent.
+    #[serde(skip)]
+    pub tier_of_added: Vec<TierId>,
     /// The ranges of each tier's partitions, in ascending order: where each begins, and the group that owns it. A
     /// shard's groups are next to each other, in the order of their indexes.
     pub ranges: Vec<Vec<(Partition, GroupId)>>,
@@ -98,7 +101,7 @@ impl Layout {
             of_shards.map(|bounds| Cut { bounds: bounds.into(), is_retired: false, made_by: None }).collect()
         });
         let (cuts, tier_of) = (cuts.collect(), (0..).take(tiers.len()).collect());
-        Layout { version, seed, ranges, tier_of, tiers, nodes, cuts, recuts: Vec::new() }
+        Layout { version, seed, ranges, tier_of, tier_of_added: Vec::new(), tiers, nodes, cuts, recuts: Vec::new() }
     }
 
     /// Puts each role in the tier that `tier_of` gives for it.
@@ -108,14 +111,30 @@ impl Layout {
         Layout { tier_of, ..self }
     }
 
+    /// Puts each role that an edit has added in the first tier that has as many replicas, and has Raft groups if the role
+    /// needs them. No edit changes either for any role, so every later version finds the same tier.
+    ///
+    /// `roles` are all of the program's: each one's number of replicas, and whether it needs groups. The error is the
+    /// first role that no tier can take.
+    pub fn with_added_roles(self, roles: &[(usize, bool)]) -> Result<Layout, usize> {
+        let tier_for = |role: usize| {
+            let (replicas, needs_groups) = roles[role];
+            let fitting =
+                roles.iter().zip(&self.tier_of).filter(|(host, _)| host.0 == replicas && (host.1 || !needs_groups));
+            fitting.map(|(_, &tier)| tier).min().ok_or(role)
+        };
+        let tier_of_added = (self.tier_of.len()..roles.len()).map(tier_for).collect::<Result<_, _>>()?;
+        Ok(Layout { tier_of_added, ..self })
+    }
+
     /// Whether this shard's nodes do the work of this role, which need not be one of the program's.
     pub fn hosts(&self, shard: Shard, role: RoleId) -> bool {
         self.tier_with(role) == shard.tier
     }
 
-    /// A role that an edit has added since the founding is in the first tier.
+    /// A role that the program lacks, which a peer may name, counts as the first tier's.
     pub fn tier_with(&self, role: RoleId) -> TierId {
-        self.tier_of.get(usize::from(role)).copied().unwrap_or(0)
+        self.tier_of.iter().chain(&self.tier_of_added).nth(role.into()).copied().unwrap_or(0)
     }
 
     /// The roles with which a tier was founded.
@@ -232,6 +251,19 @@ mod tests {
         let aimed = (0u32..).map(u32::to_le_bytes).filter(|key| guessed.shard_of(0, key).index == 0);
         aimed.take(1000).for_each(|key| counts[usize::from(secret.shard_of(0, &key).index)] += 1);
         assert!(counts.iter().all(|count| (200..300).contains(count)), "{counts:?}");
+    }
+
+    #[test]
+    fn added_role_joins_the_first_tier_with_its_replicas_and_the_groups_that_it_needs() {
+        let founding = [(3, false), (5, true), (3, false), (3, true)];
+        let tier = |tier_of: [TierId; 4], added| {
+            let tiers = vec![vec![Vec::new()]; usize::from(tier_of.into_iter().max().unwrap()) + 1];
+            let layout = Layout::new(1, 0, tiers, 0, |_| 1).with_roles_in(tier_of.into());
+            layout.with_added_roles(&[&founding[..], &[added]].concat()).map(|layout| layout.tier_with(4))
+        };
+        let added = [(3, false), (3, true), (5, false), (5, true), (7, false)];
+        assert_eq!(added.map(|it| tier([0, 1, 2, 3], it)), [Ok(0), Ok(3), Ok(1), Ok(1), Err(4)]);
+        assert_eq!([[0, 1, 0, 0], [0, 1, 2, 0], [0, 1, 2, 2]].map(|it| tier(it, (3, true))), [Ok(0), Ok(0), Ok(2)]);
     }
 
     #[test]

@@ -47,6 +47,7 @@ impl Node {
             layout.recuts.starts_with(&known.recuts) && layout.seed == known.seed && layout.nodes >= known.nodes,
             "a layout only adds to the one before"
         );
+        assert_eq!(layout.tier_of_added, known.tier_of_added, "no role changes its tier");
         assert!(layout.recuts.iter().all(|recut| !recut.votes.is_empty()), "a node is given only decided recuts");
         let (env, caller) = (&mut self.env, &mut self.caller);
         env.follow_layout(layout);

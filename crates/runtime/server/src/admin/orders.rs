@@ -138,7 +138,8 @@ impl Orders {
 
     fn adopt(&mut self, map: &Map, peers: &mut Peers) {
         let Some(cluster) = self.after(map) else { return };
-        let layout = Layout { seed: self.layout.seed, ..cluster.map.as_ref().expect("it follows one").layout() };
+        let (seed, tier_of_added) = (self.layout.seed, self.layout.tier_of_added.clone());
+        let layout = Layout { seed, tier_of_added, ..cluster.map.as_ref().expect("it follows one").layout() };
         if layout.recuts.len() > self.layout.recuts.len() || cluster.nodes != self.cluster.nodes {
             tracing::info!(version = layout.version, "took a new map");
         }

@@ -23,8 +23,14 @@ pub const REFUNDS: &str =
 pub fn by_cluster(existing: &Existing, admin: &Admin) -> Result<Vec<Needed>> {
     let (running, mut all) = (Running::even_while_moving(admin)?, BTreeMap::new());
     for version in BTreeSet::from_iter(newest(&running).into_iter().chain(running.served())) {
+        let loaded = running.load(version)?;
+        // No node is named after a role that an edit has added. Only a version from before the founding has no layout.
+        let layout = loaded.layout_in(admin.cluster).ok();
+        let host = |role| {
+            layout.as_ref().and_then(|it| it.roles_in(it.tier_with(role as u16)).next()).map_or(role, usize::from)
+        };
         all.extend(
-            by_program(&running.load(version)?.program)
+            by_program(&loaded.program, host)
                 .into_iter()
                 .map(|it| ((it.reconciliation, it.only_after, it.role.clone()), it)),
         );
@@ -93,7 +99,8 @@ fn upgrade_to(version: u64) -> Needed {
     }
 }
 
-fn by_program(program: &Program) -> Vec<Needed> {
+/// `host` gives a role whose nodes run the given one.
+fn by_program(program: &Program, host: impl Fn(RoleId) -> RoleId) -> Vec<Needed> {
     let mut all = Vec::new();
     let is_recounted = |counter| {
         let mut steps = program.requests.iter().flat_map(|request| request.flow.all_steps());
@@ -101,7 +108,7 @@ fn by_program(program: &Program) -> Vec<Needed> {
     };
     for request in &program.requests {
         let mut need = |reconciliation, role: RoleId, name: String, advice: String| {
-            let role = program.roles[role].name.clone();
+            let role = program.roles[host(role)].name.clone();
             let risk = follows_calls(program, reconciliation).then(|| REFUNDS.into());
             all.push(Needed { reconciliation: Some(reconciliation), role, name, advice, only_after: None, risk })
         };
@@ -229,7 +236,7 @@ mod tests {
     #[test]
     fn each_call_take_seal_and_erasure_needs_its_reconciliation_at_the_role_that_could_forget_it() {
         let needed = |text| {
-            let all = by_program(&becalm_resolve::resolve(text).unwrap());
+            let all = by_program(&becalm_resolve::resolve(text).unwrap(), |role| role);
             Vec::from_iter(BTreeSet::from_iter(all.iter().map(|it| format!("{} at {}", it.name, it.role)))).join(", ")
         };
         let hall = r#"

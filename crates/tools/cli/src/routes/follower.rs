@@ -11,13 +11,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use becalm_agent::Agents;
 use becalm_cluster::{Cluster, Map, Node};
-use becalm_ir::Program;
 use becalm_operate::admin::Admin;
 use becalm_operate::routing::RoutingMap;
 
 use super::names::Names;
 use crate::cluster::Existing;
-use crate::load::load_leniently;
+use crate::load::{self, Loaded, load_leniently};
 use crate::terminal::printable;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -42,7 +41,7 @@ pub struct Follower<'a> {
     /// The latest map that the agents have given.
     map: Option<Arc<Map>>,
     /// The program that most nodes serve, after its version.
-    served: Option<(u64, Program)>,
+    served: Option<(u64, Loaded)>,
     names: Names,
     looks: usize,
     last_heard: Instant,
@@ -85,10 +84,9 @@ impl<'a> Follower<'a> {
     fn look(&mut self) -> Result<RoutingMap> {
         self.looks += 1;
         let cluster = self.cluster()?;
-        let mut map = match &self.source.program {
-            Some(path) => RoutingMap::of(&cluster, &load_leniently(path)?.program),
-            None => RoutingMap::of(&cluster, self.program(&cluster)?),
-        }?;
+        let given = self.source.program.as_deref().map(load_leniently).transpose()?;
+        let loaded = given.as_ref().map_or_else(|| self.program(&cluster), Ok)?;
+        let mut map = RoutingMap::of(&cluster, &loaded.program, &loaded.layout_in(&cluster)?)?;
         self.names.resolve(&mut map.gateways);
         Ok(map)
     }
@@ -125,7 +123,7 @@ impl<'a> Follower<'a> {
         Ok(cluster)
     }
 
-    fn program(&mut self, cluster: &Cluster) -> Result<&Program> {
+    fn program(&mut self, cluster: &Cluster) -> Result<&Loaded> {
         let (admin, known) = (Admin::new(cluster, TIMEOUT)?, self.served.as_ref().map(|served| served.0));
         if known.is_none() || admin.deployed_at(self.informant(cluster)?).is_some_and(|it| Some(it.serves) != known) {
             let mut servers = BTreeMap::<_, Vec<_>>::new();
@@ -134,7 +132,8 @@ impl<'a> Follower<'a> {
             }
             let most = servers.into_iter().max_by_key(|(_, nodes)| nodes.len());
             if let Some((version, nodes)) = most.filter(|most| Some(most.0) != known) {
-                let program = becalm_resolve::resolve(&admin.source(nodes[0], version)?).ok();
+                let program =
+                    load::Source { path: PathBuf::new(), text: admin.source(nodes[0], version)? }.load_quietly();
                 self.served = Some((version, program.context("this release cannot read the nodes' program")?));
             }
         }

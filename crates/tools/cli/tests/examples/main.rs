@@ -2,6 +2,7 @@
 
 mod accepted_edits;
 #[cfg(target_os = "linux")]
+mod added_roles;
 mod admin_tls;
 #[cfg(target_os = "linux")]
 mod backups;

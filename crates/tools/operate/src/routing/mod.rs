@@ -68,11 +68,10 @@ pub struct Cell {
 }
 
 impl RoutingMap {
-    pub fn of(cluster: &Cluster, program: &Program) -> Result<RoutingMap> {
-        let layout = cluster.layout(&Vec::from_iter(program.roles.iter().map(|it| (it.name.as_str(), it.replicas))))?;
+    pub fn of(cluster: &Cluster, program: &Program, layout: &Layout) -> Result<RoutingMap> {
         let (ids, nodes): (Vec<_>, Vec<_>) = cluster.http_nodes().unzip();
         let mut tiers = vec![Vec::new(); layout.tiers.len()];
-        for cell in cluster.cells(&layout) {
+        for cell in cluster.cells(layout) {
             let gateways = cell.gateways.iter().map(|id| ids.binary_search(id).expect("it serves HTTP")).collect();
             let (first, last) = (cell.partitions.start, cell.partitions.end - 1);
             tiers[usize::from(cell.shard.tier)].push(Cell { first, last, gateways });
@@ -90,7 +89,7 @@ impl RoutingMap {
             partitions: PARTITIONS,
             https: cluster.https.is_some(),
             gateways: gateways.collect(),
-            routes: program.requests.iter().map(|request| Route::of(program, request, &layout)).collect(),
+            routes: program.requests.iter().map(|request| Route::of(program, request, layout)).collect(),
             tiers,
         })
     }

@@ -100,7 +100,7 @@ impl<'s> Scenario<'s> {
         let random = &mut Random::of(&[seed]);
         let variants = under_test.variants_for(seed, options);
         let variant = &variants[if options.calm { 0 } else { random.below(variants.len()) }];
-        let shape = Shape::draw(seed, &variant.program.roles, options).with_room_for_new_roles(variant);
+        let shape = Shape::draw(seed, &variant.program.roles, options);
         let (layout, http_nodes) = layout(random, shape, variant, options);
         let usual = Tuning { longest_deadline: LONGEST_DEADLINE, ..Tuning::default() };
         let (tuning, profile) =
@@ -322,5 +322,7 @@ fn layout(random: &mut Random, mut shape: Shape, variant: &Variant, options: &Op
         http_nodes.extend(ids.by_ref().take(gateways));
     }
     let layout = Layout::new(1, 0, tiers, ids.start as usize, |tier| shape.groups[usize::from(tier)]);
-    (layout.with_roles_in(shape.tier_of), http_nodes)
+    let roles = variant.served(variant.last_release()).schema.roles;
+    let roles = Vec::from_iter(roles.iter().map(|role| (role.replicas, role.coordinated)));
+    (layout.with_roles_in(shape.tier_of).with_added_roles(&roles).expect("the edits were accepted"), http_nodes)
 }

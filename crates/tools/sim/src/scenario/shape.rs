@@ -8,7 +8,6 @@ use becalm_node::{MAX_GROUPS, NodeId, TierId};
 
 use crate::Options;
 use crate::random::Random;
-use crate::under_test::Variant;
 
 const STREAM: u64 = 3;
 const STREAM_OF_TIERS: u64 = 0x7135;
@@ -47,18 +46,6 @@ impl Shape {
         let drawn = [Fronts::None, Fronts::Some, Fronts::SomeAlone, Fronts::All][random.weighted(&[6, 2, 1, 1])];
         let fronts = options.fronts.unwrap_or(if options.calm { Fronts::None } else { drawn });
         Shape { tier_of, groups, fronts: if roles == 0 { Fronts::None } else { fronts }, random }
-    }
-
-    /// A new role joins the first tier. If it needs Raft groups and that has none, all roles that can do so share their nodes.
-    pub fn with_room_for_new_roles(mut self, variant: &Variant) -> Shape {
-        let (roles, added) =
-            (variant.schema.roles, &variant.served(variant.last_release()).schema.roles[self.tier_of.len()..]);
-        let has_groups = roles.iter().zip(&self.tier_of).any(|(role, &tier)| tier == 0 && role.coordinated);
-        if !has_groups && added.iter().any(|role| role.coordinated) {
-            self.tier_of =
-                tiers(0, &variant.program.roles, &Options { combine: true, calm: true, ..Options::default() });
-        }
-        self
     }
 
     pub fn has_gateways(&self) -> bool {

@@ -169,7 +169,8 @@ impl World<'_> {
         let version = self.scenario.variant.build(self.machines[id as usize].release);
         let code = if is_optimised { version.optimised } else { version.unoptimised };
         let layout = &self.layout;
-        let roles = layout.shard_and_index(id).into_iter().flat_map(|(shard, _)| layout.roles_in(shard.tier));
+        let shard = layout.shard_and_index(id).map(|(shard, _)| shard);
+        let roles = (0..).take(code.roles.len()).filter(|&role| shard.is_some_and(|it| layout.hosts(it, role)));
         let program = match Vec::from_iter(roles)[..] {
             [] => code.gateway,
             [role] => code.roles[usize::from(role)],
