@@ -18,7 +18,7 @@ use super::identity::{self, Identity, Label};
 use super::manifest::UNLISTED;
 use super::origin::Origin;
 use super::segment::Segment;
-use super::{image, memory_anchor};
+use super::{image, memory_anchor, migrate};
 
 pub struct Folder {
     path: PathBuf,
@@ -62,10 +62,8 @@ impl Folder {
                 "the data folder {name} {objection}; but nothing was ever written to it, so it is now this node's"
             );
         } else {
-            let writer =
-                identity.cluster_identity.carried.with_fingerprint(label.identity().cluster_identity.fingerprint);
-            *folder.locked_label() = writer.map_or(label.upgraded(), |clauses| label.upgraded().with_clauses(clauses));
-            if label.format() == DISK && writer.is_none() {
+            *folder.locked_label() = migrate::label(&label, &identity.cluster_identity.carried);
+            if folder.label().encode() == label.encode() {
                 return Ok(folder);
             }
             // An earlier release has not kept the memory anchor, which may be from an upgrade that was taken back. After
@@ -97,7 +95,7 @@ impl Folder {
     pub fn save_guards(&self, memory: &Memory) -> io::Result<()> {
         if self.locked_label().promised != *memory {
             self.relabel(|label| label.promised = memory.clone())?;
-            unless_missing(fs::remove_file(self.path.join(crate::old_file::FILE)))?;
+            unless_missing(fs::remove_file(self.path.join(migrate::LIFETIMES_FILE)))?;
         }
         Ok(())
     }

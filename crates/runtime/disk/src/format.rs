@@ -1,7 +1,7 @@
 //! How each batch of the log, and each checkpoint, names the disk format that it was written in.
 //!
 //! An upgrade rewrites neither, so a folder may hold both of any format from 18 on. So far every format has only added to
-//! the last, and all are read alike. A format that changes existing bytes must convert them here, by these tags.
+//! the last, and all are read alike. A format that changes existing bytes must convert them in [`crate::migrate`], by these tags.
 
 use std::io;
 
@@ -18,24 +18,13 @@ pub const TAG: u8 = {
     DISK as u8
 };
 
-/// The first format that has tags. A batch of format 18 begins with the variant of a record, which is below 6.
-const FIRST_TAGGED: u8 = 19;
-
-/// The node's own bytes in a batch of the log.
-pub fn untag(mut batch: Vec<u8>) -> io::Result<Vec<u8>> {
-    if batch.first().is_some_and(|&first| first >= FIRST_TAGGED) {
-        check("log", batch.remove(0))?;
-    }
-    Ok(batch)
-}
-
 pub fn check_store(tree: &Tree) -> io::Result<()> {
     tree.get(FORMAT_KEY)?.and_then(|tag| tag.first().copied()).map_or(Ok(()), |tag| check("store", tag))
 }
 
 /// Fails if a later release wrote this part of the folder, whose identity must then have come from an earlier copy. That is
 /// no damage, so the data stays where it is.
-fn check(part: &str, format: u8) -> io::Result<()> {
+pub fn check(part: &str, format: u8) -> io::Result<()> {
     if format <= TAG {
         return Ok(());
     }

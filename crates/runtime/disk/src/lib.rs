@@ -53,7 +53,7 @@ pub mod mailbox;
 mod manifest;
 mod memory_anchor;
 mod metrics;
-pub mod old_file;
+pub mod migrate;
 mod origin;
 mod overdue;
 pub mod pairings;
@@ -277,7 +277,7 @@ impl Disk {
         shared.ages().within = shared.options.erased_within.unwrap_or(Duration::MAX);
         let batches = log.replay(checkpoint).map({
             let shared = shared.clone();
-            move |batch| batch.and_then(format::untag).unwrap_or_else(|error| shared.give_up(&error))
+            move |batch| batch.and_then(migrate::untag).unwrap_or_else(|error| shared.give_up(&error))
         });
         let (store, batches) = (Box::new(Reader(shared.clone())), Box::new(batches));
         let recovered = Recovered { store, checkpoint, batches, anchor, continuity: anchors.continuity };

@@ -7,15 +7,12 @@
 //!
 //! A leader sends a bare key only once its group has recorded the pair. This file can keep it from recording one, and no more.
 
-mod format_18;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
 use becalm_cluster::{Endpoint, Key};
 use becalm_node::Secret;
-pub use format_18::check_against_format_18;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -83,6 +83,8 @@ bugs! {
     InheritedMergeIsForced,
     /// A forced recovery takes its survivor to have every decision of an operator's, as those up to format 25 could.
     TrustSurvivor,
+    /// A journal says nothing of the budget or the tags under which its workflow was admitted.
+    BudgetNotLogged,
     MergeIgnoresReservations,
     NoReservation,
     NoCheckForRoom,
@@ -147,7 +149,6 @@ mod enabled {
 
     thread_local! {
         static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
-        static HAS_OLD_NAMES: Cell<bool> = const { Cell::new(false) };
         static COVERAGE: RefCell<BTreeMap<&'static str, u64>> = const { RefCell::new(BTreeMap::new()) };
         static LARGEST_KEYS: RefCell<BTreeMap<TableId, (usize, Bytes)>> = const { RefCell::new(BTreeMap::new()) };
     }
@@ -163,18 +164,6 @@ mod enabled {
         let result = run();
         PLANTED.set(before);
         result
-    }
-
-    /// Makes workflows log their takes and folds as formats 18 and 19 did, for as long as `run` runs.
-    pub fn with_old_names<T>(run: impl FnOnce() -> T) -> T {
-        let before = HAS_OLD_NAMES.replace(true);
-        let result = run();
-        HAS_OLD_NAMES.set(before);
-        result
-    }
-
-    pub(crate) fn has_old_names() -> bool {
-        HAS_OLD_NAMES.get()
     }
 
     /// How often each rare path has run on this thread since the last call.
@@ -213,11 +202,6 @@ mod enabled {
 
 #[cfg(not(feature = "sim"))]
 pub(crate) const fn planted(_: Bug) -> bool {
-    false
-}
-
-#[cfg(not(feature = "sim"))]
-pub(crate) const fn has_old_names() -> bool {
     false
 }
 

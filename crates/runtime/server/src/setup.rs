@@ -228,7 +228,7 @@ impl NodeSetup {
         let served = self.program.versions().nth(self.served).expect("it is carried");
         let mut endpoints = Endpoint::all_of(served.schema, &self.settings[self.served]);
         endpoints.retain(|_| served.has_workflows_at(&self.layout, self.id));
-        pairings::check_against_format_18(data, self.secrets.hash_seed, &endpoints)
+        becalm_disk::migrate::check_bare_keys(data, self.secrets.hash_seed, &endpoints)
     }
 }
 

@@ -42,7 +42,7 @@ pub struct Manifest {
     pub(super) log: Vec<ImageFile>,
     /// The data folder's file of [pairings](crate::pairings), if it had one.
     pub(super) pairings: Option<Vec<u8>>,
-    /// Its file of [lifetimes](crate::old_file), which only earlier formats had.
+    /// Its file of [lifetimes](crate::migrate::LIFETIMES_FILE), which only earlier formats had.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) lifetimes: Option<Vec<u8>>,
 }

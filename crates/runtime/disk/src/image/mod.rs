@@ -44,7 +44,7 @@ use becalm_node::Position;
 
 use super::errors::damage;
 use super::files::{read_from_disk, unless_missing};
-use super::format;
+use super::migrate;
 pub use draft::Contents;
 pub use heir::Heir;
 pub use heirs::{HeirFolder, Heirs, Pace};
@@ -116,7 +116,7 @@ impl Image {
             file.check(&path.display(), bytes.len() as u64, xxhash_rust::xxh3::xxh3_128(&bytes))?;
             for batch in segment.records(&bytes) {
                 last += 1;
-                visit(last, format::untag(batch.to_vec())?)?;
+                visit(last, migrate::untag(batch.to_vec())?)?;
             }
         }
         if last != self.manifest.position {

@@ -100,7 +100,10 @@ impl Receiver {
         manifest::Manifest { version, bytes }.write(&store)?;
         sums::save(&store, manifest.files().filter_map(|file| Some((file.name.table()?, file.sum))))?;
         sync(&store)?;
-        manifest.lifetimes.iter().try_for_each(|bytes| write_durably(&folder.join(crate::old_file::FILE), bytes))?;
+        manifest
+            .lifetimes
+            .iter()
+            .try_for_each(|bytes| write_durably(&folder.join(crate::migrate::LIFETIMES_FILE), bytes))?;
         self.draft.install(&manifest.label, manifest.pairings.as_deref(), anchor)
     }
 

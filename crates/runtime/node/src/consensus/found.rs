@@ -106,7 +106,6 @@ fn record_of_recovery(log: &Log, term: Term) -> Vec<u8> {
         log.unapplied().map(RaftEntry::of).filter(|it| it.index > log.hard_state.commit && !it.membership);
     let mark = |change| match change {
         Change::Journal(workflow, _) => Some(encode(&Change::ForcedJournal(workflow))),
-        Change::OldJournal(number, _) => Some(encode(&Change::OldForcedJournal(number))),
         _ => None,
     };
     let marks = BTreeSet::from_iter(uncommitted.flat_map(|entry| decode_all(entry.data)).filter_map(mark));

@@ -1,11 +1,12 @@
 //! The Raft log as raft-rs reads it. It is all in memory; the node's own log and checkpoints make it durable.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use crate::wire::{RaftHardState, SnapshotMeta};
+use crate::wire::{RaftEntry, RaftHardState, SnapshotMeta};
 
 /// What an entry costs besides its data.
 const ENTRY_OVERHEAD: usize = 160;
@@ -65,6 +66,17 @@ impl Log {
 
     pub fn unapplied(&self) -> impl Iterator<Item = &Entry> {
         self.entries.range((self.applied - self.before.0) as usize..)
+    }
+
+    /// Gives `rewrite` the changes of each entry that has not been applied, in order, and keeps those that it returns.
+    pub fn rewrite_unapplied(&mut self, mut rewrite: impl FnMut(&[u8]) -> Cow<[u8]>) {
+        let unapplied = self.entries.range_mut((self.applied - self.before.0) as usize..);
+        for entry in unapplied.filter(|entry| !RaftEntry::of(entry).membership) {
+            if let Cow::Owned(data) = rewrite(&entry.data) {
+                self.bytes = self.bytes - entry.data.len() + data.len();
+                entry.data = data.into();
+            }
+        }
     }
 
     /// The applied entries after `index`, or `None` if some have been trimmed, or `index` has not been applied.

@@ -3,7 +3,8 @@
 use super::log::Log;
 use super::{Group, Resident};
 use crate::bytes::{decode, decode_all, encode};
-use crate::storage::key::hashes;
+use crate::migrate::{self, ChangeConverter};
+use crate::storage::key::{Keys, hashes};
 use crate::storage::{Disk, GroupRecord, Meta, UndoState};
 use crate::stored::Change;
 use crate::wire::{LogEnd, RaftEntry, SnapshotMeta};
@@ -44,16 +45,25 @@ impl Saved {
             GroupRecord::Entry(entry) => self.log.append(entry.to_raft()),
             GroupRecord::SnapshotMeta(snapshot_meta) => {
                 self.log.reset_to_snapshot(&snapshot_meta);
-                self.resident = Resident::decode(disk.keys, &snapshot_meta.resident);
+                self.resident = migrate::resident(disk.keys, &snapshot_meta.resident);
                 // The checkpoint of an empty log has a snapshot too, at index 0.
                 self.former.take_if(|_| snapshot_meta.index > 0);
             }
-            GroupRecord::Fetched(chunk) => {
+            GroupRecord::Fetched(mut chunk) => {
+                let changes = ChangeConverter::after(disk.keys, &Resident::default()).convert(&chunk.dedup_changes);
+                chunk.dedup_changes = changes.into_owned().into();
                 let has_log = self.has_log();
                 self.undo.store(disk, &mut self.resident, has_log, &chunk)
             }
             GroupRecord::Undo(undo) => self.undo = undo,
         }
+    }
+
+    /// Converts the entries that an earlier release logged. It must follow the replay of a start, before any entry is read.
+    pub fn migrate(&mut self, keys: Keys) {
+        let mut converter = ChangeConverter::after(keys, &self.resident);
+        self.log.rewrite_unapplied(|changes| converter.convert(changes));
+        self.former.iter_mut().for_each(|former| former.migrate(keys));
     }
 
     /// Whether the log shows a forced recovery of the group.

@@ -53,7 +53,7 @@ impl UndoState {
                 (*resident, self.cleared_below) = (Resident::default(), chunk.group_start);
             }
             self.whole_below = start_of_partition(chunk.hashes.end);
-            resident.apply(disk.keys, |key, value| cache.put(key, value), &chunk.dedup_changes);
+            resident.apply(|key, value| cache.put(key, value), &chunk.dedup_changes);
         }
         let undone_from = if is_kept { self.whole_below } else { 0 };
         for (key, value) in &chunk.writes {

@@ -60,7 +60,7 @@ fn source_groups<'a>(estate: &Estate<'a>) -> Vec<SourceGroup<'a>> {
             for record in &records {
                 match decode(record) {
                     GroupRecord::SnapshotMeta(snapshot) => {
-                        group.resident = Resident::decode(estate.keys, &snapshot.resident)
+                        group.resident = crate::migrate::resident(estate.keys, &snapshot.resident)
                     }
                     GroupRecord::Undo(undo) => group.undo = undo,
                     // A member that has voted has applied its whole log, and has no other.

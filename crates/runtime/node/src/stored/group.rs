@@ -8,31 +8,32 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::journal::JournalEntry;
 use super::journals::Journals;
-use super::key::Keys;
-use super::{DedupTable, OperationId, Sender, Senders, Watermark};
+use super::{DedupTable, OperationId, Senders, Watermark};
 use crate::bytes::{decode_all, encode, put, undecodable};
 use crate::prefetch::GROUP;
-use crate::{Bytes, GroupId, OperationNumber, Partition, Term, WorkflowId, WorkflowNumber};
+use crate::{Partition, Term, WorkflowId};
 
-/// The variants whose names begin with `Old` are those of formats 18 and 19, which named no partition. Logs may still have
-/// them, and each is applied as the variant that has the rest of its name.
+/// Keeps the position of a variant that is no longer written. No bytes decode as one.
+#[derive(Serialize, Deserialize)]
+pub enum Unused {}
+
+/// The unused positions are those of variants that [`crate::migrate`] converts.
 #[derive(Serialize, Deserialize)]
 pub enum Change<'a> {
     /// Writes a stored key. An empty value stands for none.
     Put(#[serde(with = "serde_bytes")] &'a [u8], #[serde(with = "serde_bytes")] &'a [u8]),
-    OldJournal(WorkflowNumber, #[serde(with = "serde_bytes")] &'a [u8]),
-    OldEnd(WorkflowNumber),
+    Unused1(Unused),
+    Unused2(Unused),
     /// Replaces all of an operation's deduplication records.
     Dedup(OperationId, #[serde(with = "serde_bytes")] &'a [u8]),
-    OldWatermark(GroupId, Watermark),
+    Unused4(Unused),
     /// The number of suspended workflows, and their weight.
     Suspended(u64, u64),
     Calendar(CalendarState),
     /// A forced recovery has founded the group again, in this term.
     Forced(Term),
-    OldForcedJournal(WorkflowNumber),
+    Unused8(Unused),
     /// The recovery in this term had only data that may be old. Since format 26 every recovery says so.
     ForcedFromOldData(Term),
     /// Adds to a workflow's resident journal.
@@ -102,17 +103,16 @@ pub struct Recoveries {
 
 /// How an encoded [`Resident`] begins. The changes follow that make the rest of it.
 ///
-/// Formats 18 and 19 had nothing but this. Later ones leave its collections empty.
+/// Its empty lists keep the positions of collections that [`crate::migrate`] converts.
 #[derive(Default, Serialize, Deserialize)]
-pub struct ResidentHead {
-    journals: BTreeMap<WorkflowNumber, Bytes>,
-    dedup_records: BTreeMap<GroupId, (Watermark, BTreeMap<OperationNumber, Bytes>)>,
+struct Head {
+    unused_before: [Vec<Unused>; 2],
     suspended: u64,
     suspended_weight: u64,
     calendar: CalendarState,
     forced_in: Term,
     forced_from_old_data_in: Term,
-    forced_journals: BTreeSet<WorkflowNumber>,
+    unused_after: Vec<Unused>,
 }
 
 /// Where one of the group's calendars stands.
@@ -140,7 +140,7 @@ impl CalendarState {
 
 impl Resident {
     /// Applies a Raft entry. `write` is given the stored keys that it changes, and their values.
-    pub fn apply<'a>(&mut self, keys: Keys, mut write: impl FnMut(&'a [u8], &'a [u8]), entry: &'a [u8]) {
+    pub fn apply<'a>(&mut self, mut write: impl FnMut(&'a [u8], &'a [u8]), entry: &'a [u8]) {
         let (mut changes, mut group) = (decode_all(entry), Vec::with_capacity(GROUP));
         loop {
             group.extend(changes.by_ref().take(GROUP));
@@ -148,7 +148,7 @@ impl Resident {
                 return;
             }
             group.iter().for_each(|change| self.prefetch_for(change));
-            group.drain(..).for_each(|change| self.apply_change(keys, &mut write, change));
+            group.drain(..).for_each(|change| self.apply_change(&mut write, change));
         }
     }
 
@@ -160,7 +160,7 @@ impl Resident {
         }
     }
 
-    fn apply_change<'a>(&mut self, keys: Keys, write: &mut impl FnMut(&'a [u8], &'a [u8]), change: Change<'a>) {
+    fn apply_change<'a>(&mut self, write: &mut impl FnMut(&'a [u8], &'a [u8]), change: Change<'a>) {
         match change {
             Change::Put(key, value) => write(key, value),
             Change::Journal(workflow, entries) => self.journals.append(workflow, entries),
@@ -189,24 +189,7 @@ impl Resident {
             Change::ForcedJournal(workflow) => {
                 self.forced_journals.extend(self.journals.get(&workflow).map(|_| workflow))
             }
-            Change::OldJournal(number, entries) => {
-                self.apply_change(keys, write, Change::Journal(self.old_id(keys, number, entries), entries))
-            }
-            Change::OldEnd(number) => self.apply_change(keys, write, Change::End(self.old_id(keys, number, &[]))),
-            Change::OldForcedJournal(number) => {
-                self.apply_change(keys, write, Change::ForcedJournal(self.old_id(keys, number, &[])))
-            }
-            Change::OldWatermark(group, watermark) => self.dedup_records.raise(&Sender::only(group), &watermark),
         }
-    }
-
-    /// The workflow that an old change means by this number, when no two of a group's had the same. If it has no journal
-    /// yet, these `entries` begin with its admission. Otherwise nothing can be replayed, and any partition will do.
-    fn old_id(&self, keys: Keys, number: WorkflowNumber, entries: &[u8]) -> WorkflowId {
-        self.journals.first_with(number).unwrap_or_else(|| match decode_all(entries).next() {
-            Some(JournalEntry::Admitted(admission)) => WorkflowId { number, partition: keys.partition(&admission.key) },
-            _ => WorkflowId { number, partition: 0 },
-        })
     }
 
     /// The forced recoveries of each run of the group's partitions, by where it begins. The first begins at 0.
@@ -217,15 +200,9 @@ impl Resident {
 
     pub fn encode(&self) -> Vec<u8> {
         let Resident { suspended, suspended_weight, calendar, forced_in, forced_from_old_data_in, .. } = *self;
-        let empty = ResidentHead::default();
-        let mut out = encode(&ResidentHead {
-            suspended,
-            suspended_weight,
-            calendar,
-            forced_in,
-            forced_from_old_data_in,
-            ..empty
-        });
+        let empty = Head::default();
+        let mut out =
+            encode(&Head { suspended, suspended_weight, calendar, forced_in, forced_from_old_data_in, ..empty });
         // A node does nothing else meanwhile, and there may be tens of megabytes.
         let (journals, dedup_changes) = (self.journals.sorted(), self.dedup_records.as_changes());
         out.reserve(
@@ -250,34 +227,17 @@ impl Resident {
         out
     }
 
-    pub fn decode(keys: Keys, bytes: &[u8]) -> Resident {
-        let (head, rest) = ResidentHead::split(bytes).unwrap_or_else(|| undecodable("a group's resident state"));
-        let ResidentHead { suspended, suspended_weight, calendar, forced_in, forced_from_old_data_in, .. } = head;
-        let empty = Resident::default();
-        let mut resident =
-            Resident { suspended, suspended_weight, calendar, forced_in, forced_from_old_data_in, ..empty };
-        for change in head.changes().chain(decode_all(rest)) {
-            resident.apply_change(keys, &mut |_, _| unreachable!("a resident state has no stored keys"), change);
-        }
+    pub fn decode(bytes: &[u8]) -> Resident {
+        let (mut resident, changes) = Resident::split(bytes).unwrap_or_else(|| undecodable("a group's resident state"));
+        resident.apply(|_, _| unreachable!("a resident state has no stored keys"), changes);
         resident
     }
-}
 
-impl ResidentHead {
-    /// The head of an encoded [`Resident`], and the encoded changes that follow it.
-    pub fn split(bytes: &[u8]) -> Option<(ResidentHead, &[u8])> {
-        postcard::take_from_bytes(bytes).ok()
-    }
-
-    /// What the head's own collections hold.
-    pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
-        let journals = self.journals.iter().map(|(&number, entries)| Change::OldJournal(number, entries));
-        let forced = self.forced_journals.iter().copied().map(Change::OldForcedJournal);
-        let dedup_records = self.dedup_records.iter().flat_map(|(&group, (watermark, records))| {
-            let id = move |number| OperationId { sender: Sender::Group(group), number };
-            let records = records.iter().map(move |(&number, record)| Change::Dedup(id(number), record));
-            std::iter::once(Change::OldWatermark(group, watermark.clone())).chain(records)
-        });
-        journals.chain(forced).chain(dedup_records)
+    /// Decodes only the beginning of what [`Resident::encode`] gives, and returns the encoded changes that make the rest.
+    pub fn split(bytes: &[u8]) -> Option<(Resident, &[u8])> {
+        let (head, changes) = postcard::take_from_bytes(bytes).ok()?;
+        let Head { suspended, suspended_weight, calendar, forced_in, forced_from_old_data_in, .. } = head;
+        let empty = Resident::default();
+        Some((Resident { suspended, suspended_weight, calendar, forced_in, forced_from_old_data_in, ..empty }, changes))
     }
 }

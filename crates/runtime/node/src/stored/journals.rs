@@ -34,11 +34,6 @@ impl Journals {
         }
     }
 
-    /// The first workflow with this number, in any partition.
-    pub fn first_with(&self, number: WorkflowNumber) -> Option<WorkflowId> {
-        self.0.iter_hash(hash(number)).map(|it| it.0).filter(|id| id.number == number).min()
-    }
-
     /// The journals in the order of their workflows, which is the same at every replica.
     pub fn sorted(&self) -> Vec<(WorkflowId, &Bytes)> {
         let mut all = Vec::from_iter(self.0.iter().map(|(id, journal)| (*id, journal)));
@@ -90,7 +85,6 @@ mod tests {
                     map.remove(&id);
                 }
                 assert_eq!((journals.get(&id), journals.len()), (map.get(&id), map.len()));
-                assert_eq!(journals.first_with(id.number), map.keys().copied().find(|it| it.number == id.number));
             }
             assert_eq!(journals.sorted(), Vec::from_iter(map.iter().map(|(&id, journal)| (id, journal))));
         }

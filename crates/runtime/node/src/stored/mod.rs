@@ -32,7 +32,7 @@ pub use answer::Answer;
 pub use checkpoint::{DIGEST_PARTS, Entries, Meta, SavedSweep};
 pub use dedup::DedupTable;
 pub use expiry::{Expiring, GONE, Marker, OrderedValue, Stamp};
-pub use group::{CalendarState, Change, DeadlineLeads, Recoveries, Resident, ResidentHead};
+pub use group::{CalendarState, Change, DeadlineLeads, Recoveries, Resident, Unused};
 pub use names::{Checklist, Counter, DedupRecord, Findings, Name, Pairing, Reconciliation, TakeRecords};
 pub use operation::{OperationId, Sender, Senders, Watermark};
 pub use phase::{Phase, SealPayload};

@@ -145,7 +145,7 @@ fn a_workflow_is_listed_for_an_operator_only_once_its_halt_is_committed() {
 
 #[test]
 fn a_workflow_of_an_earlier_format_logs_its_stop_at_its_first_replay() {
-    let mut cluster = sim_hooks::with_old_names(|| order(&SMALL, true));
+    let mut cluster = sim_hooks::with_planted(sim_hooks::Bug::BudgetNotLogged, || order(&SMALL, true));
     cluster.wait(60 * SECOND);
     // To a replay, this is a stop that its release did not log.
     COST.set((3, 2));
@@ -159,7 +159,7 @@ fn a_workflow_of_an_earlier_format_logs_its_stop_at_its_first_replay() {
 fn a_workflow_of_an_earlier_format_goes_on_with_the_largest_budget_in_the_build() {
     static ROLLED_BACK: Program = Program { earlier: &[&LARGE], ..SMALL };
     COST.set((3, 2));
-    let mut cluster = sim_hooks::with_old_names(|| order(&LARGE, false));
+    let mut cluster = sim_hooks::with_planted(sim_hooks::Bug::BudgetNotLogged, || order(&LARGE, false));
     cluster.stuck = None;
     run(&mut cluster, Some(&ROLLED_BACK));
     assert_eq!(listed(&mut cluster).waits_for, WaitsFor::Data);

@@ -168,16 +168,6 @@ fn a_leader_with_more_takes_than_it_can_list_never_seems_to_have_none_left() {
     assert_eq!(cluster.ask("count u"), format!("Units([{TAKES}])"));
 }
 
-fn with_a_take_of_format_18(away: &[NodeId]) -> Cluster {
-    becalm_node::sim_hooks::with_old_names(|| {
-        let mut cluster = stocked(1);
-        cluster.cut_off.extend(away);
-        cluster.send("book forgotten 1");
-        cluster.wait(3 * SECOND);
-        cluster
-    })
-}
-
 fn listed_takes(cluster: &Cluster) -> Vec<(NodeId, u64)> {
     let of = |node| cluster.status(node).forgotten_takes.into_iter().map(move |take| (node, take));
     cluster.nodes_of(1).into_iter().flat_map(of).collect()
@@ -185,7 +175,7 @@ fn listed_takes(cluster: &Cluster) -> Vec<(NodeId, u64)> {
 
 /// How many takes are listed, if a workflows' shard is recut into so many heirs, which then forget a take of format 18.
 fn old_takes_listed_after_a_recut(heirs: usize) -> usize {
-    let mut cluster = with_a_take_of_format_18(&[]);
+    let mut cluster = crate::old_names::with_a_held_take();
     cluster.wait(60 * SECOND);
     cluster.recut_into(1, heirs, 1);
     for shard in cluster.nodes_of(1).chunks(3) {
@@ -210,7 +200,7 @@ fn a_take_with_an_old_name_that_is_forgotten_after_a_split_is_listed() {
 
 #[test]
 fn a_shard_is_not_split_until_its_forgotten_take_with_an_old_name_is_settled() {
-    let mut cluster = with_a_take_of_format_18(&FLOWS[2..]);
+    let mut cluster = crate::old_names::with_a_take_that_a_replica_lacks();
     recover(&mut cluster, FLOWS);
     let [(leader, take)] = listed_takes(&cluster)[..] else { panic!("one take is listed") };
     let attempt = cluster.close(1, 2, 1).attempt;

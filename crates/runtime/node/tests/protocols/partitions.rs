@@ -7,8 +7,8 @@ use becalm_node::*;
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 use crate::edits::run;
 use crate::program::{role, ship, show};
-use crate::stocked;
 use crate::suspension::suspended;
+use crate::{old_names, stocked};
 
 const HALF: Partition = PARTITIONS as Partition / 2;
 
@@ -287,14 +287,7 @@ fn workflows_with_equal_numbers_are_suspended_woken_and_settled_apart() {
 fn a_take_that_format_19_began_is_not_made_again_and_its_hold_is_settled() {
     // After the longer wait, the workflow is suspended and its hold is in the store.
     for wait in [SECOND, 40 * SECOND] {
-        let mut cluster = stocked(3);
-        cluster.disconnect(&UNITS, &FLOWS);
-        sim_hooks::with_old_names(|| {
-            cluster.send("book old 1");
-            cluster.wait(SECOND);
-        });
-        cluster.cut_links.clear();
-        (0..=GATE).for_each(|node| cluster.start(node));
+        let mut cluster = old_names::with_an_unanswered_take();
         cluster.wait(5 * SECOND);
         cluster.send("book new 1");
         cluster.wait(wait);
@@ -309,23 +302,14 @@ fn a_take_that_format_19_began_is_not_made_again_and_its_hold_is_settled() {
 
 #[test]
 fn a_suspended_fold_that_format_19_began_is_made_once() {
-    let mut cluster = sim_hooks::with_old_names(|| with_suspended_folds(300));
-    (0..=GATE).for_each(|node| cluster.start(node));
+    let mut cluster = old_names::with_suspended_folds();
     assert_each_is_folded_once(&mut cluster, 300);
 }
 
 #[test]
 fn a_forgotten_take_that_format_19_began_is_listed_and_released_and_one_with_an_owner_is_not() {
-    for wait in [SECOND, 40 * SECOND] {
-        let mut cluster = stocked(2);
-        sim_hooks::with_old_names(|| {
-            cluster.send("book known 1");
-            cluster.wait(wait);
-            cluster.cut_off.insert(FLOWS[2]);
-            cluster.wait(3 * SECOND);
-            cluster.send("book forgotten 1");
-            cluster.wait(wait);
-        });
+    for are_suspended in [false, true] {
+        let mut cluster = old_names::with_a_known_take_and_one_that_a_replica_lacks(are_suspended);
         FLOWS[..2].iter().for_each(|&node| cluster.restart_with(node, Default::default()));
         cluster.cut_off.clear();
         cluster.found(FLOWS[2]);

@@ -4,7 +4,7 @@ use becalm_node::*;
 
 use crate::cluster::{Cluster, FLOWS, GATE, SETS, UNITS};
 use crate::partitions::{free, key_in, two_counters, with_suspended_folds};
-use crate::stocked;
+use crate::{old_names, stocked};
 
 fn total(cluster: &Cluster, tier: TierId, figure: &str) -> u64 {
     cluster.nodes_of(tier).into_iter().step_by(3).map(|node| cluster.figure(node, figure)).sum()
@@ -174,8 +174,7 @@ fn a_merge_moves_to_the_store_the_part_of_a_hold_that_another_sources_watermark_
 #[test]
 fn suspended_folds_under_new_names_or_old_are_made_once_whichever_tier_is_split_and_merged() {
     for (tier, is_old) in [(1, false), (2, false), (1, true), (2, true)] {
-        let make = || with_suspended_folds(300);
-        let mut cluster = if is_old { sim_hooks::with_old_names(make) } else { make() };
+        let mut cluster = if is_old { old_names::with_suspended_folds() } else { with_suspended_folds(300) };
         (0..=GATE).for_each(|node| cluster.start(node));
         cluster.wait(5 * SECOND);
         cluster.recut_into(tier, 3, 2);
@@ -188,11 +187,8 @@ fn suspended_folds_under_new_names_or_old_are_made_once_whichever_tier_is_split_
 
 #[test]
 fn a_take_that_format_19_began_puts_off_a_recut_until_it_is_suspended_and_an_heir_then_releases_it() {
-    let mut cluster = stocked(3);
-    sim_hooks::with_old_names(|| {
-        cluster.send("book old 1");
-        cluster.wait(SECOND);
-    });
+    let mut cluster = old_names::with_a_held_take();
+    cluster.wait(5 * SECOND);
     cluster.close(1, 2, 1);
     assert!(
         matches!(cluster.status(FLOWS[0]).recut, RecutState::Refused { why, .. } if why.contains("earlier release"))

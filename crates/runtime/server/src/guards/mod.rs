@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use becalm_cluster::guards::{Consents, Guards, Memory, Serving, Shortfall, Verdict};
-use becalm_disk::old_file;
+use becalm_disk::migrate;
 use becalm_node::{Micros, Node, NodeId, Restraints, SECOND, Status, Time, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -77,7 +77,7 @@ impl Keeper {
             let mut memory = disk.guards();
             if memory.is_empty() {
                 let within = setup.erased_within().map(|within| within.as_secs());
-                memory.state(&old_file::read(folder, served, &terms, within)?, &Consents::default(), None);
+                memory.state(&migrate::read_lifetimes(folder, served, &terms, within)?, &Consents::default(), None);
             }
             state.change(|own| *own = memory);
         }

@@ -2,10 +2,8 @@
 
 use super::*;
 use crate::bytes::{decode_all, encode};
-use crate::stored::journal::{Admission, JournalEntry};
-use crate::stored::key::Keys;
-use crate::stored::{CalendarState, Resident};
-use crate::{Bytes, GroupId, Partition, Shard, Term, WorkflowId, WorkflowNumber};
+use crate::stored::Resident;
+use crate::{GroupId, Partition, Shard};
 
 const GROUP: GroupId = GroupId { shard: Shard { tier: 1, index: 300 }, index: 2 };
 
@@ -74,7 +72,7 @@ fn runs_of_senders_behave_as_if_each_sender_were_apart() {
             table.raise(&senders, &watermark);
 
             let encoded = Resident { dedup_records: table.clone(), ..Resident::default() }.encode();
-            let copy = Resident::decode(Keys::of_one_shard(), &encoded).dedup_records;
+            let copy = Resident::decode(&encoded).dedup_records;
             assert!(
                 copy.watermarks == table.watermarks
                     && sorted(copy.records.within(0..u128::MAX)).eq(sorted(table.records.within(0..u128::MAX)))
@@ -91,39 +89,4 @@ fn an_operation_that_is_named_by_its_group_has_the_bytes_that_it_had_in_format_1
     assert_eq!(named(Sender::Group(GROUP)), encode(&(GROUP, 9u64)));
     assert_eq!(named(Sender::Group(GROUP)), [1, 0xac, 2, 2, 9]);
     assert_eq!(named(Sender::Partition(1, 300)), [1, 0xac, 2, 255, 9]);
-}
-
-#[test]
-fn a_resident_state_of_format_18_and_the_entries_that_follow_it_are_given_partitions() {
-    let (keys, empty) = (Keys::of_one_shard(), Bytes::default);
-    let admitted = |key: &[u8]| {
-        let (key, secrets) = (key.into(), Vec::new());
-        encode(&JournalEntry::Admitted(Admission {
-            step: 0,
-            version: 1,
-            key,
-            identity: empty(),
-            event: empty(),
-            secrets,
-        }))
-    };
-    let journals = vec![(8u64, Bytes(admitted(b"a"))), (16, Bytes(admitted(b"b")))];
-    let dedup_records = vec![(GROUP, watermark(50, &[7]), vec![(7u64, Bytes(b"record".into()))])];
-    let old = encode(&(journals, dedup_records, 3u64, 4u64, CalendarState::default(), Term(5), Term(6), vec![8u64]));
-    let mut resident = Resident::decode(keys, &old);
-    // These are the variants 1, 1, 2 and 8.
-    let (halted, third) = (encode(&JournalEntry::Halted), admitted(b"c"));
-    let entry = encode(&((1u8, 8u64, &halted), (1u8, 24u64, &third), (2u8, 16u64), (8u8, 24u64)));
-    resident.apply(keys, |_, _| panic!("it writes no key"), &entry);
-
-    let resident = Resident::decode(keys, &resident.encode());
-    let workflow = |number, key| WorkflowId { number: WorkflowNumber(number), partition: keys.partition(key) };
-    let expected = [(workflow(8, b"a"), Bytes([admitted(b"a"), halted].concat())), (workflow(24, b"c"), Bytes(third))];
-    assert!(resident.forced_journals.iter().eq(expected.iter().map(|it| &it.0)));
-    assert_eq!(resident.journals.sorted(), expected.each_ref().map(|(id, journal)| (*id, journal)));
-    let old_id = |number| OperationId { sender: Sender::Group(GROUP), number: OperationNumber(number) };
-    assert_eq!(resident.dedup_records.get(old_id(7)), b"record");
-    assert_eq!([6, 7, 50].map(|number| resident.dedup_records.is_spent(old_id(number))), [true, false, false]);
-    let Resident { suspended, suspended_weight, forced_in, forced_from_old_data_in, .. } = resident;
-    assert_eq!((suspended, suspended_weight, forced_in, forced_from_old_data_in), (3, 4, Term(5), Term(6)));
 }

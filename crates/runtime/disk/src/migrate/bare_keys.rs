@@ -12,7 +12,7 @@ use becalm_node::{Secret, secret_digest};
 use serde_json::{Deserializer, Value};
 
 /// Refuses a bare key that the log of a `folder` of format 18 does not show with its service's present address.
-pub fn check_against_format_18(folder: &Path, seed: u64, endpoints: &[Endpoint]) -> Result<()> {
+pub fn check_bare_keys(folder: &Path, seed: u64, endpoints: &[Endpoint]) -> Result<()> {
     if format_of(folder) != Some(18) {
         return Ok(());
     }
@@ -62,7 +62,7 @@ mod tests {
             .unwrap();
         let (address, settings) = (Some(format!("{url}/charges")), vec![("url", url)]);
         let endpoint = Endpoint { service: "charge", address, settings, secret: Some(("key", secret)) };
-        check_against_format_18(folder.path(), 1, &[endpoint]).is_ok()
+        check_bare_keys(folder.path(), 1, &[endpoint]).is_ok()
     }
 
     #[test]

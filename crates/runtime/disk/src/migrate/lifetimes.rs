@@ -7,12 +7,12 @@ use anyhow::{Context, Result};
 use becalm_cluster::guards::{ERASE_SECONDS, Promise, Terms};
 use becalm_node::Expiring;
 
-pub const FILE: &str = "lifetimes";
+pub const LIFETIMES_FILE: &str = "lifetimes";
 
 /// The durations that the file in this folder remembers. `terms` are the served version's, and `own` are the same with this
 /// node's settings, by which it would purge its files `within` so many seconds.
-pub fn read(folder: &Path, terms: &Terms, own: &Terms, within: Option<u64>) -> Result<Terms> {
-    let path = folder.join(FILE);
+pub fn read_lifetimes(folder: &Path, terms: &Terms, own: &Terms, within: Option<u64>) -> Result<Terms> {
+    let path = folder.join(LIFETIMES_FILE);
     let values: BTreeMap<String, u64> = crate::json_file::read(&path).with_context(|| {
         format!("cannot read {}. If the settings that give lifetimes are right, delete that file", path.display())
     })?;
@@ -42,8 +42,10 @@ fn the_old_file_gives_the_lifetimes_of_its_settings_and_the_time_to_erase_in() {
     let [idle, sealed, erased] = [Expiring::IdleKeys(1), Expiring::SealedKeys(1), Expiring::ErasedBytes(0)];
     let terms = Terms { version: 0, all: vec![term("idle", idle), term("new", sealed), term("within", erased)] };
     let folder = tempfile::tempdir().unwrap();
-    crate::json_file::write(&folder.path().join(FILE), &BTreeMap::from([("idle", 30), (ERASE_SECONDS, 7)])).unwrap();
-    let remembered = read(folder.path(), &terms, &terms.with_settings(|_| Some("2".into())), Some(120)).unwrap();
+    crate::json_file::write(&folder.path().join(LIFETIMES_FILE), &BTreeMap::from([("idle", 30), (ERASE_SECONDS, 7)]))
+        .unwrap();
+    let remembered =
+        read_lifetimes(folder.path(), &terms, &terms.with_settings(|_| Some("2".into())), Some(120)).unwrap();
     let promises = Vec::from_iter(remembered.all.into_iter().map(|term| term.promise));
     assert_eq!(promises, [Promise::Seconds(idle, 1800), Promise::Seconds(erased, 7)]);
 }
