@@ -42,3 +42,6 @@ A tester ran four examples with rules or thresholds under faults, on real proces
 
 ## Its seeds no longer show it
 The fix of [bug 2020](2020-vote-outlives-a-reverted-disk.md) moved the simulator's schedules. The test's four seeds now keep the target, and so did 77 more that were tried. Nothing was mended, so the bug stays listed, and the test must now pass.
+
+## It is still there
+A trial that only shortened each packet's header brought it back in seed 246669, where 202 of 234 clients were prompt. The same build kept the target in 127 fresh seeds with a dead shard. So the cause remains, and timing decides whether a seed shows it.

@@ -51,9 +51,13 @@ fn a_key_that_expiry_has_fenced_since_is_not_blamed_on_the_workflow_that_reopene
         assert_eq!(summary.failures, []);
     }
     // Any change of timing moves those two seeds off that path. This program takes it often.
-    let summary = survey(&programs::lingering(), 0..300, &Options::default(), programs::cores());
-    assert_eq!(summary.failures, []);
-    assert!(summary.counts.keys().any(|it| it.ends_with("frozen by expiry as their workflow ended")), "{summary}");
+    for (seeds, options) in [(0..300, Options::default()), (300..500, unoptimised)] {
+        let summary = survey(&programs::lingering(), seeds, &options, programs::cores());
+        assert_eq!(summary.failures, []);
+        let (_, seeds) = summary.counts.get("world: keys frozen by expiry as their workflow ended").unwrap_or(&(0, 0));
+        println!("{seeds} seeds took that path");
+        assert!(*seeds >= 2, "fewer seeds take that path than the two above did:\n{summary}");
+    }
 }
 
 /// The runtime's own tests plant the other two, which too few seeds show.

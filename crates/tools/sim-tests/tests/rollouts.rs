@@ -20,14 +20,14 @@ fn a_program_that_is_edited_twice_keeps_every_promise() {
 
 #[test]
 fn every_mistake_planted_in_an_edit_is_caught() {
-    for (under_test, seeds, promise) in [
-        (programs::variant_made_at_once(), 200, "nothing panics"),
-        (programs::field_folded_at_once(), 200, "a fold drops no field that it does not know"),
-        (programs::amount_edited(), 200, "a repeat under another version takes effect once"),
-        (programs::new_field_ignored(), 200, "no request is served in part"),
-        (programs::new_rule_not_swept(), 2000, "rules reach their fixed point"),
+    for (under_test, promise) in [
+        (programs::variant_made_at_once(), "nothing panics"),
+        (programs::field_folded_at_once(), "a fold drops no field that it does not know"),
+        (programs::amount_edited(), "a repeat under another version takes effect once"),
+        (programs::new_field_ignored(), "no request is served in part"),
+        (programs::new_rule_not_swept(), "rules reach their fixed point"),
     ] {
-        let failures = survey(&under_test, 0..seeds, &rolling_out(), programs::cores()).failures;
+        let failures = survey(&under_test, 0..200, &rolling_out(), programs::cores()).failures;
         assert_eq!(failures.first().map(|(_, violation)| violation.promise), Some(promise), "{failures:?}");
     }
 }
