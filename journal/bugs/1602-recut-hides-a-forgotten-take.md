@@ -18,7 +18,7 @@ After a recovery, a cluster that has been recut asks about nearly every key of e
 After a split, such an old take stayed held and unlisted. If one heir listed it, an operator could release the take of a workflow that is suspended in a sibling.
 
 Now a leader refuses a recut while it has found such a take, or has yet to finish its first search. `scale` shows the reason, and goes on after `reconcile takes`. The node refuses, and not the agent, whose last look may be old. It cannot tell a split from a merge, so it refuses both.
-`a_shard_is_not_split_until_its_forgotten_take_with_an_old_name_is_settled` failed before.
+`a_shard_is_not_split_until_its_forgotten_take_with_an_old_name_is_settled` replaces the expected failure.
 
 ## Still open
 The other order: a workflow of 0.1.0 or 0.2.0 is suspended with a take across a split, and a recovery then forgets that workflow, or its settlement. `a_take_with_an_old_name_that_is_forgotten_after_a_split_is_listed` is expected to fail.
