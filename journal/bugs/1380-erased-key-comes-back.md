@@ -31,8 +31,21 @@ Counting old states as audited would have lasted only until the next new disk. S
 
 If a shard is recovered from a replica that has lagged since before the upgrade, only `reconcile erase` brings back the old erasures that it missed, as in 0.4.0. Formats 22 and 23 wrote the old marker too, so their erasures no longer reach further states.
 
-## Still open
+## Erasures from before format 24
 Independent testing of that fix showed that an old erasure also spares a state which becomes erasable after the upgrade (`recoveries/edit_keeps_what_an_earlier_release_erased`). To tell the two apart, a group would have to store which states were erasable at its upgrade.
 
 Two ways with no new stored type were worked through, and neither holds. A replica knows which states it has seen become erasable, and could ask for the old markers then. But a verdict names a role's key and no state, so it would also take the key from the states that were spared, with facts that have been acknowledged since.
 And a group could widen its old markers at such an edit if no state had been spared, but nothing records whether one was. So the fix needs a verdict for each state, which is a new disk format. Until then `reconcile erase` takes those keys.
+
+### The edit now needs that, or a waiver
+`upgrade` counts the old markers, and refuses an edit that adds a state to an `erase` while there are any. `up` and a build by hand have no running cluster to ask.
+So a leader whose build carries such an edit goes once round its keys, and fails `status` for as long as it has an old marker. `reconcile erase` widens a marker, and `reconcile spare` changes the rest to a kind that is not reported.
+On data of 0.4.0, `upgrade` refused the edit, `status` failed after a build by hand, and passed once the key was erased again. The waiver is in each marker, so splits, new disks and backups keep it. The test is `old_erasures_are_reported_after_an_edit_…`.
+
+| Option | Why not |
+| --- | --- |
+| Widen every old marker at the edit | That deletes facts which were acknowledged in the states that 0.4.0 spared. |
+| A group stores which states were erasable at its upgrade, and gives verdicts for each other state | A restore of an old backup under the edited program would store the wrong set, in silence. |
+| The compiler asks for a further consent | It cannot know the data, so every cluster would need it, and it would become a habit. |
+
+Under `up` and by hand, the state serves those keys until the operator acts. The report ends with the build that no longer carries the earlier version.

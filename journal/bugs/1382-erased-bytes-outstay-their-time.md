@@ -54,3 +54,9 @@ It would also withdraw the manual's word that no edit can lengthen it.
 
 **That is no fault.** Such an edit would take no byte off a disk sooner. It would only end the report that bytes are late, for erasures that were acknowledged under the shorter time.
 `status` fails when the time is missed, and a split or a faster disk meets it again. A program that wants the choice writes a setting. So the expected failure that asked for the edit is deleted, and `no_flag_lets_an_edit_take_back_…` tests the refusal.
+
+## A retired state
+No disk has the lifetime of a state that 0.3.0 retired, so no node may choose when its keys go. `reconcile delete` takes the operator's word for it, and works for any retired state.
+Each replica ends the lattice keys with tombstones, so a peer's or an old disk's copy cannot bring one back. Each group removes its keys through its log, and leaves a marker for each value.
+It is refused while the state is in the newest or the served version, or may be in that of a workflow in flight. To wait until no build carries it would take three more edits.
+The test is `the_keys_of_a_retired_state_are_deleted_on_the_operators_word`, in place of the one that expected them to expire.

@@ -12,7 +12,8 @@ use becalm_syntax::Diagnostic;
 use std::collections::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
-pub(crate) fn table(state: &str) -> TableId {
+/// The id of the state with this first name.
+pub fn table(state: &str) -> TableId {
     1 + (xxh3_64(state.as_bytes()) % u64::from(TableId::MAX)) as TableId
 }
 

@@ -22,6 +22,7 @@ mod tokens;
 mod types;
 
 pub use describe::describe;
+pub use ids::table as table_id;
 
 use becalm_ir::{Program, Span, StateId, Type, VarId};
 use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};

@@ -5,7 +5,11 @@
 use crate::{Expiring, Micros, Program, RoleId, SECOND, TableId};
 
 #[derive(Default)]
-pub struct Lifespans(Vec<(TableId, Lifespan)>);
+pub struct Lifespans {
+    all: Vec<(TableId, Lifespan)>,
+    /// Each state that a role's `erase` reaches in one version, and spares in another.
+    pub made_erasable: Vec<(TableId, RoleId)>,
+}
 
 #[derive(Clone, Copy)]
 pub struct Lifespan {
@@ -29,12 +33,19 @@ impl Lifespans {
                 all.push((table, Lifespan { shortest, erased_at: is_erasable.then_some(lifetime.role) }));
             }
         }
-        Lifespans(all)
+        let is_spared = |&(table, role): &(TableId, RoleId)| {
+            program.versions().map(|it| it.schema).any(|schema| {
+                let has = |of| schema.lifetimes.iter().any(|it| it.of == of && it.role == role);
+                schema.table(table).is_some() && has(Expiring::ErasedBytes(role)) && !has(Expiring::IdleKeys(table))
+            })
+        };
+        let made_erasable = all.iter().filter_map(|it| Some((it.0, it.1.erased_at?))).filter(is_spared).collect();
+        Lifespans { all, made_erasable }
     }
 
     /// `None` if the state's keys are kept for ever.
     pub fn of(&self, table: TableId) -> Option<Lifespan> {
-        let all = self.0.iter().filter(|it| it.0 == table).map(|it| it.1);
+        let all = self.all.iter().filter(|it| it.0 == table).map(|it| it.1);
         all.reduce(|a, b| Lifespan { shortest: a.shortest.min(b.shortest), erased_at: a.erased_at.or(b.erased_at) })
     }
 

@@ -216,6 +216,7 @@ fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'s
         ("POST", "/corrections") => reconcile::correct(now, node, body),
         ("GET", target) if let Some(id) = target.strip_prefix("/findings?of=") => reconcile::findings(node, id),
         ("GET", target) if let Some(from) = target.strip_prefix("/keys?from=") => reconcile::keys(node, from),
+        ("POST", "/delete-retired") => reconcile::delete_retired(now, node, body),
         ("POST", "/commit-takes") => reconcile::commit_takes(now, node, body),
         ("POST", "/acknowledge-rollback") => acknowledge_rollback(node),
         ("POST", "/trust-disk") => {

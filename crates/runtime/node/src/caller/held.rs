@@ -3,6 +3,8 @@
 //! Each of its packets says that it is held. So a workflow's step is never ended by what such a shard has said, whichever
 //! replica said it, and however old the caller's own news was.
 
+use std::ops::Range;
+
 use super::work::{Exchange, SubRequest, by_group};
 use super::{Caller, RpcId, Work};
 use crate::bytes::decode;
@@ -74,6 +76,11 @@ impl Correction {
         let of_workflow = |role: RoleId, key| {
             env.schema.roles.get(usize::from(role))?.coordinated.then(|| env.config.layout.group_of(role, key))
         };
+        let of_page = |tier, hashes: &Range<u64>| {
+            let (layout, partition) = (&env.config.layout, partition_of_hash(hashes.start.try_into().ok()?));
+            let has_groups = env.schema.is_any_coordinated(layout.roles_in(tier));
+            (has_groups && !hashes.is_empty()).then(|| layout.group_at(tier, partition))
+        };
         match self {
             Correction::Lower { table, key, .. } | Correction::Show { table, key } => of_counter(*table, key),
             Correction::Set { table, key, .. } => {
@@ -81,9 +88,12 @@ impl Correction {
             }
             Correction::AddForgotten { table, increment, .. } => of_counter(*table, &increment.key),
             Correction::ListIncrements { table, hashes, .. } => {
-                let role = env.table(*table).filter(|it| it.kind == TableKind::Bounded && !hashes.is_empty())?.role;
-                let partition = partition_of_hash(hashes.start.try_into().ok()?);
-                Some(env.config.layout.group_at(env.config.layout.tier_with(role), partition))
+                let role = env.table(*table).filter(|it| it.kind == TableKind::Bounded)?.role;
+                of_page(env.config.layout.tier_with(role), hashes)
+            }
+            Correction::DeleteRetired { table, .. } if !env.is_retired_state(*table) => None,
+            Correction::DeleteRetired { replica, hashes, .. } | Correction::SpareOldErasures { replica, hashes } => {
+                of_page(env.config.layout.shard_and_index(*replica)?.0.tier, hashes)
             }
             Correction::LookFor(take) => of_counter(take.table, &take.key),
             Correction::MarkSealed { role, home, table, .. } => env.table(*table).and(of_workflow(*role, home)),

@@ -74,7 +74,6 @@ pub(super) fn list_increments(cx: &Context, table: TableId, hashes: Hashes, only
     if only_held && cx.env.held.is_none() {
         return Finding::Increments { stored: Vec::new(), end: hashes.end };
     }
-    let hashes = hashes.start..hashes.end.min(hashes.start + cx.disk.hashes_per_search());
     let is_wanted = |key: &[u8], _, _: &[u8]| Name::of_increment(key, table).is_some();
     let (found, end) = cx.disk.cache.search_hashes(Space::Group, hashes, BYTES_PER_PAGE, is_wanted);
     Finding::Increments { stored: found.iter().filter_map(|key| Name::of_increment(key, table)).collect(), end }

@@ -23,8 +23,6 @@ use crate::last_seen::RollbackDetector;
 use crate::storage_node::StorageNode;
 use crate::{Config, Decision, Effect, Incarnation, Input, Micros, Part, Program, Recovered, Time};
 
-pub use admin::keys::KeyPage;
-
 pub struct Node {
     env: Env,
     caller: Caller,

@@ -85,6 +85,8 @@ pub enum Marker {
     /// The group has decided that the key goes, while it was frozen under this token. A majority of the key's replicas may
     /// not know that yet.
     Expiring(FencingToken),
+    /// A [`Marker::ErasedInNamedStates`] of which an operator has accepted that it reaches no further state.
+    ErasedAndSpared([u8; 8]),
 }
 
 impl Marker {
@@ -95,7 +97,11 @@ impl Marker {
 
     /// The digest of the answer that this spares, if it is an erasure.
     pub fn eraser(self) -> Option<[u8; 8]> {
-        if let Marker::Erased(digest) | Marker::ErasedInNamedStates(digest) = self { Some(digest) } else { None }
+        if let Marker::Erased(digest) | Marker::ErasedInNamedStates(digest) | Marker::ErasedAndSpared(digest) = self {
+            Some(digest)
+        } else {
+            None
+        }
     }
 
     /// The marker of the expiry that has left this tombstone.

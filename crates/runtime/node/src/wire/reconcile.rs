@@ -40,6 +40,10 @@ pub enum Correction {
     ListIncrements { table: TableId, hashes: Range<u64>, only_held: bool },
     /// Stores an increment that a count includes, if a held counter has forgotten it. A trial only asks whether it has.
     AddForgotten { table: TableId, increment: Increment, is_trial: bool },
+    /// Deletes the first of a retired state's keys that have these hashes, in the groups of this replica's role.
+    DeleteRetired { table: TableId, replica: NodeId, hashes: Range<u64> },
+    /// Records, for the first erasures of format 23 or earlier that have these hashes, that they need reach no further state.
+    SpareOldErasures { replica: NodeId, hashes: Range<u64> },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -118,4 +122,22 @@ pub enum Finding {
     Added {
         units: u64,
     },
+    /// So many stored keys were changed, up to the hash `end`.
+    Swept {
+        count: u64,
+        end: u64,
+    },
+}
+
+/// A page of the keys that one replica stores.
+#[derive(Default, Serialize, Deserialize)]
+pub struct KeyPage {
+    /// The keys that have facts, units or a value, each after its state.
+    pub keys: Vec<(TableId, Bytes)>,
+    /// The `once`, the key and the identity of each request that has an answer.
+    pub requests: Vec<(StepId, Bytes, Bytes)>,
+    /// How many keys were erased before disk format 24, and have been neither erased again nor spared. Their names are gone.
+    pub old_erasures: u64,
+    /// The hash at which the next page begins, unless this is the shard's last.
+    pub next: Option<u64>,
 }

@@ -197,6 +197,54 @@ fn a_key_that_an_earlier_release_spared_stays_through_a_start_a_new_disk_and_a_r
 }
 
 #[test]
+fn old_erasures_are_reported_after_an_edit_that_they_miss_until_each_is_repeated_or_spared() {
+    static EDITED: [Program; 3] = [
+        Program { earlier: &[&SPARING[0]], ..ERASING[0] },
+        Program { earlier: &[&SPARING[1]], ..ERASING[1] },
+        Program { earlier: &[&SPARING[2]], ..ERASING[2] },
+    ];
+    let is_reported = |cluster: &mut Cluster| {
+        cluster.wait(10 * SECOND);
+        FLOWS.iter().any(|&node| cluster.status(node).overdue_copies.iter().any(|it| it.contains("reconcile erase")))
+    };
+    let erase = |cluster: &mut Cluster, key: &str| {
+        cluster.reconcile(FLOWS[0], &[], Correction::Erase { role: 1, key: key.as_bytes().into() });
+    };
+    for is_spared in [false, true] {
+        let cluster = &mut cluster_of(&SPARING);
+        assert_eq!(["add j a", "add k a", "run j 1 !", "run k 1 !"].map(|it| cluster.ask(it)), ["Done"; 4]);
+        backdate_erasures(cluster);
+        assert!(!is_reported(cluster));
+        [cluster.edited_sets, cluster.edited, cluster.edited_units] = EDITED.each_ref().map(Some);
+        (0..GATE).for_each(|node| cluster.start(node));
+        assert!(is_reported(cluster));
+        erase(cluster, "j");
+        assert!(is_reported(cluster));
+        if is_spared {
+            assert_eq!(sweep(cluster, |hashes| Correction::SpareOldErasures { replica: FLOWS[0], hashes }), 1);
+            assert!(!is_reported(cluster));
+            FLOWS.into_iter().for_each(|node| cluster.start(node));
+            assert!(!is_reported(cluster));
+            assert_eq!(["read j", "read k", "run k 2 !"].map(|it| cluster.ask(it)), ["Expired", "open a", "410"]);
+        }
+        erase(cluster, "k");
+        assert!(!is_reported(cluster));
+        assert_eq!(["read j", "read k"].map(|it| cluster.ask(it)), ["Expired"; 2]);
+    }
+}
+
+/// Has a correction carried out for every hash, and gives how many keys that has changed.
+fn sweep(cluster: &mut Cluster, ask: fn(std::ops::Range<u64>) -> Correction) -> u64 {
+    let (mut hashes, mut total) = (0..END_OF_EXPORT, 0);
+    while !hashes.is_empty() {
+        let found = cluster.reconcile(FLOWS[0], &[], ask(hashes.clone()));
+        let Finding::Swept { count, end } = found else { panic!("{found:?}") };
+        (hashes.start, total) = (end, total + count);
+    }
+    total
+}
+
+#[test]
 fn a_forced_recovery_reopens_no_key_that_has_expired() {
     let cluster = &mut cluster_of(&EXPIRING);
     assert_eq!(cluster.ask("add old a"), "Done");

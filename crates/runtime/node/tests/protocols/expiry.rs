@@ -366,18 +366,3 @@ fn a_bar_stands_although_its_name_leaves_the_store() {
     assert!(!FLOWS.iter().any(|&node| stores_a_secret(cluster, node)));
     assert_eq!(crate::reconciling::bar(cluster, 0, "secret", "1"), Finding::AlreadyDone);
 }
-
-/// Only 0.3.0 let such a state be retired.
-#[test]
-#[should_panic(expected = "a retired state stays")]
-fn the_keys_of_a_retired_state_go_if_they_had_a_lifetime() {
-    static WITHOUT_STATES: Schema = Schema { tables: &[], ..*scripts::GATEWAY.schema };
-    static RETIRED: Program = Program { schema: &WITHOUT_STATES, ..scripts::ROLES[0] };
-    let mut cluster = cluster_of(&EXPIRING);
-    assert_eq!(cluster.ask("add secret x"), "Done");
-    cluster.edited_sets = Some(&RETIRED);
-    SETS.into_iter().for_each(|node| cluster.start(node));
-    cluster.wait(LATEST);
-    checkpoint(&mut cluster);
-    assert!(!stores_a_secret(&cluster, SETS[0]), "a retired state stays");
-}

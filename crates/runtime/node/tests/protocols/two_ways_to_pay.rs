@@ -532,7 +532,7 @@ fn the_repeat_of_a_forgotten_payment_is_confirmed_only_if_it_is_resumed_without_
     for (is_barred, answer) in [(true, "500"), (false, "Done")] {
         let mut cluster = with_a_forgotten_payment();
         assert_ne!(cluster.ask("order k 1"), "Done");
-        assert!(!is_barred || bar(&mut cluster, 20, "k", "1") == Finding::Done);
+        assert!(!is_barred || bar(&mut cluster, 30, "k", "1") == Finding::Done);
         resume(&mut cluster);
         assert_eq!(cluster.ask("order k 1"), answer);
     }

@@ -86,6 +86,20 @@ pub fn keys(node: Option<&mut Node>, from: &str) -> Response<'static> {
     }
 }
 
+/// The body has a retired state's id, and the hash at which a page of its keys begins.
+pub fn delete_retired(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
+    let deleted = node.zip(serde_json::from_slice(body).ok()).and_then(|(node, (table, from))| {
+        if from == 0 {
+            tracing::warn!(table, "an operator asked to delete a retired state");
+        }
+        node.delete_retired(now, table, from)
+    });
+    match deleted {
+        Some(page) => Response::json(200, serde_json::to_vec(&page).expect("plain data")),
+        None => Response::problem(409, "conflict", "Send a state that is retired to a replica that is ready."),
+    }
+}
+
 /// The body is a list of forgotten takes, each as its number and its partition.
 pub fn commit_takes(now: Time, node: Option<&mut Node>, body: &[u8]) -> Response<'static> {
     let (Some(node), Ok(takes)) = (node, serde_json::from_slice::<Vec<(u64, _)>>(body)) else {

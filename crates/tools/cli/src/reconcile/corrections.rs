@@ -200,7 +200,7 @@ fn state<'p>(
     states().find(|(_, state)| state.name == name).with_context(|| no_such(kind, name, states().map(|it| &*it.1.name)))
 }
 
-fn no_such<'a>(kind: &str, name: &str, names: impl Iterator<Item = &'a str>) -> String {
+pub fn no_such<'a>(kind: &str, name: &str, names: impl Iterator<Item = &'a str>) -> String {
     let names = Vec::from_iter(names.map(|name| format!("`{name}`"))).join(", ");
     format!("the program has no {kind} named `{name}`. It has {}", if names.is_empty() { "none" } else { &names })
 }

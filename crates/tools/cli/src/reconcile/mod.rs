@@ -5,6 +5,7 @@ mod counters;
 mod damage;
 mod in_flight;
 mod input;
+pub mod leftovers;
 pub mod needed;
 mod records;
 mod sheet;
@@ -88,6 +89,18 @@ enum Command {
         #[command(flatten)]
         takes: OpenTakes,
     },
+    /// Accept that the keys which were erased before 0.5.0, and not given to `erase`, stay in states that become erasable
+    Spare(Existing),
+    /// Delete every key of a retired state
+    Delete {
+        #[command(flatten)]
+        cluster: Existing,
+        /// The state, as its `retired` line names it
+        name: String,
+        /// Accept that no rollback brings those keys back
+        #[arg(long, required = true)]
+        accept_loss: bool,
+    },
 }
 
 #[derive(clap::Args, Default)]
@@ -141,6 +154,8 @@ pub fn run(args: Args) -> Result<()> {
         Command::Set(bulk) => set(&bulk),
         Command::Counters(args) => counters::run(args),
         Command::Lower { bulk, takes } => correct(&bulk, takes, corrections::counts),
+        Command::Spare(cluster) => leftovers::spare(&cluster),
+        Command::Delete { cluster, name, .. } => leftovers::delete(&cluster, &name),
     }
 }
 
@@ -295,7 +310,7 @@ fn describe(correction: &Correction, finding: Finding) -> (&'static str, String)
             ("not_held", "its shard is not held, so change it by the program's own request".into())
         }
         (Finding::Gone, _) => ("gone", "it has expired or been erased, and stays so".into()),
-        (Finding::Checklist(_) | Finding::Increments { .. } | Finding::Added { .. }, _) => {
+        (Finding::Checklist(_) | Finding::Increments { .. } | Finding::Added { .. } | Finding::Swept { .. }, _) => {
             unreachable!("no line of a file gets this")
         }
         (Finding::Done, _) => ("marked", "it takes nothing more, and will not be sealed again".into()),

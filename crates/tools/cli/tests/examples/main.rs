@@ -52,6 +52,7 @@ mod restored_counts;
 mod restored_folders;
 #[cfg(target_os = "linux")]
 mod restoring;
+mod retired_states;
 #[cfg(target_os = "linux")]
 mod rolled_back;
 #[cfg(target_os = "linux")]

@@ -3,29 +3,38 @@
 use std::ops::Range;
 use std::sync::Mutex;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use becalm_node::{Correction, END_OF_EXPORT, Finding, Increment, KeyPage, NodeId, TableId};
 
 use crate::admin::{Admin, at_once};
 use crate::founding;
 
-/// So many pages of increments are asked for at once, since each waits for a commit.
+/// So many pages of the groups' keys are asked for at once, since each waits for a commit.
 const PAGES_AT_ONCE: u64 = 16;
 
 impl Admin<'_> {
     /// Gives `visit` each committed increment of a state, or only those of its held counters.
     pub fn each_increment(&self, table: TableId, only_held: bool, mut visit: impl FnMut(Increment)) -> Result<()> {
+        let ask = |hashes| Correction::ListIncrements { table, hashes, only_held };
+        self.page_through_groups(ask, |finding| {
+            let Finding::Increments { stored, end } = finding else { return None };
+            stored.into_iter().for_each(&mut visit);
+            Some(end)
+        })
+    }
+
+    /// Has a correction carried out for every hash. `read` gives the hash at which a finding's page has ended.
+    pub(super) fn page_through_groups(
+        &self,
+        ask: impl Fn(Range<u64>) -> Correction,
+        mut read: impl FnMut(Finding) -> Option<u64>,
+    ) -> Result<()> {
         let start = |part| part * END_OF_EXPORT / PAGES_AT_ONCE;
         let mut left = Vec::from_iter((0..PAGES_AT_ONCE).map(|part| start(part)..start(part + 1)));
         while !left.is_empty() {
-            let ask = |hashes: &Range<u64>| Correction::ListIncrements { table, hashes: hashes.clone(), only_held };
-            self.correct(&[], &Vec::from_iter(left.iter().map(ask)), |index, finding| {
-                let Finding::Increments { stored, end } = finding else {
-                    bail!("a node has not listed its increments: {finding:?}")
-                };
-                ensure!(end > left[index].start, "a node has listed the wrong increments");
-                stored.into_iter().for_each(&mut visit);
-                left[index].start = end;
+            self.correct(&[], &Vec::from_iter(left.iter().cloned().map(&ask)), |index, finding| {
+                let end = read(finding).filter(|&end| end > left[index].start);
+                left[index].start = end.context("a node has answered with the wrong page")?;
                 Ok(())
             })?;
             left.retain(|hashes| !hashes.is_empty());

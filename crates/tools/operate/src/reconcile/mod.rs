@@ -2,6 +2,7 @@
 
 mod checklist;
 mod in_flight;
+mod leftovers;
 mod listings;
 mod obstacles;
 mod old_cluster;

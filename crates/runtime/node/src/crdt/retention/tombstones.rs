@@ -4,12 +4,16 @@
 //! place of its name. So anti-entropy, catching up and recuts carry it like any entry. The cache shows it under the key's own
 //! name, and a caller sees a seal with no payload, which it tells nobody of until a majority has it.
 
+use crate::TableId;
 use crate::crdt::{MergeResult, Replica, Source, StoredValue, large};
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::storage::key::{Key, hash_of, is_tombstone, is_verdict};
+use crate::storage::key::{Hashes, Key, Space, hash_of, is_tombstone, is_verdict, split};
 use crate::storage::{Disk, Record};
 use crate::stored::GONE;
 use crate::wire::Phase;
+
+/// A page of a retired state's keys reads about this much of the store.
+const BYTES_PER_PAGE: usize = 32 << 10;
 
 impl Replica {
     /// Learns that a key is gone. `named` is that key, or its tombstone.
@@ -39,6 +43,16 @@ impl Replica {
             disk.log(&Record::Lattice { key: named, phase: Phase::SEALED, facts: Default::default(), payload: &[] });
         }
         MergeResult::Changed
+    }
+
+    /// Ends the first of a retired state's keys that have these hashes. Gives how many those were, and the hash after them.
+    pub fn delete_retired(&mut self, disk: &mut Disk, table: TableId, hashes: Hashes) -> (u64, u64) {
+        let owner = |key: &[u8]| self.reservations.owner_of(key).unwrap_or_else(|| Key::from_slice(key));
+        let is_wanted = |key: &[u8], _, _: &[u8]| split(Space::Lattice, &owner(key)).is_some_and(|it| it.0 == table);
+        let (found, end) = disk.cache.search_hashes(Space::Lattice, hashes, BYTES_PER_PAGE, is_wanted);
+        let tombstones = Vec::from_iter(found.iter().map(|key| disk.keys.tombstone(&owner(key))));
+        let ended = tombstones.iter().filter(|it| self.bury(disk, it, Source::Repair) == MergeResult::Changed);
+        (ended.count() as u64, end)
     }
 
     fn delete(&mut self, disk: &mut Disk, key: &[u8]) {

@@ -23,7 +23,8 @@ impl Context<'_> {
 
     /// Has an erasure of an earlier release reach every state that is or becomes erasable.
     pub fn widen_erasure(&mut self, role: RoleId, key: &[u8]) {
-        if let Some(Marker::ErasedInNamedStates(eraser)) = self.erasure_of(role, key) {
+        if let Some(Marker::ErasedInNamedStates(eraser) | Marker::ErasedAndSpared(eraser)) = self.erasure_of(role, key)
+        {
             self.put_marker(&Name::Erased(role, key).key(self.disk, 0), Marker::Erased(eraser));
         }
     }

@@ -3,12 +3,15 @@
 mod elapsed;
 mod erased;
 mod idle_keys;
+mod old_erasures;
+mod retired;
 mod sealed_values;
 mod sweep;
 mod verdicts;
 
 pub use elapsed::Elapsed;
 pub use idle_keys::IdleKeys;
+pub use old_erasures::old_erasure;
 pub use sweep::GroupSweep;
 
 use super::Context;

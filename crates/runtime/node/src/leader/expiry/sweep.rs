@@ -1,5 +1,6 @@
 //! Finds the group's answers and ordered values that are due or erased, and puts a marker in the place of each.
 
+use super::old_erasures::OldErasures;
 use crate::bytes::{decode, encode, try_decode};
 use crate::clocks::Ageing;
 use crate::consensus::Group;
@@ -19,6 +20,7 @@ pub struct GroupSweep {
     sweep: Option<Sweep>,
     /// When a round is due for the outcomes of folds, unless one is under way.
     outcomes_at: Time,
+    old_erasures: Option<OldErasures>,
 }
 
 /// How soon the answers that are erased in this shard must have left its files, if any can be.
@@ -43,11 +45,13 @@ impl GroupSweep {
             .tables
             .iter()
             .any(|it| it.kind == TableKind::Ordered && cx.env.config.layout.hosts(group.id.shard, it.role));
-        GroupSweep { sweep, outcomes_at: if has_folds { cx.env.now + OUTCOMES_SWEPT_AFTER } else { Time::MAX } }
+        let outcomes_at = if has_folds { cx.env.now + OUTCOMES_SWEPT_AFTER } else { Time::MAX };
+        GroupSweep { sweep, outcomes_at, old_erasures: OldErasures::search(cx.env, group) }
     }
 
     /// Reports a sweep that is so far behind that a purge may not follow it in time.
     pub fn describe(&self, now: Time, env: &Env, status: &mut Status) {
+        self.old_erasures.iter().for_each(|it| it.describe(env, status));
         let copy = String::from("stored answers, whose sweep is behind");
         let is_behind = |(sweep, within): (&Sweep, Micros)| now.since(sweep.complete_since()) > within / 2;
         if self.sweep.as_ref().zip(erased_within(env)).is_some_and(is_behind) && !status.overdue_copies.contains(&copy)
@@ -57,15 +61,20 @@ impl GroupSweep {
     }
 
     pub fn next_timer(&self) -> Time {
+        self.old_erasures.iter().map(OldErasures::next_timer).fold(self.step_at(), Time::min)
+    }
+
+    fn step_at(&self) -> Time {
         self.sweep.as_ref().map_or(Time::MAX, |sweep| sweep.step_at)
     }
 
     /// Takes the next step, if that is due. An answer stays while it `is_untold` by its workflow.
     pub fn fire_timers(&mut self, cx: &mut Context, counters: &mut Counters, is_untold: impl Fn(&Key) -> bool) {
+        self.old_erasures.iter_mut().for_each(|it| it.fire_timers(cx));
         if counters.take_overflow() {
             self.outcomes_at = self.outcomes_at.min(cx.env.now + OUTCOMES_SWEPT_AFTER);
         }
-        if cx.env.now >= self.outcomes_at && self.next_timer() == Time::MAX {
+        if cx.env.now >= self.outcomes_at && self.step_at() == Time::MAX {
             self.sweep = Some(Sweep::one_round(cx.env, Space::Group, hashes(&counters.partitions)));
             self.outcomes_at = Time::MAX;
         }

@@ -43,7 +43,9 @@ impl Context<'_> {
             Some((_, [Name::MARKER, ..])) => match decode(value) {
                 Marker::Erased(_) => true,
                 Marker::Sealed | Marker::Expired(..) | Marker::Expiring(_) => with_seals,
-                Marker::Gone | Marker::Condemned(_) | Marker::ErasedInNamedStates(_) => false,
+                Marker::Gone | Marker::Condemned(_) | Marker::ErasedInNamedStates(_) | Marker::ErasedAndSpared(_) => {
+                    false
+                }
             },
             _ => false,
         };
