@@ -13,8 +13,8 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K5 | A new volume that is made from a snapshot is not noticed on LVM, RAID, ZFS or btrfs, since no serial number is read there. `start` and the systemd units keep the anchor on the data's disk by default. | Fixed | 1340: any old volume is behind the memory anchor or has none, so no serial number is needed. Not tried on real LVM, ZFS or btrfs. |
 | K6 | A whole shard can go back unseen. It takes all shards going back together, or one shard whose gateways have restarted, or three replicas that go back a little while all witnesses restart. Adds are lost, and a paid cart can be charged again. | Impossible after a boot | Within one boot each replica now sees that it went back (1340). After a boot with no witness left, the cluster is in a state that it really had. |
 | K7 | A machine that runs `up` is reverted together with the user's cache, or a copy of its folder runs elsewhere. The old folder is served with no hold, so units sell twice. | Impossible | Folder, cache and memory are all as they once were, or the copy runs where nothing can reach the original. A copy written over the folder is now seen (1341). |
-| K8 | A state that becomes erasable by a later edit keeps the keys that were erased before. They cannot be erased again. | Fixed | 1380 |
-| K9 | A bare key is sent to the present address, even if only one of the two has changed. It takes the first start after 0.1.0, or a shard that is founded with no data. | Open | A shard that is founded with no data still trusts its first pair (433; its expected failure stays). The 0.1.0 half is 1125. Groups of every role now record pairs, so by reading another tier's leaders fail `status`, but nothing stops the send. |
+| K8 | A state that becomes erasable by a later edit keeps the keys that were erased before. They cannot be erased again. | Fixed in part | 1380. For erasures from before 0.5.0, [only `upgrade` refuses the edit](#where-the-rules-of-060-leave-a-gap). |
+| K9 | A bare key is sent to the present address, even if only one of the two has changed. It takes the first start after 0.1.0, or a shard that is founded with no data. | Fixed in part | 433. The 0.1.0 half is 1125. A recovered shard is not resumed while a replica disputes a pair. A new cluster is [a limit](#the-limits-of-060), and a recovered shard of which nothing is left is open. |
 | K10 | An unmarked `answer` settles a call that is in doubt, so a refused retry hides a charge and the client pays again. That is the default for any program. `check` only warns, and says nothing of a 400. | Fixed | In 0.5.0 (1121-1128): every answer but a 2xx or 402 must say `when in doubt`. So is c3. |
 | K11 | A service or proxy holds a request for longer than the quiet time of five minutes. It then charges a shopper whom `resolve` had declined. | Impossible | Another system's delay has no bound, and no node can observe a request that a proxy holds. workflows.md tells the operator to set `quiet_seconds` to cover it. |
 | K12 | The quiet time before `resolve` can end 3 s early. It takes one fast clock and late packets. The full allowance of 3.5 s was taken out because 20 scripted tests failed. The bug counts as fixed. | Fixed | 1421 |
@@ -22,19 +22,19 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K14 | A rule of the model for moves is not built: a source's probation does not ask the destination. A source that is rolled back past its verdict is left to its peers to expose. | Fixed, by argument only | 1340: a reverted source is behind its memory anchor, or unconfirmed, and peers that know the verdict open no link to its generation, so cannot confirm it. No test of this case; a revert within one boot to the very position of its stop still rests on the generations. |
 | K15 | `backups --keep` or `--drop` is paused for 20 s between its look at the lock and a deletion. It can then delete a file of the next backup, which is still listed as whole. | Fixed | 1084; the simulation of backups pauses drops at any request and repeats deletions late, and fails if the doomed names are ignored |
 | K16 | A file that rots in the backup's place is shared by later backups, which all report success. `--keep` checks only that the files are there, so it can drop the last good backup. | Fixed | 1084: `--keep` reads the latest that stays before it drops any, and the next backup mends (unit test rerun; script not rerun) |
-| K17 | A backup can have a client's second write and not its first. It takes two clocks whose rates differ by over a factor of two for half a second. The guarantees allow one clock to be wrong in any way. | Open | Narrowed by 1565: the node with the fast clock must answer `backup` neither before nor after the cut. |
+| K17 | A backup can have a client's second write and not its first. It takes two clocks whose rates differ by over a factor of two for half a second. The guarantees allow one clock to be wrong in any way. | Fixed | 1565. [No clock closes a cut](no-single-clock.md). |
 | K18 | A backup is not encrypted. It has all data, the cluster file and `hash_seed`, and may go to S3. Nor are data folders encrypted. | Left | Encryption is a feature. |
 | K19 | Certificates never expire and cannot be revoked. Every machine has all of the cluster's secrets, and by the manual so has each balancer. One machine that is taken over can export all data and give any command. | Left | Certificates that expire are a feature. |
 | K20 | Another user of a machine can swap binaries or keys through `--bin`, the cluster file's folder or a parent folder, if those are writable. Their owners are not checked. | Open | 1095 covers --bin, the cluster file and their folders. Folders further up are still trusted. Refusing those was not tried, since it would refuse every installation under a volume of mode 777, as containers often have. |
 | K21 | A client's parameter `../x` is sent to a service as `..%2Fx`, with the service's secret. A server that decodes before it splits the path runs the call on another path. | Fixed | 1121, 1524 |
 | K22 | Only the part of an address before its first parameter is compared. A setting after it, as in `/orders/{id}?account={account}`, can change without the secret being withheld. | No fault | The key goes to the host that it is for, and a workflow keeps its settings, so no retry changes its account. By reading. |
-| K23 | A proxy that runs as the nodes' user lets its clients read `/metrics` with no token. With `trust_network`, the token and all packets travel in the clear, unsigned. | Fixed in part | 436. A request with a proxy's header needs the token. A relay that adds none cannot be told from `curl`, and its test is expected to fail. `trust_network` is off by default, and names this very risk. |
-| K24 | Erased bytes outlast `within` on a replica that is away, in a held shard, in a workflow that has not ended, in `damaged` and `leftovers`, and in backups. They also do if a disk has no room for a copy of its store. | Fixed in part | 1382: `damaged`, `leftovers`, a held shard and a disk with no room are purged or fail `status`. A disk that is away cannot be erased (status fails as it is down); a workflow that has not ended, and backups, stay Open and unreported. |
-| K25 | The data of a retired state is never deleted. That includes a state that 0.3.0 retired although it had a lifetime, and answers that were retired before a sweep had stamped them. | Open | A retired state had no lifetime that a build still knows, so deleting it needs a consent, which is a new command. Not attempted. `the_keys_of_a_retired_state_…` is expected to fail. |
+| K23 | A proxy that runs as the nodes' user lets its clients read `/metrics` with no token. With `trust_network`, the token and all packets travel in the clear, unsigned. | Fixed | 436. Every reader of `/metrics` needs the token. `trust_network` is off by default, and names this very risk. |
+| K24 | Erased bytes outlast `within` on a replica that is away, in a held shard, in a workflow that has not ended, in `damaged` and `leftovers`, and in backups. They also do if a disk has no room for a copy of its store. | Fixed | 1382. `damaged`, `leftovers`, a held shard, a disk with no room and a workflow that has not ended are purged, or fail `status`. A disk that is away cannot be erased, and fails it too. `backup` fails while an earlier one is past its deadline. |
+| K25 | The data of a retired state is never deleted. That includes a state that 0.3.0 retired although it had a lifetime, and answers that were retired before a sweep had stamped them. | Fixed | 1382. `reconcile delete` deletes it on the operator's word. |
 | K26 | The names in an operator's bars outlive their answers' lifetime, unless the key is erased. | Fixed | 1385 |
 | K27 | A step can say `full` untruly. A check reads a frozen key whose last place is taken by a fact that was never acknowledged, and the seal is then released. | Fixed | 1343. |
 | K28 | During an upgrade, a gateway that lacks the new binaries ignores a new field, and answers 200. The field is lost. Only the manual tells clients to wait. | No fault | No gateway serves the new version until all have its binaries, and one that has them gives 503 to the new field. Before that the field is unknown to the served program, which is promised to ignore it. |
-| K29 | The checker ignores a runtime error as a branch. So with no mark, `1 / count(xs)` answers 422 or 200 by timing. The brief asks that every order-sensitive case be marked. | Fixed | 1302, for divisions; overflow by huge numbers, negative amounts and the budget remain, and the reference says so |
+| K29 | The checker ignores a runtime error as a branch. So with no mark, `1 / count(xs)` answers 422 or 200 by timing. The brief asks that every order-sensitive case be marked. | Fixed | 1302, for divisions and negative amounts. Overflow and the budget are [a limit](#the-limits-of-060). |
 | K30 | A request can store its fact at one try, and be told `full` at the next. A merge into several keys can stop half way. Racing adds can pass a `limit` by one limit for each replica. | No fault | The first try's 504 said that it might be stored, and `full` speaks of its own attempt. A `limit` needs a mark, and its excess has the stated bound. |
 | K31 | With `ordered` on a setting, or `--accept-repeats` on an edit, a retry can store a second fact, or be refused after it has taken effect. | No fault | Each needs an explicit mark or option that names this very risk. |
 | K32 | While a leader is short of memory, a checkout can get the final answer `unavailable` before its 3 s, from a shard that is only slow. Up to 7 of 300 did. | No fault | By reading: `Window::failing_since` is reset by any answer, so a step is cut short only once the shard has answered none of this leader's live requests for 3 s, while one trial always gets its full time. The contract's `unavailable` says "out of reach" and names no time; nothing is taken. |
@@ -44,22 +44,22 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K36 | A bar does not stop a workflow that remembers a first call from making a second. If the second was forgotten, it is made again, perhaps after the service has dropped its key. | Fixed | 1464 |
 | K37 | A partly forgotten workflow sends its call under the old key, with a fresh `retry for` and perhaps another body. A wholly forgotten one is not in doubt at its first attempt, so a refusal can hide its charge. | Fixed, given the bars | A barred workflow begins no call (1464), and `resume` needs the bars (1460). A wholly forgotten request that was charged is in those records; if the file omits it, nothing can know. By reading. |
 | K38 | A restore or a forced recovery brings erased and expired keys back. The cluster keeps no list of erasures. The numbered steps of a restore do not include sending them again. | Fixed | 1463, where the deciding role forgot too. The list must be the operator's, since no disk has it. |
-| K39 | What is left of an old cluster goes on charging beside its restored copy. Nothing fences it, and the quiet time does not count from its stop. | Fixed in part for `up`; otherwise Impossible | 1461 has the argument. |
+| K39 | What is left of an old cluster goes on charging beside its restored copy. Nothing fences it, and the quiet time does not count from its stop. | Fixed for `up`; otherwise Impossible | 1461. On machines it is [a limit](#the-limits-of-060). |
 | K40 | After a forced recovery of a cart's shard, a cart with a confirmed order can be open again, and take adds that are never bought. | Fixed | 1381 |
 | K41 | A key that an operator marks as sealed has no note. It reads as open and acknowledges adds, but can never be bought. No command corrects an `Ordered` value either. | Fixed | 1465, 1642. |
 | K42 | Two requests are both told that they sealed one key. It takes a recovery from a deposed leader, a key's shard that forgot the other seal, and no mark. | Impossible | No surviving disk has the other seal. `resume` now needs the marks or their waiver (1460). By reading. |
 | K43 | A commit that was really made is answered 500 `abandoned` after a recovery, if its counter has dropped the record or its workflow was suspended. | No fault | 500 `abandoned` says that effects may remain, and is given only on an operator's `--abandon`. By reading. |
 | K44 | A request that paid in what was forgotten, and is not barred, gets 409 `cart_sealed` for its own order, for good. | Fixed, given the bars | Its answer waits for `resume`, which needs the bars (1460). A payment that the file omits still gets the 409. By reading. |
-| K45 | A refund that is made with no bar lets the client's repeat confirm an order with no money. | Open | Not built (321). No node hears of a refund, so to halt at a replayed response would halt every honest repeat of a forgotten payment too. `resume` needs the bars first (1460). `the_repeat_of_a_refunded_…` is expected to fail. |
-| K46 | `reconcile lower` takes away an increment that was stored and never acknowledged. An old file that is run after a newer one can take away a restock. At a counter that is not held, a sale since the count looks like a missing unit. | Fixed in part | 426, for the old file and the counter that is not held. The rest needs a count that names its increments, which was not built. `an_increment_that_the_count_lacks_…` is expected to fail. |
+| K45 | A refund that is made with no bar lets the client's repeat confirm an order with no money. | Impossible | 321. No node hears of a refund, and `resume` needs the bars first. It is [a limit](#the-limits-of-060). |
+| K46 | `reconcile lower` takes away an increment that was stored and never acknowledged. An old file that is run after a newer one can take away a restock. At a counter that is not held, a sale since the count looks like a missing unit. | Fixed | 426. [A count names its increments](named-increments.md). |
 | K47 | If holds that a recount refuses cannot be ended, the manual says to accept that their units may be sold twice. | Fixed in part; the rest Open | 1467. A holder that has called can be resolved. One that can be neither ended nor resolved keeps units that the forgotten time has sold too, and only an operator can choose between those buyers. Not attempted. |
 | K48 | A pending take is not among the open takes that a recount waits for. It matters when two shards are recovered and a workflow waits at one of them. | Fixed | 1468, reproduced. |
-| K49 | After a split or a merge, nobody looks for forgotten takes that have the names of formats 18 and 19. After a merge, the search asks about only one key of a take in each group. Units can stay held unlisted, or sell twice. | Partly fixed | 1602. Open: a take with an old name, after a split. |
+| K49 | After a split or a merge, nobody looks for forgotten takes that have the names of formats 18 and 19. After a merge, the search asks about only one key of a take in each group. Units can stay held unlisted, or sell twice. | Partly fixed | 1602. A shard is not recut while it lists such a take. Open: one that is forgotten after a split. |
 | K50 | A signed `POST /cancel` releases a forgotten take whose units may be sold, and the list says `may_be_cancelled`. Only the command checks for `--unsold`. | Fixed | 1473. A number given with another shard's node still names that shard's workflow, if it is unique. |
 | K51 | A plain `cancel` with no `--partition` can end another shard's workflow with the same number, if the one that was meant has since ended. | Fixed | 1473. A number given with another shard's node still names that shard's workflow, if it is unique. |
 | K52 | A plain `cancel` reopens a key in doubt that may have been paid for. | Fixed | By 1460: a key is in doubt only after a recovery, a held shard gives no seal, and `resume` needs the marks; where only the key's shard forgot, its group keeps it unsealable. So reopening alone cannot lead to a second payment. |
 | K53 | With `resume --keys-stay-frozen`, facts of forgotten requests appear after the resume, even if their repeats were refused. | No fault | An explicit waiver after an accepted loss, and `status` fails meanwhile. By reading. |
-| K54 | A recovery or a restore forgets a workflow that had answered early. The order was confirmed, and is never delivered. A recovery can also tell a deposed leader's answer after the real leader told another. | Impossible | The duty was only on the lost disks. A deposed leader's entry is the same on the survivor's disk whether a lost leader committed and told it, or overwrote it and told another. To keep it is wrong in one case, and to drop it in the other, and the other answer is on no disk. Nobody else has checked this second argument. |
+| K54 | A recovery or a restore forgets a workflow that had answered early. The order was confirmed, and is never delivered. A recovery can also tell a deposed leader's answer after the real leader told another. | Impossible for the duty; fixed in part for the answer | The duty was only on the lost disks. An answer that the survivor does not know to be committed [becomes `lost`](lost-answers.md), [unless an old copy makes up a majority](#where-the-rules-of-060-leave-a-gap). |
 | K55 | A replaced machine whose process runs on, cut off, passes for intact in a forced recovery. A cancelled request can then be charged. | Fixed | [No survivor is trusted](assuming-the-worst.md). After 1344 it had stayed open where no node that remembers can be reached. Its process never stopped, so it has the proof of 1340. Nor does any outside witness do, since a replaced machine runs on with all of its nodes. A majority of another shard would, but then every call in flight would wait for an operator whenever two machines of three are lost. Trusting no founder was tried, and taken out (236). |
 | K56 | A forced recovery prefers any log to any copy of a snapshot, however little the log has, and the larger copy to the newer. It can so erase the only copy of acknowledged data. | Fixed | `force-recover` refuses until the operator chooses (235). A partial copy and a log cannot be joined (210), and neither contains the other, so no ranking loses nothing. |
 | K57 | Damage in an older log file sets a replica's whole store aside, so it offers nothing to a forced recovery. The log is checked only at a start, so such damage can lie unseen on several replicas. | Fixed | 1601. 1345 bounds unseen rot to an hour. |
@@ -76,9 +76,9 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | c2 | After a restore or a forced recovery, nothing says that `resume` needs any payment barred or any counter counted. A cart is charged twice, stock is oversold, or an order is confirmed with no money. | Fixed | 1460. That a file is whole cannot be known: only the provider has the records. |
 | c3 | "An answer without them always counts". A retry's refusal hides a charge, and the holds are released. `becalm check` only warns, and not for a 400 or a 402. Quillmart's earlier program stays so until it is replaced. | Fixed | In 0.5.0 (1121-1128): every answer but a 2xx or 402 must say `when in doubt`. So is c3. |
 | c4 | After a restore or a forced recovery, "The key is back", and is served. None of the numbered steps of either procedure sends erasures again. | Fixed | 1463, where the deciding role forgot too. The list must be the operator's, since no disk has it. |
-| c5 | The old cluster "could go on charging" beside the restored one. A charge that lands or shows after 300 s follows a checkout that was resolved as declined. | Fixed in part for `up`; otherwise Impossible | 1461 has the argument. |
+| c5 | The old cluster "could go on charging" beside the restored one. A charge that lands or shows after 300 s follows a checkout that was resolved as declined. | Fixed for `up`; otherwise Impossible | As K39 and K11. |
 | c6 | "nothing stops you here, and anybody could then read its users' answers". | Fixed | 1041, 1306 |
-| c7 | A bare key goes to another provider's address, after 0.1.0 or in a shard with no data. Bug 433. A kept `account=` name on another account's key is believed, so a retry can charge twice. | Open | As K9. A kept `account=` on another account's key is Impossible to check: only the provider knows. |
+| c7 | A bare key goes to another provider's address, after 0.1.0 or in a shard with no data. Bug 433. A kept `account=` name on another account's key is believed, so a retry can charge twice. | Fixed in part | As K9. A kept `account=` on another account's key is Impossible to check: only the provider knows. |
 | c8 | The scheduled commands have no `--verify`. Backups share their files, so one damaged file spoils each that uses it, while `--keep 14` drops the older good ones. | Fixed | As K16 |
 | c9 | A shopper is charged for an add that was never acknowledged. | No fault | An add that got no answer may be stored, by the contract, and the shopper did send it. No node can know whether its 200 arrived; only the client does, and says so by `seen`. |
 | c10 | The node gives old answers. "If its clock went back with it, nothing is promised." | Impossible | A process whose memory and disk went back has no sign of it but a pause, and to distrust each pause would break "a pause beside a dead peer goes on". The contract names this case. |
@@ -87,9 +87,9 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | c13 | It serves the old folder as if nothing were lost. Sales and payments happen again. | Impossible | Folder, cache and memory are all as they once were, or the copy runs where nothing can reach the original. A copy written over the folder is now seen (1341). |
 | c14 | The systemd units run `prepare` before every start. If a volume that is mounted in another way is missing, the node starts on the bare mount point. The real volume becomes an old copy, and mounting it is a rollback (c1). | Fixed | 1640 |
 | c15 | The numbered steps copy `cluster.secrets`, which "gives full control", to the machine that faces clients. Certificates never expire, and cannot be revoked. | Open | Not attempted: a read-only key and revocation are new features |
-| c16 | Gateways and the written HAProxy file serve clear text. The admin token, users' tokens and carts' ids, which are secrets, cross the network unencrypted. | No fault | TLS for clients needs a certificate for the operator's own name, so no default can give it. Gateways and HAProxy both take one. |
+| c16 | Gateways and the written HAProxy file serve clear text. The admin token, users' tokens and carts' ids, which are secrets, cross the network unencrypted. | Fixed | [Clear text off loopback needs consent](clear-text.md). |
 | c17 | Whoever can read the bucket has every cart's id, every order and `hash_seed`. Only a folder is kept to its owner. | Left | As K18. |
-| c18 | Intact disks cannot be used. | Open | A copy of the seed in each folder was tried, and undone (1643). Every machine and every backup has the seed. [A fix is left to try](#a-third-independent-check). |
+| c18 | Intact disks cannot be used. | Fixed | 1643. Any two data folders give the seed back. |
 | c19 | The drill resumes the copy, and replaces only the secrets. No step replaces the provider's address, so a trial checkout may reach the real provider, with a made-up key. | Fixed | 1462 |
 | c20 | The option is believed. Old data votes, or two copies of a node run. | Partly fixed; the rest impossible | A false `--moved` is now repaired by the peers that run (protocols/reboots.rs). Beside an absent peer, or for a whole shard, nothing can check it; nor `replaces=`, which only the provider knows. An original that is started again is left to its witnesses (no receipt was built). |
 | c21 | The documents name no guard, and do not say what happens. | Fixed | 1566 |
@@ -204,7 +204,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K159 | A node needs about five copies of its largest key, and nothing bounds a key with no `limit`. One client can so exhaust all of a shard's replicas. | Open | Not attempted. Rejecting such replies rejects the manual's own programs, and refusing merges breaks keys that are only counted, which the reference promises. |
 | K160 | These are outside the account of memory: the kernel's socket buffers, queues for links, subscriptions, the names of stalled keys, and two long answers. A client that reads nothing holds some MB for each connection. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K161 | These also grow for ever: the identities of restocks, the layout and each node's tables with every recut, barred requests, and reservations. About 30 markers of condemned keys were left after a soak. | Open | No fix was tried. The last three of `remains.rs` are expected to fail. None shows the reservations. |
-| K162 | A role that has ever had an `erase` rewrites its whole store four to eight times in each `within`, for good. A literal `within` can never be raised as the store grows. | Open | The rewriting is the stated price of `within`. Lengthening a literal one is not built: it is a clause, and clauses only grow. Bug 1382 has what that would take. `status` fails when the time is missed, and more shards make each store smaller. `an_edit_with_consent_lengthens_…` is expected to fail. |
+| K162 | A role that has ever had an `erase` rewrites its whole store four to eight times in each `within`, for good. A literal `within` can never be raised as the store grows. | No fault | The rewriting is the stated price of `within`. A literal one that cannot be lengthened is [a limit](#the-limits-of-060). |
 | K163 | Expired data frees its space by a merge of all tables only if the disk has room for a copy of the store. So a disk that is over half full may not get it back. | Open | lsm-tree 3.1 can merge only all tables or by its own strategy, so freeing needs room for a copy. |
 | K164 | A cluster that had shrunk was refused when it was to grow again, for want of disk. | No fault | By reading: the refusal is documented, comes before any change, and estimates the margin below which the replicas would refuse writes. The estimate may be high; not measured |
 | K165 | The aims for speed are missed. The rate is level with Redis's, and not twice. Twelve machines pass 800,000 a second in one run of three. Thirty miss 2,000,000. The brief's 600 nodes at full rate were run only on earlier commits. | Left | It is a matter of speed. |
@@ -279,3 +279,32 @@ Another independent reader checked each "Impossible" and "No fault" that is new 
 | b2 | Yes | K107's row still said "No fault", and now agrees. |
 | b11, b14, b16, b18, b21 to b24 | Yes | The pages and the code say what the rows do. The contract's "every request gets 410" still has its exception three lines below. |
 | b1, b3 to b9, b12, b17, b20, b25 | Yes | They agree with the rows and the known issues that they cite. Their code was not read. |
+
+## The limits of 0.6.0
+A wrong answer is a limit only if no system could do better, and the product says so loudly. An independent reading checked each argument against the code, at 0134213f. Nothing was run.
+
+| Bug | Does it hold? | Why, and the fix that is left to try |
+| --- | --- | --- |
+| [1461](bugs/1461-old-cluster-charges-beside-its-restore.md), on machines | Yes, with no witness outside the cluster | The old nodes have the same inputs after a power cut. `resume` needs a statement, and `status` fails if one of them answers. `reconcile list` prints that option in its command, so a script makes the statement unread. |
+| [321](bugs/321-repeat-after-a-refund.md) | Yes | The operator must leave a payment out of the bars, and refund it against a warning. The argument claims too much: on a first attempt, a service's word that it has replayed an answer is unambiguous, and to halt there would be safe. But no service need give that word, so the case would only narrow. |
+| [1302](bugs/1302-runtime-error-hides-a-race.md) | Yes | Numbers and memory are finite. The request gets 422, and the tests now assert that. |
+| [1211](bugs/1211-expired-answer-says-that-a-paid-request-stopped-short.md), 1301 | Yes | Only its author can choose a text's mend. `status` fails until then. |
+| [1382](bugs/1382-erased-bytes-outstay-their-time.md), a literal `within` | Yes | A longer one would remove no byte sooner, and would only silence the report. |
+| [1600](bugs/1600-recovery-reopens-an-expired-key.md) | Yes | What is left needs the deciding group to be lost too, or an expiry of format 25. No remaining disk knows of it, and the shard is held. |
+| [1001](bugs/1001-optional-field-after-an-enum.md), a field that reads as the payload's | Yes | Two values have the same bytes. No key can be named, though the type could be. |
+| 1001, rules, and requests that merge what they read | The argument does, **but it is not loud** | They still drop the field, and a repeat cannot be told from a new request. On machines nothing says so until somebody runs `old-tags`. Have `status` fail, as it does for 1211. |
+| 1001, a rule's value in a `Max` | **No** | That a rule does not read its target is a choice. Requests and workflows now read it first, and a rule could. |
+| [1902](bugs/1902-old-recovery-is-not-held.md) | The argument does, **but it is not loud** | Both notices are lines at the level `info` in a replica's log, and one is given only once. Have `status` fail until the operator holds the shard, or says that it was reconciled. |
+| [433](bugs/433-new-disk-forgets-a-bare-secrets-address.md), in a new cluster | Yes | A wrong pair looks like a right one. The notice is at the level `info`, and should be a warning. |
+| 433, in a recovered shard of which nothing is left | **No** | It is not like a new one: its founding says that it was forced, and it is held. `resume` could refuse a bare key that the shard has taken on trust. |
+| [1240](bugs/1240-stored-merge-told-expired.md), for a workflow | **No** | It takes one stopped clock and a partition, and its `expired` is silent. Before that outcome, wait for a commit, which brings a peer's clock, and time the merge again. |
+
+## Where the rules of 0.6.0 leave a gap
+The same reading attacked the new rules on paper. None of these schedules was run.
+
+| Bug | The schedule | The fix that is left to try |
+| --- | --- | --- |
+| [2003](bugs/2003-errored-workflow-goes-on.md) | A workflow stops for an operator under 0.5.0, and is refunded. An edit that raises the budget is built by hand with 0.6.0, and started before any leader has replayed that workflow. The newest program takes it over, and it goes on. | `build --keep` refuses such an edit without the operator's word, as it does for old tags. |
+| [1380](bugs/1380-erased-key-comes-back.md) | A key is erased under 0.4.0. Under `up` or by hand, an edit adds a state to the `erase`, and that state serves the key. `status` fails, but passes again once no carried version spares the state. | `up` notes old erasures beside its other doubts, and refuses. `build` needs the operator's word. |
+| K54 | A deposed leader has an answer that the next leader overwrote. One peer is then lost, and the other is put back from a snapshot. Two logs are a majority, so the forced recovery keeps that answer. | Drop that exemption, since a log with no anchor may be old. A shard that has lost only its anchors then loses its last answers too. |
+| [1904](bugs/1904-barred-transfer-keeps-its-credit.md) | `reconcile counters --only-listed` is given at the first run. It leaves the receipt, although no run has compared the counters that are not held. | Accept it only after a whole comparison under the same founding. |

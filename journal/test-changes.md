@@ -1395,3 +1395,57 @@ Another independent reader read the changes after 5b476912, and ran nothing.
 | A rebooted replica of five needs all four peers | **A weaker promise** of availability: the cost of bug 2020's fix |
 | The manual says that a larger budget can let an errored workflow go on | **A weaker promise.** That warning is no fix, and bug 2003 is open |
 | A note on P52 | Weaker. It has been taken out |
+
+## The independent check after beb76120
+An independent reading, by someone who wrote none of it, of the diff of each existing test, model, oracle, seed, limit and audit script. Nothing was run. No seed was dropped, and no limit was raised.
+
+### Looser
+| Change | Was the old test wrong? | Why it is looser, and the mend |
+| --- | --- | --- |
+| The simulator makes no recovery after which a call is retried | Its rule was | The new rule, that no inherited workflow calls, forbids more. But the code that retries still serves data of earlier releases, and only scripted tests now reach it. And `planted.rs` skips `TrustSurvivor`, so nothing shows that the new rule can fire. Any retry would break it, with no replaced replica. Mend: plant it. |
+| Expected failures of 1461 on machines, 321, 433, 1211 and 1301, overflow and the budget, and a literal `within` | They asked for [what is now a limit](known-faults.md#the-limits-of-060) | Each gives way to a test of the refusal or the report. That of 433 asserts only a line of a log. |
+| `the_keys_of_a_retired_state_…`, now `retired_states.rs` | Yes: no disk has that lifetime | The old one searched the store for the key's bytes. The new one counts live keys, through a restart. Mend: search the store too. |
+| `a_restore_whose_resume_had_to_be_repeated_…` | No | Its first `resume` now fails before the takeover. None fails on real processes between that and the shards' resumption. |
+
+### The promise changed
+| Change | Verdict | Why |
+| --- | --- | --- |
+| 14 tests gain the operator's step `answer_halted_calls` | As strict | Their assertions stand, and the step does nothing under `TrustSurvivor`, where 12 of them also run. One expected failure's premise is now that its call is resolved. |
+| 8 tests run only in `trusted_survivors.rs` | As strict, for data of earlier releases | Their bodies are unchanged, and each needs a call after a recovery. New tests demand that there is none. |
+| The two in `interrupted_recovery.rs`; `fixtures/check.py` for format 26 | As strict | They assert the opposite, as the rule does. Formats 18 to 25 are checked as before. |
+| `a_recovery_reopens_no_key_whose_leader_…` | As strict on safety | It accepts 500 in place of `Expired` where the survivor lacks the fence, and also tries an add, a seal and a lost leader. |
+| `a_sealed_key_expires_only_once_…` | As strict | The key now waits for its group. The last assertion is the same. |
+| `a_key_keeps_its_age_…`, split in two | As strict for a sealed key | An open key may now be late. It must not be early, must go, and must be reported. |
+| `costlier_replay.rs` | Stricter | Four cases keep their assertions. The fifth expected bug 2003, and now forbids it. |
+| `forgotten_requests.rs`, `recounts.rs`, `a_partial_copy_…`, `data_is_served_again_…` | As strict | They follow the procedure that the commands now demand, and end with the same checks. |
+| `forgotten_takes.rs` | As strict | The order that it tested is now refused, which is tested. The other order is an expected failure. |
+| Expected failures of 1305, 2000, 2001, negative amounts and identities | As strict | Each program or edit is now refused, and a test demands that. |
+| `erased_bytes_leave_a_place_…` | As strict | `backup` reports in place of `status`, and the place is searched afterwards. |
+| Two tests of `timed_out_cut` and `check_clocks`; that of `client_user.rs` | Deleted with their code | `no_answer_leaves_a_cut_…` has its old body, and is a plain test. The helpers leave out points that were given up, as the server does. |
+| `edits/credentials.rs`, `versions/tests.rs` | As strict | The same sequences, with numbered texts. One start is dropped, whose stale build must now stay closed. Four tests of a version that a build listed twice went with that mechanism. |
+
+### As strict, or stricter
+| Change | Verdict | Why |
+| --- | --- | --- |
+| Expected failures that became plain: 436, 1240, 1383, 1942, K55, 1902's replica with no log, and three in `former_tags.rs` | Stricter | The same schedules. Those of 436 and 1240 now demand one status. |
+| `round_trips.rs`, `twins.rs` | As strict | Each old assertion is made through an old workflow. One cost is not compared twice. |
+| `any_order/programs.rs` | Stricter | One amount in four has no guard. That changes which programs its seeds make. |
+| `restored_counts.rs`, `runbook.rs`, `restoring.rs`, `intruders.rs`, `served_text.rs`, `restored_folders.rs`, `erasure.rs` | As strict | They give new options, and some demand more. `restored_counts.rs` now expects the exact count. |
+| `verify/models/recovery.rs`, `audit.rs` | Stricter | Every old case stays, and four are new. |
+| The audit, `verify/upgrade/run`, `_site.py`, `_pairs.py`, `_restore.py` | As strict | They follow the new procedures, or waive a step that did not exist. |
+| Seven scripts of `verify/bugs`, deleted | Not compared | Their bugs' cargo tests stand for them. Those of 2003 and 2004 are scripted, and start no process. |
+| Tests of old names start from recorded disks; two of `costlier_replay.rs` plant `BudgetNotLogged` | As strict | The same assertions, after a restart of every node. |
+| `journals.rs` | As strict | One assertion went with `first_with`. |
+| The simulator's layouts for an added role; `check_known_miss` | Stricter | More layouts are drawn, and each seed must judge its target. |
+| `.ci/run` with nextest | As strict | Ignored tests, doctests, the five models and the audit's scenarios all still run. The two libraries whose tests are off have none. Locks are now files. Each format's fixtures have a test and addresses of their own, and a further test demands that. A test is now ended after an hour. |
+
+### The five easings that 0.5.0 left
+| Easing | Verdict |
+| --- | --- |
+| `new_rule_not_swept`, 2,000 seeds | **Back** at 200. `evolving.calm` gained a rule, since a second mechanism hid the mistake. That changes the workload, and makes the test sharper. No edit in it now adds the first rule between those two roles. |
+| Two pinned seeds of `expiry.rs` | **As strict.** Both still run, and at least two fresh seeds must take their path under each set of options. |
+| A checkout's 277 allocations and 5,890 bytes | Still **looser** than 276 and 5,830. |
+| What expiry adds, 18% | Still **looser** than 16.6%. Only its logged bytes need more, for the marker of bug 1600. |
+| A `Message` of 136 bytes | Still **looser** than 128. |
+
+The last three bound costs, and not faults.

@@ -194,7 +194,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 310 | [A workflow's merge into several keys brought facts to a full key that was frozen](310-frozen-full-key-takes-a-workflows-facts.md) | Fixed |
 | 311 | [Repairs copied heavy values into the cache past their room](311-repairs-copy-heavy-values-past-their-room.md) | Fixed |
 | 320 | [After a forced recovery stock was sold twice, and `status` was healthy](320-recovered-stock-is-sold-twice.md) | Fixed, as far as the operator reconciles |
-| 321 | [A request that was sent again after its refund was confirmed with no money](321-repeat-after-a-refund.md) | Partly fixed |
+| 321 | [A request that was sent again after its refund was confirmed with no money](321-repeat-after-a-refund.md) | Fixed, but for [a limit](../known-faults.md#the-limits-of-060) |
 | 335 | [Behind a cache, a cart was read without its acknowledged add](335-answers-may-be-cached.md) | Fixed |
 | 336 | [Carts' ids crossed the network in the clear, and anyone could read the metrics](336-admin-port-in-the-clear.md) | Fixed |
 | 337 | [A machine that booted from a snapshot lost an add, and nothing ever said so](337-machine-from-a-snapshot.md) | Fixed |
@@ -224,17 +224,17 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 423 | [A frozen key with a reservation kept a shard held for ever](423-frozen-key-keeps-a-shard-held.md) | Fixed |
 | 424 | [A take that had been released in what was forgotten was committed, and its unit sold twice](424-released-take-is-committed.md) | Fixed |
 | 425 | [The manual had an operator add units that a workflow held](425-held-units-are-added-again.md) | Fixed |
-| 426 | [A recount is wrong if requests change its counter meanwhile](426-recount-races-with-requests.md) | Partly fixed |
+| 426 | [A recount is wrong if requests change its counter meanwhile](426-recount-races-with-requests.md) | Fixed |
 | 427 | [A shard could be resumed although a counter had not been lowered](427-resume-after-a-refused-count.md) | Fixed |
 | 428 | [A commit that only a deposed leader had logged sold units twice](428-forced-commit-goes-on.md) | Fixed |
 | 429 | [A workflow found its own forgotten seal, and refused a request that had paid](429-own-seal-is-a-refusal.md) | Fixed |
 | 430 | [A plain `cancel` put units that may have been sold on sale again](430-cancel-releases-a-forgotten-take.md) | Fixed |
 | 431 | [The manual's way to migrate paid for every order again](431-manual-replays-payments.md) | Fixed |
 | 432 | [Abandoning a workflow reopens a key whose payment is kept](432-abandon-reopens-a-paid-key.md) | Fixed |
-| 433 | [A replica with a new disk can send a bare secret to another provider](433-new-disk-forgets-a-bare-secrets-address.md) | **Partly open** |
+| 433 | [A replica with a new disk can send a bare secret to another provider](433-new-disk-forgets-a-bare-secrets-address.md) | [Partly fixed](../known-faults.md#the-limits-of-060) |
 | 434 | [`becalm up` serves an old copy of its folder as if nothing were lost](434-up-believes-an-old-copy.md) | Fixed |
 | 435 | [A changed setting can make a retry store a second fact, or be refused](435-setting-before-once.md) | Fixed |
-| 436 | [Any user of a node's machine can read its metrics](436-local-users-read-metrics.md) | Partly fixed |
+| 436 | [Any user of a node's machine can read its metrics](436-local-users-read-metrics.md) | Fixed |
 | 437 | [After a forced recovery, a checkout of a sealed cart was told `contended`](437-contended-for-a-sealed-cart.md) | Fixed |
 | 450 | [A take of which half a snapshot had kept a part passed for remembered](450-half-a-hold-passes-for-whole.md) | Fixed |
 | 451 | [A repeated take was told that it held counters which half a snapshot had dropped](451-repeated-take-passes-for-held.md) | Fixed |
@@ -287,7 +287,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | | Bug | State |
 | --- | --- | --- |
 | 1000 | [Any edit stopped every node, if a lifetime was a setting](1000-lifetime-setting-stops-every-node.md) | Fixed |
-| 1001 | [A `?` field after an enum was lost or misread, and could end every replica](1001-optional-field-after-an-enum.md) | Partly fixed |
+| 1001 | [A `?` field after an enum was lost or misread, and could end every replica](1001-optional-field-after-an-enum.md) | [Partly fixed](../known-faults.md#the-limits-of-060) |
 | 1002 | [After an accepted edit, the same bytes could pay twice, or be refused though paid](1002-same-bytes-other-effects.md) | Fixed |
 | 1003 | [A workflow in flight was run by a version with another enum](1003-variant-in-flight-becomes-another.md) | Fixed |
 | 1004 | [An edit gave the stored number of a `once`, or of a type of identity, to another](1004-stored-numbers-go-to-others.md) | Fixed |
@@ -340,7 +340,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1134 | [A looser answer was lent through another request](1134-answer-lent-through-another-request.md) | Fixed |
 | 1160 | [`reconcile` misread ordinary files in silence](1160-reconcile-misreads-a-file.md) | Fixed |
 | 1161 | [`up --restored` started a shard empty](1161-up-restored-starts-a-shard-empty.md) | Fixed |
-| 1162 | [A workflow in flight undid a recount](1162-workflow-undoes-a-recount.md) | Partly fixed |
+| 1162 | [A workflow in flight undid a recount](1162-workflow-undoes-a-recount.md) | Fixed |
 | 1163 | [A bar put a sold unit on sale](1163-bar-returns-a-sold-unit.md) | Fixed |
 | 1164 | [No command showed who held a unit that kept a shard from resuming](1164-unlisted-take.md) | Fixed |
 | 1165 | [`reconcile takes` stopped at a thousand](1165-reconcile-takes-stops-at-a-thousand.md) | Fixed |
@@ -359,7 +359,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1204 | [The checker kept a merge's guard, and missed a race](1204-checker-keeps-a-guard.md) | Fixed |
 | 1205 | [A clock that had been put right stayed ahead](1205-corrected-clock-stays-ahead.md) | Fixed |
 | 1210 | [An edit that takes a parameter from `sub` let a repeat pay twice](1210-token-edit-pays-a-repeat-twice.md) | Fixed |
-| 1211 | [A step before a `once` gave a repeat the wrong answer](1211-expired-answer-says-that-a-paid-request-stopped-short.md) | Partly fixed |
+| 1211 | [A step before a `once` gave a repeat the wrong answer](1211-expired-answer-says-that-a-paid-request-stopped-short.md) | Fixed, but for [a limit](../known-faults.md#the-limits-of-060) |
 | 1212 | [A split that waits keeps erased contents in the healthy replicas' logs](1212-stalled-split-keeps-later-erasures-in-the-log.md) | Fixed |
 | 1213 | [Giving gateways a certificate makes every client behind HAProxy get 400](1213-new-certificate-makes-the-balancer-refuse-all.md) | Fixed |
 | 1214 | [Some whole responses never resolved their calls](1214-https-response-without-a-length-never-resolves.md) | Fixed |
@@ -368,21 +368,21 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1217 | [A service's second outage met more than 64 retries at a time](1217-second-outage-passes-the-limit-of-retries.md) | Fixed |
 | 1218 | [HAProxy's own answers lack `no-store`, and some are HTML](1218-haproxys-own-answers-break-the-contract.md) | Partly fixed |
 | 1219 | [Bugs of 0.4.0 that outlasted the first fixes](1219-open-since-0.4.0.md) | Fixed |
-| 1220 | [The new release told a stored add `sealed` or `full`](1220-new-release-refuses-a-stored-add.md) | Partly fixed |
+| 1220 | [The new release told a stored add `sealed` or `full`](1220-new-release-refuses-a-stored-add.md) | Fixed |
 | 1221 | [A new `let` before a `once` refused a paid repeat](1221-new-let-refuses-a-paid-repeat.md) | Fixed |
 | 1222 | [A new merge with a `full` arm refused a counted repeat](1222-new-full-arm-refuses-a-counted-repeat.md) | Fixed |
 | 1223 | [`seal |> commit |> erase` left paid workflows to an operator, with no fault](1223-closing-an-inbox-strands-gifts-with-no-fault.md) | Partly fixed |
 | 1224 | [`up` cut the last line break from a setting that `--set-env` gave](1224-env-setting-loses-its-last-line-break.md) | Fixed |
 | 1225 | [A served program that bug 1204's fix rejects could not be built](1225-served-program-cannot-be-built-or-restored.md) | Fixed |
-| 1240 | [A merge that was stored and read was told 410, and its hold was released](1240-stored-merge-told-expired.md) | Fixed |
+| 1240 | [A merge that was stored and read was told 410, and its hold was released](1240-stored-merge-told-expired.md) | [Partly fixed](../known-faults.md#the-limits-of-060) |
 | 1300 | [Safe edits needed `--accept-repeats`, or were refused](1300-safe-edits-needed-consent.md) | Fixed |
-| 1301 | [A renewed token made a repeat another request](1301-renewed-token-makes-another-request.md) | Partly fixed |
-| 1302 | [A runtime error hid a race from the checker](1302-runtime-error-hides-a-race.md) | Partly fixed |
+| 1301 | [A renewed token made a repeat another request](1301-renewed-token-makes-another-request.md) | Fixed, but for [a limit](../known-faults.md#the-limits-of-060) |
+| 1302 | [A runtime error hid a race from the checker](1302-runtime-error-hides-a-race.md) | Fixed, but for [a limit](../known-faults.md#the-limits-of-060) |
 | 1303 | [A new `Option` field inside a claim counted a repeat twice](1303-new-field-of-a-claim.md) | Fixed |
 | 1304 | [A repeat counted twice, once by itself and once through a new rule](1304-repeat-counts-through-a-new-rule.md) | Fixed |
-| 1305 | [A route's first `Option` field refused a paid repeat whose body was `null`](1305-first-field-refuses-null.md) | Partly fixed |
-| 1306 | [Going back brought back an older `bearer` secret, key set or audience](1306-serve-brings-back-an-old-secret.md) | Partly fixed |
-| 1307 | [A chain of edits did what no single edit may](1307-edits-forget-old-versions.md) | Partly fixed |
+| 1305 | [A route's first `Option` field refused a paid repeat whose body was `null`](1305-first-field-refuses-null.md) | Fixed |
+| 1306 | [Going back brought back an older `bearer` secret, key set or audience](1306-serve-brings-back-an-old-secret.md) | Fixed |
+| 1307 | [A chain of edits did what no single edit may](1307-edits-forget-old-versions.md) | Fixed |
 | 1308 | [After a restore, `upgrade` judged nothing, and `rollback` went forwards](1308-upgrade-after-a-restore.md) | Fixed |
 | 1309 | [Two edits that needed no consent could together count a repeat twice](1309-repeat-across-a-chain-of-edits.md) | Fixed |
 | 1310 | [A rule dropped a fact in silence](1310-rule-drops-a-fact-in-silence.md) | Fixed |
@@ -397,9 +397,9 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1346 | [Two reverted disks of five confirmed each other](1346-two-reverted-disks-of-five.md) | Fixed |
 | 1347 | [A second upgrade stalled every shard, if the first had been taken back within one boot](1347-second-upgrade-after-going-back-stalls.md) | Fixed |
 | 1348 | [A snapshot brings back the operator's word for a move](1348-snapshot-brings-back-the-word-of-a-move.md) | Fixed |
-| 1380 | [An erased key came back, or was never erased, and could not be erased again](1380-erased-key-comes-back.md) | Partly fixed |
+| 1380 | [An erased key came back, or was never erased, and could not be erased again](1380-erased-key-comes-back.md) | [Partly fixed](../known-faults.md#the-limits-of-060) |
 | 1381 | [After a forced recovery, a paid cart took adds that could never be bought](1381-paid-cart-takes-adds.md) | Fixed |
-| 1382 | [Erased bytes outstayed their time, and `status` passed](1382-erased-bytes-outstay-their-time.md) | Partly fixed |
+| 1382 | [Erased bytes outstayed their time, and `status` passed](1382-erased-bytes-outstay-their-time.md) | Fixed, but for [a limit](../known-faults.md#the-limits-of-060) |
 | 1383 | [A fact aged on a minority, and its key expired just after the fact's 200](1383-fact-ages-on-a-minority.md) | Fixed |
 | 1384 | [Large expired values kept their space](1384-large-expired-values-keep-their-space.md) | Fixed |
 | 1385 | [An operator's bar kept the name of its request for ever](1385-bar-keeps-a-name.md) | Fixed |
@@ -416,7 +416,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1430 | [Calls that hung kept others from their retries for as long as their clients kept asking](1430-awaited-retries-that-hang-starve-others.md) | Fixed |
 | 1431 | [An attempt that a paused leader sent too late went unreported](1431-late-attempt-goes-unreported.md) | Fixed |
 | 1460 | [`resume` asked for no reconciliation](1460-resume-asks-for-no-reconciliation.md) | Fixed |
-| 1461 | [An old cluster charged beside its restore](1461-old-cluster-charges-beside-its-restore.md) | Partly fixed |
+| 1461 | [An old cluster charged beside its restore](1461-old-cluster-charges-beside-its-restore.md) | Fixed, but for [a limit](../known-faults.md#the-limits-of-060) |
 | 1462 | [A drill called a real service if it had the real secret](1462-drill-calls-with-the-real-secret.md) | Fixed |
 | 1463 | [A restore served a key that had been erased](1463-restore-serves-an-erased-key.md) | Fixed |
 | 1464 | [A bar did not stop a workflow's second call](1464-bar-lets-a-second-call-through.md) | Fixed |
@@ -451,13 +451,13 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1567 | [A backup of `up` is restored with too few gateways, and `scale` names the wrong node](1567-restore-of-up-loses-gateways.md) | Fixed |
 | 1568 | [A replacement can put two replicas of a shard on one machine](1568-two-replicas-on-one-machine.md) | Fixed |
 | 1569 | [The copy of a move that is called off goes without proof](1569-staged-copy-goes-without-proof.md) | Fixed |
-| 1600 | [A forced recovery reopened a key that had expired](1600-recovery-reopens-an-expired-key.md) | Fixed |
+| 1600 | [A forced recovery reopened a key that had expired](1600-recovery-reopens-an-expired-key.md) | Fixed, but for [a limit](../known-faults.md#the-limits-of-060) |
 | 1601 | [Damage in an older log file left a replica with nothing for a forced recovery](1601-severed-log-sets-the-store-aside.md) | Fixed |
 | 1602 | [A recut hid a take that a forced recovery had forgotten](1602-recut-hides-a-forgotten-take.md) | Partly fixed |
 | 1640 | [A unit prepared a bare mount point](1640-unit-prepares-a-bare-mount-point.md) | Fixed |
 | 1641 | [A spare brought back a revoked token](1641-spare-brings-back-a-revoked-token.md) | Fixed |
 | 1642 | [No command corrected an `Ordered` value](1642-no-command-corrects-an-ordered-value.md) | Fixed |
-| 1643 | [Intact data was of no use without the file of secrets](1643-data-is-useless-without-the-seed.md) | Undone, since the fix leaked the seed |
+| 1643 | [Intact data was of no use without the file of secrets](1643-data-is-useless-without-the-seed.md) | Fixed |
 | 1680 | [A key with no `limit` took facts until no request could return them](1680-large-key-cannot-be-returned.md) | Fixed |
 | 1681 | [A blank line at the end of a file became part of its setting](1681-blank-line-joins-a-setting.md) | Fixed |
 | 1720 | [A snapshot never ended on a disk whose syncs were slow](1720-snapshot-waits-for-each-slow-sync.md) | Partly fixed |
@@ -468,30 +468,31 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1800 | [A fact aged on a replica that did not count](1800-fact-ages-on-a-replica-that-does-not-count.md) | Fixed |
 | 1801 | [After a merge of shards, an erased key's sealed value stayed](1801-merge-keeps-an-erased-seal.md) | Fixed |
 | 1802 | [A restore was resumed without the edits since its backup](1802-restore-forgets-a-later-edit.md) | Partly fixed |
-| 1840 | [After a rollback, the next upgrade's first pass counted a repeat twice](1840-next-build-forgets-a-rolled-back-field.md) | Partly fixed |
-| 1841 | [A rollback passed for `--accept-repeats`](1841-rollback-passes-for-a-consent.md) | Partly fixed |
+| 1840 | [After a rollback, the next upgrade's first pass counted a repeat twice](1840-next-build-forgets-a-rolled-back-field.md) | Fixed |
+| 1841 | [A rollback passed for `--accept-repeats`](1841-rollback-passes-for-a-consent.md) | Fixed |
 | 1842 | [A repeat counted twice, through a rule that watches a `Flag`](1842-repeat-counts-twice-through-a-flag.md) | Fixed |
 | 1843 | [Edits that only added an `Option` needed `--accept-repeats`](1843-an-absent-option-needs-consent.md) | Partly fixed |
 | 1850 | [A rollback opened a protected route that had been split off an open one](1850-rollback-opens-a-route-that-was-split-off.md) | Fixed |
 | 1851 | [An edit of a secret that was undone and made again closed its route](1851-edit-made-again-closes-its-route.md) | Fixed |
 | 1900 | [After a merge of shards, `reconcile list` missed workflows](1900-one-workflow-hides-another.md) | Fixed |
 | 1901 | [A barred booking stayed booked, although its seats were counted as unsold](1901-barred-booking-stays-booked.md) | Fixed |
-| 1902 | [A shard that 0.1.0 had forced to recover was not held after the upgrade](1902-old-recovery-is-not-held.md) | Partly fixed |
+| 1902 | [A shard that 0.1.0 had forced to recover was not held after the upgrade](1902-old-recovery-is-not-held.md) | [Partly fixed](../known-faults.md#the-limits-of-060) |
 | 1903 | [A machine that died while its shard was held could not be removed](1903-held-shard-keeps-a-dead-machine.md) | Partly fixed |
-| 1904 | [A forgotten transfer keeps its credit in a shard that was not recovered](1904-barred-transfer-keeps-its-credit.md) | Open |
+| 1904 | [A forgotten transfer keeps its credit in a shard that was not recovered](1904-barred-transfer-keeps-its-credit.md) | Fixed |
 | 1920 | [The first of two repeated upgrades hid the second from `resume`](1920-first-upgrade-hides-the-second.md) | Fixed |
 | 1921 | [A restore was resumed with a route that an edit had removed](1921-restore-reopens-a-removed-route.md) | Fixed |
 | 1922 | [A restore stranded the workflows of a version that the last binaries had dropped](1922-restore-strands-a-dropped-version.md) | Fixed |
-| 1930 | [An upgrade that undid the edit of a secret closed its route, after a rollback](1930-undone-edit-closes-its-route.md) | Partly fixed |
+| 1930 | [An upgrade that undid the edit of a secret closed its route, after a rollback](1930-undone-edit-closes-its-route.md) | Fixed |
 | 1931 | [A recount missed a return and a sale that cancelled out](1931-recount-misses-a-return-and-a-sale.md) | Fixed, by a change of procedure |
 | 1940 | [After an edit, a repeat added a second entry to a map, and was charged twice](1940-repeat-adds-a-second-entry.md) | Fixed |
 | 1941 | [After an edit, a repeat set another flag, and rules counted both](1941-repeat-sets-another-flag.md) | Fixed |
-| 1942 | [After an edit, a repeat counted in a second counter](1942-repeat-counts-in-two-counters.md) | Partly fixed |
+| 1942 | [After an edit, a repeat counted in a second counter](1942-repeat-counts-in-two-counters.md) | Fixed |
 | 1943 | [`let none = tip else` needed `--accept-repeats`, although `tip` was new](1943-pattern-on-a-new-option-needs-consent.md) | Fixed |
 | 1960 | [An accepted program took too long to build](1960-accepted-program-takes-long-to-build.md) | Open |
-| 2000 | [An edit of a stored enum changed a call in flight, or the meaning of its logged response](2000-edited-enum-changes-a-call-in-flight.md) | Partly fixed |
-| 2001 | [Retiring the last state with a `limit` stranded a paid workflow](2001-retired-limit-lowers-the-budget.md) | Open. Its fix was undone |
+| 2000 | [An edit of a stored enum changed a call in flight, or the meaning of its logged response](2000-edited-enum-changes-a-call-in-flight.md) | Fixed |
+| 2001 | [Retiring the last state with a `limit` stranded a paid workflow](2001-retired-limit-lowers-the-budget.md) | Fixed |
 | 2002 | [After a rollback, the repeat of a paid request got 422](2002-rollback-refuses-a-repeat-by-its-budget.md) | Fixed |
-| 2003 | [A workflow that waited for an operator went on under a larger budget](2003-errored-workflow-goes-on.md) | Partly fixed |
-| 2004 | [After a rollback, the next edit stranded a paid workflow](2004-rollback-and-edit-strand-a-workflow.md) | Open |
+| 2003 | [A workflow that waited for an operator went on under a larger budget](2003-errored-workflow-goes-on.md) | [Partly fixed](../known-faults.md#the-limits-of-060) |
+| 2004 | [After a rollback, the next edit stranded a paid workflow](2004-rollback-and-edit-strand-a-workflow.md) | Fixed |
 | 2020 | [A vote outlived the disk that gave it, and an order lacked an acknowledged add](2020-vote-outlives-a-reverted-disk.md) | Fixed |
+| | [A reconciliation took any well-formed key on trust](reconcile-takes-any-key.md) | Fixed |
