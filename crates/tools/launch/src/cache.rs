@@ -1,7 +1,8 @@
 //! Where emitted packages are compiled.
 //!
 //! ```text
-//! lock                    held for the whole of a build
+//! lock                    held while anything is compiled
+//! finished/DIGEST/        the binaries of recent builds
 //! clusters/DIGEST         how often a cluster of `up` has been started and stopped
 //! target/                 shared by all, so that each dependency is compiled once
 //! COMPILER/runtime/       the sources embedded in one compiler
@@ -12,15 +13,18 @@
 //! names and not their folders, and goes by the times of files: given two of one name, it would pass one's binary off
 //! as the other's.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
+use std::hash::Hash;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::own_folder;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::files;
+use crate::finished::FinishedBuild;
 use crate::group::Group;
 
 /// Our workspace, less the crates that emitted code has no use for.
@@ -74,8 +78,65 @@ impl Cache {
 
     /// Compiles a package for release, with cargo's progress on standard error, and copies its binaries into `out`.
     pub fn build(&self, package: &Package, out: &Path) -> Result<Vec<PathBuf>> {
+        self.build_only(package, |_| true, out)
+    }
+
+    /// Like [`Cache::build`], but compiles only the binaries that are needed. Any other is copied too if it has been
+    /// built before, and is otherwise deleted from `out`, where it would be of another program.
+    pub fn build_only(&self, package: &Package, is_needed: impl Fn(&str) -> bool, out: &Path) -> Result<Vec<PathBuf>> {
         own_folder(out)?;
-        let _lock = self.lock()?;
+        own_folder(&self.root)?;
+        files::private_folder(&self.root.join("finished"))?;
+        let finished = FinishedBuild::new(&self.root.join("finished"), self.digest(package));
+        let read = || -> Result<(BTreeMap<&str, Vec<u8>>, Vec<&str>)> {
+            let (mut found, mut missing) = (BTreeMap::new(), Vec::new());
+            for (name, _) in &package.binaries {
+                match finished.read(name)? {
+                    Some(contents) => _ = found.insert(name.as_str(), contents),
+                    None => missing.extend(is_needed(name).then_some(name.as_str())),
+                }
+            }
+            Ok((found, missing))
+        };
+        let (mut found, mut missing) = read()?;
+        if !missing.is_empty() {
+            let _lock = self.lock()?;
+            // The build that held the lock may have been of the same package.
+            (found, missing) = read()?;
+            for (name, contents) in self.compile(package, &missing)? {
+                finished.add(name, &contents)?;
+                found.insert(name, contents);
+            }
+        }
+        let mut copies = Vec::new();
+        for (name, _) in &package.binaries {
+            let copy = out.join(name);
+            match found.get(name.as_str()) {
+                Some(contents) => {
+                    files::write_durably(&copy, contents, files::EXECUTABLE)?;
+                    copies.push(copy);
+                }
+                None if copy.exists() => fs::remove_file(copy)?,
+                None => {}
+            }
+        }
+        Ok(copies)
+    }
+
+    /// Covers the package, the runtime, and the variables that change how cargo compiles them.
+    fn digest(&self, package: &Package) -> u128 {
+        let is_an_option = |name: &str| name.starts_with("CARGO_PROFILE_RELEASE_") || name.ends_with("RUSTFLAGS");
+        let options = std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_an_option));
+        let mut digest = Xxh3::new();
+        (RUNTIME, self.manifest(package).to_string(), &package.files, BTreeMap::from_iter(options)).hash(&mut digest);
+        digest.digest128()
+    }
+
+    /// Runs cargo, and gives the contents of these binaries. The caller must hold the lock.
+    fn compile<'a>(&self, package: &Package, binaries: &[&'a str]) -> Result<Vec<(&'a str, Vec<u8>)>> {
+        if binaries.is_empty() {
+            return Ok(Vec::new());
+        }
         self.unpack_runtime()?;
         let (folder, target) = (self.own.join("programs").join(package.cargo_name()), self.root.join("target"));
         self.write(package, &folder)?;
@@ -84,6 +145,7 @@ impl Cache {
 
         let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
         cargo.args(["build", "--release", "--message-format=json-render-diagnostics", "--target-dir"]).arg(&target);
+        cargo.args(binaries.iter().map(|name| format!("--bin={}", package.cargo_binary(name))));
         cargo.current_dir(&folder).stdin(Stdio::null()).stdout(Stdio::piped());
         cargo.env("RUST_MIN_STACK", std::env::var_os("RUST_MIN_STACK").unwrap_or(RUSTC_STACK.to_string().into()));
         let group = Group::new()?;
@@ -92,16 +154,15 @@ impl Cache {
 
         let messages = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<serde_json::Value>();
         let messages: Vec<_> = messages.collect::<Result<_, _>>().context("cannot read cargo's messages")?;
-        let copy = |(name, _): &(String, String)| {
+        let read = |&name: &&'a str| {
             let of_binary = messages.iter().filter(|it| it["target"]["name"] == package.cargo_binary(name));
             let built =
                 of_binary.filter_map(|it| it["executable"].as_str()).next().context("cargo left out a binary")?;
             // Cargo syncs nothing, and after a power cut would pass off what is left of a binary as up to date.
             File::open(built)?.sync_all()?;
-            files::write_durably(&out.join(name), &fs::read(built)?, files::EXECUTABLE)?;
-            Ok(out.join(name))
+            Ok((name, fs::read(built)?))
         };
-        package.binaries.iter().map(copy).collect()
+        binaries.iter().map(read).collect()
     }
 
     /// Writes a package that cargo can build, with the versions of dependencies that this compiler was built with.

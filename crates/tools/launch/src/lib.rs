@@ -11,6 +11,7 @@ mod cores;
 mod demo;
 mod examples;
 mod files;
+mod finished;
 mod group;
 mod in_flight;
 mod inherited;
