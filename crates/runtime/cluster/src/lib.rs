@@ -390,10 +390,7 @@ impl Node {
 
     /// The name of the binary that it runs.
     pub fn binary(&self) -> String {
-        match tiers::roles_in(&self.role).count() {
-            1 => binary_name(if self.is_hub() { GATEWAY } else { self.role.trim() }),
-            _ => ALL_ROLES.into(),
-        }
+        binary_of_tier(&self.role)
     }
 
     pub fn has_role(&self, role: &str) -> bool {
@@ -410,6 +407,14 @@ pub fn certificate_name(node: &str) -> String {
 /// The name of a machine's certificate, which its agent shows. No node's name has a dot.
 pub fn machine_certificate(machine: &str) -> String {
     format!("{machine}.machine")
+}
+
+/// The name of the binary that the nodes of a tier run, or gateways, or hubs.
+pub fn binary_of_tier(tier: &str) -> String {
+    match tiers::roles_in(tier).count() {
+        1 => binary_name(if tier.eq_ignore_ascii_case(HUB) { GATEWAY } else { tier.trim() }),
+        _ => ALL_ROLES.into(),
+    }
 }
 
 /// What the binary of a role, or of the gateway, is called by whatever builds, packs or starts it.

@@ -86,7 +86,7 @@ pub fn run(Command { args, served, no_old_tags }: Command) -> anyhow::Result<()>
     let source = |loaded| args.optimise.apply(loaded);
     let accepts_expiry = args.consent.terms().accepts_expiry;
     let consent = accepts_expiry.then(|| Guards::default().fresh_consent(becalm_emit::version(loaded.to_emit())));
-    let binaries = becalm_launch::build(source(&loaded), &earlier.to_emit(source), consent, &dir)?;
+    let binaries = becalm_launch::build(source(&loaded), &earlier.to_emit(source), consent, |_| true, &dir)?;
     eprintln!("The emitted Rust is in {}", dir.join("rust").display());
     eprintln!("This is {}", versions::describe(&loaded));
     versions::announce_number(&loaded);

@@ -204,7 +204,7 @@ impl Args {
             println!("Building in {}", dir.display());
             becalm_cluster::own_folder(&dir)?;
             write_durably(&record, b"", PRIVATE)?;
-            becalm_launch::build(newest.to_emit(), &earlier.to_emit(Loaded::to_emit), consent.clone(), &dir)?;
+            becalm_launch::build(newest.to_emit(), &earlier.to_emit(Loaded::to_emit), consent.clone(), |_| true, &dir)?;
             write_durably(&record, listing.as_bytes(), PRIVATE)?;
         }
         Ok(Build { bin: dir.join("bin"), newest: version_of(newest), judgement: judgement.clone(), consent })

@@ -96,6 +96,14 @@ impl Sizes {
         self.counts.iter().find(|(name, _)| name == tier).map_or(0, |&(_, count)| count)
     }
 
+    /// Whether a node runs the binary with this name, or could be added that does.
+    pub fn runs(&self, binary: &str, program: &Program) -> bool {
+        let names = |binary: &str| self.counts.iter().any(|(tier, _)| becalm_cluster::binary_of_tier(tier) == binary);
+        // A role that an edit has added may be in no tier's name. Its nodes switch to the binary for all roles.
+        let has_own_nodes = |role: &becalm_ir::Role| names(&becalm_cluster::binary_name(&role.name));
+        names(binary) || binary == becalm_cluster::ALL_ROLES && !program.roles.iter().all(has_own_nodes)
+    }
+
     pub fn serves_http(&self, tier: &str) -> bool {
         tier == GATEWAY || self.fronts.iter().any(|front| front == tier)
     }

@@ -59,8 +59,14 @@ pub struct Earlier<'a> {
 }
 
 /// Emits and compiles a program into `dir`, and gives the binary of each role, the gateway's, and then the one for all roles.
-/// See [`BuildTerms::consent`].
-pub fn build(source: Source, earlier: &Earlier, consent: Option<String>, dir: &Path) -> Result<Vec<PathBuf>> {
+/// Those that are not needed may be left out. See [`BuildTerms::consent`].
+pub fn build(
+    source: Source,
+    earlier: &Earlier,
+    consent: Option<String>,
+    is_needed: impl Fn(&str) -> bool,
+    dir: &Path,
+) -> Result<Vec<PathBuf>> {
     let (history, judgement, earlier) = (&earlier.history, earlier.judgement.clone(), &earlier.carried);
     let versions = [&source].into_iter().chain(earlier).map(|&version| terms::terms_of(version)).collect();
     let credentials = [&source].into_iter().chain(earlier).flat_map(|&version| terms::credentials(version)).collect();
@@ -77,7 +83,7 @@ pub fn build(source: Source, earlier: &Earlier, consent: Option<String>, dir: &P
     let cache = Cache::open()?;
     becalm_cluster::own_folder(dir)?;
     cache.write(&package, &dir.join("rust"))?;
-    cache.build(&package, &dir.join("bin"))
+    cache.build_only(&package, is_needed, &dir.join("bin"))
 }
 
 /// A program to simulate, and the versions that are to follow it.

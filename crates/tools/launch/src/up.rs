@@ -128,7 +128,7 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
     }
 
     eprintln!("Building {}", source.name);
-    let binaries = crate::build(source, before_it, consent, dir)?;
+    let binaries = crate::build(source, before_it, consent, |binary| sizes.runs(binary, program), dir)?;
     addresses.release();
     let group = Group::new()?;
     let stubs = stubs.iter().map(|it| it.start(&group, &options.folder, dir)).collect::<Result<_>>()?;
