@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::net::TcpListener;
 use std::process::Command;
-use std::sync::PoisonError;
 use std::time::Duration;
 
 use becalm_cluster::Cluster;
@@ -14,12 +13,12 @@ use quillmart_load::{fill, run};
 use super::haproxy::{Haproxy, await_that};
 use super::machines::Fleet;
 use super::scaling::{Guard, PROGRAM, becalm, under_load};
-use super::{MACHINE, parse, provider};
+use super::{parse, provider, share_the_machine};
 
 #[test]
 #[ignore = "needs HAProxy; `.ci/run` runs it"]
 fn the_conformance_cases_pass_through_haproxy_while_a_machine_loses_power() {
-    let _share = MACHINE.read().unwrap_or_else(PoisonError::into_inner);
+    let _share = share_the_machine();
     let provider = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = provider.local_addr().unwrap();
     let fleet = Fleet::launch(&format!("http://{address}"), "--combine");
@@ -39,7 +38,7 @@ fn the_conformance_cases_pass_through_haproxy_while_a_machine_loses_power() {
 #[test]
 #[ignore = "needs HAProxy; `.ci/run` runs it"]
 fn haproxy_and_a_routing_generator_follow_a_cluster_to_machines_that_are_all_new() {
-    let (_share, provider) = (MACHINE.read().unwrap_or_else(PoisonError::into_inner), provider());
+    let (_share, provider) = (share_the_machine(), provider());
     let fleet = Fleet::launch(&provider.url(), "--combine");
     let (haproxy, _follower) = balance(&fleet);
     fleet.succeeds("routes .");

@@ -3,11 +3,10 @@
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
-use std::sync::PoisonError;
 
 use super::machines::Fleet;
 use super::scaling::{await_map, await_that, becalm, signal, spawn};
-use super::{MACHINE, provider};
+use super::{provider, share_the_machine};
 
 const CARTS: usize = 8;
 
@@ -197,7 +196,7 @@ fn a_gateway_that_is_paused_as_it_is_removed_is_stopped_when_it_wakes() {
 
 /// Starts three machines with one shard, and adds a line to each of some carts.
 pub fn with_carts(test: impl FnOnce(&Fleet)) {
-    let (_share, provider) = (MACHINE.read().unwrap_or_else(PoisonError::into_inner), provider());
+    let (_share, provider) = (share_the_machine(), provider());
     let fleet = Fleet::launch(&provider.url(), "--combine");
     for cart in 0..CARTS {
         served(&fleet, &format!("POST /carts/c{cart}/lines"), r#"{"id": "line", "sku": "pen", "qty": 1}"#);

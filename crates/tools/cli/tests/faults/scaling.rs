@@ -3,13 +3,12 @@
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::PoisonError;
 use std::time::{Duration, Instant};
 
 use becalm_cluster::Map;
 use serde_json::Value;
 
-use super::{MACHINE, RACING, Shop, provider};
+use super::{RACING, Shop, provider, share_the_machine};
 
 pub const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/quillmart");
 pub const FLASH: &str = "--traffic flash --rate 1000 --outside-fault scaling";
@@ -161,7 +160,7 @@ fn a_split_ends_although_a_source_loses_its_disk_after_the_vote_and_is_started_b
 impl Shop {
     /// With one shard of each tier.
     fn placed(provider: &str, placement: &[&str]) -> Shop {
-        let _share = Some(MACHINE.read().unwrap_or_else(PoisonError::into_inner));
+        let _share = Some(share_the_machine());
         let folder = tempfile::TempDir::with_prefix_in("scaling-", env!("CARGO_TARGET_TMPDIR")).unwrap();
         let options = format!(
             "--nodes=cart=3 --nodes=checkout=3 --nodes=stock=3 --nodes=gateway=2 --listen=127.0.0.1:0 --memory=128MiB \
