@@ -25,10 +25,10 @@ mod machines;
 #[path = "faults/scaling.rs"]
 mod scaling;
 
+use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 
 use clap::Parser;
 use quillmart_load::provider::Provider;
@@ -41,8 +41,16 @@ use tempfile::TempDir;
 const RACING: &str = "--traffic shared --mix 40:35:10:10:4:1 --rate 1000";
 const TARGET: &str = "--admin-token token --threads 2 --cluster";
 
-/// Every cluster here holds this for reading, and one that needs the machine to itself for writing.
-static MACHINE: RwLock<()> = RwLock::new(());
+/// Every cluster here has a shared lock on this file, but for one that needs the machine to itself.
+fn machine_lock() -> File {
+    File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("machine.lock")).unwrap()
+}
+
+fn share_the_machine() -> File {
+    let share = machine_lock();
+    share.lock_shared().unwrap();
+    share
+}
 
 #[test]
 fn a_node_of_each_role_is_killed() {
@@ -78,7 +86,8 @@ fn every_gateway_drains_in_turn_and_no_attempt_fails() {
 /// Nodes that are starved of CPU for a second refuse requests, as they should, with or without a fault. So these runs
 /// do not share the machine with the other tests' clusters.
 fn check_that_no_attempt_fails(seconds: u32, options: &str) {
-    let _alone = MACHINE.write().unwrap_or_else(PoisonError::into_inner);
+    let alone = machine_lock();
+    alone.lock().unwrap();
     let provider = provider();
     let shop = Shop::start(None, &provider.url(), "128MiB", |_, _| {});
     shop.fill("--carts 5000");
@@ -184,20 +193,15 @@ fn parse<'a, T: Parser>(words: &'a str, paths: impl IntoIterator<Item = &'a Path
 struct Shop {
     up: Child,
     folder: TempDir,
-    _share: Option<RwLockReadGuard<'static, ()>>,
+    _share: Option<File>,
 }
 
 impl Shop {
     fn up_with(provider: &str, memory: &str, adjust: impl FnOnce(&mut Command, &Path)) -> Shop {
-        Shop::start(Some(MACHINE.read().unwrap_or_else(PoisonError::into_inner)), provider, memory, adjust)
+        Shop::start(Some(share_the_machine()), provider, memory, adjust)
     }
 
-    fn start(
-        share: Option<RwLockReadGuard<'static, ()>>,
-        provider: &str,
-        memory: &str,
-        adjust: impl FnOnce(&mut Command, &Path),
-    ) -> Shop {
+    fn start(share: Option<File>, provider: &str, memory: &str, adjust: impl FnOnce(&mut Command, &Path)) -> Shop {
         let scratch = Path::new(env!("CARGO_TARGET_TMPDIR"));
         let folder = TempDir::with_prefix_in("faults-", scratch).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_becalm"));

@@ -27,6 +27,9 @@ static TWO_ROLES_BIN: LazyLock<PathBuf> = LazyLock::new(|| build(TWO_ROLES, "two
 
 fn build(program: &str, folder: &str) -> PathBuf {
     let lasting = Path::new(env!("CARGO_TARGET_TMPDIR"));
+    // Other tests build into the same folder.
+    let turn = std::fs::File::create(lasting.join(format!("{folder}.lock"))).unwrap();
+    turn.lock().unwrap();
     let mut build = Command::new(env!("CARGO_BIN_EXE_becalm"));
     build.env("BECALM_CACHE", lasting.join("cache")).args(["build", program, "--dir"]).arg(lasting.join(folder));
     assert!(build.status().unwrap().success());

@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::process::Child;
-use std::sync::{Mutex, PoisonError};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use becalm_cluster::{Duty, Map};
@@ -15,7 +15,7 @@ use quillmart_load::{fill, run};
 use tempfile::TempDir;
 
 use super::scaling::{FLASH, PROGRAM, await_map, await_that, becalm, fails, signal, spawn, succeeds, under_load};
-use super::{MACHINE, parse, provider};
+use super::{parse, provider, share_the_machine};
 
 #[test]
 fn three_machines_grow_to_six_and_shrink_again_while_sources_and_destinations_lose_power() {
@@ -89,7 +89,7 @@ fn a_spare_replaces_a_dead_machine_which_is_kept_out_when_it_returns() {
 
 #[test]
 fn a_machine_is_not_replaced_while_its_gateway_answers() {
-    let (_share, provider) = (MACHINE.read().unwrap_or_else(PoisonError::into_inner), provider());
+    let (_share, provider) = (share_the_machine(), provider());
     let fleet = Fleet::launch(&provider.url(), "--combine");
     fleet.list(&[1, 2, 3, 4], &[7]);
     [4, 7].into_iter().for_each(|machine| fleet.start(machine, ""));
@@ -249,7 +249,7 @@ fn with_fleet(placement: &str, change: impl FnOnce(&Fleet) + Send) {
 }
 
 fn with_fleet_of(machines: &[usize], placement: &str, edit: fn(&str) -> String, change: impl FnOnce(&Fleet) + Send) {
-    let (_share, provider) = (MACHINE.read().unwrap_or_else(PoisonError::into_inner), provider());
+    let (_share, provider) = (share_the_machine(), provider());
     let fleet = Fleet::of(&provider.url(), machines, placement, edit);
     let urls = [1, 2].map(|machine| format!("http://{}:16680", fleet.address(machine))).join(",");
     let target = format!("--admin-token token --threads 2 --url {urls}");
