@@ -125,7 +125,8 @@ impl Cache {
 
     /// Covers the package, the runtime, and the variables that change how cargo compiles them.
     fn digest(&self, package: &Package) -> u128 {
-        let is_an_option = |name: &str| name.starts_with("CARGO_PROFILE_RELEASE_") || name.ends_with("RUSTFLAGS");
+        let is_an_option =
+            |name: &str| name == "CARGO" || name.starts_with("CARGO_PROFILE_RELEASE_") || name.ends_with("RUSTFLAGS");
         let options = std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_an_option));
         let mut digest = Xxh3::new();
         (RUNTIME, self.manifest(package).to_string(), &package.files, BTreeMap::from_iter(options)).hash(&mut digest);
