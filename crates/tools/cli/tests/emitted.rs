@@ -88,9 +88,15 @@ fn awkward_and_random_programs_compile_without_a_warning() {
     }
     files.push(("src/main.rs".into(), main));
     let binaries = vec![("all".into(), "src/main.rs".into())];
-    let package =
-        becalm_launch::Package { name: "many programs", uses: &["data", "node"], files, binaries, optimised: false };
-    let (cache, out) = (Path::new(env!("CARGO_TARGET_TMPDIR")).join("cache"), tempdir().unwrap());
+    let package = becalm_launch::Package {
+        name: "many programs",
+        uses: &["data", "node", "sim"],
+        files,
+        binaries,
+        optimised: false,
+    };
+    // This takes minutes, and would keep every test of a cluster waiting for the lock of their cache.
+    let (cache, out) = (Path::new(env!("CARGO_TARGET_TMPDIR")).join("simulator-cache"), tempdir().unwrap());
     let binaries = becalm_launch::Cache::at(&cache).unwrap().build(&package, out.path()).unwrap();
     assert!(Command::new(&binaries[0]).status().unwrap().success());
 }

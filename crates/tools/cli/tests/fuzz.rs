@@ -7,7 +7,7 @@ use std::process::Command;
 fn random_programs_keep_their_meaning() {
     let scratch = Path::new(env!("CARGO_TARGET_TMPDIR"));
     let output = Command::new(env!("CARGO_BIN_EXE_becalm"))
-        .env("BECALM_CACHE", scratch.join("cache"))
+        .env("BECALM_CACHE", scratch.join("simulator-cache"))
         .args(["fuzz", "--programs", "16", "--seeds", "5", "--dir"])
         .arg(scratch.join("fuzz"))
         .output()

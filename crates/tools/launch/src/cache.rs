@@ -216,6 +216,8 @@ impl Cache {
         if !package.optimised {
             profiles.insert(package.cargo_name(), toml::toml! { opt-level = 0 }.into());
         }
+        // Nodes encode Raft's messages themselves, so little of this large crate ever runs.
+        profiles.insert("protobuf".into(), toml::toml! { opt-level = 0 }.into());
         // Link-time optimisation is off because it adds minutes to every build, and gained the standard traffic nothing. Try
         // `CARGO_PROFILE_RELEASE_LTO=fat` for a program whose time goes to its own code. See `journal/cache-misses.md`.
         manifest.insert("profile".into(), toml::toml! { release.package = profiles }.into());

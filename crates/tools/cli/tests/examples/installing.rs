@@ -84,10 +84,15 @@ fn up_waits_for_the_nodes_of_an_earlier_one_to_die() {
 fn sim_prints_one_line_when_all_is_well_and_says_what_to_do_when_it_is_not() {
     let home = tempdir().unwrap();
     output_of(&mut command(BUILT, home.path(), "new simulated"));
-    let report = output_of(&mut command(BUILT, home.path(), "sim simulated --seeds 8"));
+    let sim = |options: &str| {
+        let mut sim = command(BUILT, home.path(), &format!("sim simulated {options}"));
+        sim.env("BECALM_CACHE", Path::new(env!("CARGO_TARGET_TMPDIR")).join("simulator-cache"));
+        sim
+    };
+    let report = output_of(&mut sim("--seeds 8"));
     assert!(report.lines().count() == 1 && report.ends_with("no promise was broken\n"), "{report}");
 
-    let failed = command(BUILT, home.path(), "sim simulated --jobs 4 --plant AckOnOneCopy").output().unwrap();
+    let failed = sim("--jobs 4 --plant AckOnOneCopy").output().unwrap();
     let report = String::from_utf8(failed.stdout).unwrap();
     assert!(!failed.status.success() && report.contains("this is a bug in Becalm"), "{report}");
     assert!(report.lines().last().unwrap().starts_with("  becalm sim simulated --seed "), "{report}");
