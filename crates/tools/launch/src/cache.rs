@@ -88,7 +88,7 @@ impl Cache {
         own_folder(&self.root)?;
         files::private_folder(&self.root.join("finished"))?;
         let finished = FinishedBuild::new(&self.root.join("finished"), self.digest(package));
-        let read = || -> Result<(BTreeMap<&str, Vec<u8>>, Vec<&str>)> {
+        let read = || {
             let (mut found, mut missing) = (BTreeMap::new(), Vec::new());
             for (name, _) in &package.binaries {
                 match finished.read(name)? {
@@ -96,7 +96,7 @@ impl Cache {
                     None => missing.extend(is_needed(name).then_some(name.as_str())),
                 }
             }
-            Ok((found, missing))
+            anyhow::Ok((found, missing))
         };
         let (mut found, mut missing) = read()?;
         if !missing.is_empty() {
