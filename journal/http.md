@@ -23,3 +23,8 @@ calls, where the other side's HTTP is not ours to choose.
 **A wrong guess.** We took 5 µs for what the sockets would cost a real gateway. On a busy machine, with thousands of
 connections, a gateway spent 12 to 19 µs a request, 70% of it in the kernel and none of that in one place. On loopback
 the sender also pays for the receiver's TCP and for waking it, which was a fifth of one profile.
+
+## A body that is too long
+The rest of such a body used to be read before the answer, to keep the connection. At 1 MB a second, one of 20 MB met the limit of 10 s and got no answer, so its client sent it again.
+Now the request is handled as soon as a length or a chunk's size shows it to be too long, and no `100 Continue` is sent. Over HTTP/1.1 the connection then closes, after the usual lingering: a client that
+was told no `100 Continue` may never send the body, so nothing after it could be framed. Over HTTP/2 the rest of the stream is dropped and its window refilled, since some clients listen only once they have sent it all.

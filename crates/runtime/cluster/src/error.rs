@@ -30,6 +30,8 @@ pub enum Error {
     UnknownNode(String),
     #[error("node `{node}` is on the machine `{machine}`, which the file does not list")]
     UnknownMachine { node: String, machine: String },
+    #[error("the `address` of machine `{0}` has a port: give only the host, since each node has ports of its own")]
+    AddressWithPort(String),
     #[error("node `{0}` has port 0, where nobody would find it")]
     PortZero(String),
     #[error("`{first}` and `{second}` both listen on {endpoint}")]

@@ -74,6 +74,20 @@ impl Storage {
         Ok(made)
     }
 
+    /// Makes what [`Storage::prepare`] has made durable, with every folder above it that this user can open.
+    pub fn sync(&self) -> io::Result<()> {
+        for file in [self.data.join(MARKER_FILE), self.anchor.clone()] {
+            for path in file.canonicalize()?.ancestors() {
+                match File::open(path).and_then(|it| it.sync_all()) {
+                    // Such a folder is somebody else's, or on a read-only file system, so it was there before.
+                    Err(error) if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::InvalidInput) => {}
+                    synced => synced.map_err(|error| with_path("sync", path, &error))?,
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Makes the anchor blank, so that the node does not count towards a majority with data that may have been rolled
     /// back together with the anchor.
     pub fn erase_anchor(&self) -> io::Result<()> {

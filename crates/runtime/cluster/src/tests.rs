@@ -79,6 +79,7 @@ fn mistakes_are_refused() {
     check(|c| c.nodes[1].admin_port = 7001, "both listen on 127.0.0.1:7001");
     check(|c| c.nodes[1].role = GATEWAY.into(), "needs an `http` address");
     check(|c| (c.nodes[1].role, c.nodes[1].http) = (HUB.into(), "0.0.0.0:80".parse().ok()), "hub `store-2` has");
+    check(|c| c.machines[0].address = "10.0.0.1:7000".into(), "has a port");
     check(|c| c.nodes[1].http = "0.0.0.0:7001".parse().ok(), "both listen on 127.0.0.1:7001");
     check(|c| c.groups = Some(0), "from 1 to 8 Raft groups");
     check(|c| c.groups = Some(9), "from 1 to 8 Raft groups");

@@ -9,6 +9,10 @@ impl Cluster {
         check_names("cluster", [&self.name])?;
         check_names("machine", self.machines.iter().map(|machine| &machine.name))?;
         check_names("node", self.nodes.iter().map(|node| &node.name))?;
+        let has_a_port = |address: &str| address.matches(':').count() == 1 || address.contains("]:");
+        if let Some(machine) = self.machines.iter().find(|machine| has_a_port(&machine.address)) {
+            return Err(Error::AddressWithPort(machine.name.clone()));
+        }
         if !(1..=MAX_GROUPS).contains(&self.groups()) {
             return Err(Error::GroupCount(self.groups()));
         }

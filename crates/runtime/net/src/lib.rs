@@ -2,8 +2,10 @@
 
 pub mod allocator;
 pub mod http;
+pub mod names;
 pub mod net;
 pub mod os;
+pub mod output;
 pub mod token_bucket;
 
 #[cfg(test)]

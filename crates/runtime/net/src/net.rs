@@ -1,7 +1,7 @@
 //! Non-blocking sockets, as both the peers and the HTTP servers use them.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -41,17 +41,25 @@ pub fn cryptography() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
-pub fn resolve(endpoint: &str) -> io::Result<SocketAddr> {
-    // Everyone picks the same one of a name's addresses: the least, so IPv4 first.
-    endpoint.to_socket_addrs()?.min().ok_or(ErrorKind::NotFound.into())
+/// Binds a socket that is to listen. `[::]` takes both families whatever the system's default, or IPv4 where there is no IPv6.
+pub fn bind(address: SocketAddr) -> io::Result<socket2::Socket> {
+    let takes_both = address.ip() == Ipv6Addr::UNSPECIFIED;
+    let socket = match socket2::Socket::new(Domain::for_address(address), Type::STREAM, None) {
+        Err(_) if takes_both => return bind((Ipv4Addr::UNSPECIFIED, address.port()).into()),
+        socket => socket?,
+    };
+    if takes_both {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
 }
 
 pub fn listen(address: SocketAddr, registry: &Registry, source: Source) -> anyhow::Result<TcpListener> {
     let open = || {
-        let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
+        let socket = bind(address)?;
         socket.set_nonblocking(true)?;
-        socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         let mut listener = TcpListener::from_std(socket.into());
         registry.register(&mut listener, source.token(LISTENER), Interest::READABLE)?;

@@ -1,6 +1,7 @@
 //! What the standard library lacks: signals, limits and priorities. All of this crate's `unsafe` is here or in
 //! `allocator`.
 
+pub mod memory;
 pub mod tcp;
 
 use std::fs::File;
@@ -10,9 +11,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::process::Command;
 
+use crate::output::{self, EXIT_LIMIT};
+
 pub fn exit_on_signals() {
     extern "C" fn exit(_signal: libc::c_int) {
-        self::exit()
+        // SAFETY: `_exit` may be called at any time, even from a signal handler.
+        unsafe { libc::_exit(0) }
     }
     // SAFETY: the handler does nothing else.
     unsafe {
@@ -23,22 +27,61 @@ pub fn exit_on_signals() {
     }
 }
 
+/// Has SIGTERM and SIGINT end the process, even if it was started with them ignored, or is a container's first process,
+/// to which Linux gives no default action.
+pub fn end_on_signals() {
+    extern "C" fn end(signal: libc::c_int) {
+        // SAFETY: each of these may be called from a signal handler.
+        unsafe {
+            if libc::getpid() == 1 {
+                libc::_exit(128 + signal);
+            }
+            libc::signal(signal, libc::SIG_DFL);
+            libc::raise(signal);
+        }
+    }
+    for signal in [libc::SIGTERM, libc::SIGINT] {
+        // SAFETY: the handler does nothing else.
+        unsafe { libc::signal(signal, end as *const () as libc::sighandler_t) };
+    }
+}
+
+/// Keeps the calling thread's writes from stopping the process, as one to a terminal may from the background, or from ending
+/// it, as one past the limit on file sizes would.
+pub(crate) fn block_signals_of_writing() {
+    // SAFETY: the set is initialised before it is used.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigemptyset(&mut signals);
+        libc::sigaddset(&mut signals, libc::SIGTTOU);
+        libc::sigaddset(&mut signals, libc::SIGXFSZ);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+    }
+}
+
+/// Gives the command's process a session of its own, so that neither a hang-up nor Ctrl-C at this one's terminal reaches it.
+pub fn in_own_session(command: &mut Command) -> &mut Command {
+    // SAFETY: `setsid` may be called between `fork` and `exec`.
+    unsafe { command.pre_exec(|| if libc::setsid() < 0 { Err(std::io::Error::last_os_error()) } else { Ok(()) }) }
+}
+
 /// The user that this process runs as.
 pub fn user() -> u32 {
     // SAFETY: it takes nothing, and cannot fail.
     unsafe { libc::geteuid() }
 }
 
-/// Lets `register` install a handler in place of that of [`exit_on_signals`], which `signal_hook` would otherwise call too.
+/// Lets `register` install a handler in place of one of the above, which `signal_hook` would otherwise call too.
 pub fn take_over<T>(signal: libc::c_int, register: impl FnOnce() -> T) -> T {
     // SAFETY: the default action needs no handler.
     unsafe { libc::signal(signal, libc::SIG_DFL) };
     register()
 }
 
-/// Ends the process with success, and waits for none of its threads.
+/// Ends the process with success, and waits for none of its threads, but briefly for its last lines.
 pub fn exit() -> ! {
-    // SAFETY: `_exit` may be called at any time, even from a signal handler.
+    output::flush(EXIT_LIMIT);
+    // SAFETY: `_exit` may be called at any time.
     unsafe { libc::_exit(0) }
 }
 
@@ -98,7 +141,7 @@ pub fn avoid_huge_pages() {
 pub fn give_memory_back(at_once: bool) {
     /// `mi_option_purge_delay`, which the bindings do not name. The library never renumbers its options.
     const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-    // SAFETY: it takes no pointers, and no other thread has started.
+    // SAFETY: it takes no pointers, and the only other threads are those of `output`, which free nothing.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, if at_once { 0 } else { -1 }) }
 }
 
@@ -215,6 +258,7 @@ pub enum Ending {
 }
 
 pub fn end(ending: Ending) -> ! {
+    output::flush(EXIT_LIMIT);
     if ending == Ending::Fail {
         std::process::exit(1);
     }
@@ -226,6 +270,7 @@ pub fn end(ending: Ending) -> ! {
     let paths = [std::env::current_exe().unwrap_or(name.clone().into()), "/proc/self/exe".into()];
     let errors = paths.map(|path| Command::new(path).arg0(&name).args(&args).exec());
     tracing::error!(?errors, "cannot restart");
+    output::flush(EXIT_LIMIT);
     std::process::exit(1)
 }
 

@@ -8,6 +8,7 @@ pub mod content;
 mod inbox;
 #[cfg(test)]
 mod pool_tests;
+pub mod proxy;
 mod request;
 mod resolver;
 mod response;
@@ -53,6 +54,7 @@ struct Settings {
     mailbox: Mailbox,
     verifier: Arc<Verifier>,
     resolver: resolver::Resolver,
+    environment: proxy::Environment,
 }
 
 impl Calls {
@@ -61,7 +63,8 @@ impl Calls {
     }
 
     fn with_verifier(own_ip: IpAddr, max_calls: usize, mailbox: Mailbox, verifier: Arc<Verifier>) -> Calls {
-        let settings = Settings { own_ip, max_calls, mailbox, verifier, resolver: resolver::SYSTEM };
+        let settings =
+            Settings { own_ip, max_calls, mailbox, verifier, resolver: resolver::SYSTEM, environment: proxy::PROCESS };
         Calls { inbox: None, has_room: true, is_drill: false, created: Instant::now(), settings }
     }
 

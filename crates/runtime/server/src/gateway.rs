@@ -26,7 +26,11 @@ impl Gateway {
         sockets: usize,
         registry: &Registry,
     ) -> anyhow::Result<Option<Gateway>> {
-        let Some(address) = setup.node().http else { return Ok(None) };
+        let Some(mut address) = setup.node().http else { return Ok(None) };
+        // Clients of a node that listens everywhere are sent to its machine's address.
+        if address.ip().is_unspecified() && setup.ip.is_ipv6() {
+            address.set_ip(std::net::Ipv6Addr::UNSPECIFIED.into());
+        }
         if let Some(warning) = setup.cluster.warning_of_clear_text([address]) {
             anyhow::ensure!(setup.cluster.clear_text.is_none(), warning);
             tracing::warn!("{warning}");

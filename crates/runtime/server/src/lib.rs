@@ -2,7 +2,7 @@
 //!
 //! One thread owns the node and all sockets to peers and clients (`driver`), so a request crosses no thread. What may
 //! block is done elsewhere, and reports through the `mailbox`: syncing the log, writing the store, and making external
-//! calls.
+//! calls. Lines for the log go through a queue.
 //!
 //! SIGTERM makes a node finish its work before it exits (`drain`). Any other signal ends it at once, which is as safe.
 
@@ -29,13 +29,14 @@ mod sync_interval;
 
 use std::process::ExitCode;
 
+use becalm_net::output::{self, Output};
 use becalm_net::{allocator, os};
 use becalm_node::{Program, Release};
 use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::prelude::*;
 
 use crate::args::Args;
-pub use crate::calls::{certificates::trusted_roots, content};
+pub use crate::calls::{certificates::tls_for_calls, content, proxy};
 use crate::driver::Driver;
 use crate::setup::NodeSetup;
 
@@ -67,21 +68,32 @@ pub fn main(program: &'static Program, openapi: &[&'static str], terms: &str) ->
         }
         return ExitCode::from(u8::from(checked.is_err()));
     }
-    start_logging();
+    if let Err(error) = start_logging() {
+        eprintln!("error: cannot start the log: {error}");
+        return ExitCode::FAILURE;
+    }
     tracing::info!("becalm {}", Release::this());
     os::exit_on_signals();
     allocator::reuse_freed_blocks();
     let setup = NodeSetup::find(program, terms, &args).map(|setup| &*Box::leak(Box::new(setup)));
-    let Err(error) = setup.and_then(|setup| match setup.node().is_hub() {
+    let Err(error) = setup.inspect(|setup| check_memory(setup.memory)).and_then(|setup| match setup.node().is_hub() {
         true => hub::run(setup),
         false => Driver::start(setup, &args, openapi.get(setup.served).copied())?.run(),
     });
     tracing::error!(node = %args.name, "{error:#}");
+    output::flush(output::EXIT_LIMIT);
     ExitCode::FAILURE
 }
 
-fn start_logging() {
-    let logs = tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).log_internal_errors(false);
+fn check_memory(budget: usize) {
+    if let Some(limit) = os::memory::limit().filter(|&limit| limit < budget as u64) {
+        tracing::warn!(budget, limit, "this node's `memory` is more than its machine or container has: lower it");
+    }
+}
+
+fn start_logging() -> std::io::Result<()> {
+    output::never_wait(|lines| tracing::warn!(lines, "dropped lines that standard error did not take"))?;
+    let logs = tracing_subscriber::fmt().with_writer(|| Output::Stderr).with_target(false).log_internal_errors(false);
     let heard = LevelFilter::INFO;
     // JSON lets a collector of logs read each field. It is off because people read plain lines more easily. Turn it on
     // when a program reads the logs. Nothing was measured, and the journal has no entry on it.
@@ -90,4 +102,5 @@ fn start_logging() {
     } else {
         logs.finish().with(heard).init();
     }
+    Ok(())
 }

@@ -21,7 +21,6 @@ use crate::calls;
 use becalm_disk::activation::{Carried, CarriedVersion};
 use becalm_disk::image::Share;
 use becalm_disk::pairings;
-use becalm_net::net;
 use becalm_net::os;
 
 const DEFAULT_MEMORY: u64 = 1 << 30;
@@ -270,13 +269,15 @@ fn max_calls(fit_in_memory: usize, files: usize) -> usize {
 /// starting it.
 fn own_address(endpoint: &str) -> Result<IpAddr> {
     for _ in 0..30 {
-        match net::resolve(endpoint) {
+        match becalm_net::names::resolve(endpoint) {
             Ok(address) => return Ok(address.ip()),
             Err(error) => tracing::warn!(endpoint, %error, "cannot resolve this machine's address yet"),
         }
         std::thread::sleep(Duration::from_secs(1));
     }
-    Ok(net::resolve(endpoint).with_context(|| format!("cannot resolve this machine's address {endpoint}"))?.ip())
+    Ok(becalm_net::names::resolve(endpoint)
+        .with_context(|| format!("cannot resolve this machine's address {endpoint}"))?
+        .ip())
 }
 
 #[cfg(test)]

@@ -16,9 +16,10 @@ use ring::digest::{SHA256, digest};
 use serde_json::value::RawValue;
 
 pub use keys::Keys;
-use parts::{Claims, Header, decode};
+use parts::{Audience, Claims, Header, decode};
 
-const LONGEST_TOKEN: usize = 8 << 10;
+/// As long as the head of a request may be.
+const LONGEST_TOKEN: usize = 16 << 10;
 /// How many seconds ahead an issuer's clock may be. A token gets no such allowance after its end.
 const CLOCK_SKEW: f64 = 60.0;
 /// What one generation of the cache may hold, and what an entry takes beside its claims.
@@ -114,7 +115,10 @@ impl Verifier {
         if !keys.any(|key| matches!(verify(signature, message.as_bytes(), key, algorithm), Ok(true))) {
             return Err(Refusal::Forged);
         }
-        let (Claims { iss, aud, exp, nbf }, claims) = decode(payload).ok_or(Refusal::Malformed)?;
+        let (Claims { iss, aud, client_id, exp, nbf }, claims) = decode(payload).ok_or(Refusal::Malformed)?;
+        // Some issuers' access tokens name no audience, and are for the client that asked for them.
+        let client = || Some(Audience::One(client_id?.as_str()?.into()));
+        let aud = aud.or_else(client).ok_or(Refusal::Malformed)?;
         if iss != self.issuer || !aud.has(&self.audience) {
             return Err(Refusal::Misaddressed);
         }
@@ -135,7 +139,7 @@ impl fmt::Display for Refusal {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(match self {
             Refusal::Missing => "This route needs a signed token in `Authorization: Bearer`.",
-            Refusal::Malformed => "The token must be a signed JWT of at most 8 KiB, with `iss`, `aud` and `exp`.",
+            Refusal::Malformed => "The token must be a signed JWT of at most 16 KiB, with `iss`, `aud` and `exp`.",
             Refusal::Forged => "The token is not signed by a known key.",
             Refusal::Misaddressed => "The token is from another issuer, or for another audience.",
             Refusal::Expired => "The token has expired.",

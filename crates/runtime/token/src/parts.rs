@@ -20,7 +20,8 @@ pub struct Header {
 #[derive(Deserialize)]
 pub struct Claims {
     pub iss: String,
-    pub aud: Audience,
+    pub aud: Option<Audience>,
+    pub client_id: Option<serde_json::Value>,
     pub exp: f64,
     pub nbf: Option<f64>,
 }

@@ -70,3 +70,25 @@ fn a_modulus_needs_all_of_its_2048_bits() {
     let set = |first| json!({ "keys": [{ "kty": "RSA", "e": "AQAB", "n": BASE64.encode([first; 256]) }] }).to_string();
     assert_eq!([0x7f, 0x81].map(|first| Keys::parse(&set(first)).is_ok()), [false, true]);
 }
+
+fn with_claims(mut claims: Value) -> Result<(), Refusal> {
+    (claims["iss"], claims["exp"]) = (json!("issuer"), json!(2));
+    let keys = Keys::parse(&json!({ "keys": [{ "kty": "oct", "k": BASE64.encode(SECRET) }] }).to_string()).unwrap();
+    let message = [json!({ "alg": "HS256" }), claims].map(|part| BASE64.encode(part.to_string())).join(".");
+    let signature = ring::hmac::sign(&ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &SECRET), message.as_bytes());
+    let bearer = format!("Bearer {message}.{}", BASE64.encode(signature));
+    Verifier::new(keys, "issuer", "audience").claims(Some(bearer.as_bytes()), 1).map(drop)
+}
+
+#[test]
+fn a_token_may_be_as_long_as_a_head() {
+    assert_eq!(with_claims(json!({ "aud": "audience", "roles": "r".repeat(12_000) })), Ok(()));
+}
+
+#[test]
+fn only_a_token_without_an_audience_is_for_its_client() {
+    assert_eq!(with_claims(json!({ "client_id": "audience" })), Ok(()));
+    assert_eq!(with_claims(json!({ "client_id": "other" })), Err(Refusal::Misaddressed));
+    assert_eq!(with_claims(json!({ "client_id": "audience", "aud": "other" })), Err(Refusal::Misaddressed));
+    assert_eq!(with_claims(json!({})), Err(Refusal::Malformed));
+}

@@ -6,7 +6,7 @@
 //! can make an agent read only a few bytes. A file follows its frame unsigned, since a signed manifest has its checksum.
 
 use std::io::{self, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::TcpStream;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,7 +66,7 @@ impl Dialer {
     }
 
     pub fn dial(&self, machine: &Machine, port: u16, timeout: Duration) -> Result<Channel> {
-        let address = machine.endpoint(port).to_socket_addrs()?.next().context("its name has no address")?;
+        let address = becalm_net::names::SYSTEM.within(&machine.endpoint(port), timeout)?;
         let socket = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT.min(timeout))?;
         limit(&socket, timeout)?;
         let mut stream: Box<dyn Stream> = match &self.tls {

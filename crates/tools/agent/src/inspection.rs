@@ -1,7 +1,6 @@
 //! Looks at a machine before a node is placed there: its binaries and settings, its ports and its disk.
 
 use std::io::{ErrorKind, Seek, Write};
-use std::net::TcpListener;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -58,7 +57,8 @@ impl Agent {
     pub(crate) fn taken_among(&self, mut ports: Vec<Port>) -> Vec<Port> {
         // A node that started meanwhile would find its own port taken.
         let _no_node_starts = self.state();
-        ports.retain(|port| TcpListener::bind(&port.endpoint).is_err_and(|it| it.kind() == ErrorKind::AddrInUse));
+        let listen = |port: &Port| becalm_net::net::bind(becalm_net::names::resolve(&port.endpoint)?)?.listen(1);
+        ports.retain(|port| listen(port).is_err_and(|it| it.kind() == ErrorKind::AddrInUse));
         ports
     }
 

@@ -4,9 +4,9 @@
 //! machine match that (`tending`). One of them at a time turns the map's goal into the next edit (`planner`). Every step
 //! follows from the map and the local disk, so any process may be killed at any moment. `journal/moving.md` has the rules.
 
-// Unlike the standard ones, these macros do not panic when a pipe is closed.
+// Unlike the standard ones, these macros do not panic when a write fails.
 #[macro_use(println)]
-extern crate anstream;
+extern crate becalm_net;
 
 mod agents;
 mod agreement;
@@ -113,7 +113,8 @@ impl Agent {
         let ledger = Ledger::open(&setup, &Vec::from_iter([&setup.cluster, &cluster].into_iter().chain(&latest)))?;
         let agents = Agents::new(&setup.cluster)?;
         let endpoint = setup.machine.endpoint(agents.port);
-        let listener = TcpListener::bind(&endpoint).with_context(|| format!("cannot listen on {endpoint}"))?;
+        let listener = becalm_net::names::resolve(&endpoint).and_then(TcpListener::bind);
+        let listener = listener.with_context(|| format!("cannot listen on {endpoint}"))?;
         let door = channel::Door::new(&setup.cluster, &setup.machine.name)?;
         let throttle = Arc::new(Throttle::new());
         cluster.map.iter().for_each(|map| throttle.set_rate(map.copy_rate));

@@ -17,9 +17,9 @@
 //! | Places a backup's nodes on other machines | `replan` |
 //! | Writes their data folders, and recovers their shards | `restore` |
 
-// Unlike the standard ones, these macros do not panic when a pipe is closed.
+// Unlike the standard ones, these macros do not panic when a write fails.
 #[macro_use(eprint, eprintln)]
-extern crate anstream;
+extern crate becalm_net;
 
 mod cut;
 mod deadline;

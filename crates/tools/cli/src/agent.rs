@@ -55,7 +55,7 @@ pub fn run(args: Args) -> Result<()> {
     {
         stop(&dir, &[], false)?;
     }
-    let (name, log) = (machine.name.clone(), Mutex::new(Box::new(std::io::stderr()) as _));
+    let (name, log) = (machine.name.clone(), Mutex::new(Box::new(becalm_net::output::Output::Stderr) as _));
     let starter = Starter { cluster_file, bin, logs: args.logs.unwrap_or(dir.join("logs")), dir: dir.clone() };
     let agent = Agent::start(Setup {
         cluster,

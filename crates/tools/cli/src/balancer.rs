@@ -1,6 +1,6 @@
 //! `becalm balancer`: writes a configuration with which HAProxy routes by key, and keeps it current.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
@@ -18,7 +18,7 @@ pub struct Args {
     /// The configuration. If it exists, only its marked lines are written again. A map is written beside it
     #[arg(long, value_name = "FILE", default_value = "haproxy.cfg")]
     to: PathBuf,
-    /// Where a new configuration takes clients [default: 0.0.0.0:80, or 127.0.0.1:8000 if the gateways are on loopback]
+    /// Where a new configuration takes clients [default: 0.0.0.0:80; [::]:80 if the gateways have only IPv6; 127.0.0.1:8000 if the gateways are on loopback]
     #[arg(long, value_name = "ADDRESS:PORT")]
     listen: Option<SocketAddr>,
     /// Have a new configuration serve HTTPS, with this PEM file of your site's certificates and key [default port: 443]
@@ -93,5 +93,7 @@ fn default_address(map: &RoutingMap, has_tls: bool) -> SocketAddr {
             .parse()
             .map_or(gateway.address.starts_with("localhost:"), |it: SocketAddr| it.ip().is_loopback())
     });
-    if is_private { ([127, 0, 0, 1], 8000).into() } else { ([0; 4], if has_tls { 443 } else { 80 }).into() }
+    let has_ipv6 = map.gateways.iter().any(|it| it.last_resolved.map_or(it.admin.starts_with('['), |ip| ip.is_ipv6()));
+    let everywhere: IpAddr = if has_ipv6 { [0u16; 8].into() } else { [0u8; 4].into() };
+    if is_private { ([127, 0, 0, 1], 8000).into() } else { (everywhere, if has_tls { 443 } else { 80 }).into() }
 }

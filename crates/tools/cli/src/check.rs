@@ -17,6 +17,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let loaded = load(&args.path)?;
+    let is_empty = loaded.source.text.lines().map(str::trim).all(|line| line.is_empty() || line.starts_with("//"));
+    anyhow::ensure!(!is_empty, "{} declares nothing: has it been saved?", loaded.source.path.display());
     loaded.source.warn(&becalm_check::warnings(&loaded.program));
     if let Some(old) = args.against.as_deref().map(load_leniently).transpose()? {
         versions::allow_edit(&old, &loaded, args.consent.terms())?;

@@ -1,8 +1,8 @@
 //! The `becalm` command. Each subcommand is a module with its `Args` and a `run`.
 
-// Unlike the standard ones, these macros do not panic when a pipe is closed.
+// Unlike the standard ones, these macros do not panic when a write fails.
 #[macro_use(eprintln, println)]
-extern crate anstream;
+extern crate becalm_net;
 
 mod acknowledge_rollback;
 mod agent;
@@ -53,8 +53,10 @@ mod upgrade;
 mod versions;
 mod workflows;
 
+use becalm_net::{os, output};
 use clap::Parser;
 use std::process::ExitCode;
+use std::time::Duration;
 
 /// One program in, one program for each machine role out.
 #[derive(Parser)]
@@ -141,7 +143,31 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let result = match Command::parse() {
+    let command = Command::parse();
+    let serves = matches!(
+        command,
+        Command::Up(_) | Command::Run(_) | Command::Agent(_) | Command::Balancer(_) | Command::Routes(_)
+    );
+    let holds_a_cluster_up =
+        matches!(command, Command::Upgrade(_) | Command::Rollback(_) | Command::Scale(_) | Command::Backup(_));
+    if serves || std::process::id() == 1 {
+        os::end_on_signals();
+    }
+    let report = |lines| eprintln!("warning: {lines} lines were dropped, because they could not be written");
+    let queued = if serves || holds_a_cluster_up { output::never_wait(report) } else { Ok(()) };
+    let result = queued.map_err(Into::into).and_then(|()| run(command)).and_then(|()| {
+        anyhow::ensure!(!output::has_failed(), "the command is done, but it could not write to standard output");
+        Ok(())
+    });
+    if let Err(error) = &result {
+        eprintln!("error: {}", terminal::printable(&format!("{error:#}")));
+    }
+    output::flush(if serves { output::EXIT_LIMIT } else { Duration::MAX });
+    ExitCode::from(u8::from(result.is_err()))
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
         Command::New(args) => new::run(args),
         Command::Check(args) => check::run(args),
         Command::Explain(args) => explain::run(args),
@@ -181,13 +207,6 @@ fn main() -> ExitCode {
         Command::AcknowledgeRollback(args) => acknowledge_rollback::run(args),
         Command::Fmt(args) => fmt::run(args),
         Command::Lsp => becalm_lsp::serve(),
-    };
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {}", terminal::printable(&format!("{error:#}")));
-            ExitCode::FAILURE
-        }
     }
 }
 

@@ -64,6 +64,10 @@ fn prepare(args: &Args) -> Result<()> {
     }
     for storage in &own {
         let made = storage.prepare()?;
+        // The note may be on another volume, and must not outlast what it speaks for.
+        if args.once.is_some() {
+            storage.sync()?;
+        }
         made.iter().for_each(|path| println!("{} is made, and blank", path.display()));
         if made.is_empty() && !args.restored && !args.moved {
             println!("{} and {} were there already", storage.data.display(), storage.anchor.display());

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use becalm_cluster::Size;
 use becalm_launch::restored::served_in_place_of;
 use becalm_launch::{Endpoints, Provenance};
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -111,5 +111,5 @@ fn loopback(text: &str) -> Result<IpAddr> {
 }
 
 fn address(text: &str) -> Result<SocketAddr> {
-    text.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("this name has no address")
+    Ok(becalm_net::names::resolve(text)?)
 }

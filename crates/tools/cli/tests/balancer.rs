@@ -206,7 +206,7 @@ fn a_machines_name_comes_with_the_address_that_it_last_had() {
     site.becalm("balancer", "").unwrap();
     let configuration = site.read("haproxy.cfg");
     let lines = Vec::from_iter(configuration.lines().filter(|line| line.contains(" localhost:")));
-    assert!(!lines.is_empty() && lines.iter().all(|line| line.contains(" init-addr libc,127.0.0.1 ")), "{lines:?}");
+    assert!(!lines.is_empty() && lines.iter().all(|line| line.contains(" init-addr 127.0.0.1 ")), "{lines:?}");
 }
 
 #[test]

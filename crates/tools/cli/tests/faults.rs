@@ -22,6 +22,9 @@ mod inheriting;
 #[path = "faults/machines.rs"]
 mod machines;
 #[cfg(target_os = "linux")]
+#[path = "examples/reaper.rs"]
+mod reaper;
+#[cfg(target_os = "linux")]
 #[path = "faults/scaling.rs"]
 mod scaling;
 

@@ -4,18 +4,23 @@
 //! and the shell kills its group. That also reaches the children's children, and needs nothing that only Linux has.
 
 use std::fs::OpenOptions;
+use std::io::{self, IsTerminal};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use becalm_net::output::{EXIT_LIMIT, Output};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 use crate::files;
 
 pub struct Group {
     leader: Child,
+    /// Nothing is sent. Each thread that relays a process's standard error has a sender until it has finished.
+    relays: (Sender<()>, Receiver<()>),
 }
 
 impl Group {
@@ -23,10 +28,22 @@ impl Group {
         let mut shell = Command::new("/bin/sh");
         shell.args(["-c", "trap '' HUP INT TERM; read _; kill -KILL 0"]).process_group(0);
         shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        Ok(Group { leader: shell.spawn().context("cannot start /bin/sh")? })
+        Ok(Group { leader: shell.spawn().context("cannot start /bin/sh")?, relays: channel() })
     }
 
+    /// Starts a process whose standard error goes where ours does, and so waits for its reader only if ours would.
+    /// A terminal is handed to it, for colours and progress.
     pub fn spawn(&self, command: &mut Command) -> Result<Child> {
+        let mut child =
+            self.start(command.stderr(if io::stderr().is_terminal() { Stdio::inherit() } else { Stdio::piped() }))?;
+        if let Some(mut errors) = child.stderr.take() {
+            let unfinished = self.relays.0.clone();
+            std::thread::spawn(move || drop((io::copy(&mut errors, &mut Output::Stderr), unfinished)));
+        }
+        Ok(child)
+    }
+
+    fn start(&self, command: &mut Command) -> Result<Child> {
         // What `cargo run` says of our own package. Build scripts watch these, so another cargo would start afresh.
         let about_us = |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
         for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(about_us)) {
@@ -40,7 +57,7 @@ impl Group {
     pub fn supervise(&self, name: &str, command: &mut Command, dir: &Path) -> Result<Process> {
         let log = dir.join("logs").join(format!("{name}.log"));
         let file = files::open(&log, OpenOptions::new().append(true))?;
-        let child = self.spawn(command.stdout(file.try_clone()?).stderr(file))?;
+        let child = self.start(command.stdout(file.try_clone()?).stderr(file))?;
         Ok(Process { name: name.to_owned(), child, log, ended: None })
     }
 
@@ -55,6 +72,8 @@ impl Drop for Group {
     fn drop(&mut self) {
         // Waiting closes the pipe.
         let _ = self.leader.wait();
+        self.relays.0 = channel().0;
+        let _ = self.relays.1.recv_timeout(EXIT_LIMIT);
     }
 }
 

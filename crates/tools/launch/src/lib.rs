@@ -2,9 +2,9 @@
 //!
 //! Everything about one cluster is in one folder, which `docs/up.md` describes.
 
-// Unlike the standard ones, these macros do not panic when a pipe is closed.
+// Unlike the standard ones, these macros do not panic when a write fails.
 #[macro_use(eprintln, println)]
-extern crate anstream;
+extern crate becalm_net;
 
 mod cache;
 mod cores;

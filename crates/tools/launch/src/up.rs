@@ -138,12 +138,13 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
     }
     scaled::choose_agent_port(&mut cluster, &mut addresses)?;
     let placed = cluster.map.as_ref().map_or(&cluster.nodes, |map| &map.nodes);
-    let keepers = placed.iter().filter(|node| node.keeps_data()).count();
-    cluster.memory = cluster.memory.or_else(|| crate::machine::memory_for(keepers));
+    cluster.memory = crate::machine::memory_for(placed, cluster.memory);
 
     eprintln!("Starting {} nodes", placed.iter().filter(|node| !node.is_retired).count());
     let stop = Arc::new(AtomicBool::new(false));
-    [SIGINT, SIGTERM].into_iter().try_for_each(|signal| signal_hook::flag::register(signal, stop.clone()).map(drop))?;
+    for signal in [SIGINT, SIGTERM] {
+        becalm_net::os::take_over(signal, || signal_hook::flag::register(signal, stop.clone()))?;
+    }
     for node in cluster.nodes.iter().filter(|node| is_new && node.keeps_data()) {
         Storage::under(dir, &node.name).prepare()?;
     }

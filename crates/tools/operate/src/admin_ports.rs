@@ -66,7 +66,10 @@ impl Resolver for Endpoints {
         let machine = uri.host().and_then(|name| self.0.get(name)).ok_or(ureq::Error::HostNotFound)?;
         let endpoint = machine.endpoint(uri.port_u16().unwrap_or_default());
         let uri = format!("http://{endpoint}").parse().map_err(|_| ureq::Error::BadUri(endpoint.clone()))?;
-        DefaultResolver::default().resolve(&uri, config, timeout)
+        let mut addresses = DefaultResolver::default().resolve(&uri, config, timeout)?;
+        // A node listens on the least: see `becalm_net::names`.
+        addresses.sort();
+        Ok(addresses)
     }
 }
 

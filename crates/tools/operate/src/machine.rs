@@ -61,7 +61,7 @@ impl Starter {
         self.logs.join(format!("{}.log", node.name))
     }
 
-    /// Starts a node, unless it is running.
+    /// Starts a node, unless it is running. It outlives this process and its terminal.
     pub fn spawn(&self, node: &Node) -> Result<Option<Child>> {
         let mut pid_file = open(&self.dir.join("pids").join(&node.name))?;
         if !take_emptied(&pid_file)? {
@@ -77,7 +77,7 @@ impl Starter {
         }
         // The node never reads its standard input, but by having it open keeps the lock.
         command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
-        let child = command.spawn().with_context(|| self.cannot_run(node))?;
+        let child = becalm_net::os::in_own_session(&mut command).spawn().with_context(|| self.cannot_run(node))?;
         writeln!(pid_file, "{}", child.id())?;
         Ok(Some(child))
     }
@@ -229,6 +229,20 @@ mod tests {
         set_mode("etc", 0o1777);
         set_mode("etc/cluster.toml", 0o664);
         assert!(start("sticky").unwrap().unwrap().wait().unwrap().success());
+    }
+
+    #[test]
+    fn a_node_is_out_of_reach_of_its_starters_terminal() {
+        let home = tempfile::tempdir().unwrap();
+        let at = |name: &str| home.path().join(name);
+        std::os::unix::fs::symlink("/bin/true", at("gateway")).unwrap();
+        open(&at("cluster.toml")).unwrap();
+        let starter = Starter { cluster_file: at("cluster.toml"), bin: at(""), dir: at("run"), logs: at("logs") };
+        let node = Node { name: "node".into(), role: "gateway".into(), ..Node::default() };
+        let mut child = starter.spawn(&node).unwrap().unwrap();
+        let pid = Pid::from_child(&child);
+        assert_eq!(rustix::process::getsid(Some(pid)), Ok(pid));
+        child.wait().unwrap();
     }
 
     #[test]

@@ -11,6 +11,8 @@ use becalm_cluster::Machine;
 
 /// No machine is believed to have more cores than this.
 const MOST_CORES: u16 = 1024;
+/// A machine's name is one label of the name in its certificate.
+const LONGEST_NAME: usize = 55;
 /// What the titles of the first two columns may be.
 const ADDRESS_TITLES: [&str; 9] =
     ["address", "addresses", "host", "hostname", "hosts", "ip", "ipaddress", "machine", "machines"];
@@ -33,16 +35,34 @@ pub fn parse_with_spares(text: &str) -> Result<Vec<(Machine, bool)>> {
         let mut add = || {
             let Some((machine, is_spare)) = parse_line(line)? else { return Ok(()) };
             ensure!(!is_title(&machine), "it has the titles of the columns: delete it, or begin it with `#`");
-            let is_repeated = list.iter().any(|(other, _)| other.name.eq_ignore_ascii_case(&machine.name));
-            ensure!(!is_repeated, "it names `{}` again", machine.name);
+            for (Machine { address, .. }, _) in &list {
+                ensure!(!may_be_one(address, &machine.address), "it names `{address}` again");
+                let are_apart = is_local(address).zip(is_local(&machine.address)).is_some_and(|(a, b)| a != b)
+                    || [address, &machine.address].iter().any(|it| *it == "localhost")
+                        && is_local(address) != is_local(&machine.address);
+                ensure!(!are_apart, "of it and `{address}`, one is a loopback address, which the other cannot reach");
+            }
             let (zone, known) = (&machine.zone, zones.entry(plain(&machine.zone)).or_insert(machine.zone.clone()));
             ensure!(zone == known, "its zone `{zone}` is almost `{known}`: write them alike, or further apart");
-            list.push((machine, is_spare));
+            list.push((apart_from(machine, list.iter().map(|it| &it.0)), is_spare));
             anyhow::Ok(())
         };
         add().with_context(|| format!("line {number} of the list of machines is wrong"))?;
     }
     Ok(list)
+}
+
+/// Whether these are one address, or one name, of which either may lack the end of its domain.
+fn may_be_one(first: &str, second: &str) -> bool {
+    if let (Ok(first), Ok(second)) = (first.parse::<IpAddr>(), second.parse::<IpAddr>()) {
+        return first.to_canonical() == second.to_canonical();
+    }
+    first.split_terminator('.').zip(second.split_terminator('.')).all(|(a, b)| a.eq_ignore_ascii_case(b))
+}
+
+/// Whether only its own machine can reach this address. That is not known of a name.
+fn is_local(address: &str) -> Option<bool> {
+    address.parse().ok().map(|ip: IpAddr| ip.is_loopback()).or((address == "localhost").then_some(true))
 }
 
 fn parse_line(line: &str) -> Result<Option<(Machine, bool)>> {
@@ -69,6 +89,9 @@ pub fn machine_at(address: &str) -> Result<Machine> {
     let is_host_name = address.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
         && address.bytes().any(|byte| byte.is_ascii_alphabetic());
     let host = match address.parse::<IpAddr>() {
+        Ok(ip) if ip.is_unspecified() => {
+            bail!("`{address}` is no machine's address: give one that the others can reach")
+        }
         Ok(_) => address,
         Err(_) if is_host_name => address.split('.').next().unwrap_or(address),
         Err(_) => bail!("`{}` is neither an IP address nor a host's name", address.escape_debug()),
@@ -78,8 +101,15 @@ pub fn machine_at(address: &str) -> Result<Machine> {
 
 /// Gives a new machine a name that none of the `known` ones has. Those keep their names when they change their addresses.
 pub fn named_apart(machine: Machine, known: &[Machine]) -> Machine {
-    let mut names = [machine.name.clone()].into_iter().chain((2..).map(|nth| format!("{}-n{nth}", machine.name)));
-    let name = names.find(|name| known.iter().all(|it| !it.name.eq_ignore_ascii_case(name)));
+    apart_from(machine, known.iter())
+}
+
+/// A host's whole name comes before a number, since its agent then arrives at the same, whichever others are added with it.
+fn apart_from<'a>(machine: Machine, known: impl Iterator<Item = &'a Machine> + Clone) -> Machine {
+    let whole = Some(machine.address.replace(['.', ':'], "-")).filter(|name| name.len() <= LONGEST_NAME);
+    let numbered = (2..).map(|nth| format!("{}-n{nth}", machine.name));
+    let mut names = [machine.name.clone()].into_iter().chain(whole).chain(numbered);
+    let name = names.find(|name| known.clone().all(|it| !it.name.eq_ignore_ascii_case(name)));
     Machine { name: name.expect("there is always another number"), ..machine }
 }
 
@@ -94,6 +124,7 @@ fn plain(name: &str) -> String {
         let are_numbers = plain.ends_with(char::is_numeric) && word.starts_with(char::is_numeric);
         plain + if are_numbers { " " } else { "" } + word
     };
+    let name = icu_normalizer::ComposingNormalizerBorrowed::new_nfkc().normalize(name);
     name.to_lowercase().split(|it: char| !it.is_alphanumeric()).fold(String::new(), join)
 }
 
@@ -118,11 +149,24 @@ mod tests {
             ("10.0.0.256", 1, "neither"),
             ("10.0.0.1:7000", 1, "neither"),
             ("10.0.0.1\r10.0.0.1", 2, "again"),
+            ("db1.example\nDB1", 2, "again"),
+            ("fd00::1\nfd00:0::1", 2, "again"),
+            ("0.0.0.0", 1, "no machine's address"),
+            ("db1.example\nlocalhost", 2, "loopback"),
+            ("127.0.0.1\n10.0.0.2", 2, "loopback"),
+            ("10.0.0.1 Z\u{fc}rich\n10.0.0.2 Zu\u{308}rich", 2, "is almost"),
         ] {
             let refusal = format!("{:#}", parse_machines(text).unwrap_err());
             assert!(refusal.starts_with(&format!("line {line} ")) && refusal.contains(cause), "{text}: {refusal}");
         }
         assert!(parse_machines("10.0.0.1 spare").unwrap_err().to_string().contains("is a spare"));
+    }
+
+    #[test]
+    fn machines_whose_names_begin_alike_are_named_apart() {
+        let list = parse_machines("db1.a.example\ndb1.b.example").unwrap();
+        assert_eq!(Vec::from_iter(list.iter().map(|it| &*it.name)), ["db1", "db1-b-example"]);
+        assert_eq!(named_apart(machine_at("db1.b.example").unwrap(), &list[..1]).name, list[1].name);
     }
 
     #[test]

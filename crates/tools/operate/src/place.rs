@@ -1,7 +1,7 @@
 //! Spreads a program's nodes over a list of machines.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node, Sizing, Tier, node_stem, suggested_hubs};
@@ -92,6 +92,17 @@ pub fn place(
     Ok(cluster.layout(roles).map(drop)?)
 }
 
+/// Where the nodes of the machine with this address listen for clients, unless an operator says otherwise.
+pub fn ip_for_clients(address: &str) -> IpAddr {
+    match address.parse::<IpAddr>() {
+        // Loopback addresses stand for different machines, so each must listen only on its own.
+        Ok(ip) if ip.is_loopback() || ip.is_ipv6() => ip,
+        Ok(_) => Ipv4Addr::UNSPECIFIED.into(),
+        // A name may have addresses of either family, and this takes both.
+        Err(_) => Ipv6Addr::UNSPECIFIED.into(),
+    }
+}
+
 /// Orders machines by how many nodes they have for each core. Half of the next node is counted, which rounds each share
 /// to the nearest.
 fn crowding(nodes: usize, machine: &Machine) -> usize {
@@ -108,9 +119,7 @@ struct Load {
 impl Load {
     fn take(&mut self, machine: &Machine, role: &str, number: usize, serves_http: bool, ports: Ports) -> Result<Node> {
         let port = |first: u16, offset: usize| u16::try_from(usize::from(first) + offset).context("the ports run out");
-        // Loopback addresses stand for different machines, so each must listen only on its own.
-        let ip = machine.address.parse().ok().filter(|ip: &IpAddr| ip.is_loopback() || ip.is_ipv6());
-        let http = SocketAddr::new(ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port(ports.http, self.http_ports)?);
+        let http = SocketAddr::new(ip_for_clients(&machine.address), port(ports.http, self.http_ports)?);
         let node = Node {
             name: format!("{}-{}", node_stem(role).replace('_', "-"), number + 1),
             role: role.into(),
@@ -198,6 +207,12 @@ mod tests {
         for line in ["b cores=0", "b z cores=many", "b cores=9999", "cores=8", "b z 8"] {
             assert!(sized(&format!("a cores=8\n{line}")).unwrap_err().to_string().contains("line 2"), "{line}");
         }
+    }
+
+    #[test]
+    fn gateways_on_named_machines_take_clients_of_both_families() {
+        let cluster = placed(3, 3, [3, 3, 1]).unwrap();
+        assert_eq!(cluster.nodes.iter().find_map(|node| node.http).unwrap().to_string(), "[::]:8080");
     }
 
     #[test]

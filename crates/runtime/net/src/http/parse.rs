@@ -48,8 +48,7 @@ struct Partial {
     authorization: Option<Vec<u8>>,
     mode: ResponseMode,
     has_a_bad_host: bool,
-    /// `None` once it is too large. The rest is then read and dropped, which keeps the connection usable.
-    body: Option<Vec<u8>>,
+    body: Vec<u8>,
     next: Next,
 }
 
@@ -97,7 +96,7 @@ impl Parser {
         let size = |bytes: &Option<Vec<u8>>| bytes.as_ref().map_or(0, Vec::capacity);
         self.partial
             .as_ref()
-            .map_or(0, |it| it.method.len() + it.target.len() + size(&it.authorization) + size(&it.body))
+            .map_or(0, |it| it.method.len() + it.target.len() + size(&it.authorization) + it.body.capacity())
     }
 
     fn try_parse<T>(
@@ -129,8 +128,11 @@ impl Parser {
             return Ok(Parsed::Unfinished { expects_continue });
         }
         let Partial { method, target, authorization, mode, body, .. } = &*partial;
-        let request = Request { method, target, authorization: authorization.as_deref(), body: body.as_deref() };
-        Ok(Parsed::Request(*mode, handle(request, partial.has_a_bad_host)))
+        let body = Some(&body[..]).filter(|_| !partial.is_too_large());
+        let request = Request { method, target, authorization: authorization.as_deref(), body };
+        // The rest of a body that is too large may take long, or never come, so no request can follow it.
+        let mode = ResponseMode { close: mode.close || body.is_none(), ..*mode };
+        Ok(Parsed::Request(mode, handle(request, partial.has_a_bad_host)))
     }
 }
 
@@ -249,16 +251,21 @@ impl Partial {
             authorization: head.request.authorization.map(Vec::from),
             mode: head.mode,
             has_a_bad_host: head.has_a_bad_host,
-            body: (!matches!(head.next, Next::Bytes(length) if length > MAX_BODY as u64)).then(Vec::new),
+            body: Vec::new(),
             next: head.next,
         }
     }
 
-    /// Whether the body is now complete.
+    fn is_too_large(&self) -> bool {
+        matches!(self.next, Next::Bytes(left) | Next::Chunk(left) if left > (MAX_BODY - self.body.len()) as u64)
+    }
+
+    /// Whether the body is now complete, or known to be too large.
     fn take_body(&mut self, input: &mut &[u8]) -> Result<bool, Malformed> {
         loop {
             self.next = match self.next {
                 Next::Bytes(0) => return Ok(true),
+                _ if self.is_too_large() => return Ok(true),
                 Next::Chunk(0) => Next::ChunkEnd,
                 _ if input.is_empty() => return Ok(false),
                 Next::Bytes(left) => Next::Bytes(self.take_bytes(input, left)),
@@ -275,10 +282,7 @@ impl Partial {
     fn take_bytes(&mut self, input: &mut &[u8], left: u64) -> u64 {
         let (bytes, rest) = input.split_at(left.min(input.len() as u64) as usize);
         *input = rest;
-        match &mut self.body {
-            Some(body) if body.len() + bytes.len() <= MAX_BODY => body.extend_from_slice(bytes),
-            _ => self.body = None,
-        }
+        self.body.extend_from_slice(bytes);
         left - bytes.len() as u64
     }
 }

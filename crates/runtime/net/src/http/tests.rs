@@ -39,6 +39,7 @@ fn parse_in_pieces(wire: &[u8], size: usize) -> Vec<String> {
         let mut rest = &kept[..];
         loop {
             match parser.parse(&mut rest, |request, _| describe(request)) {
+                Parsed::Request(mode, request) if mode.close => return [seen, vec![request, "closed".into()]].concat(),
                 Parsed::Request(_, request) => seen.push(request),
                 Parsed::Unfinished { .. } => break,
                 Parsed::Malformed(response) => return [seen, vec![response.status.to_string()]].concat(),
@@ -79,12 +80,27 @@ fn a_target_may_name_either_scheme() {
 }
 
 #[test]
-fn large_bodies_are_dropped_as_they_come() {
+fn a_body_that_is_too_large_is_dropped_and_ends_its_connection() {
     for size in [MAX_BODY, MAX_BODY + 1, 1 << 20] {
         let body = "x".repeat(size);
         let expected = format!("POST /p {}", if size > MAX_BODY { "(too large)" } else { &body });
-        check(&post(&format!("Content-Length: {size}"), &body), &[&expected, "GET /next "]);
-        check(&post(CHUNKED, &format!("{size:x}\r\n{body}\r\n0\r\n\r\n")), &[&expected, "GET /next "]);
+        let next = if size > MAX_BODY { "closed" } else { "GET /next " };
+        check(&post(&format!("Content-Length: {size}"), &body), &[&expected, next]);
+        check(&post(CHUNKED, &format!("{size:x}\r\n{body}\r\n0\r\n\r\n")), &[&expected, next]);
+    }
+}
+
+#[test]
+fn a_body_that_is_too_large_is_answered_before_it_comes() {
+    for rest in [
+        "Content-Length: 65537\r\n\r\n",
+        "Content-Length: 65537\r\nExpect: 100-continue\r\n\r\n",
+        "Transfer-Encoding: chunked\r\n\r\n1\r\nx\r\n10000\r\n",
+    ] {
+        let mut rig = Rig::new(8, 1 << 20);
+        let client = rig.client(&format!("POST /p HTTP/1.1\r\n{rest}"));
+        let answer = rig.read(&client, CLOSED);
+        assert!(answer.starts_with("HTTP/1.1 200") && answer.ends_with("(too large)"), "{answer}");
     }
 }
 

@@ -270,6 +270,8 @@ impl Services {
 
     /// Returns the headers to look for in the attempt's response.
     pub fn mark_sent(&mut self, now: Time, id: CallId, is_in_doubt: bool) -> &'static [&'static str] {
+        let has_never_left = self.failures.take_has_never_left(id);
+        let is_in_doubt = is_in_doubt && !has_never_left;
         let place = self.attempts.get_mut(&id).expect("only an attempt that has a place is sent");
         (place.sent_at, place.ticket.is_in_doubt) = (Some(now), is_in_doubt);
         if place.ticket.urgency == Urgency::First {

@@ -10,7 +10,7 @@ use crate::edits::run;
 
 const TICK: Micros = 10 * MILLISECOND;
 const TIME_TO_ANSWER: Micros = 4 * SECOND;
-const UNSENT: NoResponse = NoResponse { cause: String::new(), is_unsent: true, retry_after: 0 };
+const UNSENT: NoResponse = NoResponse { cause: String::new(), is_unsent: true, has_not_left: false, retry_after: 0 };
 
 /// The service, and the host's pool of connections to it.
 #[derive(Default)]

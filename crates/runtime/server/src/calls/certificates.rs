@@ -8,46 +8,106 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use becalm_node::Time;
-use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use rustls::server::ParsedCertificate;
+use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 
 use becalm_net::net;
 
-/// The public authorities, and those of this machine, or instead those in `SSL_CERT_FILE` and `SSL_CERT_DIR`. Also says
-/// what could not be read.
-pub fn trusted_roots() -> (RootCertStore, Vec<String>) {
-    let (mut roots, own) =
-        (RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() }, rustls_native_certs::load_native_certs());
-    roots.add_parsable_certificates(own.certs);
-    (roots, own.errors.iter().map(|error| format!("cannot read this machine's authorities: {error}")).collect())
+/// The TLS with which a node makes its calls. Also says which of this machine's certificates could not be read.
+pub fn tls_for_calls() -> (ClientConfig, Vec<String>) {
+    let (trust, warnings) = Trust::of_this_machine();
+    (Arc::new(Verifier { trust: trust.into(), ..Verifier::default() }).client_config(), warnings)
 }
 
 #[derive(Debug, Default)]
 pub struct Verifier {
     /// The authorities are read for the first certificate, since most nodes never check one.
-    usual: OnceLock<Arc<WebPkiServerVerifier>>,
-    /// The shard's time when the last call began.
+    trust: OnceLock<Trust>,
+    /// The shard's time when the last call began, or 0.
     shard_time: AtomicU64,
 }
 
-fn trusting(roots: RootCertStore) -> Arc<WebPkiServerVerifier> {
-    WebPkiServerVerifier::builder_with_provider(roots.into(), net::cryptography()).build().expect("there are roots")
+#[derive(Debug)]
+struct Trust {
+    usual: Arc<WebPkiServerVerifier>,
+    /// This machine's authorities, or instead the certificates in `SSL_CERT_FILE` and `SSL_CERT_DIR`.
+    own: Vec<CertificateDer<'static>>,
+}
+
+impl Trust {
+    fn of_this_machine() -> (Trust, Vec<String>) {
+        let own = rustls_native_certs::load_native_certs();
+        let warnings =
+            own.errors.iter().map(|error| format!("cannot read this machine's authorities: {error}")).collect();
+        (Trust::new(RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() }, own.certs), warnings)
+    }
+
+    fn new(mut roots: RootCertStore, own: Vec<CertificateDer<'static>>) -> Trust {
+        roots.add_parsable_certificates(own.iter().cloned());
+        let usual = WebPkiServerVerifier::builder_with_provider(roots.into(), net::cryptography());
+        Trust { usual: usual.build().expect("there are roots"), own }
+    }
+
+    /// Accepts a certificate that the library has refused, if that very one is trusted, and is for this name. It then needs no
+    /// issuer, and may say that it is an authority, as OpenSSL's do by default. The library has checked its dates first.
+    fn excuse(
+        &self,
+        error: Error,
+        certificate: &CertificateDer,
+        name: &ServerName,
+    ) -> Result<ServerCertVerified, Error> {
+        let Error::InvalidCertificate(fault) = &error else { return Err(error) };
+        let of_library = if let CertificateError::Other(other) = fault { other.0.downcast_ref() } else { None };
+        let is_an_authority = matches!(of_library, Some(webpki::Error::CaUsedAsEndEntity));
+        let is_excusable = is_an_authority
+            || matches!(fault, CertificateError::UnknownIssuer | CertificateError::NotValidForNameContext { .. });
+        let advice = match of_library {
+            _ if is_excusable && self.own.iter().any(|own| own == certificate) => return check_name(certificate, name),
+            _ if is_an_authority => "says CA:TRUE: issue it with CA:FALSE, or put that very one in SSL_CERT_FILE",
+            Some(webpki::Error::UnsupportedCertVersion) => "is of version 1: issue it with a subjectAltName",
+            _ => return Err(error),
+        };
+        Err(Error::General(format!("the service's certificate {advice}")))
+    }
+}
+
+/// As for OpenSSL, the common name counts if the certificate lists no other.
+fn check_name(certificate: &CertificateDer, name: &ServerName) -> Result<ServerCertVerified, Error> {
+    /// The identifier of a common name, in DER. A string's tag, its length and its bytes follow.
+    const COMMON_NAME: [u8; 5] = [6, 3, 85, 4, 3];
+    let is_common_name = || {
+        let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let at = parsed.subject().windows(COMMON_NAME.len()).rposition(|it| it == COMMON_NAME)?;
+        let [_, length, rest @ ..] = &parsed.subject()[at + COMMON_NAME.len()..] else { return None };
+        Some(rest.get(..usize::from(*length))?.eq_ignore_ascii_case(name.to_str().as_bytes()))
+    };
+    match verify_server_name(&ParsedCertificate::try_from(certificate)?, name) {
+        Err(Error::InvalidCertificate(CertificateError::NotValidForNameContext { presented, .. }))
+            if presented.is_empty() && is_common_name() == Some(true) => {}
+        listed => listed?,
+    }
+    Ok(ServerCertVerified::assertion())
 }
 
 impl Verifier {
     #[cfg(test)]
     pub fn new(roots: RootCertStore) -> Arc<Verifier> {
-        Arc::new(Verifier { usual: trusting(roots).into(), ..Verifier::default() })
+        Arc::new(Verifier { trust: Trust::new(roots, Vec::new()).into(), ..Verifier::default() })
+    }
+
+    fn trust(&self) -> &Trust {
+        self.trust.get_or_init(|| {
+            let (trust, warnings) = Trust::of_this_machine();
+            warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+            trust
+        })
     }
 
     fn usual(&self) -> &WebPkiServerVerifier {
-        self.usual.get_or_init(|| {
-            let (roots, warnings) = trusted_roots();
-            warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
-            trusting(roots)
-        })
+        &self.trust().usual
     }
 
     pub fn set_shard_time(&self, time: Time) {
@@ -73,9 +133,14 @@ impl ServerCertVerifier for Verifier {
         ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let verify_at = |time| self.usual().verify_server_cert(certificate, intermediates, name, ocsp_response, time);
+        let verify_at = |time| {
+            let usual = self.usual().verify_server_cert(certificate, intermediates, name, ocsp_response, time);
+            usual.or_else(|error| self.trust().excuse(error, certificate, name))
+        };
         let shard_time = Duration::from_micros(self.shard_time.load(Ordering::Relaxed));
-        verify_at(now).or_else(|_| verify_at(UnixTime::since_unix_epoch(shard_time)))
+        verify_at(now).or_else(|error| {
+            if shard_time.is_zero() { Err(error) } else { verify_at(UnixTime::since_unix_epoch(shard_time)) }
+        })
     }
 
     fn verify_tls12_signature(
@@ -142,6 +207,28 @@ mod tests {
     fn a_call_is_made_though_this_machines_clock_is_outside_the_certificates_dates() {
         assert!(is_answered("127.0.0.1", 2000..2001, 2000), "it is ahead");
         assert!(is_answered("127.0.0.1", 3000..3001, 3000), "it is behind");
+    }
+
+    #[test]
+    fn a_trusted_certificate_may_be_an_authority_or_have_only_a_common_name() {
+        let certificate = |names: &[&str], last_year| {
+            let mut params = CertificateParams::new(Vec::from_iter(names.iter().map(|&it| it.into()))).unwrap();
+            params.distinguished_name.push(rcgen::DnType::CommonName, "common");
+            params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+            params.not_after = date_time_ymd(last_year, 1, 1);
+            params.self_signed(&KeyPair::generate().unwrap()).unwrap().der().clone()
+        };
+        let own = [certificate(&["listed"], 3000), certificate(&[], 3000), certificate(&["listed"], 2001)];
+        let verifier =
+            Verifier { trust: Trust::new(RootCertStore::empty(), own.to_vec()).into(), ..Verifier::default() };
+        let accepts = |certificate: &CertificateDer| {
+            let at = |name: &str| {
+                verifier.verify_server_cert(certificate, &[], &name.try_into().unwrap(), &[], UnixTime::now())
+            };
+            ["listed", "common", "other"].map(|name| at(name).is_ok())
+        };
+        assert_eq!(own.each_ref().map(accepts), [[true, false, false], [false, true, false], [false; 3]]);
+        assert_eq!(accepts(&certificate(&["listed"], 3000)), [false; 3], "it is not the trusted one");
     }
 
     #[test]

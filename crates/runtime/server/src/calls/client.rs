@@ -178,7 +178,7 @@ impl Client {
                 assert!(self.attempts.insert(id, attempt).is_none(), "two calls have one id");
                 self.find_connection(id).unwrap_or_else(|failure| self.fail(id, failure));
             }
-            Err(failure) => self.report(id, Err(failure), false, 0),
+            Err(failure) => self.report(id, Err(NoResponse { has_not_left: true, ..no_response(failure, 0) })),
         }
         true
     }
@@ -189,7 +189,7 @@ impl Client {
         Ok(Box::new(Attempt {
             service: request.call.service,
             deadline: self.now + TIME_LIMIT,
-            pool: self.pool_for(Origin::of(&uri)?),
+            pool: self.pool_for(Origin::of(&uri)?)?,
             reader: Reader::new(request.wanted),
             unsent: Some((request, uri)),
             awaits_receipt: None,
@@ -260,12 +260,17 @@ impl Client {
         if is_long {
             self.inbox.spend(response.as_ref().map_or(received, |it| it.body.len()));
         }
-        self.report(id, response, false, retry_after);
+        self.report(id, response.map_err(|failure| no_response(failure, retry_after)));
     }
 
     fn fail(&mut self, id: CallId, failure: Failure) {
+        self.end(id, failure, false);
+    }
+
+    fn end(&mut self, id: CallId, failure: Failure, is_unsent: bool) {
+        let has_not_left = self.attempts.get(&id).is_some_and(|attempt| attempt.unsent.is_some());
         if let Some(reader) = self.remove(id) {
-            self.report(id, Err(failure), false, reader.retry_after());
+            self.report(id, Err(NoResponse { is_unsent, has_not_left, ..no_response(failure, reader.retry_after()) }));
         }
     }
 
@@ -282,8 +287,7 @@ impl Client {
     /// Ends a call that the service has neither answered nor refused.
     fn give_up(&mut self, id: CallId, failure: Failure) {
         if let Some(is_unsent) = self.attempts.get(&id).map(|attempt| attempt.is_unsent(&self.connections)) {
-            let reader = self.remove(id).expect("it is in flight");
-            self.report(id, Err(failure), is_unsent, reader.retry_after());
+            self.end(id, failure, is_unsent);
         }
     }
 
@@ -324,9 +328,12 @@ impl Client {
         self.next_sweep = first.map(|first| first.max(now + SWEEP_INTERVAL));
     }
 
-    /// Operators are shown the failure. None has the URL, which may hold a secret.
-    fn report(&self, id: CallId, response: Result<CallResponse, Failure>, is_unsent: bool, retry_after: u32) {
-        let response = response.map_err(|failure| NoResponse { cause: failure.to_string(), is_unsent, retry_after });
+    fn report(&self, id: CallId, response: Result<CallResponse, NoResponse>) {
         self.settings.mailbox.post(Report::Called(id, response));
     }
+}
+
+/// Operators are shown the failure. None has the URL, which may hold a secret.
+fn no_response(failure: Failure, retry_after: u32) -> NoResponse {
+    NoResponse { cause: failure.to_string(), retry_after, ..NoResponse::default() }
 }

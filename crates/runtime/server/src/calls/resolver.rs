@@ -8,7 +8,6 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 
 use super::inbox::Inbox;
-use super::request::Origin;
 use becalm_net::os;
 
 pub type Resolver = fn(&str, u16) -> io::Result<Vec<SocketAddr>>;
@@ -20,7 +19,7 @@ pub struct Lookup {
     pub addresses: io::Result<Vec<SocketAddr>>,
 }
 
-pub fn begin(resolver: Resolver, pool: usize, origin: &Origin, inbox: Arc<Inbox>) -> io::Result<()> {
-    let (host, port) = (origin.host.clone(), origin.port);
+pub fn begin(resolver: Resolver, pool: usize, (host, port): (&str, u16), inbox: Arc<Inbox>) -> io::Result<()> {
+    let host = host.to_owned();
     os::spawn("lookup", move || inbox.post_lookup(Lookup { pool, addresses: resolver(&host, port) }))
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::Arc;
 
 use becalm_cluster::{Cluster, Generation, Key, Map, MapStage};
 use becalm_node::{Layout, NodeId};
@@ -15,8 +15,7 @@ use crate::setup::NodeSetup;
 use becalm_disk::ClusterIdentity;
 use becalm_disk::Disk;
 use becalm_disk::activation::Activation;
-use becalm_net::net;
-use becalm_net::os;
+use becalm_net::{names, os};
 
 pub struct PeerDirectory {
     pub(super) hello: Hello,
@@ -27,8 +26,6 @@ pub struct PeerDirectory {
     pub(super) map: Option<Arc<Map>>,
     pub(super) key: Key,
     pub(super) tls: Option<Tls>,
-    /// Looks up host names, which can block. `None` until there is one to look up.
-    resolver: Option<mpsc::SyncSender<Arc<Member>>>,
 }
 
 #[derive(Default)]
@@ -39,7 +36,6 @@ pub(super) struct Member {
     /// A retired node may still be draining, or another may have its port by now.
     is_retired: bool,
     endpoint: String,
-    resolved: Mutex<Option<SocketAddr>>,
 }
 
 /// The first frame in each direction.
@@ -98,10 +94,9 @@ impl PeerDirectory {
             let (endpoint, known) = (cluster.machine_of(node).endpoint(node.peer_port), self.members.get(id as usize));
             let same = known.filter(|it| it.endpoint == endpoint && it.generation == node.generation);
             placed_anew.extend(known.filter(|_| same.is_none()).map(|_| id));
-            let resolved = Mutex::new(same.and_then(|it| *it.resolved.lock().expect("no holder panics")));
             let (generation, is_retired) = (node.generation, node.is_retired);
             let (name, certificate) = (node.name.clone(), node.certificate());
-            Arc::new(Member { name, certificate, generation, is_retired, endpoint, resolved })
+            Arc::new(Member { name, certificate, generation, is_retired, endpoint })
         });
         self.members = members.collect();
         let own = [self.hello.id];
@@ -144,32 +139,12 @@ impl PeerDirectory {
             verdicts: 0,
             generations: Vec::new(),
         };
-        PeerDirectory {
-            hello,
-            activation,
-            keeper: Arc::default(),
-            address,
-            members,
-            map: None,
-            key,
-            tls,
-            resolver: None,
-        }
+        PeerDirectory { hello, activation, keeper: Arc::default(), address, members, map: None, key, tls }
     }
 
     /// Where a node was last known to be. A host name is looked up again for next time, as its machine may have moved.
-    pub(super) fn locate(&mut self, id: NodeId) -> io::Result<SocketAddr> {
-        let member = &self.members[id as usize];
-        if let Ok(address) = member.endpoint.parse() {
-            return Ok(address);
-        }
-        let resolver = match &self.resolver {
-            Some(resolver) => resolver,
-            None => self.resolver.insert(start_resolver(self.members.len())?),
-        };
-        // If the resolver is behind, the next attempt asks again.
-        let _ = resolver.try_send(member.clone());
-        member.resolved.lock().expect("no holder panics").ok_or(io::ErrorKind::NotFound.into())
+    pub(super) fn locate(&self, id: NodeId) -> io::Result<SocketAddr> {
+        names::SYSTEM.last_known(&self.members[id as usize].endpoint)
     }
 
     /// Reads the other side's hello, and refuses it unless it is a peer: the one that we `dialed`, if we did.
@@ -221,16 +196,4 @@ impl PeerDirectory {
         let objection = theirs.ok().and_then(|format| ours.objection_to(&ClusterIdentity { format, ..ours.clone() }));
         objection.unwrap_or("is not a node of this runtime".into())
     }
-}
-
-fn start_resolver(capacity: usize) -> io::Result<mpsc::SyncSender<Arc<Member>>> {
-    let (sender, members) = mpsc::sync_channel::<Arc<Member>>(capacity);
-    os::spawn("resolver", move || {
-        for member in members {
-            if let Ok(address) = net::resolve(&member.endpoint) {
-                *member.resolved.lock().expect("no holder panics") = Some(address);
-            }
-        }
-    })?;
-    Ok(sender)
 }

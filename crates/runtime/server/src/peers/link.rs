@@ -71,7 +71,9 @@ impl Link {
         let socket = socket2::Socket::new(Domain::for_address(remote), Type::STREAM, None)?;
         socket.set_nonblocking(true)?;
         // From the node's own address, so that one firewall rule cuts it off in both directions.
-        socket.bind(&SocketAddr::new(directory.address.ip(), 0).into())?;
+        if directory.address.is_ipv4() == remote.is_ipv4() {
+            socket.bind(&SocketAddr::new(directory.address.ip(), 0).into())?;
+        }
         match socket.connect(&remote.into()) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
             _ => Link::new(now, Socket::new(TcpStream::from_std(socket.into()), registry, token)?, remote, Some(to)),

@@ -1,7 +1,7 @@
 //! Names, ports and generations for the nodes that the map places.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, Result};
 use becalm_cluster::{Generation, Map, Node, node_stem};
@@ -62,7 +62,8 @@ pub fn with_free_ports(map: &Map, node: &Node, machine: &str) -> Result<Node> {
     // A port that only its own machine could reach stays so.
     let private =
         node.http.map(|http| http.ip()).filter(|was| was.is_loopback() && !ip.is_some_and(|ip| ip.is_loopback()));
-    let ip = private.or(ip).unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+    let everywhere = node.http.map(|http| http.ip()).filter(IpAddr::is_unspecified);
+    let ip = private.or(ip).or(everywhere).unwrap_or_else(|| becalm_operate::place::ip_for_clients(address(machine)));
     let http = node.http.map(|_| take(first_http.unwrap_or(first))).transpose()?.map(|port| SocketAddr::new(ip, port));
     Ok(Node { machine: machine.into(), peer_port, admin_port, http, ..node.clone() })
 }

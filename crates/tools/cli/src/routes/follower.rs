@@ -3,7 +3,6 @@
 //! While nothing changes, it asks one node at a time, so its cost does not grow with the cluster.
 
 use std::collections::BTreeMap;
-use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -55,8 +54,7 @@ impl<'a> Follower<'a> {
     /// Gives the routing map to `publish`, which says what it has done. If this `follows`, it goes on for ever, and a failure
     /// after the first map is only reported and tried again, since a stale map costs only time.
     pub fn run(mut self, follows: bool, mut publish: impl FnMut(&RoutingMap) -> Result<String>) -> Result<()> {
-        // A log that cannot be written must not leave the map stale.
-        let say = |line: &str| _ = writeln!(std::io::stderr(), "{}", printable(line));
+        let say = |line: &str| eprintln!("{}", printable(line));
         let (mut published, mut complaint) = (None, None);
         let (mut published_at, mut may_be_lost) = (None::<Instant>, false);
         loop {

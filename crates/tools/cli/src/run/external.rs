@@ -14,10 +14,11 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::Request;
 use hyper::body::{Body, Bytes, Incoming};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::{self, Client};
 use hyper_util::rt::TokioExecutor;
 use tokio::time::{sleep, timeout};
+
+use super::connector::Connector;
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -27,7 +28,7 @@ const MAX_RESPONSE_BYTES: usize = 256 << 10;
 const MAX_HEADERS: usize = 16 << 10;
 
 pub struct External {
-    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    client: Client<HttpsConnector<Connector>, Full<Bytes>>,
     /// The world starts empty each time, so its keys must not be those of an earlier run.
     run: u64,
 }
@@ -41,15 +42,10 @@ struct Received {
 
 impl External {
     pub fn new() -> External {
-        let (roots, warnings) = becalm_server::trusted_roots();
+        let (tls, warnings) = becalm_server::tls_for_calls();
         warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds without cmake")]
-        let tls = rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .expect("ring supports the default versions of TLS")
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        let connector = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().build();
+        let connector =
+            HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1().wrap_connector(Connector);
         External {
             client: Client::builder(TokioExecutor::new())
                 .http1_max_headers(MAX_HEADERS)
@@ -70,6 +66,8 @@ impl External {
         while started.elapsed().as_secs() < service.retry_seconds {
             let received = timeout(ATTEMPT_TIMEOUT, self.send(call, &key)).await;
             let asked = if let Ok(Ok(received)) = &received { received.retry_after } else { 0 };
+            let has_not_left =
+                matches!(&received, Ok(Err(error)) if error.downcast_ref().is_some_and(legacy::Error::is_connect));
             let trouble = match received {
                 Ok(Ok(Received { response: it, is_unframed: true, .. }))
                     if may_be_cut(&it.body, service.is_decided_by(it.status, context.program)) =>
@@ -91,7 +89,7 @@ impl External {
                 Err(_) => "no response in time".to_owned(),
             };
             eprintln!("call {key} to `{}` is not resolved: {trouble}", service.name);
-            is_in_doubt = true;
+            is_in_doubt |= !has_not_left;
             let left = Duration::from_secs(service.retry_seconds).saturating_sub(started.elapsed());
             sleep(pause.max(Duration::from_micros(pause_asked_for(asked, left.as_micros() as u64)))).await;
             pause = LONGEST_PAUSE.min(pause * 2);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use becalm_interpret::{Answer, HttpRequest, MAX_BODY_BYTES};
 use becalm_ir::Op;
 use http_body_util::{BodyExt, Full};
-use hyper::body::{Bytes, Incoming};
+use hyper::body::{Body, Bytes, Incoming};
 use hyper::http::request::Parts;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -19,6 +19,7 @@ use super::events::Events;
 
 const TIMEOUT: Duration = Duration::from_millis(1900);
 const TIMEOUT_WITH_ONCE: Duration = Duration::from_millis(9500);
+const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 
 pub async fn serve(listener: TcpListener, events: &'static Events, openapi: &'static Value) -> ! {
     loop {
@@ -68,6 +69,7 @@ async fn respond(
     // A shared cache would otherwise serve reads that lack acknowledged writes.
     let response = Response::builder().status(answer.status).header("cache-control", "no-store");
     let response = answer.headers().iter().fold(response, |response, (name, value)| response.header(*name, *value));
+    let response = if http.body.len() > MAX_BODY_BYTES { response.header("connection", "close") } else { response };
     let body = if answer.has_content() { answer.body.to_string() } else { String::new() };
     Ok(response.body(Full::from(body)).expect("the status and headers are well formed"))
 }
@@ -81,13 +83,14 @@ fn is_unambiguous(head: &Parts) -> bool {
         && !is_repeated("authorization")
 }
 
-/// Keeps little more than the most that is allowed, but reads it all, so that the client is there for the refusal.
+/// Gives more than the most that is allowed as soon as the body is known to be longer. The rest is then read and dropped, so
+/// that a client which listens only afterwards is there for the refusal.
 async fn read_body(mut body: Incoming) -> hyper::Result<Vec<u8>> {
     let mut kept = Vec::new();
-    while let Some(frame) = body.frame().await {
-        if let Some(data) = frame?.data_ref().filter(|_| kept.len() <= MAX_BODY_BYTES) {
-            kept.extend_from_slice(data);
-        }
+    while body.size_hint().lower().saturating_add(kept.len() as u64) <= MAX_BODY_BYTES as u64 {
+        let Some(frame) = body.frame().await else { return Ok(kept) };
+        kept.extend(frame?.into_data().unwrap_or_default());
     }
-    Ok(kept)
+    tokio::spawn(timeout(DRAIN_LIMIT, async move { while let Some(Ok(_)) = body.frame().await {} }));
+    Ok(vec![0; MAX_BODY_BYTES + 1])
 }

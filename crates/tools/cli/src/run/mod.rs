@@ -1,5 +1,6 @@
 //! `becalm run`: the reference interpreter behind HTTP. One process, no disk, and the meaning that a cluster keeps.
 
+mod connector;
 mod events;
 mod external;
 mod http;

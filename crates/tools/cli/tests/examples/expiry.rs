@@ -79,7 +79,7 @@ fn a_cluster_lets_data_go_while_a_machine_is_away_and_that_machine_revives_nothi
     }
 }
 
-/// An agent, which leads a process group that has the nodes which it starts.
+/// An agent, which is killed with the nodes that it has started.
 #[cfg(target_os = "linux")]
 pub struct Agent(std::process::Child);
 
@@ -89,7 +89,6 @@ impl Agent {
         std::fs::create_dir_all(fleet.path(&format!("m{machine}"))).unwrap();
         let words = format!("agent . --machine {} --bin bin --dir m{machine}", fleet.address(machine));
         let mut command = Command::new(env!("CARGO_BIN_EXE_becalm"));
-        std::os::unix::process::CommandExt::process_group(&mut command, 0);
         let agent = Agent(command.args(words.split(' ')).current_dir(&fleet.dir).spawn().unwrap());
         let endpoint = format!("{}:{}", fleet.address(machine), becalm_agent::DEFAULT_PORT);
         crate::operations::wait_for(|| std::net::TcpStream::connect(&endpoint).ok());
@@ -100,7 +99,8 @@ impl Agent {
 #[cfg(target_os = "linux")]
 impl Drop for Agent {
     fn drop(&mut self) {
-        _ = Command::new("sh").args(["-c", &format!("kill -KILL -{}", self.0.id())]).status();
+        let script = "kill -STOP $0; kill -KILL $(cat /proc/$0/task/$0/children) $0";
+        _ = Command::new("sh").args(["-c", script, &self.0.id().to_string()]).status();
         _ = self.0.wait();
     }
 }

@@ -12,6 +12,7 @@ use tempfile::TempDir;
 
 use crate::client::{Client, TOKEN};
 use crate::intruders::exchange;
+use crate::reaper::Reaper;
 
 pub const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/examples/operated.calm");
 pub const MAIL_KEY: &str = "key-7c1e55d0";
@@ -37,6 +38,8 @@ fn build(program: &str, folder: &str) -> PathBuf {
 }
 
 pub struct Fleet {
+    /// It comes first, so that it is dropped before the folder.
+    _reaper: Reaper,
     pub dir: TempDir,
     /// The first three numbers of each address.
     network: String,
@@ -106,7 +109,8 @@ impl Fleet {
 
     fn plan_with_settings(program: &str, options: &str) -> Fleet {
         let (network, _claim) = claim_network();
-        let fleet = Fleet { dir: tempfile::tempdir().unwrap(), network, _claim };
+        let dir = tempfile::tempdir().unwrap();
+        let fleet = Fleet { _reaper: Reaper::of(dir.path()), dir, network, _claim };
         let machines = MACHINES.map(|machine| format!("{} zone-{machine}\n", fleet.address(machine)));
         std::fs::write(fleet.path("machines"), machines.concat()).unwrap();
         std::fs::write(fleet.path("token"), TOKEN).unwrap();
@@ -262,11 +266,5 @@ impl Fleet {
 
     pub fn log(&self, machine: usize, role: &str) -> String {
         std::fs::read_to_string(self.path(&format!("m{machine}/logs/{role}-{machine}.log"))).unwrap()
-    }
-}
-
-impl Drop for Fleet {
-    fn drop(&mut self) {
-        MACHINES.into_iter().for_each(|machine| drop(self.becalm(&format!("stop --kill --dir m{machine}"))));
     }
 }

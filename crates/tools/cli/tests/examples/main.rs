@@ -48,6 +48,7 @@ mod operations;
 mod poll;
 mod reach;
 mod real_services;
+mod reaper;
 mod restored_counts;
 mod restored_folders;
 #[cfg(target_os = "linux")]
@@ -65,6 +66,8 @@ mod settings;
 mod several_keys;
 #[cfg(target_os = "linux")]
 mod starting;
+#[cfg(target_os = "linux")]
+mod surroundings;
 #[cfg(target_os = "linux")]
 mod tiers;
 #[cfg(target_os = "linux")]

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
-use std::os::unix::process::CommandExt;
 use std::process::Child;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -71,10 +70,10 @@ fn a_spare_replaces_a_dead_machine_which_is_kept_out_when_it_returns() {
         let agent = fleet.agents.lock().unwrap()[&1].id();
         signal("STOP", &agent.to_string());
         await_that(|| fleet.log(2).contains("only its agent is silent"));
-        signal("STOP", &format!("-{agent}"));
+        signal("STOP", &children_of(agent));
         await_map(&fleet.dir.path().join("m2/machine.map"), |map| map.members[0].duty == Duty::Gone);
         assert!(fleet.succeeds("status . --ready --wait 120").contains("12 of 12 nodes"));
-        signal("CONT", &format!("-{agent}"));
+        signal("CONT", &format!("{agent} {}", children_of(agent)));
         // Until its agent has the new map, that starts again each node that its peers have sent away.
         let have_all_ended = |log: String| log.matches("has ended").count() == log.matches("started `").count();
         await_that(|| fleet.folders(1) == 0 && have_all_ended(fleet.log(1)));
@@ -265,11 +264,12 @@ fn with_fleet_of(machines: &[usize], placement: &str, edit: fn(&str) -> String, 
 }
 
 pub struct Fleet {
+    /// It comes first, so that it is dropped before the folder.
+    _reaper: crate::reaper::Reaper,
     pub dir: TempDir,
     /// The first three numbers of each address. No other test has them while `_claim` listens.
     network: String,
     _claim: TcpListener,
-    /// Each leads a process group that has its nodes.
     agents: Mutex<BTreeMap<usize, Child>>,
 }
 
@@ -283,7 +283,8 @@ impl Fleet {
         let networks = (0..=255).map(|third| format!("127.{}.{third}", 1 + std::process::id() % 250));
         let (_claim, network) = networks.filter_map(claim).next().expect("a free loopback network");
         let dir = TempDir::with_prefix_in("machines-", env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let fleet = Fleet { dir, network, _claim, agents: Mutex::default() };
+        let fleet =
+            Fleet { _reaper: crate::reaper::Reaper::of(dir.path()), dir, network, _claim, agents: Mutex::default() };
         std::os::unix::fs::symlink("built/bin", fleet.dir.path().join("bin")).unwrap();
         let source = fs::read_to_string(format!("{PROGRAM}/quillmart.calm")).unwrap();
         // Programs of one name share their build.
@@ -334,7 +335,7 @@ impl Fleet {
         fs::create_dir_all(dir.join(format!("m{machine}"))).unwrap();
         let log = File::options().create(true).append(true).open(dir.join(format!("agent-{machine}.log"))).unwrap();
         let mut agent = becalm(dir, &format!("agent . --machine {name} --bin bin --dir m{machine} {options}"));
-        self.agents.lock().unwrap().insert(machine, agent.stderr(log).process_group(0).spawn().unwrap());
+        self.agents.lock().unwrap().insert(machine, agent.stderr(log).spawn().unwrap());
         await_that(|| self.log(machine).matches("has started").count() > starts);
     }
 
@@ -368,7 +369,8 @@ impl Fleet {
 
     pub fn cut_power(&self, machine: usize) {
         let mut agent = self.agents.lock().unwrap().remove(&machine).unwrap();
-        signal("KILL", &format!("-{}", agent.id()));
+        signal("STOP", &agent.id().to_string());
+        signal("KILL", &format!("{} {}", children_of(agent.id()), agent.id()));
         agent.wait().unwrap();
     }
 
@@ -392,11 +394,15 @@ impl Fleet {
     }
 }
 
+/// The nodes that an agent has started, each of which is in a session of its own.
+fn children_of(agent: u32) -> String {
+    fs::read_to_string(format!("/proc/{agent}/task/{agent}/children")).unwrap()
+}
+
 impl Drop for Fleet {
     fn drop(&mut self) {
         let machines = Vec::from_iter(self.agents.lock().unwrap().keys().copied());
         machines.into_iter().for_each(|machine| self.cut_power(machine));
-        _ = becalm(self.dir.path(), "stop --kill --dir m2").output();
         if std::thread::panicking() {
             self.dir.disable_cleanup(true);
             println!("logs and disks are in {}", self.dir.path().display());

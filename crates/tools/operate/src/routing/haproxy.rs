@@ -112,13 +112,15 @@ impl RoutingMap {
         lines.extend([NO_400, WANTS_TLS].map(String::from));
         let places = self.partitions * self.tiers.len().max(1);
         lines.push(format!("    stick-table type integer size {places} store http_req_rate(1s)"));
-        for gateway @ Gateway { name, address, admin, .. } in &self.gateways {
+        for gateway @ Gateway { name, address, admin, last_resolved, .. } in &self.gateways {
             for word in [name, address, admin] {
                 let is_plain = word.chars().all(|it| it.is_ascii_alphanumeric() || "-_.:[]".contains(it));
                 ensure!(is_plain, "HAProxy cannot be given {word:?} as a name or an address");
             }
             let (host, port) = admin.rsplit_once(':').expect("an endpoint has a port");
             let is_elsewhere = address.rsplit_once(':').is_none_or(|own| own.0 != host);
+            let host =
+                last_resolved.map_or(host.into(), |ip| if ip.is_ipv6() { format!("[{ip}]") } else { ip.to_string() });
             let host = if is_elsewhere { format!(" addr {host}") } else { String::new() };
             lines.push(format!("{} check{host} port {port}", server(gateway)));
         }
@@ -132,10 +134,10 @@ impl RoutingMap {
     }
 }
 
-/// HAProxy looks a name up only as it starts, and without an address to fall back on would never use the server.
+/// Left to itself, HAProxy would take whichever address of a name the system gives first, and the node may be on another.
 fn server(Gateway { name, address, last_resolved, .. }: &Gateway) -> String {
-    let fallback = last_resolved.map(|ip| format!(" init-addr libc,{ip}")).unwrap_or_default();
-    format!("    server {name} {address}{fallback}")
+    let of_name = last_resolved.filter(|_| address.parse::<std::net::SocketAddr>().is_err());
+    format!("    server {name} {address}{}", of_name.map(|ip| format!(" init-addr {ip}")).unwrap_or_default())
 }
 
 /// Whether a request is of this route. A segment's signs are written as numbers, so none means anything to HAProxy.

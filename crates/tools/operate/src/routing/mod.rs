@@ -34,7 +34,7 @@ pub struct Gateway {
     /// Where it serves `/ready`.
     pub admin: String,
     pub zone: String,
-    /// What the name in `address` last stood for, if it has one that has been looked up.
+    /// What the name in `admin` last stood for, if it has one that has been looked up.
     #[serde(skip)]
     pub last_resolved: Option<std::net::IpAddr>,
 }

@@ -31,6 +31,8 @@ pub struct Protocol {
     /// The block of headers that the next frame must continue.
     unfinished: Option<Block>,
     last_stream: StreamId,
+    /// The streams whose bodies are too large, and which are answered although their clients have not ended them.
+    oversized: Vec<StreamId>,
     /// The bytes of the connection's window that the client has spent, and has not been given back.
     spent_window: u32,
     /// Whether the client has sent the SETTINGS with which it must begin.
@@ -70,6 +72,7 @@ impl Protocol {
             decoder,
             unfinished: None,
             last_stream: 0,
+            oversized: Vec::new(),
             spent_window: 0,
             has_greeted: false,
             phase,
@@ -101,7 +104,11 @@ impl Protocol {
                     }
                 }
             }
-            (RST_STREAM, stream @ 1..) => frame.exactly::<4>().map(|_| self.streams.cancel(stream, news))?,
+            (RST_STREAM, stream @ 1..) => {
+                frame.exactly::<4>()?;
+                self.forget_oversized(stream);
+                self.streams.cancel(stream, news);
+            }
             (PRIORITY, 1..) => frame.exactly::<5>().map(drop)?,
             (PING, 0) => self.ping(frame.has(ACK), frame.exactly()?),
             (GOAWAY, 0) if frame.payload.len() < 8 => return Err(ErrorCode::FrameSize),
@@ -184,6 +191,10 @@ impl Protocol {
         let mut fields = Fields::default();
         self.decoded +=
             self.decoder.decode(block, |name, value| fields.add(name, value)).ok_or(ErrorCode::Compression)?;
+        if self.forget_oversized(stream) {
+            return Ok(());
+        }
+        let is_too_large = fields.is_too_large();
         if stream <= self.last_stream {
             if fields.has_a_method() && !self.streams.table.contains(stream) {
                 return Err(ErrorCode::Protocol);
@@ -195,6 +206,8 @@ impl Protocol {
         }
         if ends_stream {
             self.streams.complete(arrived, stream, news);
+        } else if is_too_large {
+            self.answer_oversized(arrived, stream, news);
         }
         Ok(())
     }
@@ -205,8 +218,19 @@ impl Protocol {
         if frame.stream > self.last_stream {
             return Ok(());
         }
+        if self.oversized.contains(&frame.stream) {
+            // Some clients listen only once they have sent it all.
+            if frame.has(END_STREAM) {
+                self.forget_oversized(frame.stream);
+            } else if let length @ 1.. = frame.payload.len() as u32 {
+                self.streams.output.frame(WINDOW_UPDATE, 0, frame.stream, &length.to_be_bytes());
+            }
+            return Ok(());
+        }
+        let mut is_too_large = false;
         self.streams.receive(frame.stream, news, |request, output| {
             request.add_to_body(content);
+            is_too_large = request.is_too_large();
             if !frame.has(END_STREAM) {
                 output.refill_window(frame.stream, &mut request.spent_window, frame.payload.len());
             }
@@ -214,8 +238,24 @@ impl Protocol {
         });
         if frame.has(END_STREAM) {
             self.streams.complete(arrived, frame.stream, news);
+        } else if is_too_large {
+            self.answer_oversized(arrived, frame.stream, news);
         }
         Ok(())
+    }
+
+    /// Takes a request for complete, since the rest of its body can change nothing. Beyond so many, it waits for its end.
+    fn answer_oversized(&mut self, arrived: Time, stream: StreamId, news: &mut News) {
+        const MOST: usize = 128;
+        if self.oversized.len() < MOST && self.streams.table.contains(stream) {
+            self.oversized.push(stream);
+            self.streams.complete(arrived, stream, news);
+        }
+    }
+
+    /// Returns whether the stream was one of those.
+    fn forget_oversized(&mut self, stream: StreamId) -> bool {
+        self.oversized.iter().position(|&it| it == stream).map(|at| self.oversized.swap_remove(at)).is_some()
     }
 
     fn settings(&mut self, frame: &Frame) -> Result<(), ErrorCode> {

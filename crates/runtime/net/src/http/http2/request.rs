@@ -18,7 +18,7 @@ pub struct Incoming {
     method: String,
     target: String,
     authorization: Option<Vec<u8>>,
-    /// This is dropped once it is too large. The rest is then read and dropped too, as it is over HTTP/1.1.
+    /// This is dropped once it is too large. The rest is then read and dropped too.
     body: Vec<u8>,
     received: u64,
     content_length: Option<u64>,
@@ -69,6 +69,11 @@ impl Fields {
         {
             self.request.refusal = Some(Refusal::Invalid(detail));
         }
+    }
+
+    /// Whether they announce a body that is too large.
+    pub fn is_too_large(&self) -> bool {
+        self.request.is_too_large()
     }
 
     /// Trailers have none.
@@ -140,6 +145,10 @@ impl Incoming {
         !trailers.is_malformed && trailers.pseudo == [false; 4]
     }
 
+    pub fn is_too_large(&self) -> bool {
+        self.received.max(self.content_length.unwrap_or(0)) > MAX_BODY as u64
+    }
+
     /// Whether the body is as long as the head said.
     pub fn has_right_length(&self) -> bool {
         self.content_length.is_none_or(|length| length == self.received)
@@ -150,7 +159,7 @@ impl Incoming {
     }
 
     pub fn as_request(&self) -> Request<'_> {
-        let body = Some(&self.body[..]).filter(|_| self.received <= MAX_BODY as u64);
+        let body = Some(&self.body[..]).filter(|_| !self.is_too_large());
         Request { method: &self.method, target: &self.target, authorization: self.authorization.as_deref(), body }
     }
 

@@ -50,7 +50,7 @@ impl Streams {
             None => self.output.reset(id, ErrorCode::Protocol),
             Some(_) if self.table.len() >= MAX_STREAMS => self.output.reset(id, ErrorCode::RefusedStream),
             Some(request) => {
-                if request.expects_continue {
+                if request.expects_continue && !request.is_too_large() {
                     self.output.headers(id, 0, [(":status", "100")]);
                 }
                 self.table.put(id, Stream { since: arrived, stage: Stage::Receiving(Box::new(request)), credit: 0 });
@@ -78,7 +78,7 @@ impl Streams {
         let Some(Stream { stage: Stage::Receiving(request), credit, .. }) = self.table.take(id) else { return };
         if let Some(refusal) = request.refusal {
             self.send(arrived, id, credit, refusal.response(), request.wants_head_only(), false);
-        } else if !request.has_right_length() {
+        } else if !request.has_right_length() && !request.is_too_large() {
             self.output.reset(id, ErrorCode::Protocol);
         } else {
             self.table.put(id, Stream { since: arrived, stage: Stage::Queued(request), credit });

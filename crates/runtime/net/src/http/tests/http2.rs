@@ -115,6 +115,21 @@ fn large_bodies_are_dropped_as_they_come() {
 }
 
 #[test]
+fn a_body_that_is_too_large_is_answered_before_its_end() {
+    let mut rig = rig();
+    let mut client = connected(&mut rig);
+    let announced = client.open("POST", "/p", &[("content-length", "65537")], END_HEADERS);
+    let unannounced = client.begin_post("x");
+    (0..4).for_each(|_| client.data(unannounced, &"x".repeat(MAX_BODY / 4)));
+    for stream in [announced, unannounced] {
+        assert_eq!(client.answer(&mut rig, stream), "POST /p (too large)");
+        client.data(stream, "more");
+        client.frame(DATA, END, stream, b"");
+    }
+    client.assert_served(&mut rig);
+}
+
+#[test]
 fn a_reset_stream_is_a_hang_up_and_its_answer_goes_to_nobody() {
     let mut rig = rig();
     let mut client = connected(&mut rig);

@@ -15,6 +15,7 @@ use crate::{CallResponse, Effect, FailedAttempt, NoResponse, WorkflowId, Workflo
 /// What is to be kept of the response to an attempt, if that resolves its call. Otherwise notes why it does not.
 pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, NoResponse>) -> Option<(u16, Vec<u8>)> {
     let is_unsent = ticket.is_holding_up && response.as_ref().is_err_and(|it| it.is_unsent);
+    let leaves_no_doubt = !ticket.is_in_doubt && response.as_ref().is_err_and(|it| it.has_not_left);
     let failure = match response {
         Err(NoResponse { cause, retry_after, .. }) => {
             FailedAttempt { retry_after, ..FailedAttempt::without_response(&cause) }
@@ -36,6 +37,9 @@ pub fn accept(cx: &mut Context, ticket: Ticket, response: Result<CallResponse, N
         cx.env.services.note_unsent(cx.env.now, ticket);
     }
     let line = cx.env.services.failures.note(cx.env.now, ticket, failure, is_unsent);
+    if leaves_no_doubt {
+        cx.env.services.failures.clear_doubt(ticket.id);
+    }
     cx.env.effects.extend(line.map(Effect::Notice));
     None
 }

@@ -11,6 +11,7 @@ use mio::Token;
 use rustls::ClientConnection;
 
 use super::Client;
+use crate::calls::proxy::{self, Proxy};
 use crate::calls::request::Origin;
 use crate::calls::resolver::{self, Lookup};
 use crate::calls::stream::Stream;
@@ -25,6 +26,7 @@ const IDLE_LIMIT: Duration = Duration::from_secs(30);
 /// The connections to one origin, and the calls that want one.
 pub struct Pool {
     origin: Origin,
+    proxy: Option<Proxy>,
     /// By when they became idle. The newest is used first, so that those which are not needed reach their limit.
     idle: BTreeSet<(Instant, usize)>,
     /// By their deadlines, so that a connection goes to the call that has waited longest.
@@ -46,10 +48,20 @@ pub struct Connection {
 }
 
 pub enum Usage {
-    Connecting { dial: Dial, deadline: Instant },
+    Connecting {
+        dial: Dial,
+        deadline: Instant,
+    },
+    /// A proxy has been asked for a tunnel, and has said this much.
+    Tunnelling {
+        dial: Dial,
+        answer: Vec<u8>,
+    },
     Handshaking(Dial),
     Carrying(CallId),
-    Idle { since: Instant },
+    Idle {
+        since: Instant,
+    },
 }
 
 /// A call's search for an address that takes a connection.
@@ -76,6 +88,11 @@ impl Dial {
 }
 
 impl Pool {
+    /// The host and the port to connect to.
+    fn first_hop(&self) -> (&str, u16) {
+        self.proxy.as_ref().map_or((&self.origin.host, self.origin.port), |proxy| (&proxy.host, proxy.port))
+    }
+
     pub fn forget(&mut self, deadline: Instant, id: CallId) {
         self.waiting.remove(&(deadline, id));
     }
@@ -104,19 +121,20 @@ impl Connection {
         match self.usage {
             Usage::Connecting { deadline, .. } => Some(deadline),
             Usage::Idle { since } => Some(since + IDLE_LIMIT),
-            Usage::Handshaking(_) | Usage::Carrying(_) => None,
+            Usage::Tunnelling { .. } | Usage::Handshaking(_) | Usage::Carrying(_) => None,
         }
     }
 }
 
 impl Client {
-    pub(super) fn pool_for(&mut self, Origin { has_tls, host, port }: Origin<&str>) -> usize {
+    pub(super) fn pool_for(&mut self, Origin { has_tls, host, port }: Origin<&str>) -> Result<usize, Failure> {
         let is_it = |Pool { origin, .. }: &Pool| (origin.has_tls, origin.port, &*origin.host) == (has_tls, port, host);
-        self.pools.iter().position(is_it).unwrap_or_else(|| {
+        self.pools.iter().position(is_it).map(Ok).unwrap_or_else(|| {
             let (origin, idle, waiting) =
                 (Origin { has_tls, host: host.into(), port }, BTreeSet::new(), BTreeSet::new());
             self.pools.push(Pool {
                 origin,
+                proxy: Proxy::for_service(has_tls, host, port, self.settings.environment)?,
                 idle,
                 waiting,
                 chosen_at: None,
@@ -124,7 +142,7 @@ impl Client {
                 was_ipv6: None,
                 failed: Vec::new(),
             });
-            self.pools.len() - 1
+            Ok(self.pools.len() - 1)
         })
     }
 
@@ -139,11 +157,11 @@ impl Client {
         }
         let pool = &mut self.pools[number];
         pool.waiting.insert((self.attempts[&id].deadline, id));
-        if let Ok(ip) = pool.origin.host.parse() {
-            let address = SocketAddr::new(ip, pool.origin.port);
+        if let Ok(ip) = pool.first_hop().0.parse() {
+            let address = SocketAddr::new(ip, pool.first_hop().1);
             self.dial(Dial::new(id, vec![address]), None);
         } else if !pool.is_looking_up {
-            resolver::begin(self.settings.resolver, number, &pool.origin, self.inbox.clone())?;
+            resolver::begin(self.settings.resolver, number, pool.first_hop(), self.inbox.clone())?;
             pool.is_looking_up = true;
         }
         Ok(())
@@ -167,7 +185,7 @@ impl Client {
         for id in Vec::from_iter(pool.waiting.iter().map(|it| it.1).filter(|id| self.attempts[id].dialed.is_none())) {
             match &addresses {
                 Ok(addresses) => self.dial(Dial::new(id, addresses.clone()), None),
-                Err(error) => self.fail(id, error.to_string().into()),
+                Err(error) => self.fail(id, self.of_first_hop(id, error.to_string().into())),
             }
         }
     }
@@ -192,8 +210,15 @@ impl Client {
                 Err(error) => failure = Some(error.into()),
             }
         }
-        let failure = dial.handshake_failure.or(failure).unwrap_or_else(|| "the host has no address".into());
+        let failure = failure.unwrap_or_else(|| "the host has no address".into());
+        let failure = dial.handshake_failure.unwrap_or_else(|| self.of_first_hop(dial.call, failure));
         if dial.has_timed_out { self.give_up(dial.call, failure) } else { self.fail(dial.call, failure) }
+    }
+
+    /// Says so, if it is a proxy that a call has failed to reach.
+    fn of_first_hop(&self, id: CallId, failure: Failure) -> Failure {
+        let has_a_proxy = self.pools[self.attempts[&id].pool].proxy.is_some();
+        if has_a_proxy { format!("cannot reach the proxy: {failure}").into() } else { failure }
     }
 
     /// The node limits its calls to the files that it can spare, but idle connections have files too, and those to one
@@ -216,6 +241,21 @@ impl Client {
         if let Usage::Connecting { dial, .. } = usage {
             if !stream.is_connected()? {
                 return Ok(());
+            }
+            pool.proxy.iter().try_for_each(|proxy| stream.send(proxy.request.as_bytes()))?;
+            *usage = Usage::Tunnelling { dial: std::mem::take(dial), answer: Vec::new() };
+        }
+        if let Usage::Tunnelling { dial, answer } = usage {
+            if pool.proxy.is_some() {
+                stream.socket.flush()?;
+                let has_closed = stream.receive(&mut self.read_buffer, |bytes| {
+                    answer.extend_from_slice(bytes);
+                    Ok(())
+                })?;
+                if !proxy::has_opened(answer)? {
+                    self.ready.extend((stream.socket.is_readable() && !has_closed).then_some(index));
+                    return if has_closed { Err("the proxy closed the connection".into()) } else { Ok(()) };
+                }
             }
             *usage = Usage::Handshaking(std::mem::take(dial));
             if pool.origin.has_tls {
@@ -264,7 +304,9 @@ impl Client {
         self.demote_address(index);
         let (dial, failure) = match self.close(index) {
             Usage::Connecting { dial, .. } => (dial, Some(failure)),
-            Usage::Handshaking(dial) => (Dial { handshake_failure: Some(failure), ..dial }, None),
+            Usage::Tunnelling { dial, .. } | Usage::Handshaking(dial) => {
+                (Dial { handshake_failure: Some(failure), ..dial }, None)
+            }
             Usage::Idle { .. } => return,
             Usage::Carrying(_) => unreachable!("such a connection is closed by ending its call"),
         };
@@ -278,7 +320,7 @@ impl Client {
     /// Notes a connection that is given up while it is being made, so that later calls do not wait for the same address.
     pub(super) fn demote_address(&mut self, index: usize) {
         let Connection { pool, address, ref usage, .. } = self.connections[index];
-        if matches!(usage, Usage::Connecting { .. } | Usage::Handshaking(_)) {
+        if matches!(usage, Usage::Connecting { .. } | Usage::Tunnelling { .. } | Usage::Handshaking(_)) {
             self.pools[pool].failed.retain(|&failed| failed != address);
             self.pools[pool].failed.push(address);
         }
