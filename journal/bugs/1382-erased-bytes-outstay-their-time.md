@@ -60,3 +60,4 @@ No disk has the lifetime of a state that 0.3.0 retired, so no node may choose wh
 Each replica ends the lattice keys with tombstones, so a peer's or an old disk's copy cannot bring one back. Each group removes its keys through its log, and leaves a marker for each value.
 It is refused while the state is in the newest or the served version, or may be in that of a workflow in flight. To wait until no build carries it would take three more edits.
 The test is `the_keys_of_a_retired_state_are_deleted_on_the_operators_word`, in place of the one that expected them to expire.
+It searches every file of the cluster for a deleted key and its element. Its role has an `erase`, and so makes purges. A role with none makes no purge for this command, and its files keep the bytes until their tables are next merged.

@@ -15,7 +15,7 @@ use crate::restored_folders::Desk;
 use crate::service::Service;
 
 /// As `FORGET` says.
-const WITHIN: Duration = Duration::from_secs(30);
+pub const WITHIN: Duration = Duration::from_secs(30);
 const FORGET: &str = r#"
 request forget(pad: Text) = DELETE "/pads/{pad}"
 
@@ -73,7 +73,7 @@ fn assert_only_the_erased_are_gone(client: Client) {
 }
 
 /// A file that is deleted meanwhile counts as empty.
-fn files_with(word: &str, path: &Path) -> Vec<PathBuf> {
+pub fn files_with(word: &str, path: &Path) -> Vec<PathBuf> {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().flat_map(|entry| files_with(word, &entry.path())).collect(),
         Err(_) if path.is_file() && String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).contains(word) => {
@@ -85,10 +85,15 @@ fn files_with(word: &str, path: &Path) -> Vec<PathBuf> {
 
 #[track_caller]
 fn assert_leaves_the_files(fleet: &Fleet, word: &str, machine: usize, deadline: Instant) {
+    assert_leaves_the_folder(word, &fleet.path(&format!("m{machine}")), deadline);
+}
+
+#[track_caller]
+pub fn assert_leaves_the_folder(word: &str, folder: &Path, deadline: Instant) {
     loop {
-        let (began, left) = (Instant::now(), files_with(word, &fleet.path(&format!("m{machine}"))));
+        let (began, left) = (Instant::now(), files_with(word, folder));
         if left.is_empty() {
-            return println!("`{word}` left machine {machine} with {:?} to spare", deadline - Instant::now());
+            return println!("`{word}` left {folder:?} with {:?} to spare", deadline - Instant::now());
         }
         assert!(began < deadline, "`{word}` is still in {left:?}");
         std::thread::sleep(Duration::from_millis(500));

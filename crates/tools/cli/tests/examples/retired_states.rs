@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::time::Instant;
 
 use becalm_operate::admin::{Admin, TIMEOUT};
 use serde_json::json;
 
 use crate::client::Client;
 use crate::cluster::Cluster;
+use crate::erasure::{WITHIN, assert_leaves_the_folder, files_with};
 use crate::operations::wait_for;
 use crate::restored_folders::Desk;
 
@@ -22,6 +24,11 @@ say
   |> merge 1 into seats[room] by text
   |> reply {}
 show |> read said[room] as all |> read seats[room] as free ordered "it changes" |> reply so far { all, free }
+
+// A role rewrites its files in good time only if it has an `erase`.
+state topics at Room: Set<Text> expires after 1 day at Room ordered "a race"
+request forget(room: Text) = DELETE "/rooms/{room}"
+forget |> once room at Room[room] for 1 day |> erase Room[room] within 30 seconds ordered "a race" |> reply {}
 "#;
 const IN_USE: &str = r#"
 state guests at Room: Set<Text> limit 10 ordered "the first guests get in"
@@ -32,13 +39,18 @@ visit
   |> merge 1 into tips[room] by name
   |> reply {}
 "#;
+/// A key and an element that only the retired states have.
+const SECRET: &str = "undisclosed";
 
 #[test]
 fn the_keys_of_a_retired_state_are_deleted_on_the_operators_word() {
     let desk = Desk(tempfile::tempdir().unwrap());
     let up = |rest: &str| {
         fs::write(desk.path("rooms.calm"), format!("{KEPT}{rest}")).unwrap();
-        Cluster::up(&desk.path("rooms.calm"), &desk.path("dir"), &[])
+        let cluster = Cluster::up(&desk.path("rooms.calm"), &desk.path("dir"), &[]);
+        // Only a replica that is ready lists its keys, and `up` waits only for a gateway.
+        desk.ok("status dir --ready --wait 60");
+        cluster
     };
     let stored = || {
         let (cluster, mut keys) =
@@ -50,7 +62,8 @@ fn the_keys_of_a_retired_state_are_deleted_on_the_operators_word() {
     let mut cluster = up(IN_USE);
     for room in 0..50 {
         Client(cluster.address).ok(&format!(r#"POST /rooms/r{room} {{"text": "hi"}}"#));
-        Client(cluster.address).ok(&format!(r#"POST /rooms/r{room}/visits {{"name": "ada"}}"#));
+        let (room, name) = if room == 49 { (format!("{SECRET}-room"), SECRET) } else { (format!("r{room}"), "ada") };
+        Client(cluster.address).ok(&format!(r#"POST /rooms/{room}/visits {{"name": "{name}"}}"#));
     }
     assert!(desk.fails("reconcile delete dir guests --accept-loss").contains("has no retired state named `guests`"));
     cluster.stop("TERM");
@@ -58,6 +71,7 @@ fn the_keys_of_a_retired_state_are_deleted_on_the_operators_word() {
     let retired = "retired state guests\nretired state tips\n";
     let mut cluster = up(retired);
     wait_for(|| (stored() == [50; 4]).then_some(()));
+    assert!(!files_with(SECRET, &desk.path("dir")).is_empty());
     assert!(desk.fails("reconcile delete dir guests").contains("--accept-loss"));
     assert!(desk.fails("reconcile delete dir said --accept-loss").contains("It has `guests`, `tips`"));
     desk.ok("reconcile delete dir guests --accept-loss");
@@ -70,7 +84,9 @@ fn the_keys_of_a_retired_state_are_deleted_on_the_operators_word() {
     for state in ["guests", "tips"] {
         assert!(desk.ok(&format!("reconcile delete dir {state} --accept-loss")).contains("found: 0."));
     }
-    assert_eq!(stored(), [50, 50, 0, 0]);
+    // The replica that lists the keys may be a follower, which has yet to apply the deletion.
+    wait_for(|| (stored() == [50, 50, 0, 0]).then_some(()));
     assert_eq!(Client(cluster.address).ok("GET /rooms/r7"), json!({ "all": ["hi"], "free": 1 }));
     desk.ok("status dir --wait 60");
+    assert_leaves_the_folder(SECRET, &desk.path("dir"), Instant::now() + WITHIN);
 }
