@@ -33,7 +33,18 @@ Step 2 covers every held counter. If a held shard runs workflows and a `once` ad
 | Units are added after `lower`, to a counter that had sold them | Step 3 withdraws the receipt of `lower` too. |
 | A counter that is not held lacks a counted increment | It has forgotten nothing, so the increment was never made. It gets a note, and no units. |
 | A second forced recovery | Receipts belong to a founding, and step 3 names it. |
-| Requests keep adding to counters that are not held | A forgotten request's increment was stored before the first run, which has printed it. `--only-listed` then leaves the others out. |
+| Requests keep adding to counters that are not held | A forgotten request's increment was stored before the first run, which has printed it. `--only-listed` then leaves the others out. It is refused until a whole comparison has left its receipt. |
+
+## An oversell in the audit
+One run of `reconciled_sales`, with seed 4, sold 52 units of 46. Its binary was from before this design, the machine's disk filled meanwhile, and its record was lost.
+
+The fault forgets the restock `late`, of 6 units. Its operator sends that again, counts 46 less the sales, lowers the counter, and sends every request once more after `resume`.
+A replica that is nearly full has new writes refused with 503. The audit tried for 30 seconds, and **never looked at the last status.** So the counter lacked `late`, was lowered to a count that included it, and gained 6 units at its repeat.
+`lower` could not tell, since the forgotten sales left the counter above that count all the same.
+
+So the audit's operator skipped a step of the manual, and the product of that time let it, which was bug 1162.
+A copy of the audit that left out that one resend, and waived `--increments`, sold just 52 of 46 with the same seed, and had no other finding. Given `--increments`, the command refused, and named `late`.
+The audit now demands 200 for each of this fault's restocks, and that `reconcile counters` succeeds. Without the record, it is not proven that the first run went this way.
 
 ## Options
 Only the chosen one was built.

@@ -23,5 +23,8 @@ The recovered shard forgot those workflows with their takes. No client was answe
 The last option was built later: [a count names its increments](../named-increments.md), and `resume` needs that of each shard whose `once` adds to a counter. The credit is printed with its identity, so the operator debits its payer.
 The test is `a_forgotten_requests_increment_in_another_shard_is_named_…`.
 
+`--only-listed` at first earned that receipt with no whole comparison, as an independent reading found. A whole one now leaves a receipt of its own, `UncountedIncrements`, and the option is refused without that.
+It is left even if the comparison fails, since on a busy cluster it always does, but only after the list has been printed. Like any receipt it belongs to one founding. The same test checks this.
+
 ## A lead
 By reading, `reconcile abandon` takes any cluster that was ever restored for one that has just been. After a later forced recovery of some shards it could release takes that were sold. That procedure does not have the command, and nothing was reproduced. Now [a founding records that it is the restore's](../assuming-the-worst.md#a-founding-says-why-it-was-made), and `abandon` refuses under any other. `workflows_are_abandoned_in_bulk_only_until_…` tests that.

@@ -50,6 +50,25 @@ class Reconciling(Strangers):
         self.expect(done.returncode == 0, f"`reconcile {verb}` succeeds: {done.stderr[-300:]}")
         return [line.split("\t")[2] for line in done.stdout.splitlines()[1:]]
 
+    def send_restocks(self, sku: str, names: Iterable[str], when: str) -> None:
+        """The count includes each, so one that is refused before it would add its units a second time after it."""
+        for name in names:
+            status = self.ask("restock", [sku], {"id": name, "qty": RESTOCKS[name]})[0]["status"]
+            self.expect(status == 200, f"the restock `{name}` is acknowledged {when}: {status}")
+
+    def units_seen(self, sku: str) -> str | None:
+        """The file lacks the shoppers' restocks, which the first run lists."""
+        items = self.cluster.folder.with_name("items.csv")
+        items.write_text(f"sku\n{sku}\n")
+        restocks = items.with_name("restocks.csv")
+        restocks.write_text("sku,identity,amount\n" + "".join(f"{sku},{name},{qty}\n" for name, qty in RESTOCKS.items()))
+        count = ("counters", "units", str(items), "--increments", str(restocks))
+        self.reconcile(*count)
+        shown = self.reconcile(*count, "--only-listed")
+        if not self.expect(shown.returncode == 0, f"`reconcile counters` succeeds: {shown.stderr[-400:]}"):
+            return None
+        return next(csv.DictReader(shown.stdout.splitlines()))["seen"]
+
     def forget_sales(self, carts: list[str], sku: str) -> None:
         """The survivor knows all of some sales, the beginning of others, and nothing of the rest, some of which are still open."""
         c, (survivors, *columns) = self.cluster, self.columns()
@@ -61,7 +80,7 @@ class Reconciling(Strangers):
         with c.change("the gateways killed, and a column", 3):
             c.kill(survivors)
             self.provider.release()
-        self.ask("restock", [sku], {"id": "late", "qty": RESTOCKS["late"]})
+        self.send_restocks(sku, ["late"], "while a column is down")
         said = self.check_out(begun + forgotten, "first", 60)
         self.expect(said["confirmed"] >= 20, f"carts are bought while a column is down: {said}")
         self.provider.withhold(1, inf)
@@ -127,8 +146,7 @@ class Reconciling(Strangers):
         def sales() -> Counter[str]:
             return Counter(it["cart"] for it in self.charges() if it["cart"] in carts and it["charge"] not in refunded)
 
-        for name, qty in RESTOCKS.items():
-            self.ask("restock", [sku], {"id": name, "qty": qty})
+        self.send_restocks(sku, RESTOCKS, "after `resume`")
         last: list[Json] = []
         answers = self.ask("checkout", carts[:38], {"id": "first", "payment_method": "pm_good"})
         for turn in range(6):
@@ -154,7 +172,7 @@ class Reconciling(Strangers):
         self.soon(lambda: not c.workflows(), "the shoppers' checkouts end", 60)
         carts = [f"{APART}-cart{next(self.numbers)}" for _ in range(CARTS)]
         self.ask("price", [sku], {"price_cents": 100, "version": 0})
-        self.ask("restock", [sku], {"id": "opening", "qty": RESTOCKS["opening"]})
+        self.send_restocks(sku, ["opening"], "at first")
         self.ask("add", carts, {"id": "a0", "sku": sku, "qty": 1})
         self.forget_sales(carts, sku)
         with c.change("every shard held, and catching up"):
@@ -167,15 +185,11 @@ class Reconciling(Strangers):
 
         foundings = self.finish_what_was_in_flight()
         kept, refunded = self.reconcile_payments()
-        for name, qty in RESTOCKS.items():
-            self.ask("restock", [sku], {"id": name, "qty": qty})
-        items = c.folder.with_name("items.csv")
-        items.write_text(f"sku\n{sku}\n")
-        restocks = items.with_name("restocks.csv")
-        restocks.write_text("sku,identity,amount\n" + "".join(f"{sku},{name},{qty}\n" for name, qty in RESTOCKS.items()))
-        shown = self.reconcile("counters", "units", str(items), "--increments", str(restocks), "--only-listed")
-        columns, (_, seen, _) = csv.reader(shown.stdout.splitlines())
-        results = self.correct("lower", "units", columns, [(sku, seen, sum(RESTOCKS.values()) - len(kept & set(carts)))])
+        self.send_restocks(sku, RESTOCKS, "before the count")
+        if (seen := self.units_seen(sku)) is None:
+            return
+        unsold = sum(RESTOCKS.values()) - len(kept & set(carts))
+        results = self.correct("lower", "units", ["sku", "seen", "unsold"], [(sku, seen, unsold)])
         self.expect(results == ["lowered"], f"the counter had units that were sold: {results}")
         waiting = {(row["partition"], row["workflow"]) for row in c.workflows(tries=3)}
         with c.change("resumed"):

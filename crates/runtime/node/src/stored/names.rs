@@ -108,6 +108,8 @@ pub enum Reconciliation {
     Erasures(crate::RoleId),
     /// The increments that the count of this state includes.
     Increments(TableId),
+    /// The increments of this state that a count lacked, at every counter that a forgotten request may have reached.
+    UncountedIncrements(TableId),
 }
 
 /// A service's key and the base of its address, as a node has had them together. Each is a digest.

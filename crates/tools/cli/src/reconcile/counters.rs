@@ -32,7 +32,7 @@ pub struct Args {
     /// Store the increments that held counters have forgotten. UNITS is their sum, as a run without this option has shown it
     #[arg(long, value_name = "UNITS", requires = "increments")]
     add_forgotten: Option<u128>,
-    /// Compare only the counters that are held and listed, since you have dealt with what an earlier run showed of the others
+    /// Compare only the counters that are held and listed, since you have dealt with what a run without this option showed of the others
     // This lets a recount end while requests keep adding to other counters. It is off because a forgotten request's increment
     // may be at any of them. There is no gain to measure. See `journal/named-increments.md`.
     #[arg(long, requires = "increments")]
@@ -49,6 +49,14 @@ pub fn run(args: Args) -> Result<()> {
     let recount = Recount { admin: &admin, held: &held, program: &loaded.program, state };
     let counted =
         args.increments.as_deref().map(|path| recount.read(Input { path, ..bulk.input(&admin) })).transpose()?;
+    if args.only_listed {
+        let (lists, whole) = (admin.checklists(&held, None)?, Reconciliation::UncountedIncrements(state.table));
+        ensure!(
+            lists.iter().all(|(_, list)| list.done.contains(&whole)),
+            "nothing was changed, because a forgotten request may have added to any counter, and they have not all been compared \
+             since the recovery. First run this without `--only-listed`"
+        );
+    }
     let receipt = Reconciliation::Increments(state.table);
     admin.checklists(&held, Some(ChecklistChange::Begin(receipt)))?;
     // The units come first. Any increment that the comparison misses has then changed them, and `lower` refuses its counter.
@@ -139,13 +147,22 @@ impl Recount<'_> {
             let is_counted = counted.remove(&(stored.key.clone(), stored.identity.clone(), stored.amount)).is_some();
             uncounted.extend((!is_counted && stored.amount > 0 && is_compared(&stored.key)).then_some(stored));
         })?;
+        if !uncounted.is_empty() {
+            eprint!(
+                "The counters have increments that your file lacks ({}):\n{}",
+                uncounted.len(),
+                self.as_csv(&uncounted)?
+            );
+        }
+        // This says that the operator has been shown them all, and so it follows the list.
+        if listed.is_none() {
+            let whole = Reconciliation::UncountedIncrements(self.state.table);
+            self.admin.checklists(self.held, Some(ChecklistChange::Finish(whole)))?;
+        }
         ensure!(
             uncounted.is_empty(),
-            "nothing was changed, because the counters have increments that your file lacks ({}):\n{}They stay, although \
-             their senders may have had no answer. Add them to your count and to the file. If a request took such units from \
-             another counter, count them as sold there",
-            uncounted.len(),
-            self.as_csv(&uncounted)?
+            "nothing was changed. Those increments stay, although their senders may have had no answer. Add them to your count \
+             and to the file. If a request took such units from another counter, count them as sold there"
         );
         let absent =
             counted.into_iter().map(|((key, identity, amount), line)| (line, Increment { key, identity, amount }));

@@ -100,6 +100,10 @@ fn a_forgotten_requests_increment_in_another_shard_is_named_before_its_own_shard
     let line = |id, amount| format!("0017,\"{{\"\"id\"\":\"\"{id}\"\",\"\"purse\"\":\"\"ada\"\"}}\",{amount}\n");
     fleet.write("jars.csv", "jar\nother\n");
     fleet.write("savings.csv", &format!("jar,identity,amount\n{}", line("s1", 1)));
+    for _ in 0..2 {
+        assert!(fleet.fails(&format!("{count} --only-listed")).contains("without `--only-listed`"));
+    }
+    assert!(fleet.fails(&resume).contains("--waive increments:saved"));
     let said = fleet.fails(count);
     assert!(said.contains(&format!("lacks (1):\njar,identity,amount\n{}", line("s2", 3))), "{said}");
     assert!(fleet.fails(&resume).contains("--waive increments:saved"));
