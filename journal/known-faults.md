@@ -13,7 +13,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K5 | A new volume that is made from a snapshot is not noticed on LVM, RAID, ZFS or btrfs, since no serial number is read there. `start` and the systemd units keep the anchor on the data's disk by default. | Fixed | 1340: any old volume is behind the memory anchor or has none, so no serial number is needed. Not tried on real LVM, ZFS or btrfs. |
 | K6 | A whole shard can go back unseen. It takes all shards going back together, or one shard whose gateways have restarted, or three replicas that go back a little while all witnesses restart. Adds are lost, and a paid cart can be charged again. | Impossible after a boot | Within one boot each replica now sees that it went back (1340). After a boot with no witness left, the cluster is in a state that it really had. |
 | K7 | A machine that runs `up` is reverted together with the user's cache, or a copy of its folder runs elsewhere. The old folder is served with no hold, so units sell twice. | Impossible | Folder, cache and memory are all as they once were, or the copy runs where nothing can reach the original. A copy written over the folder is now seen (1341). |
-| K8 | A state that becomes erasable by a later edit keeps the keys that were erased before. They cannot be erased again. | Fixed in part | 1380. For erasures from before 0.5.0, [only `upgrade` refuses the edit](#where-the-rules-of-060-leave-a-gap). |
+| K8 | A state that becomes erasable by a later edit keeps the keys that were erased before. They cannot be erased again. | Fixed | 1380. For erasures from before 0.5.0, [the edit is refused](old-data.md). |
 | K9 | A bare key is sent to the present address, even if only one of the two has changed. It takes the first start after 0.1.0, or a shard that is founded with no data. | Fixed in part | 433. The 0.1.0 half is 1125. A recovered shard is not resumed while a replica disputes a pair. A new cluster is [a limit](#the-limits-of-060), and a recovered shard of which nothing is left is open. |
 | K10 | An unmarked `answer` settles a call that is in doubt, so a refused retry hides a charge and the client pays again. That is the default for any program. `check` only warns, and says nothing of a 400. | Fixed | In 0.5.0 (1121-1128): every answer but a 2xx or 402 must say `when in doubt`. So is c3. |
 | K11 | A service or proxy holds a request for longer than the quiet time of five minutes. It then charges a shopper whom `resolve` had declined. | Impossible | Another system's delay has no bound, and no node can observe a request that a proxy holds. workflows.md tells the operator to set `quiet_seconds` to cover it. |
@@ -292,8 +292,8 @@ A wrong answer is a limit only if no system could do better, and the product say
 | [1382](bugs/1382-erased-bytes-outstay-their-time.md), a literal `within` | Yes | A longer one would remove no byte sooner, and would only silence the report. |
 | [1600](bugs/1600-recovery-reopens-an-expired-key.md) | Yes | What is left needs the deciding group to be lost too, or an expiry of format 25. No remaining disk knows of it, and the shard is held. |
 | [1001](bugs/1001-optional-field-after-an-enum.md), a field that reads as the payload's | Yes | Two values have the same bytes. No key can be named, though the type could be. |
-| 1001, rules, and requests that merge what they read | The argument does, **but it is not loud** | They still drop the field, and a repeat cannot be told from a new request. On machines nothing says so until somebody runs `old-tags`. Have `status` fail, as it does for 1211. |
-| 1001, a rule's value in a `Max` | **No** | That a rule does not read its target is a choice. Requests and workflows now read it first, and a rule could. |
+| 1001, rules, and requests that merge what they read | The argument does, **but it is not loud** | They still drop the field, and a repeat cannot be told from a new request. On machines nothing says so until somebody runs `old-tags`. Have `status` fail, as it does for 1211. [**Done.**](old-data.md#status-and-old-tags) |
+| 1001, a rule's value in a `Max` | **No** | That a rule does not read its target is a choice. Requests and workflows now read it first, and a rule could. It is still open, though `status` now fails. |
 | [1902](bugs/1902-old-recovery-is-not-held.md) | The argument does, **but it is not loud** | Both notices are lines at the level `info` in a replica's log, and one is given only once. Have `status` fail until the operator holds the shard, or says that it was reconciled. |
 | [433](bugs/433-new-disk-forgets-a-bare-secrets-address.md), in a new cluster | Yes | A wrong pair looks like a right one. The notice is at the level `info`, and should be a warning. |
 | 433, in a recovered shard of which nothing is left | **No** | It is not like a new one: its founding says that it was forced, and it is held. `resume` could refuse a bare key that the shard has taken on trust. |
@@ -304,7 +304,7 @@ The same reading attacked the new rules on paper. None of these schedules was ru
 
 | Bug | The schedule | The fix that is left to try |
 | --- | --- | --- |
-| [2003](bugs/2003-errored-workflow-goes-on.md) | A workflow stops for an operator under 0.5.0, and is refunded. An edit that raises the budget is built by hand with 0.6.0, and started before any leader has replayed that workflow. The newest program takes it over, and it goes on. | `build --keep` refuses such an edit without the operator's word, as it does for old tags. |
-| [1380](bugs/1380-erased-key-comes-back.md) | A key is erased under 0.4.0. Under `up` or by hand, an edit adds a state to the `erase`, and that state serves the key. `status` fails, but passes again once no carried version spares the state. | `up` notes old erasures beside its other doubts, and refuses. `build` needs the operator's word. |
+| [2003](bugs/2003-errored-workflow-goes-on.md) | A workflow stops for an operator under 0.5.0, and is refunded. An edit that raises the budget is built by hand with 0.6.0, and started before any leader has replayed that workflow. The newest program takes it over, and it goes on. | `build --keep` refuses such an edit without the operator's word, as it does for old tags. [**Done.**](old-data.md) |
+| [1380](bugs/1380-erased-key-comes-back.md) | A key is erased under 0.4.0. Under `up` or by hand, an edit adds a state to the `erase`, and that state serves the key. `status` fails, but passes again once no carried version spares the state. | `up` notes old erasures beside its other doubts, and refuses. `build` needs the operator's word. [**Done.**](old-data.md) |
 | K54 | A deposed leader has an answer that the next leader overwrote. One peer is then lost, and the other is put back from a snapshot. Two logs are a majority, so the forced recovery keeps that answer. | Drop that exemption, since a log with no anchor may be old. A shard that has lost only its anchors then loses its last answers too. |
-| [1904](bugs/1904-barred-transfer-keeps-its-credit.md) | `reconcile counters --only-listed` is given at the first run. It leaves the receipt, although no run has compared the counters that are not held. | Accept it only after a whole comparison under the same founding. |
+| [1904](bugs/1904-barred-transfer-keeps-its-credit.md) | `reconcile counters --only-listed` is given at the first run. It leaves the receipt, although no run has compared the counters that are not held. | Accept it only after a whole comparison under the same founding. [**Done.**](bugs/1904-barred-transfer-keeps-its-credit.md#fix) |

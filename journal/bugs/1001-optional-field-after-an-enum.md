@@ -63,6 +63,10 @@ right one. No value has been stored in that way since format 22.
 
 **What is reported and not mended.** Rules still read an old value without its field. A fact that was derived from it cannot be taken back, and is not linked to its source, so to derive again would count it twice.
 A rule cannot read its target either, so in a `Max` its value is compared with an old one by their tags. `becalm old-tags` lists every key of which either can be true, and `up` reports them at each start.
+[`status` fails](../old-data.md#status-and-old-tags) while the served program has such a rule or request on a state with such keys.
+
+**The `Max` is still open,** since a rule could read its target as a request does. But a rule is a function from facts to writes, and its writes are sent in batches with no step that waits for a read.
+That step would need its own retries, and its own handling of sealed and expired keys. It has not been built.
 
 **Identities** keep the old tags, so two can have the same bytes if the payload and the outer record both declare a `?` field. Such an identity is now an error, of a `once` and of a `by`.
 A text that has served is [spared, and fails `status`](../judging-old-edits.md#texts-with-errors). Its mend is a new request, or a new counter. The test is `no_identity_has_two_fields_that_are_stored_alike`.

@@ -48,4 +48,6 @@ On data of 0.4.0, `upgrade` refused the edit, `status` failed after a build by h
 | A group stores which states were erasable at its upgrade, and gives verdicts for each other state | A restore of an old backup under the edited program would store the wrong set, in silence. |
 | The compiler asks for a further consent | It cannot know the data, so every cluster would need it, and it would become a habit. |
 
-Under `up` and by hand, the state serves those keys until the operator acts. The report ends with the build that no longer carries the earlier version.
+Under `up` and by hand, the state then still served those keys until the operator acted, and the report ended with the build that no longer carried the earlier version.
+So [both now refuse the edit](../old-data.md): `up` by what it counted when it last ran, and `build` until it has the operator's word. That is the table's last option, but only by hand. The report remains, for a word that is false.
+The tests are `a_state_joins_an_erase_only_once_…` and `a_build_refuses_each_edit_that_old_data_could_spoil`.

@@ -20,7 +20,7 @@ Their former versions are still recognised. The new one never equals a former on
 
 **Workflows of earlier releases.** Such a journal has one number for both programs. To give that number to the older one would change the calls that the newer one has in flight at an upgrade of Becalm.
 So the edit waits: it is refused while such a workflow is in flight, unless the workflow gets another version in the same edit. `upgrade` asks the nodes. `up` finds them stopped, so it notes
-the versions that were in flight at its first start, and strikes them out as they end. `build` cannot tell, and needs `--accept-takeover`. So does an `up` that brings the release and the edit at once.
+the versions that were in flight at its first start, and strikes them out as they end. `build` cannot tell, and needs [`--no-old-data`](../old-data.md). So does an `up` that brings the release and the edit at once.
 The test is `an_edited_enum_takes_over_no_workflow_of_an_earlier_release`.
 
 **Replies.** A workflow that only replied with such an enum went on under the new code, and gave the payload's new names. That edit is now refused unless it changes the workflow too, whatever is in flight: under a rolling upgrade, more begin after the check.

@@ -19,3 +19,6 @@ After an edit that retired a state, it was shipped and got 200. So it was after 
 
 ## Outcome
 Fixed in 0.6.0: [a workflow logs its stop and its budget](../logged-budget.md). `costlier_replay.rs` has the tests, and replaces the script.
+
+A stop from before 0.6.0 is logged only at its next replay. `upgrade` and `up` refused an edit that raises the budget until then, but a build by hand did not, as an independent reading found.
+It now [needs the operator's word](../old-data.md). The test is `a_build_refuses_each_edit_that_old_data_could_spoil`.

@@ -397,7 +397,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1346 | [Two reverted disks of five confirmed each other](1346-two-reverted-disks-of-five.md) | Fixed |
 | 1347 | [A second upgrade stalled every shard, if the first had been taken back within one boot](1347-second-upgrade-after-going-back-stalls.md) | Fixed |
 | 1348 | [A snapshot brings back the operator's word for a move](1348-snapshot-brings-back-the-word-of-a-move.md) | Fixed |
-| 1380 | [An erased key came back, or was never erased, and could not be erased again](1380-erased-key-comes-back.md) | [Partly fixed](../known-faults.md#the-limits-of-060) |
+| 1380 | [An erased key came back, or was never erased, and could not be erased again](1380-erased-key-comes-back.md) | Fixed |
 | 1381 | [After a forced recovery, a paid cart took adds that could never be bought](1381-paid-cart-takes-adds.md) | Fixed |
 | 1382 | [Erased bytes outstayed their time, and `status` passed](1382-erased-bytes-outstay-their-time.md) | Fixed, but for [a limit](../known-faults.md#the-limits-of-060) |
 | 1383 | [A fact aged on a minority, and its key expired just after the fact's 200](1383-fact-ages-on-a-minority.md) | Fixed |
@@ -492,7 +492,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 2000 | [An edit of a stored enum changed a call in flight, or the meaning of its logged response](2000-edited-enum-changes-a-call-in-flight.md) | Fixed |
 | 2001 | [Retiring the last state with a `limit` stranded a paid workflow](2001-retired-limit-lowers-the-budget.md) | Fixed |
 | 2002 | [After a rollback, the repeat of a paid request got 422](2002-rollback-refuses-a-repeat-by-its-budget.md) | Fixed |
-| 2003 | [A workflow that waited for an operator went on under a larger budget](2003-errored-workflow-goes-on.md) | [Partly fixed](../known-faults.md#the-limits-of-060) |
+| 2003 | [A workflow that waited for an operator went on under a larger budget](2003-errored-workflow-goes-on.md) | Fixed |
 | 2004 | [After a rollback, the next edit stranded a paid workflow](2004-rollback-and-edit-strand-a-workflow.md) | Fixed |
 | 2020 | [A vote outlived the disk that gave it, and an order lacked an acknowledged add](2020-vote-outlives-a-reverted-disk.md) | Fixed |
 | | [A reconciliation took any well-formed key on trust](reconcile-takes-any-key.md) | Fixed |

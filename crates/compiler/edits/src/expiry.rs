@@ -23,7 +23,7 @@ pub fn shortened(old: &Edition, new: &Edition) -> Vec<Diagnostic> {
         let mut erasable = new.program.erasures().flat_map(|(role, _)| new.program.erased_states(role));
         let is_this = |state: becalm_ir::StateId| id == (0, new.program.states[state].table.into());
         let erased = match before.is_none() && old.program.erasures().next().is_some() && erasable.any(is_this) {
-            true => " Each key that has been erased since 0.5.0 goes from this state at once. Earlier ones need `becalm reconcile erase`, and `status` fails until then.",
+            true => " Each key that has been erased since 0.5.0 goes from this state at once. Earlier ones need `becalm reconcile erase` first.",
             false => "",
         };
         (!before.is_some_and(is_no_shorter)).then(|| {

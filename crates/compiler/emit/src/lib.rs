@@ -233,7 +233,7 @@ struct Emitter<'a> {
     budget_of_updates: usize,
     /// The newest version in the build, which declares all that any version stores.
     newest: &'a Program,
-    /// Whether the function being written [hides old fields](Emitter::must_hide_fields).
+    /// Whether the function being written [hides old fields](Source::must_hide_fields).
     hides_fields: bool,
 }
 

@@ -7,15 +7,31 @@ use becalm_ir::{Op, Request, StateId};
 use proc_macro2::TokenStream;
 use quote::quote;
 
-use crate::Emitter;
+use crate::{Emitter, Source};
 
-impl Emitter<'_> {
+impl Source<'_> {
+    /// The states whose old values a rule or a request would read without such a field, or beside which a rule would store other bytes.
+    pub fn states_misread_with_old_tags(self) -> BTreeSet<StateId> {
+        let (program, mut states) = (self.program, BTreeSet::new());
+        for rule in &program.rules {
+            states.insert(rule.state);
+            states.extend(program.has_had_other_tags(&rule.merge.value.ty).then_some(rule.merge.state));
+        }
+        for step in program.requests.iter().filter(|it| self.must_hide_fields(it)).flat_map(|it| it.flow.all_steps()) {
+            if let Op::Read { state, .. } | Op::Close { state, .. } = step.op {
+                states.insert(state);
+            }
+        }
+        states.retain(|&state| program.may_have_old_tags(&program.states[state]));
+        states
+    }
+
     /// Whether a merge or a `once` at the gateway may depend on such a field. If it were shown, the repeat of a request from
     /// before format 26 would store another fact, or have another identity, and so count twice.
-    pub fn must_hide_fields(&self, request: &Request) -> bool {
+    pub(crate) fn must_hide_fields(self, request: &Request) -> bool {
         let (program, mut steps) = (self.program, request.flow.all_steps());
         steps.retain(|step| {
-            matches!(step.op, Op::Once { .. }) || self.source.checked.streams[&step.id].location == Location::Gateway
+            matches!(step.op, Op::Once { .. }) || self.checked.streams[&step.id].location == Location::Gateway
         });
         let (mut read, mut is_used) = (BTreeSet::new(), false);
         for step in &steps {
@@ -33,7 +49,9 @@ impl Emitter<'_> {
         }
         is_used && steps.iter().any(|step| matches!(step.op, Op::Merge(_) | Op::Once { .. }))
     }
+}
 
+impl Emitter<'_> {
     /// The state as the function that is being written reads it.
     pub fn state_to_read(&self, state: StateId) -> TokenStream {
         let name = &self.globals.states[state];

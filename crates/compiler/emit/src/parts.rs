@@ -123,7 +123,7 @@ impl Emitter<'_> {
         let (in_path, others) = parameters(request);
         let claims = request.claims.iter().map(|(param, _)| param);
         let params: Vec<_> = claims.chain(&in_path).chain(&others).copied().map(Input::Variable).collect();
-        self.hides_fields = self.must_hide_fields(request);
+        self.hides_fields = self.source.must_hide_fields(request);
         let (function, flow) = self.function_scope(Some(quote!(cx.settings())), |this| {
             this.flow_function(&request.name, request.span, &params, body)
         });

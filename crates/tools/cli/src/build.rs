@@ -38,11 +38,6 @@ pub struct Command {
     // known race. There is no gain to measure. See `journal/judging-old-edits.md`.
     #[arg(long)]
     served: bool,
-    /// Accept a new `?` field in a payload that a `?` field follows, since `becalm old-tags` lists no key of its state
-    // This lets such an edit go out by hand. It is off because a build cannot see the data, where the new field could show
-    // another one's value. There is no gain to measure. See `journal/tags.md`.
-    #[arg(long)]
-    no_old_tags: bool,
 }
 
 impl Args {
@@ -76,12 +71,13 @@ impl Args {
     }
 }
 
-pub fn run(Command { args, served, no_old_tags }: Command) -> anyhow::Result<()> {
+pub fn run(Command { args, served }: Command) -> anyhow::Result<()> {
     let loaded = load_sparing(&args.path, |_| served)?;
     let (dir, loaded) = (args.dir(&loaded), if served { loaded } else { args.numbered(loaded)? });
     let earlier = args.earlier(&loaded, if served { versions::BYGONE } else { args.consent.terms() })?;
-    for path in args.keep.iter().take(1).filter(|_| !no_old_tags && !served) {
-        becalm_launch::old_data::allow_build(&load_leniently(path)?.program, &loaded.program)?;
+    if !args.keep.is_empty() && !earlier.judgement.follows.is_empty() {
+        let carried = Vec::from_iter(earlier.carried.iter().map(|it| &it.program));
+        becalm_launch::old_data::allow_build(&carried, &loaded.program, args.consent.no_old_data)?;
     }
     let source = |loaded| args.optimise.apply(loaded);
     let accepts_expiry = args.consent.terms().accepts_expiry;

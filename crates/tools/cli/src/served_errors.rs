@@ -1,22 +1,29 @@
 //! Finds the errors that this release sees in the program which a cluster serves. An earlier release has accepted it.
 
-use becalm_operate::admin::Admin;
+use std::collections::BTreeMap;
+
 use becalm_operate::status::Problem;
 
+use crate::load::Loaded;
 use crate::rollout::Running;
 
 /// Names each node that serves such a program, with the number of its errors.
-pub fn problem(admin: &Admin) -> anyhow::Result<Option<Problem>> {
-    let (running, mut nodes) = (Running::even_while_moving(admin)?, Vec::new());
-    for version in running.served() {
-        let errors = running.load(version)?.overlooked_errors().len() as u64;
-        let serving = running.nodes.iter().filter(|(_, it)| it.serves == version && errors > 0);
-        nodes.extend(serving.map(|(node, _)| (node.name.clone(), errors)));
-    }
-    Ok((!nodes.is_empty()).then_some(Problem {
+pub fn problem(running: &Running, served: &BTreeMap<u64, Loaded>) -> Option<Problem> {
+    let nodes = count_by_node(running, served, |it| it.overlooked_errors().len());
+    (!nodes.is_empty()).then_some(Problem {
         name: "program_has_errors",
         title: "The program that is served has errors which an earlier release overlooked, and can give wrong answers",
         advice: "`becalm check` shows them. Mend them in an edit. To accept them until then, give `status` the option `--despite-errors`.",
         nodes,
-    }))
+    })
+}
+
+/// Each node whose served version has any cases, with their number.
+pub fn count_by_node(
+    running: &Running,
+    served: &BTreeMap<u64, Loaded>,
+    count: impl Fn(&Loaded) -> usize,
+) -> Vec<(String, u64)> {
+    let counts = BTreeMap::from_iter(served.iter().map(|(version, it)| (version, count(it) as u64)));
+    running.nodes.iter().map(|(node, it)| (node.name.clone(), counts[&it.serves])).filter(|it| it.1 > 0).collect()
 }

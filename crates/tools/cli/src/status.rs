@@ -51,6 +51,11 @@ pub struct Args {
     // on once you have read the errors. There is no gain to measure. See `journal/judging-old-edits.md`.
     #[arg(long)]
     despite_errors: bool,
+    /// Pass although a rule or a request misses a `?` field that release 0.3.0 or 0.4.0 stored after an enum
+    // This keeps `status` useful while such keys exist. It is off because what is derived from them is wrong. Turn it on once
+    // you have checked the keys that `becalm old-tags` lists. There is no gain to measure. See `journal/old-data.md`.
+    #[arg(long)]
+    despite_old_tags: bool,
     /// A node that takes longer to answer is down
     #[arg(long, value_name = "SECONDS", default_value_t = 5)]
     timeout: u32,
@@ -112,8 +117,14 @@ fn report_on(args: &Args, cluster: becalm_cluster::Cluster) -> Result<()> {
         report.healthy = false;
     }
     // Only nodes that are well are asked for their program, so that none is waited for twice.
-    if report.healthy && !args.ready && !args.despite_errors {
-        report.problems.extend(crate::served_errors::problem(&admin)?.inspect(|_| report.healthy = false));
+    if report.healthy && !args.ready {
+        let running = crate::rollout::Running::even_while_moving(&admin)?;
+        let served = running.served().into_iter().map(|it| Ok((it, running.load(it)?))).collect::<Result<_>>()?;
+        let errors = crate::served_errors::problem(&running, &served).filter(|_| !args.despite_errors);
+        let tags = (!args.despite_old_tags).then(|| crate::old_tags::problem(&args.cluster, &running, &served));
+        let found = Vec::from_iter(errors.into_iter().chain(tags.transpose()?.flatten()));
+        report.healthy = found.is_empty();
+        report.problems.extend(found);
     }
     let text = if args.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
     std::io::stdout().write_all(printable(&text).as_bytes())?;

@@ -65,7 +65,7 @@ pub fn run(Args { rollout, path, unknown, consent }: Args) -> Result<()> {
     old.iter().chain([&new]).try_for_each(|&served| check_settings(&cluster, &newest, &earlier, served))?;
     newest.layout_in(&cluster)?;
     for &old in old.iter().filter(|_| !running.served().contains(&new)) {
-        crate::reconcile::leftovers::allow_edit(&admin, &running.load(old)?.program, &newest.program)?;
+        becalm_launch::old_data::allow_erasing(&admin, &running.load(old)?.program, &newest.program)?;
     }
     becalm_launch::terms::refuse(&shortfalls)?;
     old.iter().try_for_each(|&old| rollout.note_way_back(old))?;

@@ -1,10 +1,12 @@
-//! Refuses the two edits that could change the meaning of what earlier releases stored.
+//! Refuses the three edits that could change the meaning of what earlier releases stored.
 //!
 //! - Up to format 25, a workflow that stopped for an operator did not log that. A larger budget would set it going, until a
 //!   leader has replayed it and logged its halt.
 //! - In formats 20 and 21, a `?` field after an enum had the tag of a payload's field. A new field of the payload would show it.
+//! - Up to format 23, an erasure reached only the states that were erasable then. One that is added would keep its key.
 //!
-//! `upgrade` asks the nodes. `up` finds them stopped, so it goes by what it noted when they last ran.
+//! `upgrade` asks the nodes. `up` finds them stopped, so it goes by what it noted when they last ran. `build` needs the
+//! operator's word.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -29,6 +31,7 @@ pub const ABOUT_OLD_TAGS: &str = "Release 0.3.0 or 0.4.0 stored a `?` field afte
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Doubts {
     has_unlogged_stops: bool,
+    has_old_erasures: bool,
     states_with_old_tags: BTreeSet<TableId>,
 }
 
@@ -50,10 +53,34 @@ pub fn allow_upgrade(admin: &Admin, newest: &Program, carried: &[&Program], edit
     Ok(())
 }
 
-/// Judges an edit of a cluster that this command cannot ask.
-pub fn allow_build(kept: &Program, edited: &Program) -> Result<()> {
-    let Some(state) = reusing_old_tags(kept, edited).next() else { return Ok(()) };
-    bail!("{}. If `becalm old-tags` lists no key of that state, add --no-old-tags. {ELSEWHERE}", reuse_in(state))
+/// Judges an edit of a cluster that this command cannot ask. `carried` has the served version first. One consent covers all that
+/// is in doubt, so all of that is named, with the consent or without.
+pub fn allow_build(carried: &[&Program], edited: &Program, has_consent: bool) -> Result<()> {
+    let Some(served) = carried.first() else { return Ok(()) };
+    let budget = raises_a_budget(carried, edited).then(|| {
+        format!("{RAISES}. It has once it runs the unedited program, and `becalm status` shows no leader that has yet to examine its workflows")
+    });
+    let tags = reusing_old_tags(served, edited)
+        .map(|state| format!("{}. `becalm old-tags` must list no key of that state. {ELSEWHERE}", reuse_in(state)));
+    let erasures = made_erasable(served, edited).map(|state| format!("{}. {ERASE_AGAIN}", kept_in(state)));
+    let doubts = String::from_iter(budget.into_iter().chain(tags).chain(erasures).map(|it| format!("\n- {it}.")));
+    ensure!(
+        has_consent || doubts.is_empty(),
+        "a build cannot see what earlier releases have left. Give `--no-old-data` if the cluster has never run one before 0.6.0, \
+         or once you have seen to each of these:{doubts}"
+    );
+    if !doubts.is_empty() {
+        eprintln!("warning: `--no-old-data` is your word that you have seen to each of these:{doubts}");
+    }
+    Ok(())
+}
+
+/// Fails if the edit of a running cluster adds a state to an `erase`, and it would keep keys which an earlier release has erased.
+pub fn allow_erasing(admin: &Admin, served: &Program, edited: &Program) -> Result<()> {
+    let Some(state) = made_erasable(served, edited) else { return Ok(()) };
+    let count = admin.old_erasures().context("nothing was changed")?;
+    ensure!(count == 0, "nothing was changed, because {} ({count}). {ERASE_AGAIN}", kept_in(state));
+    Ok(())
 }
 
 /// Judges the program that `up` is to run on the data in `dir`. `earlier` has the version that it last served first.
@@ -64,6 +91,9 @@ pub(crate) fn allow_start(edited: Source, earlier: &[Source], dir: &Path) -> Res
     let doubts = noted(served.program, dir)?;
     let carried = Vec::from_iter(earlier.iter().map(|it| it.program));
     ensure!(!(doubts.has_unlogged_stops && raises_a_budget(&carried, edited.program)), "{RAISES}. {RUN_FIRST}");
+    if let Some(state) = made_erasable(served.program, edited.program).filter(|_| doubts.has_old_erasures) {
+        bail!("{}, which this folder may have. {RUN_FIRST}. {ERASE_AGAIN}", kept_in(state));
+    }
     match reusing_old_tags(served.program, edited.program).find(|it| doubts.states_with_old_tags.contains(&it.table)) {
         Some(state) => bail!("{}, which this folder may have. {RUN_FIRST}. {ELSEWHERE}", reuse_in(state)),
         None => Ok(()),
@@ -82,6 +112,11 @@ pub(crate) fn note(program: &Program, dir: &Path) -> Result<()> {
     doubts.has_unlogged_stops = doubts.has_unlogged_stops
         && has_workflows
         && has_any_workflow(&admin, |it| it.may_have_an_unlogged_stop).unwrap_or(true);
+    if doubts.has_old_erasures && program.erasures().next().is_some() {
+        // The replicas may not be ready yet.
+        let count = becalm_operate::workflows::look_until(|| admin.old_erasures(), Result::is_ok);
+        doubts.has_old_erasures = !count.is_ok_and(|count| count == 0);
+    }
     doubts.states_with_old_tags.retain(|&table| {
         let Some(state) = program.states.iter().find(|it| it.table == table) else { return false };
         let mut count = 0;
@@ -94,12 +129,21 @@ pub(crate) fn note(program: &Program, dir: &Path) -> Result<()> {
         }
         count > 0 || !is_whole
     });
-    files::write_durably(&dir.join(FILE), &serde_json::to_vec(&doubts)?, files::PRIVATE)
+    write(&doubts, dir)
+}
+
+/// Notes that an operator has dealt with every old erasure, if this is the cluster file of a folder of `up`.
+pub fn note_no_old_erasures(cluster_file: &Path) -> Result<()> {
+    let dir = cluster_file.with_file_name(".");
+    match read(&dir)?.filter(|it| it.has_old_erasures && cluster_file.ends_with(CLUSTER_FILE)) {
+        Some(doubts) => write(&Doubts { has_old_erasures: false, ..doubts }, &dir),
+        None => Ok(()),
+    }
 }
 
 /// Notes that no earlier release has used this folder.
 pub(crate) fn note_new_folder(dir: &Path) -> Result<()> {
-    files::write_durably(&dir.join(FILE), &serde_json::to_vec(&Doubts::default())?, files::PRIVATE)
+    write(&Doubts::default(), dir)
 }
 
 /// Calls `found` with each key of the state that has old tags. It fails if a workflow may be about to store some.
@@ -111,13 +155,23 @@ pub fn scan(admin: &Admin, program: &Program, state: &State, found: impl FnMut(s
 }
 
 fn noted(program: &Program, dir: &Path) -> Result<Doubts> {
-    let path = dir.join(FILE);
-    if path.try_exists()? {
-        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
-        return read().with_context(|| format!("cannot read {}, which is safe to delete", path.display()));
-    }
     let states = program.states.iter().filter(|it| program.may_have_old_tags(it));
-    Ok(Doubts { has_unlogged_stops: true, states_with_old_tags: states.map(|it| it.table).collect() })
+    Ok(read(dir)?.unwrap_or_else(|| Doubts {
+        has_unlogged_stops: true,
+        has_old_erasures: true,
+        states_with_old_tags: states.map(|it| it.table).collect(),
+    }))
+}
+
+fn read(dir: &Path) -> Result<Option<Doubts>> {
+    let path = dir.join(FILE);
+    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
+    let doubts = path.try_exists()?.then(read).transpose();
+    doubts.with_context(|| format!("cannot read {}, which is safe to delete", path.display()))
+}
+
+fn write(doubts: &Doubts, dir: &Path) -> Result<()> {
+    files::write_durably(&dir.join(FILE), &serde_json::to_vec(doubts)?, files::PRIVATE)
 }
 
 /// New leaders get a few seconds to take such workflows up.
@@ -133,6 +187,23 @@ fn has_any_workflow(admin: &Admin, is_it: fn(&WorkflowSummary) -> bool) -> Resul
 const RAISES: &str = "this edit raises the budget, and would set going any workflow that an earlier release stopped for an \
                       operator, unless this release has logged that";
 const ELSEWHERE: &str = "Otherwise put the new field in the outer record, or in a new variant";
+const ERASE_AGAIN: &str = "Give any such keys to `becalm reconcile erase`, and then run `becalm reconcile spare`, which lets \
+                           all others stay";
+
+fn kept_in(state: &State) -> String {
+    format!("this edit adds `{}` to an `erase`, and it would keep the keys that were erased before 0.5.0", state.name)
+}
+
+/// A state that may have keys already, and that the edit adds to an `erase` which may have run.
+fn made_erasable<'a>(served: &'a Program, edited: &Program) -> Option<&'a State> {
+    let erasable = |program: &Program| {
+        let states = program.erasures().flat_map(|(role, _)| program.erased_states(role));
+        BTreeSet::from_iter(states.map(|state| program.states[state].table))
+    };
+    let (before, after) = (erasable(served), erasable(edited));
+    let added = served.states.iter().find(|it| after.contains(&it.table) && !before.contains(&it.table));
+    added.filter(|_| served.erasures().next().is_some())
+}
 
 fn reuse_in(state: &State) -> String {
     format!(
@@ -164,6 +235,10 @@ mod tests {
         state basket at Shop: Set<Payment>
         request count(shop: Int) = POST "/counts"
         count |> once shop at Shop[shop] |> reply 1
+        state names at Shop: Set<Text> expires after 1 day at Shop ordered "a race"
+        state visits at Shop: Set<Text>
+        request forget(shop: Int) = DELETE "/{shop}"
+        forget |> once shop at Shop[shop] for 1 day |> erase Shop[shop] within 1 day ordered "a race" |> reply {}
     "#;
     const LIMIT: &str = "state tags at Shop: Set<Int> limit 9 ordered \"the first stay\"\n";
 
@@ -174,6 +249,10 @@ mod tests {
         if is_from_this_release {
             note_new_folder(dir.path()).unwrap();
         }
+        refusal_in(dir.path(), text)
+    }
+
+    fn refusal_in(dir: &Path, text: &str) -> Option<String> {
         let programs = [PROGRAM, text].map(|text| becalm_resolve::resolve(text).unwrap());
         let checked = programs.each_ref().map(|it| becalm_check::check(it).unwrap());
         let [served, edited] = [(0, PROGRAM), (1, text)].map(|(at, text)| Source {
@@ -183,7 +262,7 @@ mod tests {
             checked: &checked[at],
             passes: becalm_emit::Passes::ALL,
         });
-        allow_start(edited, &[served], dir.path()).err().map(|error| error.to_string())
+        allow_start(edited, &[served], dir).err().map(|error| error.to_string())
     }
 
     #[test]
@@ -191,8 +270,24 @@ mod tests {
         let raised = format!("{LIMIT}{PROGRAM}");
         assert!(refusal(&raised, false).unwrap().contains("raises the budget"));
         assert_eq!(refusal(&raised, true), None);
-        assert_eq!(refusal(&raised.replace("reply 1", "reply 2"), false), None);
+        assert_eq!(refusal(&raised.replace("reply 1", "reply 2").replace("reply {}", "reply 2"), false), None);
         assert_eq!(refusal(&format!("state tags at Shop: Set<Int>\n{PROGRAM}"), false), None);
+    }
+
+    #[test]
+    fn a_state_joins_an_erase_only_once_the_old_erasures_are_dealt_with() {
+        let expiry = r#"Set<Text> expires after 1 day at Shop ordered "a race""#;
+        let widened = PROGRAM.replace("visits at Shop: Set<Text>", &format!("visits at Shop: {expiry}"));
+        assert!(refusal(&widened, false).unwrap().contains("adds `visits` to an `erase`"));
+        assert_eq!(refusal(&widened, true), None);
+        assert_eq!(refusal(&format!("state tags at Shop: {expiry}\n{PROGRAM}"), false), None);
+
+        let dir = tempfile::tempdir().unwrap();
+        write(&Doubts { has_old_erasures: true, ..Doubts::default() }, dir.path()).unwrap();
+        note_no_old_erasures(&dir.path().join("another.toml")).unwrap();
+        assert!(refusal_in(dir.path(), &widened).is_some());
+        note_no_old_erasures(&dir.path().join(CLUSTER_FILE)).unwrap();
+        assert_eq!(refusal_in(dir.path(), &widened), None);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use becalm_ir::{ItemKind, Program};
+use becalm_ir::ItemKind;
 use becalm_operate::admin::{Admin, TIMEOUT};
 
 use super::corrections::no_such;
@@ -42,24 +42,5 @@ pub fn delete(existing: &Existing, name: &str) -> Result<()> {
 pub fn spare(existing: &Existing) -> Result<()> {
     let count = Admin::new(&existing.load()?, TIMEOUT)?.spare_old_erasures().context("it is safe to run this again")?;
     println!("Keys that were erased before 0.5.0, and stay in any state that has become erasable since: {count}.");
-    Ok(())
-}
-
-/// Fails if the edit adds a state to an `erase`, and that state would keep keys which an earlier release has erased.
-pub fn allow_edit(admin: &Admin, old: &Program, new: &Program) -> Result<()> {
-    let erasable = |program: &Program| {
-        let states = program.erasures().flat_map(|(role, _)| program.erased_states(role));
-        BTreeSet::from_iter(states.map(|state| program.states[state].table))
-    };
-    let (before, after) = (erasable(old), erasable(new));
-    let added = old.states.iter().find(|it| after.contains(&it.table) && !before.contains(&it.table));
-    let Some(state) = added.filter(|_| old.erasures().next().is_some()) else { return Ok(()) };
-    let count = admin.old_erasures().context("nothing was changed")?;
-    ensure!(
-        count == 0,
-        "nothing was changed, because `{}` would keep the keys that were erased before 0.5.0 ({count}). First give them to \
-         `becalm reconcile erase`. If some are not in your records, or may stay, then run `becalm reconcile spare`",
-        state.name
-    );
-    Ok(())
+    becalm_launch::old_data::note_no_old_erasures(&existing.file()?)
 }

@@ -5,7 +5,7 @@ mod counters;
 mod damage;
 mod in_flight;
 mod input;
-pub mod leftovers;
+mod leftovers;
 pub mod needed;
 mod records;
 mod sheet;

@@ -45,11 +45,11 @@ pub struct Consent {
     // back. Turn it on once you have checked the duration. There is no gain to measure. See `journal/expiry.md`.
     #[arg(long)]
     accept_expiry: bool,
-    /// Say that no workflow which a release before 0.6.0 began is in flight, where the command cannot tell
-    // This lets a build by hand edit an enum that a workflow exchanges. It is off because such a workflow would send or read
-    // other JSON. There is no gain to measure. See `journal/bugs/2000-edited-enum-changes-a-call-in-flight.md`.
+    /// Say that the edit touches nothing that a release before 0.6.0 has left, where the command cannot tell. Its refusal says what to check
+    // This lets such an edit go out by hand. It is off because a build cannot see the workflows, tags and erasures whose meaning it
+    // would change. There is no gain to measure. See `journal/old-data.md`.
     #[arg(long)]
-    accept_takeover: bool,
+    pub no_old_data: bool,
 }
 
 impl Consent {
@@ -60,7 +60,7 @@ impl Consent {
             accepts_repeats: self.accept_repeats.iter().any(|it| it == EVERY_REQUEST),
             accepts_repeats_of: &self.accept_repeats,
             accepts_expiry: self.accept_expiry,
-            accepts_takeover: self.accept_takeover,
+            accepts_takeover: self.no_old_data,
         }
     }
 }

@@ -20,7 +20,7 @@ pub fn allow_takeovers<'a>(
     unclaimed.retain(|it| !terms.is_bygone && in_flight.map_or(!terms.accepts_takeover, |all| all.contains(it)));
     let advice = match in_flight {
         Some(_) => "workflows of an earlier version or release are in flight: let them end before this edit",
-        None => "give `--accept-takeover` if no workflow that an earlier release began is in flight",
+        None => "give `--no-old-data` if no workflow that an earlier release began is in flight",
     };
     let (new, mut earlier) = (present.to_emit().edition(), earlier.into_iter().peekable());
     let is_another = |it: &&Loaded| version_of(it) != version_of(present);

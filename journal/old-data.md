@@ -1,0 +1,36 @@
+# One consent for what earlier releases have left
+
+## The problem
+Four edits can change the meaning of old data: [a larger budget](bugs/2003-errored-workflow-goes-on.md), [an enum of a call in flight](bugs/2000-edited-enum-changes-a-call-in-flight.md),
+[a further erasable state](bugs/1380-erased-key-comes-back.md) and [a field with an old tag](tags.md). `upgrade` asks the nodes about each. [An independent reading](known-faults.md#where-the-rules-of-060-leave-a-gap) found
+that `build` let the first and the third through, and `up` the third. The other two had an option each.
+
+## The rule
+A command that can look does, and takes no word for it. `up` goes by what it noted when the nodes last ran. One that cannot look needs `--no-old-data`.
+
+One consent could hide a second doubt behind the first. So the refusal names all that apply, and so does a warning once the consent is given. The enum is judged earlier and apart, so it is never the hidden one.
+
+`up` looks at its start, so its note would be out of date once the operator has erased the keys again. `reconcile spare` therefore clears that doubt, and is the last step even if it finds nothing.
+
+| Option | Why not |
+| --- | --- |
+| An option for each edit | Four options, which all say that the cluster is new or has been checked. |
+| `status --ready` fails at the first machine, and no consent is needed | That machine may lead a group, and replay the workflow with the larger budget, before anybody asks. The nodes would have to hold workflows back themselves. |
+| `up` looks again as it stops | It would read every key while the user waits after Ctrl-C. |
+
+The cost is that such an edit by hand needs the option even on a cluster that never ran an earlier release.
+
+## `status` and old tags
+Rules, and requests that merge what they read, [still miss a hidden field](bugs/1001-optional-field-after-an-enum.md). On machines nothing said so. `status` now fails, until it is given `--despite-old-tags`.
+
+The compiler names the states at risk: those that a rule watches, or writes such a type to, and those that such a request reads. If there are none, `status` sends no further request.
+Otherwise it scans each once, and notes the count beside the cluster file. No later release gives a key old tags, and a scan fails while an old workflow is storing a value, so a count can only be too high.
+The note names the cluster and its restore, since a restore can bring keys back. `old-tags` counts again.
+
+| Option | Why not |
+| --- | --- |
+| Each node reports its own old tags | A replica stores bytes, and has no types. |
+| The count is a guard | No command can add one, so it needs a new route. It would save only the first scan on each operator's machine. |
+| Fail until `old-tags` has been run | Every new cluster with such a type would fail. |
+
+Where the note cannot be written, each `status` scans, and warns of that.
