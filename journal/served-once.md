@@ -28,7 +28,7 @@ and from two files in the operator's folder. Gateways guessed it from a graph of
 | A draft fails in its first pass | It is not listed, so it binds nobody, and `serve` cannot name it later |
 | A restore with later binaries | It serves a listed version. Their record covers the backup's list, which is a part of the original's |
 | A lost text | Binaries, `versions` folders and backups have them. `--forget` becomes a guard once its build is served, so it is given once |
-| A cluster from before the list | The first version that a node serves is listed unjudged. If a build that is no edit serves an earlier version than its newest, that was a rollback, and both are listed, unless the turns of 0.5.0 say that the edit was undone. A rollback to a version from before the list gets the place 0 |
+| A cluster from before the list | The first version that a node serves is listed unjudged. If a build that is no edit serves an earlier version than its newest, that was a rollback, and both are listed, unless the turns of 0.5.0 say that the edit was undone. So is [whatever else 0.5.0 had rolled back](bugs/2030-new-release-forgets-a-rollback.md). A rollback to a version from before the list gets the place 0 |
 | A gateway that has no guards yet | While it serves an earlier version, it takes every other that it carries to be later |
 
 ## Options

@@ -145,6 +145,11 @@ impl Guards {
         all
     }
 
+    /// Whether a gateway has served the `later` version from a build that had the `earlier` one after it.
+    pub(super) fn has_followed(&self, later: Version, earlier: Version) -> bool {
+        self.0.contains_key(&comparison(later, earlier))
+    }
+
     /// Whether 0.5.0 had seen an edit of a credential undone, and not made again. It left a guard at each such turn.
     pub(super) fn had_undone_its_edit(&self, later: Version, earlier: Version) -> bool {
         let edit = format!(" in {later:016x} after {earlier:016x}");

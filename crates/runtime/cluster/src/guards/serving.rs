@@ -86,13 +86,11 @@ impl Serving {
         if own == newest {
             guards.objection(own, &self.judgement).map_or(Ok(()), Err)?;
             self.judgement.forgotten.iter().for_each(|&it| guards.forget(it));
-        } else if listed.is_empty() && !is_an_edit {
-            // A release that kept no list has rolled the others back.
+        }
+        if listed.is_empty() && !is_an_edit {
             guards.list(own);
-            let mut later = Vec::from_iter(self.judgement.rolled_back_unlisted.iter().rev().chain([&newest]).copied());
-            later.retain(|&it| !guards.had_undone_its_edit(it, own));
-            later.into_iter().for_each(|it| guards.list(it));
-        } else if !listed.is_empty() && !listed.contains(&own) {
+            self.rolled_back_before_the_list(guards).into_iter().for_each(|it| guards.list(it));
+        } else if own != newest && !listed.is_empty() && !listed.contains(&own) {
             // It is older than the list, or a restore has forgotten it. Or it is a draft, which nothing has judged.
             let is_older = self.carried.iter().take_while(|&&it| it != own).any(|it| listed.contains(it));
             if !(self.judgement.covers(own) || is_older && !is_an_edit) {
@@ -103,6 +101,16 @@ impl Serving {
         }
         guards.list(own);
         Ok(())
+    }
+
+    /// The versions from which a release before 0.6.0 had gone back to the one that the node serves, the oldest first.
+    fn rolled_back_before_the_list(&self, guards: &Guards) -> Vec<Version> {
+        let (own, newest) = (self.terms.version, self.carried[0]);
+        // Once 0.5.0 had built a further edit, its guards said the same of a rollback as of an edit that undid another.
+        let recorded = self.judgement.rolled_back_unlisted.iter().rev().filter(|&&it| guards.has_followed(it, own));
+        let last = self.carried.iter().filter(|&&it| guards.has_followed(it, own) && !guards.has_followed(own, it));
+        let all = recorded.chain(last).chain([&newest]).copied();
+        all.filter(|&it| it != own && !guards.had_undone_its_edit(it, own)).collect()
     }
 
     /// A node that goes on serving a listed version does no harm, but the rollout of its newest must stop.
@@ -118,4 +126,29 @@ impl Serving {
         }
         guards.objection(newest, &self.judgement)
     }
+}
+
+#[test]
+fn what_release_0_5_had_rolled_back_is_listed_whichever_carried_version_is_built() {
+    // The first version is served. Each pair is a version, and one that a gateway of 0.5.0 served after it.
+    let later = |carried: &[Version], successions: &[(Version, Version)], rolled_back: &[Version]| {
+        let mut guards = Guards::default();
+        successions.iter().for_each(|(old, new)| guards.mark(format!("successor of {old:016x}: {new:016x}")));
+        let serving = Serving {
+            terms: Terms { version: 1, ..Terms::default() },
+            carried: carried.into(),
+            judgement: Judgement { rolled_back_unlisted: rolled_back.into(), ..Judgement::default() },
+            changes: Vec::new(),
+        };
+        serving.verdict(&guards, &Consents::default()).later
+    };
+    for carried in [[2, 1], [1, 2]] {
+        assert_eq!(later(&carried, &[(1, 2)], &[]), [2], "one rollback");
+    }
+    for carried in [[3, 1, 2], [1, 2, 3]] {
+        assert_eq!(later(&carried, &[(1, 2), (2, 1), (1, 3), (2, 3)], &[2]), [2, 3], "two rollbacks");
+    }
+    assert!(later(&[1, 2], &[(2, 1)], &[]).is_empty(), "an edit");
+    assert!(later(&[1, 2], &[(1, 2), (2, 1)], &[]).is_empty(), "an edit that was undone");
+    assert_eq!(later(&[4, 1, 2, 3], &[(3, 2), (3, 1), (2, 1), (1, 4)], &[2]), [4], "a rollback to an earlier version");
 }

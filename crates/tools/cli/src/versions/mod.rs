@@ -23,7 +23,7 @@ use becalm_node::Version;
 use crate::load::{Loaded, Source, load_leniently};
 pub use choice::{Bygone, Fate, choose};
 pub use numbering::{announce_number, is_same_text, numbered, numbered_like, version_of_text};
-use sources::{Sources, read_if_any};
+use sources::{Sources, is_named_by_version, noted_as_rolled_back, read_if_any};
 pub use takeovers::allow_takeovers;
 
 /// So many earlier versions are carried even if no workflow is known to need them. Each makes the build longer.
@@ -144,14 +144,20 @@ pub fn numbered_in(dir: &Path, program: Loaded, keeps: Option<&PathBuf>) -> Resu
             listed.extend(sources.served.iter().rev().chain([&kept]).map(|it| version_of_text(&it.text)));
             Some(kept)
         }
-        None => read_if_any(&dir.join(SERVED_FILE))?,
+        // To build the last text again is no edit, so it keeps its number.
+        None => read_if_any(&dir.join(SERVED_FILE))?.or(sources.built.first().filter(|_| listed.is_empty()).cloned()),
     };
     Ok(numbered(program, served.as_ref().map(|it| &*it.text).as_slice(), &listed))
 }
 
-/// The operator's own file lacks the number that a build in this folder has given it.
+/// The operator's own file lacks the number that a build in this folder has given it. A file of a `versions` folder names one
+/// version exactly, which may be an earlier one with that text.
 fn load_kept(path: &Path, sources: &Sources) -> Result<Loaded> {
-    Ok(numbered_like(load_leniently(path)?, sources.built.iter().chain(&sources.served).map(|it| &*it.text)))
+    let kept = load_leniently(path)?;
+    if is_named_by_version(&kept.source) {
+        return Ok(kept);
+    }
+    Ok(numbered_like(kept, sources.built.iter().chain(&sources.served).map(|it| &*it.text)))
 }
 
 /// [Chooses](choose) among the versions that were `named`, those that the data in `dir` has been used with, and the last few that
@@ -208,6 +214,9 @@ pub fn earlier(present: &Loaded, named: &[PathBuf], unknown: &Unknown, dir: &Pat
     let mut earlier = choose(present, served, bygone, in_flight.clone(), terms)?;
     stored.iter().try_for_each(|stored| stored.allow(present, dir))?;
     earlier.judgement.rolled_back_unlisted = rolled_back_unlisted;
+    for folder in unknown.history.iter().chain([&dir.join("versions")]) {
+        earlier.judgement.rolled_back_unlisted.extend(noted_as_rolled_back(folder)?);
+    }
     // A restore may carry a version that stays unserved.
     if !terms.is_bygone {
         earlier.satisfy(&guards, present, unknown)?;

@@ -103,6 +103,18 @@ impl Sources {
     }
 }
 
+/// The versions that release 0.5.0 noted in this `versions` folder as rolled back.
+pub fn noted_as_rolled_back(folder: &Path) -> Result<Vec<Version>> {
+    let list = if folder.is_dir() { read_if_any(&folder.join("rolled-back"))? } else { None };
+    let version = |name: &str| Version::from_str_radix(name.strip_suffix(".calm")?, 16).ok();
+    Ok(list.iter().flat_map(|it| it.text.lines()).filter_map(version).collect())
+}
+
+/// Whether a source is in a file that is named after its version, as it is in a `versions` folder.
+pub fn is_named_by_version(source: &Source) -> bool {
+    source.path.ends_with(name_of(source))
+}
+
 fn name_of(source: &Source) -> String {
     format!("{:016x}.calm", version_of_text(&source.text))
 }

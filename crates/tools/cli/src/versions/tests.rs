@@ -335,3 +335,32 @@ fn a_build_by_hand_goes_out_only_if_it_keeps_the_version_that_was_rolled_back_an
     assert!(!folder.goes_out(third, &[first, second], nothing, &[first, second]));
     assert!(folder.goes_out(FUND, &[first, second], nothing, &[first, second]));
 }
+
+#[test]
+fn a_build_takes_over_the_rollbacks_that_release_0_5_noted_in_its_history() {
+    let (old, second) = (Folder::new(), FUND.to_owned() + PLEDGE);
+    fs::write(old.path("rolled-back"), format!("{:016x}.calm\n", version_of_text(&second))).unwrap();
+    fs::write(old.path("second.calm"), &second).unwrap();
+    let given = Unknown { history: vec![old.path(""), old.path("second.calm")], ..Unknown::default() };
+    let (_, earlier) = Folder::new().build_keeping(FUND, &[], &given).unwrap();
+    assert_eq!(earlier.judgement.rolled_back_unlisted, [version_of_text(&second)]);
+}
+
+#[test]
+fn a_version_can_be_kept_by_its_file_although_a_draft_has_given_its_text_a_number() {
+    let (folder, other, nothing) = (Folder::new(), &*(FUND.to_owned() + PLEDGE), &Unknown::default());
+    folder.build_keeping(other, &[FUND], nothing).unwrap();
+    folder.build_keeping(FUND, &[other], nothing).unwrap();
+    let kept = [FUND, other].map(|it| folder.path(&format!("versions/{:016x}.calm", version_of_text(it))));
+    let present = loaded(&format!("{other}\n"));
+    let earlier = earlier(&present, &kept, nothing, folder.0.path(), Terms::default()).unwrap();
+    assert_eq!(earlier.judgement.follows, [FUND, other].map(version_of_text));
+}
+
+#[test]
+fn a_text_that_is_built_again_in_its_folder_keeps_its_number() {
+    let (folder, other) = (Folder::new(), &*(FUND.to_owned() + PLEDGE));
+    let build = |text, kept: &[&str]| folder.build_keeping(text, kept, &Unknown::default()).unwrap().0;
+    build(other, &[FUND]);
+    assert_eq!(build(FUND, &[other]), build(FUND, &[]));
+}
