@@ -15,4 +15,4 @@
 
 **Tests.** `what_release_0_5_had_rolled_back_is_listed_…` and `a_build_takes_over_the_rollbacks_…`.
 
-**Left.** Releases before 0.5.0 recorded no rollback, so the manual says to build the edit that was rolled back. A version that 0.5.0 rolled back before a later rollback is known only from `--history` or a backup.
+**Left.** Releases before 0.5.0 left no trace of a rollback in the data. So the manual says to build the edit that was rolled back: from 0.4.0 that gave 503, and the other order still gave 205. A version that 0.5.0 rolled back before a later rollback is known only from `--history` or a backup.
