@@ -14,7 +14,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K6 | A whole shard can go back unseen. It takes all shards going back together, or one shard whose gateways have restarted, or three replicas that go back a little while all witnesses restart. Adds are lost, and a paid cart can be charged again. | Impossible after a boot | Within one boot each replica now sees that it went back (1340). After a boot with no witness left, the cluster is in a state that it really had. |
 | K7 | A machine that runs `up` is reverted together with the user's cache, or a copy of its folder runs elsewhere. The old folder is served with no hold, so units sell twice. | Impossible | Folder, cache and memory are all as they once were, or the copy runs where nothing can reach the original. A copy written over the folder is now seen (1341). |
 | K8 | A state that becomes erasable by a later edit keeps the keys that were erased before. They cannot be erased again. | Fixed | 1380. For erasures from before 0.5.0, [the edit is refused](old-data.md). |
-| K9 | A bare key is sent to the present address, even if only one of the two has changed. It takes the first start after 0.1.0, or a shard that is founded with no data. | Fixed in part | 433. The 0.1.0 half is 1125. A recovered shard is not resumed while a replica disputes a pair. A new cluster is [a limit](#the-limits-of-060), and a recovered shard of which nothing is left is open. |
+| K9 | A bare key is sent to the present address, even if only one of the two has changed. It takes the first start after 0.1.0, or a shard that is founded with no data. | Fixed in part | 433. The 0.1.0 half is 1125. A recovered shard is not resumed while a replica disputes a pair, or has no record of one. A new cluster is [a limit](#the-limits-of-060). |
 | K10 | An unmarked `answer` settles a call that is in doubt, so a refused retry hides a charge and the client pays again. That is the default for any program. `check` only warns, and says nothing of a 400. | Fixed | In 0.5.0 (1121-1128): every answer but a 2xx or 402 must say `when in doubt`. So is c3. |
 | K11 | A service or proxy holds a request for longer than the quiet time of five minutes. It then charges a shopper whom `resolve` had declined. | Impossible | Another system's delay has no bound, and no node can observe a request that a proxy holds. workflows.md tells the operator to set `quiet_seconds` to cover it. |
 | K12 | The quiet time before `resolve` can end 3 s early. It takes one fast clock and late packets. The full allowance of 3.5 s was taken out because 20 scripted tests failed. The bug counts as fixed. | Fixed | 1421 |
@@ -59,13 +59,13 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K51 | A plain `cancel` with no `--partition` can end another shard's workflow with the same number, if the one that was meant has since ended. | Fixed | 1473. A number given with another shard's node still names that shard's workflow, if it is unique. |
 | K52 | A plain `cancel` reopens a key in doubt that may have been paid for. | Fixed | By 1460: a key is in doubt only after a recovery, a held shard gives no seal, and `resume` needs the marks; where only the key's shard forgot, its group keeps it unsealable. So reopening alone cannot lead to a second payment. |
 | K53 | With `resume --keys-stay-frozen`, facts of forgotten requests appear after the resume, even if their repeats were refused. | No fault | An explicit waiver after an accepted loss, and `status` fails meanwhile. By reading. |
-| K54 | A recovery or a restore forgets a workflow that had answered early. The order was confirmed, and is never delivered. A recovery can also tell a deposed leader's answer after the real leader told another. | Impossible for the duty; fixed in part for the answer | The duty was only on the lost disks. An answer that the survivor does not know to be committed [becomes `lost`](lost-answers.md), [unless an old copy makes up a majority](#where-the-rules-of-060-leave-a-gap). |
+| K54 | A recovery or a restore forgets a workflow that had answered early. The order was confirmed, and is never delivered. A recovery can also tell a deposed leader's answer after the real leader told another. | Impossible for the duty; fixed for the answer | The duty was only on the lost disks. An answer that the survivor does not know to be committed [becomes `lost`](lost-answers.md). |
 | K55 | A replaced machine whose process runs on, cut off, passes for intact in a forced recovery. A cancelled request can then be charged. | Fixed | [No survivor is trusted](assuming-the-worst.md). After 1344 it had stayed open where no node that remembers can be reached. Its process never stopped, so it has the proof of 1340. Nor does any outside witness do, since a replaced machine runs on with all of its nodes. A majority of another shard would, but then every call in flight would wait for an operator whenever two machines of three are lost. Trusting no founder was tried, and taken out (236). |
 | K56 | A forced recovery prefers any log to any copy of a snapshot, however little the log has, and the larger copy to the newer. It can so erase the only copy of acknowledged data. | Fixed | `force-recover` refuses until the operator chooses (235). A partial copy and a log cannot be joined (210), and neither contains the other, so no ranking loses nothing. |
 | K57 | Damage in an older log file sets a replica's whole store aside, so it offers nothing to a forced recovery. The log is checked only at a start, so such damage can lie unseen on several replicas. | Fixed | 1601. 1345 bounds unseen rot to an hour. |
 | K58 | A node on a blank folder overwrites any anchor that it is given, even another node's. An operator can also `prepare` a bare mount point. | No fault (by reading) | An overwritten anchor counts as blank, so its owner waits and catches up, and `status` says so; nothing is answered wrongly. It is one bad disk, made by the operator. |
 | K59 | A false `replaces=` or `account=`, and `prepare --moved` on a backup, are believed. A false `replaces=` charged four carts twice. | Partly fixed; the rest impossible | A false `--moved` is now repaired by the peers that run (protocols/reboots.rs). Beside an absent peer, or for a whole shard, nothing can check it; nor `replaces=`, which only the provider knows. An original that is started again is left to its witnesses (no receipt was built). |
-| K60 | A shard that was forced to recover under 0.1.0 is not held after the upgrade. Going back to an earlier release loses all writes since, and its copies know nothing of later calls. | Fixed in part; going back is impossible | 1902. An old release can neither read later writes nor be changed, so upgrades.md advises a backup as the way back. |
+| K60 | A shard that was forced to recover under 0.1.0 is not held after the upgrade. Going back to an earlier release loses all writes since, and its copies know nothing of later calls. | Fixed in part; going back is impossible | 1902. `status` fails where the data leaves a doubt. An old release can neither read later writes nor be changed, so upgrades.md advises a backup as the way back. |
 | K61 | A machine that is resumed from an image of its memory gives stale answers until a witness speaks to it. If its clock went back too, nothing is promised. | Impossible | A process whose memory and disk went back has no sign of it but a pause, and to distrust each pause would break "a pause beside a dead peer goes on". The contract names this case. |
 | K62 | A call is charged twice if two clocks of a shard are wrong, or if a leader is paused for longer than the provider's margin just before it sends. | Impossible, now loud | 1431. A pause can fall between any check and the send, and two wrong clocks of three outvote the right one; the pause is now logged, the two clocks cannot be told. |
 
@@ -294,10 +294,10 @@ A wrong answer is a limit only if no system could do better, and the product say
 | [1001](bugs/1001-optional-field-after-an-enum.md), a field that reads as the payload's | Yes | Two values have the same bytes. No key can be named, though the type could be. |
 | 1001, rules, and requests that merge what they read | The argument does, **but it is not loud** | They still drop the field, and a repeat cannot be told from a new request. On machines nothing says so until somebody runs `old-tags`. Have `status` fail, as it does for 1211. [**Done.**](old-data.md#status-and-old-tags) |
 | 1001, a rule's value in a `Max` | **No** | That a rule does not read its target is a choice. Requests and workflows now read it first, and a rule could. It is still open, though `status` now fails. |
-| [1902](bugs/1902-old-recovery-is-not-held.md) | The argument does, **but it is not loud** | Both notices are lines at the level `info` in a replica's log, and one is given only once. Have `status` fail until the operator holds the shard, or says that it was reconciled. |
-| [433](bugs/433-new-disk-forgets-a-bare-secrets-address.md), in a new cluster | Yes | A wrong pair looks like a right one. The notice is at the level `info`, and should be a warning. |
-| 433, in a recovered shard of which nothing is left | **No** | It is not like a new one: its founding says that it was forced, and it is held. `resume` could refuse a bare key that the shard has taken on trust. |
-| [1240](bugs/1240-stored-merge-told-expired.md), for a workflow | **No** | It takes one stopped clock and a partition, and its `expired` is silent. Before that outcome, wait for a commit, which brings a peer's clock, and time the merge again. |
+| [1902](bugs/1902-old-recovery-is-not-held.md) | The argument does, **but it is not loud** | Both notices are lines at the level `info` in a replica's log, and one is given only once. Have `status` fail until the operator holds the shard, or says that it was reconciled. **Done.** |
+| [433](bugs/433-new-disk-forgets-a-bare-secrets-address.md), in a new cluster | Yes | A wrong pair looks like a right one. The notice is at the level `info`, and should be a warning. **Done.** |
+| 433, in a recovered shard of which nothing is left | **No** | It is not like a new one: its founding says that it was forced, and it is held. `resume` could refuse a bare key that the shard has taken on trust. **Done.** |
+| [1240](bugs/1240-stored-merge-told-expired.md), for a workflow | **No** | It takes one stopped clock and a partition, and its `expired` is silent. Before that outcome, wait for a commit, which brings a peer's clock, and time the merge again. **Done.** |
 
 ## Where the rules of 0.6.0 leave a gap
 The same reading attacked the new rules on paper. None of these schedules was run.
@@ -306,5 +306,5 @@ The same reading attacked the new rules on paper. None of these schedules was ru
 | --- | --- | --- |
 | [2003](bugs/2003-errored-workflow-goes-on.md) | A workflow stops for an operator under 0.5.0, and is refunded. An edit that raises the budget is built by hand with 0.6.0, and started before any leader has replayed that workflow. The newest program takes it over, and it goes on. | `build --keep` refuses such an edit without the operator's word, as it does for old tags. [**Done.**](old-data.md) |
 | [1380](bugs/1380-erased-key-comes-back.md) | A key is erased under 0.4.0. Under `up` or by hand, an edit adds a state to the `erase`, and that state serves the key. `status` fails, but passes again once no carried version spares the state. | `up` notes old erasures beside its other doubts, and refuses. `build` needs the operator's word. [**Done.**](old-data.md) |
-| K54 | A deposed leader has an answer that the next leader overwrote. One peer is then lost, and the other is put back from a snapshot. Two logs are a majority, so the forced recovery keeps that answer. | Drop that exemption, since a log with no anchor may be old. A shard that has lost only its anchors then loses its last answers too. |
+| K54 | A deposed leader has an answer that the next leader overwrote. One peer is then lost, and the other is put back from a snapshot. Two logs are a majority, so the forced recovery keeps that answer. | Drop that exemption, since a log with no anchor may be old. A shard that has lost only its anchors then loses its last answers too. **Done.** |
 | [1904](bugs/1904-barred-transfer-keeps-its-credit.md) | `reconcile counters --only-listed` is given at the first run. It leaves the receipt, although no run has compared the counters that are not held. | Accept it only after a whole comparison under the same founding. [**Done.**](bugs/1904-barred-transfer-keeps-its-credit.md#fix) |

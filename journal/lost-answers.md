@@ -11,12 +11,10 @@ An answer past the founder's commit index becomes 500 `lost`, unless any leader 
 - A pending commit is [confirmed with its holds' shards](../crates/runtime/node/src/leader/workflow/recovery/forced_commit.rs) before its answer is told. So having got those holds raises no doubt.
 - An early answer is in the journal, which gains `EarlyAnswerLost`. Its workflow goes on.
 
-Two foundings are exempt.
+Only a restore is exempt, since it promises every answer that was told before its backup. What the original told afterwards is for the reconciliation.
 
-- One whose founder has the furthest log among a majority that still have logs, as when only anchors are lost. That is an ordinary election, and loses nothing. If those logs are old copies, a majority of disks has gone back, which no node can tell.
-- A restore, which promises every answer that was told before its backup. What the original told afterwards is for the reconciliation.
-
-**Wrong guess.** The first rule lacked the first of these, so a shard that had lost no data would have lost its last answers.
+**Wrong guess.** A founder with the furthest log among a majority that still had logs was exempt too, so that a shard which had lost only its anchors kept its last answers. But a log with no anchor may be old.
+A deposed leader and one peer from a snapshot passed for that majority, as `a_deposed_leaders_answer_is_lost_although_…` showed.
 
 ## Options
 | Option | Why not |
@@ -27,3 +25,4 @@ Two foundings are exempt.
 
 ## Cost
 A true answer is lost if it follows from a read, a merge, a fold or a refusal, and the founder had not heard of its commit, or had not stored that before a restart.
+That holds even if only anchors were lost, so the simulator's oracle accepts `lost` from a workflow that a forced recovery has passed over.

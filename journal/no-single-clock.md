@@ -20,6 +20,7 @@ A new disk takes a peer's age only for a sealed key. The rule that an adopted ag
 ## The group logs an expiry first ([1600](bugs/1600-recovery-reopens-an-expired-key.md))
 **A sealed key** is nominated like an open one, by one replica and with no fence. The group commits a copy of its tombstone, and then tells the replicas, which delete the key only if they have it sealed.
 The fear had been that paid carts would stay for as long as the load did. But only fences wait for requests, so these do not. A key whose workflow still has its lock is left for the next round.
+A key that an operator has marked goes likewise. An edit may remove a state's last `seal` only if the state `expires` at the same role, which then goes on deciding. Both are tested.
 Where every visit makes a cart that goes, expiry adds 11.4% to the messages, 16.4% to the bytes sent and 17.2% to those logged. The test's bound stays at 18%.
 
 **An open key** has the marker `Expiring(token)` from the decision until a majority has the tombstone. If a recovery comes in between, clients may have been told 410, or may have added facts since. Nobody knows which.
@@ -47,7 +48,7 @@ Every packet has its sender's clock. As a merge into a key that can go is first 
 
 The first draft gave workflows the gateway's rule. Seed 122 of the simulator then left a merge in doubt whose outcome could be known, and that costs an operator.
 
-A workflow's merge can still pass for young if it has fewer than two such readings, as with a coordinator or a new leader, *and* its leader's clock stands still for a lifetime *and* that leader hears no peer in all that time, yet is not replaced.
+A workflow may have fewer than two such readings, and a leader whose clock has stood still. So it [waits for a commit](bugs/1240-stored-merge-told-expired.md#closed), which brings a peer's clock, before it says `expired`.
 
 ## A timeout voids a cut, and closes nothing ([1565](bugs/1565-fast-clock-lets-an-answer-out-of-a-cut.md))
 **A withheld answer leaves only once the opener has closed the cut, or a majority of one shard has given up its points.** A backup needs a majority of every shard, and the command asks for the points after the close. So a cut that has let an answer out early cannot count.

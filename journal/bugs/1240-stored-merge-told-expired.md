@@ -34,3 +34,7 @@ A stopped clock shows the gateway nothing, so to keep both promises the replicas
 
 ## Closed
 A merge is also timed by the clocks of the replicas that answer it. `a_stored_merge_is_not_told_expired_if_its_gateways_clock_…` got `Expired` before. [The design](../no-single-clock.md) has the rule and the attacks on it.
+
+That left a workflow whose leader's clock stood still while it heard no peer. So before a merge that may have sent facts ends as `expired`, the workflow waits for a commit, which brings a peer's clock.
+If it is still young by every clock, it was so when it met the tombstone. Otherwise it is sent once more, and judged by that age. To send it again in every case would also do, at one more round trip.
+`a_stored_gift_is_not_told_expired_if_its_leaders_clock_…` got `Expired` before. A peer counts only if the journal has a reading of it, as it does for any replica that the shard had ever heard.

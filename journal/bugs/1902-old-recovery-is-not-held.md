@@ -39,5 +39,12 @@ The record of the founding shows a recovery if it says that a survivor had kept 
 
 To hold every shard that might be such a one would stop checkouts at the upgrade of clusters that were never recovered, or were reconciled. The operator of each gave `--accept-loss`, and knows.
 
-So the replica says it. It logs a notice at each start on a recovery of an earlier release's that is not held, and at the upgrade from format 18 if it has no group. The notice names the section of the manual that holds the shard by hand.
-`a_shard_with_no_group_says_so_…` and `a_replica_says_that_an_earlier_releases_recovery_…` test the two.
+So `status` fails, though not with `--ready`, until the operator recovers the shard again, or runs `acknowledge-rollback`. At first this was only a line in the log.
+
+| Reported | What the acknowledgement stores |
+| --- | --- |
+| A recovery whose founding has no kind, and that is not held. It may be of any release up to 0.5.0. | The kind `Forced`, as `resume` now does too |
+| A shard with no group whose data has no record of a hold | That record, which no checkpoint writes until then |
+
+So no format changed. A shard with no group that 0.2.0 to 0.5.0 has opened, and whose founding shows nothing, is not reported: every cluster of those releases looks the same.
+`a_recovery_that_may_never_have_been_held_is_reported_…` and `only_a_shard_with_no_group_is_reported_…` test the two.

@@ -22,17 +22,20 @@ The file stays, since a follower must say at its start that its secret is half c
 
 ## What it cost
 One stored name, a read at each election, and a write at the first election with each pair. A call with a bare key looks through the group's pairs. Speed was not measured.
-The first start after format 18 still takes a bare key to be for its present address, since nothing was remembered then. So does a shard that is founded with no data.
+The first start after format 18 still takes a bare key to be for its present address, since nothing was remembered then. So does a new cluster.
 
 ## Why the rest cannot be fixed
 In both cases the nodes' disks and settings are the same, byte for byte, whether the bare key is for that address or not. Only the provider could tell, and to ask it is to send the key.
 So the only whole fix is to send no bare key at all, which would stop the calls of every cluster that has one, though nearly all are right. A [bound secret](../../docs/operations/secrets.md#rotating-a-key) has no such gap.
-So a leader that records a service's first pair from a bare secret logs that it takes it on trust, and how to bind it. A provider's refusal of the key then fails `status`, as a stuck call.
+So a leader that records a service's first pair from a bare secret warns that it takes it on trust, and how to bind it. A provider's refusal of the key then fails `status`, as a stuck call.
 `a_group_that_has_known_no_pair_says_that_it_takes_a_bare_key_on_trust` tests the notice.
 
 ## After a forced recovery
 A recovered group may have no record, take the wrong pair from a leader with a new disk, and so overrule the one file that knew better. Now a replica's file stands while its shard is held, in which no call is made, and `resume` refuses while any node disputes a pair.
-A bound secret ends the dispute. `a_recovered_shard_is_not_resumed_while_a_replica_disputes_its_bare_key` tests it on real processes. A shard of which nothing is left is like a new one.
+A bound secret ends the dispute. `a_recovered_shard_is_not_resumed_while_a_replica_disputes_its_bare_key` tests it on real processes.
+
+A shard of which nothing is left was at first treated like a new one. But its founding says that it was forced, and it is held. So its leader now records no first pair from a bare secret, and `resume` refuses while any replica finds none recorded.
+To store which pairs were taken on trust would have needed a new name, and a rule for clearing it. A restore, and a shard with no workflows, go on as before. `a_shard_that_was_wholly_lost_takes_no_bare_key_on_trust` tests it.
 
 ## Test
 `a_replica_with_a_new_disk_sends_no_bare_key_to_the_address_of_another`, on real processes, and `a_group_keeps_a_half_changed_bare_key_from_being_sent_…`.

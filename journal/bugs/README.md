@@ -231,7 +231,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 430 | [A plain `cancel` put units that may have been sold on sale again](430-cancel-releases-a-forgotten-take.md) | Fixed |
 | 431 | [The manual's way to migrate paid for every order again](431-manual-replays-payments.md) | Fixed |
 | 432 | [Abandoning a workflow reopens a key whose payment is kept](432-abandon-reopens-a-paid-key.md) | Fixed |
-| 433 | [A replica with a new disk can send a bare secret to another provider](433-new-disk-forgets-a-bare-secrets-address.md) | [Partly fixed](../known-faults.md#the-limits-of-060) |
+| 433 | [A replica with a new disk can send a bare secret to another provider](433-new-disk-forgets-a-bare-secrets-address.md) | Fixed, but for [a limit](../known-faults.md#the-limits-of-060) |
 | 434 | [`becalm up` serves an old copy of its folder as if nothing were lost](434-up-believes-an-old-copy.md) | Fixed |
 | 435 | [A changed setting can make a retry store a second fact, or be refused](435-setting-before-once.md) | Fixed |
 | 436 | [Any user of a node's machine can read its metrics](436-local-users-read-metrics.md) | Fixed |
@@ -374,7 +374,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1223 | [`seal |> commit |> erase` left paid workflows to an operator, with no fault](1223-closing-an-inbox-strands-gifts-with-no-fault.md) | Partly fixed |
 | 1224 | [`up` cut the last line break from a setting that `--set-env` gave](1224-env-setting-loses-its-last-line-break.md) | Fixed |
 | 1225 | [A served program that bug 1204's fix rejects could not be built](1225-served-program-cannot-be-built-or-restored.md) | Fixed |
-| 1240 | [A merge that was stored and read was told 410, and its hold was released](1240-stored-merge-told-expired.md) | [Partly fixed](../known-faults.md#the-limits-of-060) |
+| 1240 | [A merge that was stored and read was told 410, and its hold was released](1240-stored-merge-told-expired.md) | Fixed |
 | 1300 | [Safe edits needed `--accept-repeats`, or were refused](1300-safe-edits-needed-consent.md) | Fixed |
 | 1301 | [A renewed token made a repeat another request](1301-renewed-token-makes-another-request.md) | Fixed, but for [a limit](../known-faults.md#the-limits-of-060) |
 | 1302 | [A runtime error hid a race from the checker](1302-runtime-error-hides-a-race.md) | Fixed, but for [a limit](../known-faults.md#the-limits-of-060) |
@@ -476,7 +476,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1851 | [An edit of a secret that was undone and made again closed its route](1851-edit-made-again-closes-its-route.md) | Fixed |
 | 1900 | [After a merge of shards, `reconcile list` missed workflows](1900-one-workflow-hides-another.md) | Fixed |
 | 1901 | [A barred booking stayed booked, although its seats were counted as unsold](1901-barred-booking-stays-booked.md) | Fixed |
-| 1902 | [A shard that 0.1.0 had forced to recover was not held after the upgrade](1902-old-recovery-is-not-held.md) | [Partly fixed](../known-faults.md#the-limits-of-060) |
+| 1902 | [A shard that 0.1.0 had forced to recover was not held after the upgrade](1902-old-recovery-is-not-held.md) | Fixed, but for [a limit](../known-faults.md#the-limits-of-060) |
 | 1903 | [A machine that died while its shard was held could not be removed](1903-held-shard-keeps-a-dead-machine.md) | Partly fixed |
 | 1904 | [A forgotten transfer keeps its credit in a shard that was not recovered](1904-barred-transfer-keeps-its-credit.md) | Fixed |
 | 1920 | [The first of two repeated upgrades hid the second from `resume`](1920-first-upgrade-hides-the-second.md) | Fixed |

@@ -224,6 +224,24 @@ fn without(text: &str, words: &[&str]) -> String {
 }
 
 #[test]
+fn an_edit_removes_a_states_last_seal_only_if_a_role_still_expires_its_sealed_keys() {
+    let idle = ("expires after 1 year at Desk ordered \"a race\"", "");
+    let expiring = without(&edited(ERASING, ("sealed with Int", "sealed with Int for 7 years")), &["forget"]);
+    let unsealing = |text: &str| without(text, &["file"]) + "retired request file";
+    assert_eq!(refusals(&expiring, &unsealing(&expiring), Terms::default()), "");
+    let program = becalm_resolve::resolve(&unsealing(&expiring)).unwrap();
+    let checked = becalm_check::check(&program).unwrap();
+    let plan = becalm_plan::plan(&program, &checked, Passes::ALL);
+    let notes = plan.tables.iter().find(|it| it.state.name == "notes").unwrap();
+    assert_eq!(notes.sealed_at.map(|role| &*program.roles[role].name), Some("Desk"));
+
+    let lasting = edited(&expiring, idle);
+    assert!(
+        refusals(&lasting, &unsealing(&lasting), Terms::default()).contains("nothing seals state `notes` any more")
+    );
+}
+
+#[test]
 fn no_flag_lets_an_edit_take_back_what_an_erase_has_promised() {
     let mut terms = Terms::default();
     (terms.is_at_once, terms.accepts_repeats, terms.accepts_expiry) = (true, true, true);

@@ -93,13 +93,14 @@ impl<'a> Admin<'a> {
         self.with_each(|node| if node.keeps_data() { tell(node) } else { Ok(()) })
     }
 
-    /// Ends a replica's report that it has served after a rollback. Returns whether it had one.
+    /// Ends a replica's report that it has served after a rollback, or may hide a recovery under 0.1.0. Returns whether it had one.
     pub fn acknowledge_rollback(&self, node: &Node) -> Result<bool> {
         let status = self.ask(node).with_context(|| format!("cannot ask `{}`", node.name))?;
-        if status.served_after_rollback {
+        let is_reported = status.served_after_rollback || status.old_recovery;
+        if is_reported {
             self.tell(node, "/acknowledge-rollback", "")?;
         }
-        Ok(status.served_after_rollback)
+        Ok(is_reported)
     }
 
     /// A node's page for Prometheus.

@@ -78,7 +78,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             Bug::NewcomerInheritsRpc => continue,
             // So do these, with leaders near the end of their numbers, and with keys that are pushed past their limits.
             Bug::NumbersRunIntoTheNextTerm | Bug::InheritedMergeIsForced => continue,
-            // This needs a replica that runs on beside its replacement, which the runtime's own tests script.
+            // This has a test of its own, which names the promise that it breaks.
             Bug::TrustSurvivor => continue,
             // Quillmart's workflows merge nothing. The runtime's own tests plant these.
             Bug::NoReservation | Bug::MergeIgnoresReservations => continue,
@@ -167,6 +167,15 @@ fn a_refusal_of_a_workflow_that_has_changed_something_is_caught() {
         assert!(promises.contains(&violation.promise), "{bug:?}, seed {seed}: {violation}");
         assert_eq!(run(&half_done, seed, &Options::default()).violation, None, "seed {seed} fails without {bug:?}");
     }
+}
+
+#[test]
+fn a_call_of_a_workflow_from_before_a_forced_recovery_is_caught() {
+    let (shop, planted) = (programs::shop(), Options { plant: Some(Bug::TrustSurvivor), ..Options::default() });
+    let (seed, violation) = first_failure(&shop, &planted).expect("the bug is caught");
+    println!("seed {seed}, {violation}");
+    assert_eq!(violation.promise, "a workflow from before a forced recovery makes no call");
+    assert_eq!(run(&shop, seed, &Options::default()).violation, None, "seed {seed} fails without the bug");
 }
 
 #[test]

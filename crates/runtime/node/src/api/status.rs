@@ -49,6 +49,9 @@ pub struct Status {
     pub runs_workflows: bool,
     /// Whether the replica was found to have been rolled back after it had served, and no operator has acknowledged that.
     pub served_after_rollback: bool,
+    /// Whether 0.1.0 may have forced the shard to recover, with no hold since, and no operator has acknowledged that.
+    #[serde(default)]
+    pub old_recovery: bool,
     /// The keys with reservations from before some shard's forced recovery that have yet to become facts here; and one more
     /// while the replica is still looking for such keys.
     pub unpromoted_reservations: u64,
@@ -123,6 +126,9 @@ pub struct Status {
     pub stuck_calls: Vec<StuckCall>,
     /// The bare secrets that have changed without their services' addresses, or the reverse. New calls are withheld.
     pub unpaired_secrets: Vec<String>,
+    /// The bare secrets whose pairings this held shard has no record of, after its forced recovery. It must not be resumed.
+    #[serde(default)]
+    pub unrecorded_secrets: Vec<String>,
     /// Each secret that names no address, with the address that this node has for its service.
     pub bare_secrets: Vec<crate::Pairing>,
     /// Whether this leader has held back a new workflow in the last few seconds, since its call would be withheld.
@@ -165,6 +171,7 @@ impl Status {
             ("another_history", self.another_history.into()),
             ("held", self.held.is_some().into()),
             ("served_after_rollback", self.served_after_rollback.into()),
+            ("old_recovery", self.old_recovery.into()),
             ("unpromoted_reservations", self.unpromoted_reservations),
             ("overdue_copies", self.overdue_copies.len() as u64),
             ("snapshot_restarts", self.snapshot_restarts),

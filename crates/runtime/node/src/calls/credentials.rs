@@ -131,10 +131,10 @@ impl Credentials {
         unvouched.map(|it| (it.setting, &it.pairing))
     }
 
-    /// The bare secrets whose pairings are among the `news` for a group that has `known` none for their services.
-    pub fn taken_on_trust(&self, known: &[Pairing], news: &[Pairing]) -> Vec<&'static str> {
-        let is_first = |it: &&Keyring| news.contains(&it.pairing) && known.iter().all(|old| old.service != it.service);
-        self.served_bare().filter(is_first).map(|it| it.setting).collect()
+    /// The bare secrets for whose services a group has `known` no pairing, with their own. It could only take those on trust.
+    pub fn first_pairings<'a>(&'a self, known: &'a [Pairing]) -> impl Iterator<Item = (&'static str, &'a Pairing)> {
+        let first = self.served_bare().filter(|it| known.iter().all(|old| old.service != it.service));
+        first.map(|it| (it.setting, &it.pairing))
     }
 
     fn served_bare(&self) -> impl Iterator<Item = &Keyring> {

@@ -21,14 +21,7 @@ impl Group {
     /// Commits all of this member's log, if it has one, and then entries that leave it as the only voter. Its peers are
     /// added as they begin their new incarnations, and get the state as a snapshot. Unless the shard is new, the group
     /// records that it may have forgotten something, even if no log is left to show that.
-    pub fn found(
-        env: &mut Env,
-        disk: &mut Disk,
-        lifecycle: &Lifecycle,
-        index: u8,
-        mut saved: Saved,
-        would_be_elected: bool,
-    ) -> Group {
+    pub fn found(env: &mut Env, disk: &mut Disk, lifecycle: &Lifecycle, index: u8, mut saved: Saved) -> Group {
         let former_term = saved.former.as_ref().map_or(0, |former| former.log.hard_state.term);
         let term = saved.log.hard_state.term.max(former_term).max(lifecycle.identity.highest_term.0) + TERMS_SKIPPED;
         let had_a_log = saved.has_log();
@@ -36,7 +29,7 @@ impl Group {
             saved.undo.forget_unfetched_holds(disk, &mut saved.resident);
         }
         // A restore promises every answer that was told before its backup.
-        let lost_answers = match would_be_elected || lifecycle.identity.founding.kind == FoundingKind::Restore {
+        let lost_answers = match lifecycle.identity.founding.kind == FoundingKind::Restore {
             true => Vec::new(),
             false => super::lost_answers::replacements(disk, saved.former.as_deref().unwrap_or(&saved)),
         };

@@ -140,15 +140,6 @@ impl Lifecycle {
         self.publish(env, disk);
     }
 
-    /// Whether this replica would win each group's election among a majority that still have logs. Unless their disks have gone
-    /// back, it then has every entry that was committed, so none of its own has been contradicted.
-    pub fn would_be_elected(&self, own: &GroupProgress) -> crate::stored::PerGroup<bool> {
-        std::array::from_fn(|group| {
-            let ends = self.peers.iter().map(|peer| self.heard[peer.0].heartbeat.log_ends[group]);
-            self.is_majority(1 + ends.filter(|&end| end.0 > Term(0) && end <= own.log_ends[group]).count())
-        })
-    }
-
     /// The peer whose log of a group is furthest on, and where that ends.
     fn furthest_log(&self, group: usize) -> Option<(u8, LogEnd)> {
         let logs = self.peers.iter().map(|peer| (peer.0 as u8, self.heard[peer.0].heartbeat.log_ends[group]));

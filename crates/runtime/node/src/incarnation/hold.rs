@@ -6,6 +6,8 @@
 //!
 //! Format 18 had no hold, so nothing shows that its recoveries were reconciled. Its data is held if its founding or a group's log
 //! shows a recovery. A replica that has yet to fetch a log does not know, and gives its peers no word until it does.
+//!
+//! Where the data cannot show whether such a recovery was made or reconciled, the replica reports that until an operator acknowledges it.
 
 use super::Lifecycle;
 use crate::FoundingKind;
@@ -17,9 +19,22 @@ use crate::wire::{Founding, Heartbeat};
 const IF_NEVER_HELD: &str = "If 0.1.0 recovered it, it was never held, and what it forgot can be paid for or sold again: \
                              see `A recovery under 0.1.0` in docs/operations/recovery.md";
 
+/// Why the founding with this nonce may be a recovery that was never held.
+#[derive(Clone, Copy, PartialEq)]
+pub enum OldRecovery {
+    /// It is a recovery, of some release that recorded no kind. An acknowledgement records one.
+    Shown(u64),
+    /// The shard has no group, and format 18 has just written its data. Only an acknowledgement records that it is not held.
+    Possible(u64),
+}
+
+fn is_of_an_earlier_release(founding: &Founding) -> bool {
+    matches!(founding.kind, FoundingKind::Unrecorded | FoundingKind::ForcedBesideASurvivor)
+}
+
 /// Says whether the history that this replica is about to join is held. The founding must be logged in the same batch.
 pub fn note_hold(env: &mut Env, disk: &mut Disk, founding: &Founding, is_held: bool) {
-    env.held = is_held.then_some(founding.nonce);
+    (env.held, env.founding_kind) = (is_held.then_some(founding.nonce), founding.kind);
     disk.log(&Record::Held(is_held));
 }
 
@@ -37,13 +52,45 @@ impl Lifecycle {
         let recorded = recorded.or(env.config.layout.recut_that_made(self.shard).map(|_| false));
         let was_forced = has_forced_log || shows_a_recovery(founding);
         env.held = recorded.unwrap_or(was_forced).then_some(founding.nonce);
+        env.founding_kind = founding.kind;
         self.is_hold_unknown = recorded.is_none() && !was_forced && env.groups > 0;
-        let is_old = matches!(founding.kind, FoundingKind::Unrecorded | FoundingKind::ForcedBesideASurvivor);
-        if recorded == Some(false) && was_forced && is_old {
-            env.notice(format!("goes on from a forced recovery that an earlier release made. {IF_NEVER_HELD}"));
+        if recorded == Some(false) && was_forced && is_of_an_earlier_release(founding) {
+            self.old_recovery = Some(OldRecovery::Shown(founding.nonce));
+            env.warn(format!("goes on from a forced recovery that an earlier release made. {IF_NEVER_HELD}"));
         } else if recorded.is_none() && !was_forced && env.groups == 0 && self.own() != crate::Incarnation::NONE {
-            env.notice(format!("cannot tell whether its shard was ever forced to recover. {IF_NEVER_HELD}"));
+            self.old_recovery = Some(OldRecovery::Possible(founding.nonce));
+            env.warn(format!("cannot tell whether its shard was ever forced to recover. {IF_NEVER_HELD}"));
         }
+    }
+
+    /// Whether the present founding may be a recovery that was never held, and no operator has acknowledged that.
+    pub fn may_hide_a_recovery(&self) -> bool {
+        let nonce = self.identity.founding.nonce;
+        matches!(self.old_recovery, Some(OldRecovery::Shown(it) | OldRecovery::Possible(it)) if it == nonce)
+    }
+
+    /// Returns whether there is nothing left to acknowledge. A replica that waits may write nothing, and so cannot.
+    pub fn acknowledge_old_recovery(&mut self, env: &Env, disk: &mut Disk) -> bool {
+        if self.may_hide_a_recovery() && !self.is_waiting() {
+            match self.old_recovery.take() {
+                Some(OldRecovery::Shown(_)) => self.note_that_recovery_is_reconciled(disk),
+                _ => disk.log(&Record::Held(env.held.is_some())),
+            }
+        }
+        !self.may_hide_a_recovery()
+    }
+
+    fn note_that_recovery_is_reconciled(&mut self, disk: &mut Disk) {
+        if is_of_an_earlier_release(&self.identity.founding) {
+            self.identity.founding.kind = FoundingKind::Forced;
+            self.save(disk);
+        }
+    }
+
+    /// What a checkpoint records of the hold.
+    pub fn hold_to_record(&self, env: &Env) -> Option<bool> {
+        let is_unacknowledged = self.old_recovery == Some(OldRecovery::Possible(self.identity.founding.nonce));
+        self.known_hold(env).filter(|&is_held| is_held || !is_unacknowledged)
     }
 
     /// Whether the shard is held, if this replica knows.
@@ -64,6 +111,7 @@ impl Lifecycle {
             covered("held shard resumed");
             env.notice("is no longer held, since an operator has resumed its shard");
             note_hold(env, disk, &self.identity.founding, false);
+            self.note_that_recovery_is_reconciled(disk);
             self.heartbeat_at = env.now;
         }
     }

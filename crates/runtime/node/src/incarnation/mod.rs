@@ -44,6 +44,7 @@ pub struct Lifecycle {
     pub peers: Vec<(usize, NodeId)>,
     pub identity: Identity,
     pub rollback: Rollback,
+    old_recovery: Option<hold::OldRecovery>,
     startup_state: StartupState,
     pub confirmation: Option<Box<Confirmation>>,
     /// Whether this process found an anchor that had ever been written, or has written one since.
@@ -105,6 +106,7 @@ impl Lifecycle {
             peers: env.replicas(shard).iter().copied().enumerate().filter(|peer| peer.0 != replica_index).collect(),
             identity,
             rollback: Rollback::NoSign,
+            old_recovery: None,
             startup_state: StartupState::Probation,
             confirmation: None,
             is_anchored: anchor.is_some(),

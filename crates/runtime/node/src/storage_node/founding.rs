@@ -83,7 +83,6 @@ impl StorageNode {
     fn found(&mut self, env: &mut Env, caller: &mut Caller, progress: &GroupProgress) {
         covered("shard founded");
         env.notice("founds its shard, from its own data alone");
-        let would_be_elected = self.lifecycle.would_be_elected(progress);
         self.lifecycle.found(env, &mut self.disk, progress);
         self.catch_up = None;
         self.replica.frozen.mute_all();
@@ -91,9 +90,7 @@ impl StorageNode {
         let delegated = self.lifecycle.identity.delegated;
         self.restart_members(env, |this, env, index, saved| match delegated[usize::from(index)] {
             Some(_) => Group::start(env, &this.lifecycle, index, saved),
-            None => {
-                Group::found(env, &mut this.disk, &this.lifecycle, index, saved, would_be_elected[usize::from(index)])
-            }
+            None => Group::found(env, &mut this.disk, &this.lifecycle, index, saved),
         });
         for member in &self.members {
             caller.cancel_for_leader(env, &member.group.partitions);
@@ -107,13 +104,10 @@ impl StorageNode {
         if delegated.iter().any(Option::is_some) {
             covered("group founded by a delegate");
         }
-        let would_be_elected = self.lifecycle.would_be_elected(&super::progress_of(&self.members, None));
         self.lifecycle.begin(env, &mut self.disk, founding);
         self.catch_up = Some(CatchUp::default());
         self.restart_members(env, |this, env, index, saved| match delegated[usize::from(index)] {
-            Some(_) => {
-                Group::found(env, &mut this.disk, &this.lifecycle, index, saved, would_be_elected[usize::from(index)])
-            }
+            Some(_) => Group::found(env, &mut this.disk, &this.lifecycle, index, saved),
             None => this.empty_member(env, index, saved),
         });
     }

@@ -55,8 +55,9 @@ impl StorageNode {
         self.lifecycle.call_the_roll(env);
     }
 
-    pub fn acknowledge_rollback(&mut self) -> bool {
+    pub fn acknowledge_rollback(&mut self, env: &Env) -> bool {
         self.lifecycle.acknowledge_rollback(&mut self.disk)
+            && self.lifecycle.acknowledge_old_recovery(env, &mut self.disk)
     }
 
     pub fn describe(&self, now: Time, env: &Env, status: &mut Status) {
@@ -112,8 +113,9 @@ impl StorageNode {
         status.founding = (!self.is_waiting()).then_some(self.lifecycle.identity.founding.nonce);
         status.is_founded_by_restore = self.lifecycle.identity.founding.kind == FoundingKind::Restore;
         status.held = env.held.filter(|_| !self.is_waiting());
-        status.runs_workflows = self.program.has_workflows_at(&env.config.layout, env.config.node);
+        status.runs_workflows = env.runs_workflows;
         status.served_after_rollback = self.lifecycle.rollback == Rollback::Exposed;
+        status.old_recovery = self.lifecycle.may_hide_a_recovery();
         status.unpromoted_reservations = replica.promotion_sweep.outstanding();
         replica.audit.describe(now, env, status);
         if self.lifecycle.is_serving() {

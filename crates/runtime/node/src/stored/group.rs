@@ -141,7 +141,7 @@ impl CalendarState {
 impl Resident {
     /// Applies a Raft entry. `write` is given the stored keys that it changes, and their values.
     pub fn apply<'a>(&mut self, mut write: impl FnMut(&'a [u8], &'a [u8]), entry: &'a [u8]) {
-        let (mut changes, mut group) = (decode_all(entry), Vec::with_capacity(GROUP));
+        let (mut changes, mut group) = (decode_all(entry), smallvec::SmallVec::<[_; GROUP]>::new());
         loop {
             group.extend(changes.by_ref().take(GROUP));
             if group.is_empty() {

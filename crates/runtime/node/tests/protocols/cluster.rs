@@ -543,6 +543,7 @@ impl Cluster {
                 Effect::Fetch { .. } if self.fetches_hang => {}
                 Effect::Fetch { from, packet, .. } => self.input(node, Input::Fetched { from, bytes: &packet }),
                 Effect::Notice(text) => self.notices.push((node, text)),
+                Effect::Warning(text) => self.notices.push((node, format!("warning: {text}"))),
                 Effect::Trace(_) => {}
             }
         }

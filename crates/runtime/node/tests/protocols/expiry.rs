@@ -366,3 +366,30 @@ fn a_bar_stands_although_its_name_leaves_the_store() {
     assert!(!FLOWS.iter().any(|&node| stores_a_secret(cluster, node)));
     assert_eq!(crate::reconciling::bar(cluster, 0, "secret", "1"), Finding::AlreadyDone);
 }
+
+#[test]
+fn a_key_that_an_operator_has_marked_as_sealed_expires() {
+    let cluster = &mut cluster_of(&EXPIRING);
+    assert_eq!(cluster.ask("add k x"), "Done");
+    crate::reconciling::recover_and_hold(cluster, &[SETS, FLOWS]);
+    assert_eq!(crate::reconciling::mark_sealed(cluster, "k"), Finding::Done);
+    crate::reconciling::resume(cluster);
+    assert_eq!(cluster.ask("add k y"), "500", "it is sealed, with no note");
+    cluster.wait(LATEST);
+    assert_eq!(["read k", "add k y"].map(|it| cluster.ask(it)), ["Expired"; 2]);
+}
+
+#[test]
+fn a_sealed_key_expires_although_its_deciding_role_has_no_workflow_any_more() {
+    static UNSEALING: [Program; 3] = [
+        Program { schema: &SCHEMA, ..scripts::ROLES[0] },
+        Program { schema: &SCHEMA, ..role(1, &[]) },
+        Program { schema: &SCHEMA, ..scripts::ROLES[2] },
+    ];
+    let cluster = &mut cluster_of(&EXPIRING);
+    fill(cluster);
+    deploy(cluster, &UNSEALING);
+    assert_eq!(cluster.ask("read secret-sealed"), "sealed x");
+    cluster.wait(LATEST);
+    assert_eq!(cluster.ask("read secret-sealed"), "Expired");
+}

@@ -2,7 +2,7 @@
 
 use becalm_node::*;
 
-use crate::cluster::{Cluster, FLOWS, GATE, SETS};
+use crate::cluster::{Cluster, Data, FLOWS, GATE, SETS};
 use crate::edits::run;
 use crate::program::{role, show};
 use crate::stocked;
@@ -30,22 +30,43 @@ fn running(program: &'static Program) -> Cluster {
     cluster
 }
 
+/// Only the deposed leader logs one answer, and its successor tells another.
+fn overwrite_an_answer(cluster: &mut Cluster) {
+    cluster.disconnect(&FLOWS, &SETS);
+    cluster.send("buy k 1");
+    cluster.wait(SECOND / 2);
+    cluster.cut_links.clear();
+    cut_off_from_its_peers(cluster);
+    SETS.into_iter().for_each(|node| cluster.deliver_lost(DEPOSED, node));
+    cluster.wait(SECOND / 20);
+    cluster.kill(DEPOSED);
+    assert_eq!(cluster.ask("add k b"), "Done");
+    cluster.wait(5 * SECOND);
+    assert_eq!(cluster.ask("buy k 1"), "open ab");
+}
+
+#[test]
+fn a_deposed_leaders_answer_is_lost_although_a_peer_has_a_log_from_a_snapshot() {
+    for program in [&AT_THE_END, &EARLY] {
+        let mut cluster = running(program);
+        let snapshot = cluster.data(FLOWS[1]);
+        overwrite_an_answer(&mut cluster);
+        cluster.restart_with(FLOWS[1], snapshot);
+        cluster.restart_with(FLOWS[2], Data::default());
+        cluster.cut_links.clear();
+        cluster.start(DEPOSED);
+        cluster.found(DEPOSED);
+        cluster.wait(10 * SECOND);
+        cluster.start(GATE);
+        assert_eq!(cluster.ask("buy k 1"), "500", "one request has had two answers");
+    }
+}
+
 #[test]
 fn an_answer_that_only_a_deposed_leader_had_logged_is_lost() {
     for program in [&AT_THE_END, &EARLY] {
         let mut cluster = running(program);
-        cluster.disconnect(&FLOWS, &SETS);
-        cluster.send("buy k 1");
-        cluster.wait(SECOND / 2);
-        cluster.cut_links.clear();
-        cut_off_from_its_peers(&mut cluster);
-        SETS.into_iter().for_each(|node| cluster.deliver_lost(DEPOSED, node));
-        cluster.wait(SECOND / 20);
-        cluster.kill(DEPOSED);
-        assert_eq!(cluster.ask("add k b"), "Done");
-        cluster.wait(5 * SECOND);
-        assert_eq!(cluster.ask("buy k 1"), "open ab");
-
+        overwrite_an_answer(&mut cluster);
         recover_from_the_deposed_leader(&mut cluster);
         cluster.start(GATE);
         assert_eq!(cluster.ask("buy k 1"), "500", "one request has had two answers");
@@ -63,12 +84,13 @@ fn an_answer_that_is_known_to_be_committed_is_kept() {
 }
 
 #[test]
-fn a_shard_that_has_lost_only_its_anchors_keeps_its_last_answer() {
+fn a_shard_that_has_lost_only_its_anchors_gives_no_second_answer() {
     let mut cluster = running(&AT_THE_END);
-    assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["open a", "Done"]);
+    assert_eq!(["buy k 1", "add k b", "buy k 2"].map(|it| cluster.ask(it)), ["open a", "Done", "open ab"]);
+    assert_eq!(cluster.ask("add k c"), "Done");
     FLOWS.into_iter().for_each(|node| _ = cluster.anchors.remove(&node));
     FLOWS.into_iter().for_each(|node| cluster.start(node));
     cluster.wait(5 * SECOND);
     cluster.found(FLOWS[0]);
-    assert_eq!(cluster.ask("buy k 1"), "open a");
+    assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["open a", "500"]);
 }

@@ -342,6 +342,39 @@ fn a_stored_gift_is_not_told_expired_if_its_shard_is_suspended_with_its_clocks()
 }
 
 #[test]
+fn a_stored_gift_is_not_told_expired_if_its_leaders_clock_stands_still_while_it_hears_no_peer() {
+    for schema in [&EXPIRING, &ERASABLE] {
+        let cluster = &mut cluster_of(schema);
+        FLOWS.into_iter().for_each(|node| _ = cluster.fast.insert(node, 3 * LIFETIME));
+        cluster.wait(5 * SECOND);
+        merge_unheard(cluster, "give k", &FLOWS);
+        // The next leader has no reading of the key's replicas, and what it sends them is delayed.
+        cluster.disconnect(&FLOWS, &SETS);
+        FLOWS.into_iter().for_each(|node| cluster.start(node));
+        cluster.wait(5 * SECOND);
+        let leader = cluster.leader(FLOWS);
+        let peer = FLOWS.into_iter().find(|&node| node != leader).unwrap();
+        let [paused_leader, paused_peer] = [leader, peer].map(|node| cluster.swap(node, None));
+        FLOWS.into_iter().for_each(|node| cluster.kill(node));
+        assert_eq!(cluster.ask("read k"), "open gift");
+        let until = cluster.now + 3 * LIFETIME;
+        cluster.run_until(|cluster| cluster.now >= until);
+        assert_eq!(cluster.ask("read k"), "Expired");
+
+        cluster.fast.remove(&leader);
+        cluster.cut_links.clear();
+        cluster.swap(leader, paused_leader);
+        SETS.into_iter().for_each(|node| cluster.deliver_lost(leader, node));
+        cluster.wait(SECOND / 5);
+        assert!(cluster.status(leader).leader);
+        cluster.swap(peer, paused_peer);
+        cluster.wait(5 * SECOND);
+        assert_eq!(cluster.ask("give k"), "504", "a merge that was stored is told that it was not");
+        assert_eq!(cluster.status(cluster.leader(FLOWS)).errored.len(), 1);
+    }
+}
+
+#[test]
 fn a_gateway_with_no_recent_reading_of_a_shard_still_tells_a_merge_that_its_key_has_expired() {
     let cluster = &mut cluster_of(&EXPIRING);
     assert_eq!(cluster.ask("add k a"), "Done");

@@ -434,7 +434,7 @@ fn a_request_that_ends_before_its_call_is_answered_while_the_key_is_lacked() {
 
 #[test]
 fn a_group_that_has_known_no_pair_says_that_it_takes_a_bare_key_on_trust() {
-    let warnings = |cluster: &Cluster| cluster.notices.iter().filter(|it| it.1.contains("only the provider")).count();
+    let warnings = |cluster: &Cluster| cluster.notices.iter().filter(|it| it.1.starts_with("warning: takes")).count();
     let mut cluster = paired_under("second");
     assert_eq!(warnings(&cluster), 1);
     restart_unaware(&mut cluster, "old", "second");
@@ -449,4 +449,46 @@ fn a_host_disputes_a_pair_that_its_held_shard_has_recorded() {
     assert!(cluster.status(FLOWS[2]).unpaired_secrets.is_empty(), "the group's record overrules it");
     crate::reconciling::recover_and_hold(&mut cluster, &[FLOWS]);
     assert_eq!(cluster.status(FLOWS[2]).unpaired_secrets, ["key"]);
+}
+
+fn found_with_no_data(cluster: &mut Cluster, kind: FoundingKind) {
+    cluster.leaves_held = true;
+    FLOWS.into_iter().for_each(|node| cluster.restart_with(node, Default::default()));
+    cluster.wait(3 * SECOND);
+    let founder = FLOWS.into_iter().find(|&node| cluster.status(node).needs_founding).unwrap();
+    let after_term = (0..GATE).map(|node| cluster.status(node).highest_term).max().unwrap();
+    cluster.input(founder, Input::Found { after_term, kind });
+    cluster.wait(10 * SECOND);
+    assert!(FLOWS.iter().all(|&node| cluster.status(node).held.is_some()));
+}
+
+fn unrecorded_secrets(cluster: &Cluster) -> [Vec<String>; 3] {
+    FLOWS.map(|node| cluster.status(node).unrecorded_secrets)
+}
+
+#[test]
+fn a_shard_that_was_wholly_lost_takes_no_bare_key_on_trust() {
+    let mut cluster = paired_under("first");
+    cluster.settings[SECRET] = "of-another-provider".into();
+    found_with_no_data(&mut cluster, FoundingKind::Forced);
+    for _and_after_a_restart in 0..2 {
+        assert_eq!(unrecorded_secrets(&cluster), [["key"]; 3]);
+        assert!(FLOWS.iter().all(|&node| cluster.status(node).unpaired_secrets.is_empty()));
+        restart(&mut cluster, &ALL, "old", "of-another-provider");
+    }
+    restart(&mut cluster, &ALL, "old", "address=old key=first");
+    assert_eq!(unrecorded_secrets(&cluster), [[""; 0]; 3]);
+    crate::reconciling::resume(&mut cluster);
+    assert_eq!(pay(&mut cluster, "one"), ["old first"]);
+}
+
+#[test]
+fn a_bare_key_needs_no_binding_after_a_restore_or_beside_a_survivor() {
+    let mut cluster = paired_under("first");
+    crate::reconciling::recover_and_hold(&mut cluster, &[FLOWS]);
+    assert_eq!(unrecorded_secrets(&cluster), [[""; 0]; 3]);
+
+    // A backup may be from before the service was added.
+    found_with_no_data(&mut cluster, FoundingKind::Restore);
+    assert_eq!(unrecorded_secrets(&cluster), [[""; 0]; 3]);
 }

@@ -2,19 +2,33 @@
 
 use becalm_node::{FoundingKind, Input, NodeId, SECOND};
 
-use crate::cluster::{Cluster, Data, FLOWS, SETS};
+use crate::cluster::{Cluster, Data, FLOWS, SETS, UNITS};
 use crate::reconciling::{recover_and_hold, resume};
 use crate::stocked;
 
+const HELD: [u8; 2] = [0, 66];
+
 /// Restarts the shard on its data, less the record of the hold, which format 18 lacks.
 fn restart_as_from_format_18(cluster: &mut Cluster, shard: [NodeId; 3]) {
-    const HELD: [u8; 2] = [0, 66];
+    restart_after(cluster, shard, |data| _ = data.store.remove(&HELD[..]).unwrap());
+}
+
+/// Restarts the shard with the record that it is not held, as 0.2.0 to 0.4.0 wrote for any data of format 18.
+fn restart_as_not_held(cluster: &mut Cluster, shard: [NodeId; 3]) {
+    cluster.input_once(UNITS[0], Input::Checkpoint);
+    cluster.wait(SECOND);
+    let not_held = cluster.data(UNITS[0]).store[&HELD[..]].clone();
+    restart_after(cluster, shard, |data| *data.store.get_mut(&HELD[..]).unwrap() = not_held.clone());
+}
+
+/// Restarts the shard from a checkpoint that has had this edit.
+fn restart_after(cluster: &mut Cluster, shard: [NodeId; 3], edit: impl Fn(&mut Data)) {
     shard.into_iter().for_each(|node| cluster.input_once(node, Input::Checkpoint));
     cluster.wait(SECOND);
     shard.into_iter().for_each(|node| cluster.kill(node));
     for node in shard {
         let mut data = cluster.data(node);
-        data.store.remove(&HELD[..]).unwrap();
+        edit(&mut data);
         cluster.restart_with(node, data);
     }
     cluster.cut_off.clear();
@@ -120,9 +134,52 @@ fn a_replica_says_that_an_earlier_releases_recovery_may_never_have_been_held() {
     for (kind, expected) in [(FoundingKind::Unrecorded, 3), (FoundingKind::Forced, 0)] {
         let cluster = &mut with_flows_recovered(false);
         recover_as(cluster, FLOWS, kind);
-        resume(cluster);
-        FLOWS.into_iter().for_each(|node| cluster.start(node));
-        cluster.wait(SECOND);
+        restart_as_not_held(cluster, FLOWS);
         assert_eq!(warnings(cluster), expected);
     }
+}
+
+fn reporters(cluster: &Cluster) -> Vec<NodeId> {
+    (0..9).filter(|&node| cluster.status(node).problems().contains(&("old_recovery", 1))).collect()
+}
+
+fn assert_reported_until_acknowledged(cluster: &mut Cluster, shard: [NodeId; 3]) {
+    restart_after(cluster, shard, |_| {});
+    assert_eq!(reporters(cluster), shard);
+    assert!(shard.iter().all(|&node| cluster.status(node).ready && cluster.acknowledge_rollback(node)));
+    assert_eq!(reporters(cluster), []);
+    cluster.wait(SECOND);
+    shard.into_iter().for_each(|node| cluster.start(node));
+    cluster.wait(3 * SECOND);
+    assert_eq!(reporters(cluster), []);
+    restart_after(cluster, shard, |_| {});
+    assert_eq!((reporters(cluster), are_held(cluster, shard)), (vec![], [false; 3]));
+}
+
+#[test]
+fn a_recovery_that_may_never_have_been_held_is_reported_until_it_is_acknowledged() {
+    let cluster = &mut with_flows_recovered(false);
+    recover_as(cluster, FLOWS, FoundingKind::Unrecorded);
+    restart_as_not_held(cluster, FLOWS);
+    assert_reported_until_acknowledged(cluster, FLOWS);
+}
+
+#[test]
+fn only_a_shard_with_no_group_is_reported_after_an_upgrade_from_format_18() {
+    let cluster = &mut with_flows_recovered(false);
+    [SETS, FLOWS].into_iter().for_each(|shard| restart_as_from_format_18(cluster, shard));
+    assert_reported_until_acknowledged(cluster, SETS);
+}
+
+#[test]
+fn an_old_recovery_is_not_reported_once_it_has_been_held_and_resumed() {
+    let cluster = &mut with_flows_recovered(false);
+    recover_as(cluster, FLOWS, FoundingKind::Unrecorded);
+    restart_as_from_format_18(cluster, FLOWS);
+    restart_as_from_format_18(cluster, SETS);
+    recover_as(cluster, SETS, FoundingKind::Forced);
+    resume(cluster);
+    assert_eq!(reporters(cluster), []);
+    [SETS, FLOWS].into_iter().for_each(|shard| restart_after(cluster, shard, |_| {}));
+    assert_eq!(reporters(cluster), []);
 }

@@ -68,6 +68,11 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "It catches up by itself, but answers and seals since its restore may lack acknowledged writes. Check that period, \
              as the manual says, and then run `becalm acknowledge-rollback CLUSTER NODE`.",
         ),
+        "old_recovery" => (
+            "A replica's data cannot rule out a forced recovery under 0.1.0, which held no shard",
+            "If you forced one and never reconciled it, see `A recovery under 0.1.0` in docs/operations/recovery.md. Otherwise \
+             run `becalm acknowledge-rollback CLUSTER NODE...` for these nodes.",
+        ),
         "unpromoted_reservations" => (
             "Facts of requests that a forced recovery may have forgotten have yet to appear",
             "This passes by itself, once each of their keys is no longer frozen. `becalm workflows` lists what holds those.",
@@ -152,14 +157,14 @@ fn describe(name: &str) -> (&'static str, &'static str) {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use becalm_cluster::Cluster;
     use becalm_node::StuckCall;
 
     use super::*;
     use crate::status::Report;
 
-    const ONE_NODE: &str = r#"
+    pub const ONE_NODE: &str = r#"
         name = "test"
         version = 1
         machine = [{ name = "m", address = "127.0.0.1", zone = "z" }]
@@ -171,6 +176,7 @@ mod tests {
         let well = || Status { ready: true, shard: vec![0], groups: 1, leads: vec![0], ..Status::default() };
         let report = |status| Report::new(&cluster, &[Ok(status)], None, None);
         assert!(report(well()).healthy);
+        assert!(report(Status { old_recovery: true, ..well() }).ready);
         assert!(!report(Status { disk_unreadable: true, ..well() }).ready);
 
         let call = StuckCall { seconds: 61, ..StuckCall::default() };
@@ -184,6 +190,7 @@ mod tests {
             (Status { another_history: true, ..well() }, "move its data folder away"),
             (Status { held: Some(7), ..well() }, "`becalm resume`"),
             (Status { served_after_rollback: true, ..well() }, "acknowledge-rollback"),
+            (Status { old_recovery: true, ..well() }, "never reconciled it"),
             (Status { unpromoted_reservations: 1, ..well() }, "no longer frozen"),
             (Status { overdue_copies: vec!["data/images".into()], ..well() }, "store-1: data/images"),
             (Status { snapshot_restarts: 2, ..well() }, "faster disk or link"),

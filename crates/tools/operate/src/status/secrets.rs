@@ -35,7 +35,7 @@ pub fn find(nodes: &[Node], answers: &[Answer]) -> Option<Problem> {
     })
 }
 
-/// Fails if any node has known a bare key or its address with another half.
+/// Fails if any node has known a bare key or its address with another half, or if a recovered shard has lost its record of them.
 pub fn refuse_disputed_secrets(cluster: &Cluster, answers: &[Answer]) -> anyhow::Result<()> {
     let report = Report::new(cluster, answers, None, None);
     match report.problems.iter().find(|it| ["unpaired_secrets", "mixed_secrets"].contains(&it.name)) {
@@ -44,6 +44,25 @@ pub fn refuse_disputed_secrets(cluster: &Cluster, answers: &[Answer]) -> anyhow:
              key=KEY`, and restart the nodes",
             nodes[0].0
         ),
-        None => Ok(()),
+        None => match answers.iter().flatten().find_map(|it| it.unrecorded_secrets.first()) {
+            Some(setting) => anyhow::bail!(
+                "a recovered shard has no record of the address that the bare secret `{setting}` is for. A key could so be sent \
+                 to another provider. Write the secret as `account=NAME address=URL key=KEY`, and restart the nodes"
+            ),
+            None => Ok(()),
+        },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_with_no_record_of_a_bare_key_is_not_resumed() {
+        let cluster = Cluster::parse(crate::status::problems::tests::ONE_NODE).unwrap();
+        let status = Status { shard: vec![0], unrecorded_secrets: vec!["key".into()], ..Status::default() };
+        let refusal = refuse_disputed_secrets(&cluster, &[Ok(status)]).unwrap_err().to_string();
+        assert!(refusal.contains("`key`") && refusal.contains("address=URL"), "{refusal}");
     }
 }

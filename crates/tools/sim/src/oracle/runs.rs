@@ -23,6 +23,7 @@ pub struct Runs<'h> {
     pub in_doubt: BTreeMap<Run, Moment>,
     /// When a shard that had been founded was first founded again.
     pub first_recovery: Moment,
+    foundings: Vec<(becalm_node::Shard, Moment)>,
     pub settled: Vec<Moment>,
     pub liveness_requests: Range<Moment>,
     pub end: Moment,
@@ -87,6 +88,14 @@ struct SecondEnd<'h> {
     outcome: &'h Outcome,
 }
 
+impl Runs<'_> {
+    /// Whether a shard of a workflow's tier was founded in this period. The workflow may have moved from its first.
+    pub fn was_founded_within(&self, workflow: Run, period: Range<Moment>) -> bool {
+        let Run::Workflow { shard, .. } = workflow else { return false };
+        self.foundings.iter().any(|(founded, at)| founded.tier == shard.tier && period.contains(at))
+    }
+}
+
 impl<'h> Admission<'h> {
     pub fn identity(self) -> (StepId, &'h Bytes, &'h Bytes) {
         (self.step, self.key, self.identity)
@@ -148,6 +157,7 @@ impl<'h> Runs<'h> {
             workflows,
             in_doubt,
             first_recovery: NEVER,
+            foundings: Vec::new(),
             settled,
             liveness_requests: NEVER..NEVER,
             end: history.len(),
@@ -209,6 +219,7 @@ impl<'h> Runs<'h> {
                 Entry::Founded(founded) => {
                     let is_there = |run: &&Run| matches!(run, Run::Workflow { shard, .. } if shard == founded);
                     performed.keys().filter(is_there).for_each(|run| _ = runs.in_doubt.entry(*run).or_insert(moment));
+                    runs.foundings.push((*founded, moment));
                     if !founded_shards.insert(founded) {
                         runs.first_recovery = runs.first_recovery.min(moment);
                     }

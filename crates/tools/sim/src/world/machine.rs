@@ -413,7 +413,7 @@ impl World<'_> {
             Effect::Notice(notice) if notice.contains("has forgotten a fence") => {
                 self.violation = Some(Violation::new("a committed seal is made", format!("node {id} says: {notice}")))
             }
-            Effect::Notice(notice) => {
+            Effect::Notice(notice) | Effect::Warning(notice) => {
                 let founded = self.layout.shard_and_index(id).filter(|_| notice.starts_with("founds"));
                 founded.into_iter().for_each(|(shard, _)| self.doubts.note_founding(shard));
                 for shard in founded.map(|(shard, _)| self.ancestry(shard)).unwrap_or_default() {

@@ -15,7 +15,8 @@
 //! beside the other merges whether it ends as sealed or as full.
 //!
 //! A key that can go is checked even if it has no limit, and the journal has the time of that. So every later leader can tell
-//! a key that was gone before any fact was sent from one that went afterwards.
+//! a key that was gone before any fact was sent from one that went afterwards. In that case `expired` is true only of a merge
+//! that is younger than a lifetime. The leader's own clock may have stood still, so it first waits for a commit, which brings a peer's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -115,6 +116,26 @@ impl Workflow {
         Work::claim(env, merger, table, writes.into_iter().map(|(key, facts)| (place(&key), key, facts)), limit)
             .beside_refused(env, Merger::Refused, table, refused)
             .beside_refused(env, Merger::Unreserved, table, unreserved)
+    }
+
+    /// Whether the outcome `Expired` may rest on an age that only this node's clock has given.
+    pub(super) fn must_time_merge_again(&self) -> bool {
+        let Some((_, Intent::Op { op: Op::Merge { writes, .. }, full_keys, .. })) = &self.obligations.pending else {
+            return false;
+        };
+        !self.has_met_tombstone && self.obligations.checked.is_some() && full_keys.len() < writes.len()
+    }
+
+    /// Ends the merge as expired if it is still young. Otherwise it is sent again, since only its keys' tombstones show which
+    /// of them that age matters for.
+    pub(super) fn time_merge_again(&mut self, cx: &mut Context, shared: &mut SchedulerState) {
+        if let Some((step, Intent::Op { op: Op::Merge { table, .. }, .. })) = self.obligations.pending
+            && let Some((start, lifespan)) = self.obligations.checked.as_ref().zip(cx.env.lifespans.of(table))
+            && cx.env.clocks.latest(cx.env.now).ages(start).all(|age| age < lifespan.shortest)
+        {
+            return self.finish(cx, shared, step, Outcome::Expired);
+        }
+        self.act(cx, shared, None, true);
     }
 
     /// Ends the step if no key has room, and otherwise journals which reservations have been decided.

@@ -50,9 +50,9 @@ impl Node {
         self.storage_node.iter_mut().for_each(|storage_node| storage_node.call_the_roll(&self.env));
     }
 
-    /// Ends the report of [`Status::served_after_rollback`]. Returns false if the replica must catch up first.
+    /// Ends the reports of [`Status::served_after_rollback`] and [`Status::old_recovery`]. Returns false if the replica must catch up first.
     pub fn acknowledge_rollback(&mut self) -> bool {
-        self.storage_node.as_mut().is_none_or(|storage_node| storage_node.acknowledge_rollback())
+        self.storage_node.as_mut().is_none_or(|storage_node| storage_node.acknowledge_rollback(&self.env))
     }
 
     pub fn latencies(&self, program: &crate::Program) -> crate::Latencies {
@@ -97,6 +97,10 @@ impl Node {
         status.unpaired_secrets.extend(unpaired.map(|(setting, _)| setting.into()));
         status.unpaired_secrets.sort();
         status.unpaired_secrets.dedup();
+        if self.env.may_have_lost_pairings() {
+            let unrecorded = self.env.credentials.first_pairings(&[]).filter(|it| !self.has_recorded(it.1));
+            status.unrecorded_secrets = unrecorded.map(|(setting, _)| setting.into()).collect();
+        }
         status.bare_secrets = self.env.credentials.bare_pairings();
         status.disk_failed = self.disk_failed;
         status.draining = self.is_draining;

@@ -86,6 +86,14 @@ pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result
             replay.check_expired_answer(&runs.workflows[&answers[&admission.identity()].0], span, reply)?;
             continue;
         }
+        // A forced recovery loses an answer that its founder does not know to be committed.
+        let offered = replay.offered.iter().filter(|it| it.0.identity() == admission.identity()).map(|it| it.1.0);
+        if *reply == Reply::answer_lost()
+            && let Some(((workflow, _), offered)) = answers.get(&admission.identity()).zip(offered.min())
+            && runs.was_founded_within(*workflow, offered..span.ended)
+        {
+            continue;
+        }
         same_answer(answer, reply).map_err(|violation| violation.at(name(run)))?;
         let first = *first_told.entry(admission.identity()).or_insert(reply);
         require!(first == reply, "one answer for each identity", "{} got {reply:?} after {first:?}", name(run));

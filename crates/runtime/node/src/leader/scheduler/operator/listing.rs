@@ -36,7 +36,7 @@ impl Scheduler {
             self.unreplayed > 0 || !self.survey.is_over() || self.forgotten_takes.may_be_incomplete();
         let lacked = self.lacked.filter(|&(_, asked_at)| now < asked_at + LACK_SHOWN_FOR).map(|it| it.0);
         status.lacks_version = status.lacks_version.or(lacked);
-        status.unpaired_secrets.extend(env.credentials.unpaired(&self.shared.pairings).map(String::from));
+        status.unpaired_secrets.extend(env.half_changed_secrets(&self.shared.pairings).into_iter().map(String::from));
         status.lacks_key |= self.lacked_key_at.is_some_and(|at| now < at + LACK_SHOWN_FOR);
         let stuck_calls =
             troubled.into_values().filter(|it| it.waits_for == WaitsFor::Call).filter_map(|it| it.stuck_call);
