@@ -59,7 +59,7 @@ pub fn run(args: Args) -> Result<()> {
         let mut row = json!(summary);
         row["node"] = json!(leader.name);
         row["version"] = json!(format!("{:016x}", summary.version));
-        row["key"] = key::show(program.as_ref(), key::Of::Role(&leader.role), &summary.key);
+        row["key"] = key::show(program.as_ref(), key::Of::Node(admin.cluster, leader), &summary.key);
         row["in_words"] = json!(effects::describe(&summary, program.as_ref()));
         if !summary.units.is_empty() {
             let shown = |(state, hex, units): &(String, String, u64)| json!({ "state": state, "key": key::show(program.as_ref(), key::Of::State(state), hex), "units": units });

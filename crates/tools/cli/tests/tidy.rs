@@ -72,7 +72,7 @@ fn the_examples_are_formatted() {
 }
 
 /// The modules of `node`, from the bottom up. All may use the public types, which the crate's root exports.
-const LAYERS: &str = "fatal prefetch bytes sim_hooks facts stored api lineage eras last_seen clocks flow_control calls wire starvation lifespans outbox env assembly \
+const LAYERS: &str = "fatal prefetch bytes sim_hooks facts stored api lineage eras last_seen clocks flow_control calls wire starvation lifespans outbox env migrate assembly \
     storage incarnation caller crdt consensus leader recut gateway storage_node node";
 
 #[test]
@@ -98,9 +98,17 @@ fn what_is_stored_names_nothing_above_it() {
     });
 }
 
-/// Besides `stored` and `wire`, these have the plain values that both are made of, and what is never stored.
-const OTHER_ENCODED: &[&str] =
-    &["bytes.rs", "facts.rs", "api/numbers.rs", "api/layout.rs", "api/release.rs", "api/status.rs", "last_seen.rs"];
+/// Besides `stored` and `wire`, these have the plain values that both are made of, what is never stored, and what earlier releases stored.
+const OTHER_ENCODED: &[&str] = &[
+    "bytes.rs",
+    "facts.rs",
+    "api/numbers.rs",
+    "api/layout.rs",
+    "api/release.rs",
+    "api/status.rs",
+    "last_seen.rs",
+    "migrate.rs",
+];
 
 #[test]
 fn every_type_that_a_node_encodes_is_in_stored_or_wire() {

@@ -1,6 +1,7 @@
 //! Turns a key's bytes back into a value, to show, and a value that an operator has written into bytes. The encoding is that
 //! of `becalm-data`.
 
+use becalm_cluster::{Cluster, Node};
 use becalm_data::optional::{Nesting, Tags, is_tag};
 use becalm_data::{Text, Value as _};
 use becalm_interpret::Value as Typed;
@@ -10,8 +11,8 @@ use serde_json::Value;
 /// Whose key it is, by name.
 pub enum Of<'a> {
     State(&'a str),
-    /// Any one of the roles of the tier with this name.
-    Role(&'a str),
+    /// Any one of the roles of this node. Those that edits have added count too, since no node is named after them.
+    Node(&'a Cluster, &'a Node),
 }
 
 /// The value, if the program is at hand and these bytes are such a key of it. Otherwise the bytes.
@@ -92,7 +93,10 @@ fn nesting(program: &Program, ty: &Type, value: &Typed) -> Nesting {
 fn decode(program: &Program, of: Of, hex: &str) -> Option<Value> {
     let roles = match of {
         Of::State(name) => vec![&program.roles[program.states.iter().find(|state| state.name == name)?.role]],
-        Of::Role(tier) => program.roles.iter().filter(|role| becalm_cluster::has_role(tier, &role.name)).collect(),
+        Of::Node(cluster, node) => {
+            let is_added = |role: &str| cluster.nodes.iter().all(|it| !it.has_role(role));
+            program.roles.iter().filter(|role| node.has_role(&role.name) || is_added(&role.name)).collect()
+        }
     };
     let bytes = (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok());
     let bytes = bytes.collect::<Option<Vec<_>>>()?;
@@ -235,4 +239,14 @@ mod tests {
         let awkward = "a\0\u{1}é";
         assert_eq!(unescaped(&mut &Text::from(awkward).to_bytes()[..]).unwrap(), awkward.as_bytes());
     }
+}
+
+#[test]
+fn the_key_of_an_added_role_is_read_by_its_own_type() {
+    let text = "role Seat by seat: Int, replicas 3  role Coupon by code: Text, replicas 3";
+    let program = becalm_resolve::resolve(text).unwrap();
+    let cluster = Cluster { nodes: vec![Node { role: "seat".into(), ..Node::default() }], ..Cluster::default() };
+    let bytes = encode_value(&program, &program.roles[1].key, &Typed::Text("spring".into()));
+    let hex = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+    assert_eq!(show(Some(&program), Of::Node(&cluster, &cluster.nodes[0]), &hex), "spring");
 }

@@ -288,7 +288,7 @@ fn correct(bulk: &Bulk, takes: OpenTakes, read: impl Fn(&Loaded, &str, Input) ->
 
 fn name_holders(admin: &Admin, program: &Program, state: &str, counters: &BTreeSet<&[u8]>) -> Result<()> {
     for (leader, it) in admin.holders(state, counters)? {
-        let key = key::show(Some(program), key::Of::Role(&leader.role), &it.key);
+        let key = key::show(Some(program), key::Of::Node(admin.cluster, leader), &it.key);
         let (workflow, leader, words) = (it.workflow, &leader.name, effects::describe(&it, Some(program)).join("; "));
         let holder = format!("Workflow {workflow} at {leader}, of the key {key} and the identity {}", it.identity);
         eprintln!("{}", printable(&format!("{holder}: {words}.")));
