@@ -1,0 +1,59 @@
+# A faster CI, and quicker builds for users
+
+**The problem.** `.ci/run` took 2,474 to 2,621 s on 32 cores, although its work would have filled them for about ten minutes. `cargo test` runs one
+binary at a time, so the tests of real processes, which mostly wait, never overlapped the simulator, which only computes. And a user's first
+`becalm up` of Quillmart took 155 s on 8 cores, because `node` and `server` were each one codegen unit.
+
+## Where the time went
+One run under nextest, at a load of over 100, with each test under `time`. It left out the simulator, which an earlier sample put at about 175 CPU-minutes.
+
+| Tests | CPU seconds | Wall seconds, summed |
+| --- | --- | --- |
+| `examples`, 187 tests, with two builds of the runtime | 2,488 | 5,539 |
+| `faults`, 61 | 2,031 | 3,962 |
+| `node`'s protocols, 1,165 | 1,475 | 1,732 |
+| Fixtures | 1,094 | 1,190 |
+| `disk` | 679 | 1,027 |
+| Emitted programs, and `fuzz` | 877 | 1,656 |
+
+Many tests of under a second of CPU took over 250 s. They were waiting for the lock of the build cache, behind three single builds of 115 to 230 CPU-seconds.
+
+## What was changed
+- **One nextest run, in three groups.** Clusters and other tests each get as many places as there are cores. The simulator's tests use every core themselves, so six run at once.
+- **Whatever only computes runs under `chrt --idle`.** `nice` was not tried: six searches have 192 threads, which at the lowest nice level together weigh as much as three ordinary ones, and are not preempted at once.
+- **Locks are files.** `MACHINE` and `TURN` worked only within a process. Each format's fixtures are now a test, and lock their own archives.
+- **Finished builds are kept by a digest** of the package, the runtime and cargo's options, and are read without the lock. Before, every start of `up` waited for the lock, and an edited program and its original evicted each other.
+  The binaries are copied and not linked, since some linkers write over their output in place.
+- **Simulators build in a second cache.** They need `node` with the feature `sim`, so they share little with clusters anyway.
+- **The linters, the models and the runtime are built beside the tests.** The audit uses the tests' `becalm`, and no release build.
+
+## Users' builds
+| Change | Why |
+| --- | --- |
+| The usual 16 codegen units | See the table below |
+| `up` builds only the binaries that its nodes run | `all-roles` is the largest, and the default layout does not run it |
+| `protobuf` is not optimised | It is the largest dependency, and only `raft`'s types need it |
+
+The runtime is still compiled twice for `up` and `sim`. The feature `sim` has the planted bugs, and a service must not be able to turn one on.
+
+`bench/builds.py` on 8 cores, and then `bench/compare.py --system becalm --rate 100000 --carts 500000 --warm-up 10 --seconds 30`. The commits alternated on one host, three times.
+This was before the change to `protobuf`. In the second pair the host was short of CPU, and both missed the limits on latency.
+
+| | `beb76120` | With the first two changes, and the new crates |
+| --- | --- | --- |
+| First `up`, s | 155.4, 223.8, 156.9 | 79.5, 112.9, 87.2 |
+| `up` of an edit, s | 5.9, 5.9, 6.6 | 5.8, 7.0, 5.6 |
+| CPU µs a request | 62.8, 59.5, 55.4 | 58.6, 62.3, 62.5 |
+
+So one codegen unit is not measurably faster to serve with: the medians differ by 5%, which is inside the range of either.
+
+## Wrong guesses
+- Leaving out `all-roles` was expected to shorten an edit. It saves CPU, but on 8 cores the binaries were built side by side, so the wait is the same.
+- The first rule for which binaries a layout runs missed the roles that edits add. No tier is named after them, and their nodes switch to `all-roles` by themselves. A test caught it.
+- One test paused `up` by giving it another `cargo`, which a finished build never runs. `CARGO` is now part of the digest.
+
+## Not done
+Each crate's integration tests are still several binaries. Under nextest that costs only linking.
+
+## Runs
+[The log of runs](runs.md#060) has each run of `.ci/run`.
