@@ -120,9 +120,13 @@ impl Recount<'_> {
         let amount = column("amount", Type::Int(Some((0, i64::MAX))));
         let columns = [key_column(program, self.state.role), column("identity", Type::Text(None)), amount];
         let rows = sheet::read_even_if_empty(program, file.path, &columns)?;
-        file.check(program, &columns, &[Subject::Key(self.state.role)], &rows)?;
+        // Any other identity is written as JSON or as a variant, which no spreadsheet changes.
+        let plain = types.iter().find(|ty| matches!(ty, Type::Text(_) | Type::Int(_)));
+        let identities = plain.map(|ty| Subject::Increment(self.state.table, ty.clone()));
+        let subjects = Vec::from_iter([Subject::Key(self.state.role)].into_iter().chain(identities));
+        file.check(program, &columns, &subjects, &rows)?;
         let mut counted = Counted::new();
-        for row in rows.iter().rev().filter(|row| row.values[2].int() > 0) {
+        for row in rows.iter().filter(|row| row.values[2].int() > 0) {
             let identity = match read_identity(program, &types, &row.cells[1]) {
                 Ok(identity) => identity.into(),
                 Err(error) => bail!(
@@ -133,7 +137,14 @@ impl Recount<'_> {
                 ),
             };
             let key = bytes(program, &columns[0].ty, &row.values[0]).into();
-            counted.insert((key, identity, row.values[2].int() as u64), row.line);
+            if let Some(first) = counted.insert((key, identity, row.values[2].int() as u64), row.line) {
+                bail!(
+                    "nothing was changed, because lines {first} and {} of {} name one increment, which counts once. Keep one \
+                     line for each increment, and count only those",
+                    row.line,
+                    file.path.display()
+                );
+            }
         }
         Ok(counted)
     }

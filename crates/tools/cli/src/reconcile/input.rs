@@ -12,7 +12,7 @@ use becalm_ir::{Program, RoleId, Type};
 use becalm_node::{StepId, TableId};
 use becalm_operate::admin::Admin;
 use becalm_operate::key::whole;
-use becalm_operate::reconcile::KeyPage;
+use becalm_operate::reconcile::{Increment, KeyPage};
 
 use super::corrections::onces;
 use super::damage::Comparison;
@@ -35,6 +35,8 @@ pub enum Subject {
     Key(RoleId),
     /// The part with this index of the identities of a `once`, whose parts have these types.
     Identity { once: StepId, parts: Vec<Type>, index: usize },
+    /// Identities of the increments of this table's counters, which have this type.
+    Increment(TableId, Type),
 }
 
 impl Input<'_> {
@@ -56,6 +58,15 @@ impl Input<'_> {
             }
         };
         admin.each_page_of_keys(compare).context("nothing was changed, since the keys cannot be checked")?;
+        for (subject, comparison) in subjects.iter().zip(&mut comparisons) {
+            let Subject::Increment(table, ty) = subject else { continue };
+            let compare = |stored: Increment| {
+                whole(program, ty, &stored.identity).iter().filter_map(text_of).for_each(|it| comparison.add_known(&it))
+            };
+            admin
+                .each_increment(*table, false, compare)
+                .context("nothing was changed, since the identities cannot be checked")?;
+        }
         let (mut doubted, mut unknown) = (Vec::new(), Vec::new());
         for (at, comparison) in comparisons.iter().enumerate() {
             for (row, cell) in cells(at) {
@@ -119,6 +130,10 @@ impl Source {
                 ),
                 part: Some(*index),
             },
+            // No page of keys has these.
+            Subject::Increment(_, ty) => {
+                Source { tables: HashSet::new(), onces: HashSet::new(), ty: ty.clone(), part: None }
+            }
             &Subject::Key(role) => {
                 // Roles whose keys have one name and one type are taken to have the same keys.
                 let key = |role: RoleId| (&program.roles[role].key_name, program.roles[role].key.erased());

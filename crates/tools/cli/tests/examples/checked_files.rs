@@ -66,7 +66,7 @@ fn a_count_that_lacks_an_unanswered_increment_is_refused_and_a_forgotten_one_cou
     let said = fleet.fails(&format!("{COUNT_COINS} --add-forgotten 2"));
     assert!(said.contains("your file lacks (1):\npurse,identity,amount\nada,unheard,1\n"), "{said}");
 
-    fleet.write("fills.csv", "purse,identity,amount\nada,first,3\nada,late,2\nada,unheard,1\nada,late,2\n");
+    fleet.write("fills.csv", "purse,identity,amount\nada,first,3\nada,late,2\nada,unheard,1\n");
     for unconfirmed in ["", " --add-forgotten 3"] {
         let said = fleet.fails(&format!("{COUNT_COINS}{unconfirmed}"));
         assert!(said.contains("\nada,late,2\n") && said.contains("--add-forgotten 2"), "{said}");
@@ -173,4 +173,33 @@ fn each_command_refuses_a_key_that_a_spreadsheet_has_changed_and_points_out_one_
             );
         }
     }
+}
+
+#[test]
+fn a_count_is_refused_if_a_spreadsheet_has_changed_an_identity() {
+    let fleet = recovered("purse", &[fill("ada", "0041", 3)], &[fill("ada", "0042", 2)]);
+    fleet.write("purses.csv", "purse\nada\n");
+    let damaged = [
+        ("ada,41,3\nada,42,2\n", r#"line 2 has "41" for `identity`, which is what a spreadsheet makes of "0041""#),
+        ("ada,0041,3\nada,42,2\n", r#"line 3 has "42" for `identity`, which may have lost leading zeros"#),
+        ("ada,0041,3\nada,1-Mar,2\n", r#"line 3 has "1-Mar" for `identity`, which seems to be a date"#),
+    ];
+    for (rows, cause) in damaged {
+        fleet.write("fills.csv", &format!("purse,identity,amount\n{rows}"));
+        let said = fleet.fails(&format!("{COUNT_COINS} --add-forgotten 2"));
+        assert!(said.contains("nothing was changed") && said.contains(cause), "{said}");
+    }
+    fleet.write("fills.csv", "purse,identity,amount\nada,0041,3\nada,0042,2\n");
+    assert!(fleet.ok(&format!("{COUNT_COINS} --add-forgotten 2")).contains("ada,5,\n"));
+    fleet.client(1).ok(&fill("ada", "0042", 2));
+    assert_eq!(fleet.client(1).ok("GET /purses/ada"), json!(5));
+}
+
+#[test]
+fn a_count_is_refused_if_it_lists_an_increment_twice() {
+    let fleet = recovered("purse", &[fill("ada", "first", 3)], &[save("s1", 1)]);
+    fleet.write("purses.csv", "purse\nada\n");
+    fleet.write("fills.csv", "purse,identity,amount\nada,first,3\nada,first,3\n");
+    let said = fleet.fails(COUNT_COINS);
+    assert!(said.contains("lines 2 and 3 of fills.csv name one increment"), "{said}");
 }
