@@ -78,7 +78,7 @@ fn stored_increments(desk: &Desk, [state, key]: [&str; 2]) -> String {
     fs::write(desk.path("none.csv"), format!("{key},identity,amount")).unwrap();
     fs::write(desk.path("any.csv"), format!("{key}\na")).unwrap();
     let said = desk.fails(&format!("reconcile counters old {state} any.csv --increments none.csv --exact-keys"));
-    said.split_once("):\n").and_then(|it| it.1.split_once("They stay")).unwrap().0.into()
+    said.split_once("):\n").and_then(|it| it.1.split_once("error: nothing")).unwrap().0.into()
 }
 
 fn restore_under_load(
