@@ -30,7 +30,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K22 | Only the part of an address before its first parameter is compared. A setting after it, as in `/orders/{id}?account={account}`, can change without the secret being withheld. | No fault | The key goes to the host that it is for, and a workflow keeps its settings, so no retry changes its account. By reading. |
 | K23 | A proxy that runs as the nodes' user lets its clients read `/metrics` with no token. With `trust_network`, the token and all packets travel in the clear, unsigned. | Fixed | 436. Every reader of `/metrics` needs the token. `trust_network` is off by default, and names this very risk. |
 | K24 | Erased bytes outlast `within` on a replica that is away, in a held shard, in a workflow that has not ended, in `damaged` and `leftovers`, and in backups. They also do if a disk has no room for a copy of its store. | Fixed | 1382. `damaged`, `leftovers`, a held shard, a disk with no room and a workflow that has not ended are purged, or fail `status`. A disk that is away cannot be erased, and fails it too. `backup` fails while an earlier one is past its deadline. |
-| K25 | The data of a retired state is never deleted. That includes a state that 0.3.0 retired although it had a lifetime, and answers that were retired before a sweep had stamped them. | Fixed | 1382. `reconcile delete` deletes it on the operator's word. |
+| K25 | The data of a retired state is never deleted. That includes a state that 0.3.0 retired although it had a lifetime, and answers that were retired before a sweep had stamped them. | Fixed | 1382. `reconcile delete` deletes it on the operator's word. Its bytes leave the files in a set time only at a role that has an `erase`. |
 | K26 | The names in an operator's bars outlive their answers' lifetime, unless the key is erased. | Fixed | 1385 |
 | K27 | A step can say `full` untruly. A check reads a frozen key whose last place is taken by a fact that was never acknowledged, and the seal is then released. | Fixed | 1343. |
 | K28 | During an upgrade, a gateway that lacks the new binaries ignores a new field, and answers 200. The field is lost. Only the manual tells clients to wait. | No fault | No gateway serves the new version until all have its binaries, and one that has them gives 503 to the new field. Before that the field is unknown to the served program, which is promised to ignore it. |
@@ -59,7 +59,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K51 | A plain `cancel` with no `--partition` can end another shard's workflow with the same number, if the one that was meant has since ended. | Fixed | 1473. A number given with another shard's node still names that shard's workflow, if it is unique. |
 | K52 | A plain `cancel` reopens a key in doubt that may have been paid for. | Fixed | By 1460: a key is in doubt only after a recovery, a held shard gives no seal, and `resume` needs the marks; where only the key's shard forgot, its group keeps it unsealable. So reopening alone cannot lead to a second payment. |
 | K53 | With `resume --keys-stay-frozen`, facts of forgotten requests appear after the resume, even if their repeats were refused. | No fault | An explicit waiver after an accepted loss, and `status` fails meanwhile. By reading. |
-| K54 | A recovery or a restore forgets a workflow that had answered early. The order was confirmed, and is never delivered. A recovery can also tell a deposed leader's answer after the real leader told another. | Impossible for the duty; fixed for the answer | The duty was only on the lost disks. An answer that the survivor does not know to be committed [becomes `lost`](lost-answers.md). |
+| K54 | A recovery or a restore forgets a workflow that had answered early. The order was confirmed, and is never delivered. A recovery can also tell a deposed leader's answer after the real leader told another. | Impossible for the duty; fixed for the answer | The duty was only on the lost disks. An answer that the survivor does not know to be committed [becomes `lost`](lost-answers.md), even if only anchors were lost. |
 | K55 | A replaced machine whose process runs on, cut off, passes for intact in a forced recovery. A cancelled request can then be charged. | Fixed | [No survivor is trusted](assuming-the-worst.md). After 1344 it had stayed open where no node that remembers can be reached. Its process never stopped, so it has the proof of 1340. Nor does any outside witness do, since a replaced machine runs on with all of its nodes. A majority of another shard would, but then every call in flight would wait for an operator whenever two machines of three are lost. Trusting no founder was tried, and taken out (236). |
 | K56 | A forced recovery prefers any log to any copy of a snapshot, however little the log has, and the larger copy to the newer. It can so erase the only copy of acknowledged data. | Fixed | `force-recover` refuses until the operator chooses (235). A partial copy and a log cannot be joined (210), and neither contains the other, so no ranking loses nothing. |
 | K57 | Damage in an older log file sets a replica's whole store aside, so it offers nothing to a forced recovery. The log is checked only at a start, so such damage can lie unseen on several replicas. | Fixed | 1601. 1345 bounds unseen rot to an hour. |
@@ -308,3 +308,5 @@ The same reading attacked the new rules on paper. None of these schedules was ru
 | [1380](bugs/1380-erased-key-comes-back.md) | A key is erased under 0.4.0. Under `up` or by hand, an edit adds a state to the `erase`, and that state serves the key. `status` fails, but passes again once no carried version spares the state. | `up` notes old erasures beside its other doubts, and refuses. `build` needs the operator's word. [**Done.**](old-data.md) |
 | K54 | A deposed leader has an answer that the next leader overwrote. One peer is then lost, and the other is put back from a snapshot. Two logs are a majority, so the forced recovery keeps that answer. | Drop that exemption, since a log with no anchor may be old. A shard that has lost only its anchors then loses its last answers too. **Done.** |
 | [1904](bugs/1904-barred-transfer-keeps-its-credit.md) | `reconcile counters --only-listed` is given at the first run. It leaves the receipt, although no run has compared the counters that are not held. | Accept it only after a whole comparison under the same founding. [**Done.**](bugs/1904-barred-transfer-keeps-its-credit.md#fix) |
+
+Testers then found two more on real processes: [2030](bugs/2030-new-release-forgets-a-rollback.md) and [2040](bugs/2040-running-transfer-loses-its-credit.md). Each file says what is left.

@@ -1449,3 +1449,34 @@ An independent reading, by someone who wrote none of it, of the diff of each exi
 | A `Message` of 136 bytes | Still **looser** than 128. |
 
 The last three bound costs, and not faults.
+
+## The independent check at 5cba2044
+An independent reading of each change to an existing test, oracle or audit since the check above. Nothing was run. No seed was dropped, and no workload was changed.
+
+### Looser
+| Change | Was the old test wrong? | Why it is looser, and the mend |
+| --- | --- | --- |
+| The simulator's oracle accepts 500 `lost` after a founding. **Changed after three seeds failed** | Yes, once [K54's exemption](lost-answers.md) had gone | It accepts more than the rule needs: a founding of any shard of the tier, and a cluster's first founding too. Mend: require the workflow's own shard, which the history also records for its heirs, and a founding from `first_recovery` on. Even then it does not check that the answer was among the last, that a paid order keeps its answer, or that `lost` stays `lost`. Only `lost_answers.rs` checks that a committed answer is kept. |
+| `a_shard_that_has_lost_only_its_anchors_…`, and P59 | It asked for what let one request have two answers | **A weaker promise**, which is the cost of P312. The test still demands exact answers: the earlier one is kept, and the last is 500. P59 had been reworded, against its list's rule. It has its words back, and notes the weakening. |
+| `retired_states.rs` waits for its last count of keys. **Changed after it failed** | Yes: it lists one replica's store, and no time is promised for that | It allows 60 s, where it allowed none. The count is the same, `found: 0.` is still demanded at once, and the files of every replica are then searched. That the replica was a lagging follower is inferred, and was not shown. |
+| The same test's program gains an `erase` | No | No test now deletes a retired state at a role that has none. Mend: run the body with both programs, and search the files only with this one. |
+| `verify/upgrade/run` acknowledges `old_recovery` | It lacked a new step of the upgrade | It does so for any node at any time, so a false report would pass. Mend: fail if a node reports it again. `fixtures/check.py` does catch one in a later format. |
+
+### As strict, or stricter
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `retired_states.rs` waits for `status --ready` after each `up`. **Changed after it failed** | As strict | `up` promises only a gateway, and only a ready replica lists its keys. No assertion changed, and readiness is now demanded. |
+| The same test searches the files; `erasure.rs` shares its helper | Stricter | The bytes must be there before, and gone within 30 s. This is the mend that the last check asked for. |
+| `planted.rs` plants `TrustSurvivor` | Stricter | It names the promise that breaks, as the last check asked. |
+| `fixtures/check.py` acknowledges `old_recovery` | As strict | Only format 18 and the recovered fixtures of 19 to 25 may report it. It does not demand that they do, but `unrecorded_holds.rs` does. |
+| `a_replica_says_that_an_earlier_releases_recovery_…` | As strict | It writes the record that 0.4.0 wrote, in place of a `resume`. The assertion is the same. |
+| `a_group_that_has_known_no_pair_…`, `checked_files.rs`'s first `--only-listed`, `verify/audit/reconciling.py` | Stricter | They demand a warning, a refusal, and 200 for each restock. |
+| `a_count_that_lacks_an_unanswered_increment_…` | As strict | Its repeated line is now refused, and another test demands that. |
+| `restored_counts::stored_increments`; the unit tests of `old_data.rs` | As strict | A reworded message, and a second workflow that the same edit must change too. |
+| `cut_power`, the pause of a machine, and `expiry::Agent` | As strict | They signal the agent and its children, in place of its process group. They read the children of its main thread, which starts every node. |
+| `reaper.rs` | As strict | It only cleans up. |
+| `a_body_that_is_too_large_is_dropped_…`, `balancer.rs`, `a_name_keeps_its_last_address_…` | As strict, for new rules | Each demands the new outcome exactly: a closed connection, one address, and the least address. |
+| `tidy.rs` admits `migrate.rs` | As strict | It gets a layer, and `format.txt` fingerprints its types. |
+| `format.txt`, recorded again | As strict | It had the markers of a conflict, and one variant was appended. |
+| `.ci/run` and nextest | As strict | Every model, linter and test still runs, with the ignored ones and those of the docs. No test is retried, and one that takes 40 minutes now fails. The audit's scenarios and rate are the same. |
+| Locks on files in `faults` and `fixtures`; a test for each format; a cache for the simulator | As strict | The same tests exclude each other, now across processes. A folder of fixtures with no test fails. The two tests that allow no failed attempt now have the machine to themselves, as they had when test binaries ran in turn. |

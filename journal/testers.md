@@ -2,6 +2,7 @@
 
 **The problem.** The check of the promises had held in 60 runs of 60, and its authors knew where to look. So testers who had seen none of our notes were each given a part of the system, the promises and the known bugs.
 They read the code, and showed what they found on real processes, with load and checkers of their own. Each group of fixes then went to a new tester. Their scripts were not kept.
+The testing of 0.6.0 has its own files: [edits and upgrades](testers-0.6.0-edits.md), and [recoveries](testers-0.6.0-recoveries.md).
 
 | Part | Commit | What they ran | What they found |
 | --- | --- | --- | --- |
