@@ -2,6 +2,15 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## 0.6.0
+These ran on 32 cores. Other work shared them, unless a row says otherwise.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| Every test but the simulator's, at loads of over 100 | 90ba48fd | 2,754 of 2,763 passed. Six failures were of unfinished changes, and were mended. `one_shard_grows_to_four_…` failed at a load of 150, and two tests of `restored_folders` hung in code that has since been replaced. None of those three was traced. |
+| `.ci/run`, at a load of 200 | ed4184fb | Stopped. The tests were built by 878 s, and then the disk was full. |
+| The tests that start no cluster, at a load of 170 | ed4184fb | Stopped for newer code after 1,561 tests. One had failed: a checkout made 277.8 allocations against a limit of 277. One allocation was then removed. |
+
 ## Format 25
 These ran on 2e115fc1, side by side on 32 cores, at loads of up to 170. No later commit changes the product.
 

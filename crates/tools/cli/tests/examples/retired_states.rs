@@ -24,8 +24,9 @@ say
   |> merge 1 into seats[room] by text
   |> reply {}
 show |> read said[room] as all |> read seats[room] as free ordered "it changes" |> reply so far { all, free }
-
-// A role rewrites its files in good time only if it has an `erase`.
+"#;
+/// A role rewrites its files in good time only if it has an `erase`.
+const ERASE: &str = r#"
 state topics at Room: Set<Text> expires after 1 day at Room ordered "a race"
 request forget(room: Text) = DELETE "/rooms/{room}"
 forget |> once room at Room[room] for 1 day |> erase Room[room] within 30 seconds ordered "a race" |> reply {}
@@ -44,9 +45,20 @@ const SECRET: &str = "undisclosed";
 
 #[test]
 fn the_keys_of_a_retired_state_are_deleted_on_the_operators_word() {
+    retire_and_delete("");
+}
+
+#[test]
+fn the_bytes_of_a_deleted_state_leave_the_files_of_a_role_that_erases() {
+    let (mut cluster, desk) = retire_and_delete(ERASE);
+    assert_leaves_the_folder(SECRET, &desk.path("dir"), Instant::now() + WITHIN);
+    cluster.stop("TERM");
+}
+
+fn retire_and_delete(erase: &str) -> (Cluster, Desk) {
     let desk = Desk(tempfile::tempdir().unwrap());
     let up = |rest: &str| {
-        fs::write(desk.path("rooms.calm"), format!("{KEPT}{rest}")).unwrap();
+        fs::write(desk.path("rooms.calm"), format!("{KEPT}{erase}{rest}")).unwrap();
         let cluster = Cluster::up(&desk.path("rooms.calm"), &desk.path("dir"), &[]);
         // Only a replica that is ready lists its keys, and `up` waits only for a gateway.
         desk.ok("status dir --ready --wait 60");
@@ -88,5 +100,5 @@ fn the_keys_of_a_retired_state_are_deleted_on_the_operators_word() {
     wait_for(|| (stored() == [50, 50, 0, 0]).then_some(()));
     assert_eq!(Client(cluster.address).ok("GET /rooms/r7"), json!({ "all": ["hi"], "free": 1 }));
     desk.ok("status dir --wait 60");
-    assert_leaves_the_folder(SECRET, &desk.path("dir"), Instant::now() + WITHIN);
+    (cluster, desk)
 }

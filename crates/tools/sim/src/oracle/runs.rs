@@ -89,10 +89,10 @@ struct SecondEnd<'h> {
 }
 
 impl Runs<'_> {
-    /// Whether a shard of a workflow's tier was founded in this period. The workflow may have moved from its first.
-    pub fn was_founded_within(&self, workflow: Run, period: Range<Moment>) -> bool {
+    /// Whether a workflow's shard, or one that has taken over its keys, was forced to recover in this period.
+    pub fn was_recovered_within(&self, workflow: Run, period: Range<Moment>) -> bool {
         let Run::Workflow { shard, .. } = workflow else { return false };
-        self.foundings.iter().any(|(founded, at)| founded.tier == shard.tier && period.contains(at))
+        self.foundings.iter().any(|(founded, at)| *founded == shard && *at >= self.first_recovery && period.contains(at))
     }
 }
 

@@ -90,7 +90,7 @@ pub fn replay<'s>(judge: &Judge<'s>, runs: &Runs, counts: &mut Counts) -> Result
         let offered = replay.offered.iter().filter(|it| it.0.identity() == admission.identity()).map(|it| it.1.0);
         if *reply == Reply::answer_lost()
             && let Some(((workflow, _), offered)) = answers.get(&admission.identity()).zip(offered.min())
-            && runs.was_founded_within(*workflow, offered..span.ended)
+            && runs.was_recovered_within(*workflow, offered..span.ended)
         {
             continue;
         }
