@@ -1480,3 +1480,7 @@ An independent reading of each change to an existing test, oracle or audit since
 | `format.txt`, recorded again | As strict | It had the markers of a conflict, and one variant was appended. |
 | `.ci/run` and nextest | As strict | Every model, linter and test still runs, with the ignored ones and those of the docs. No test is retried, and one that takes 40 minutes now fails. The audit's scenarios and rate are the same. |
 | Locks on files in `faults` and `fixtures`; a test for each format; a cache for the simulator | As strict | The same tests exclude each other, now across processes. A folder of fixtures with no test fails. The two tests that allow no failed attempt now have the machine to themselves, as they had when test binaries ran in turn. |
+
+### The disk's test of splits
+`heirs_start_with_their_anchors_…` got a 504 at a load of 300. Its harness dropped `Effect::Fetch`, which a node gives only once its store's reads have been slow by the real clock.
+It now hands the packet back, as the other harnesses do. With the store made to seem always slow, it failed on the same line before, and passed after. No assertion, limit or workload changed.

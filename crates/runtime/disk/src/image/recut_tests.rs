@@ -244,6 +244,10 @@ impl Replica {
                     is_writing = true;
                     self.disk.checkpoint(checkpoint);
                 }
+                // A store seems slow on a busy machine, and its node then hands packets back.
+                Some(Effect::Fetch { from, packet, .. }) => {
+                    self.node.handle(now, Input::Fetched { from, bytes: &packet })
+                }
                 Some(_) => {}
                 None if self.synced == self.appended && !is_writing => return,
                 None => {

@@ -92,7 +92,9 @@ impl Runs<'_> {
     /// Whether a workflow's shard, or one that has taken over its keys, was forced to recover in this period.
     pub fn was_recovered_within(&self, workflow: Run, period: Range<Moment>) -> bool {
         let Run::Workflow { shard, .. } = workflow else { return false };
-        self.foundings.iter().any(|(founded, at)| *founded == shard && *at >= self.first_recovery && period.contains(at))
+        self.foundings
+            .iter()
+            .any(|(founded, at)| *founded == shard && *at >= self.first_recovery && period.contains(at))
     }
 }
 
