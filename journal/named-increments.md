@@ -15,7 +15,7 @@ A recount gave the cluster one number for each counter, and a number does not sa
 `reconcile counters --increments FILE` does this, in order:
 
 1. It withdraws its receipt from the held shards, and reads each listed counter's units.
-2. It pages through the stored increments. If the file lacks any, it prints them and fails.
+2. It lists the increments that only unfinished workflows remember, and pages through the stored ones. If the file lacks any, it prints them and fails.
 3. It prints those of the file that held counters have forgotten, and fails unless the operator has confirmed their sum. Then it stores them.
 4. It prints the units of step 1, plus those that it has added, and leaves its receipt.
 
@@ -34,6 +34,24 @@ Step 2 covers every held counter. If a held shard runs workflows and a `once` ad
 | A counter that is not held lacks a counted increment | It has forgotten nothing, so the increment was never made. It gets a note, and no units. |
 | A second forced recovery | Receipts belong to a founding, and step 3 names it. |
 | Requests keep adding to counters that are not held | A forgotten request's increment was stored before the first run, which has printed it. `--only-listed` then leaves the others out. It is refused until a whole comparison has left its receipt. |
+
+## Increments that only a workflow knows
+A held counter may have forgotten an increment whose workflow is still running, in any shard: bug [2040](bugs/2040-running-transfer-loses-its-credit.md). Its sender has had no answer, so the operator's records lack it too.
+**Each request that has added to a held counter is shown by `bar` with its answer, or has its forgotten increments named.** So the counter's shard needs the bars and the increments of every `once` that adds to it.
+
+| Attack | Answer |
+| --- | --- |
+| The workflow ends between `bar`, which says `unchanged`, and `counters` | This broke the first plan, in which only `counters` listed workflows. So `bar` lists them too, before its first line. One that has gone by then has an answer. |
+| It ends between two runs of `counters` | `bar` has named it. |
+| A step adds to several counters, and only the lost disks have acknowledged | That part is not sent again, so a pending step is listed too. |
+| A pending step stores the increment after it was listed | It counts once, whether the workflow or `--add-forgotten` comes first. If the workflow does, after the units were read, `lower` says `changed`. |
+| The step's intent is never committed | It is not listed while it is being logged. Every part is sent afterwards. |
+| The workflow is suspended, or of an earlier version | A listing replays the journal, which has the table and the bytes. An identity of a type that is gone is printed in hex. The list is read twice, since one may miss a workflow that leaves memory. |
+| Requests keep adding to other counters | Only increments that held counters lack are demanded. `--only-listed` leaves none of those out. |
+| A leader is down, or is still replaying | The command fails, and leaves no receipt. |
+
+Sending the increments again from the workflow was not built. Its shard would have to learn of the other's recovery, and wake every suspended workflow, and an increment that came after a count would count twice.
+The cost is that a workflow keeps its increments in memory until it ends, and that both commands list all workflows twice. Neither was measured.
 
 ## An oversell in the audit
 One run of `reconciled_sales`, with seed 4, sold 52 units of 46. Its binary was from before this design, the machine's disk filled meanwhile, and its record was lost.

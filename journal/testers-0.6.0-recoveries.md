@@ -6,7 +6,7 @@ The quiet time was 1 or 2 s, and the machine's load was 100 to 230 on 32 cores.
 ## What was found
 | Finding | Outcome |
 | --- | --- |
-| [2040](bugs/2040-running-transfer-loses-its-credit.md): a transfer is confirmed, although its credit was forgotten | Open, with a script |
+| [2040](bugs/2040-running-transfer-loses-its-credit.md): a transfer is confirmed, although its credit was forgotten | Fixed |
 | `--increments` compared its keys with the cluster's, and not its identities. For a spreadsheet's `41`, it had the operator add `0041` to the count as well, and would then offer `41` as forgotten. | Fixed: identities get the checks of keys. That reads the increments once more. |
 | `--increments` took a repeated line once, in silence, though the manual has the operator add up the file's amounts. So the count had those units twice. | Fixed: the file is refused. |
 | A line of `lower` for a key that never existed, such as an unrecognised row of totals, says `changed`. `resume` then refuses even after the file is corrected, and names no counter. | Not changed. It ends once that line is given again, with `0` as `seen`. |

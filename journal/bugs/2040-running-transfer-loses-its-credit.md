@@ -13,9 +13,19 @@ The increment is in neither the operator's records nor the counter, which are al
 
 The one sign is that `lower` says of the *payer* that it may lack those units. The manual then has them added there. That makes the sum right, and leaves a confirmed transfer that has moved nothing.
 
-## What was done
-The manual now says to count such increments. `bar` shows those whose workflows have ended, and `becalm workflows` the others. That is no fix, and the listing lacks their identities.
+## The fix
+A workflow keeps its increments in full until it ends, and the listing of workflows has them. They follow from its journal, so nothing new is stored, and a suspended workflow, or one of a version that its leader lacks, has them too.
 
-## The fix to try
-`counters --increments` also asks each leader for the increments that its unfinished workflows have made to the state, with their identities, and treats them as stored ones that the file must have. Those that a held counter lacks then go the way of `--add-forgotten`.
-A workflow that has ended keeps no increments, so one whose answer nobody has heard is found only by `bar`. `resume` should therefore need the bars of a `once` that adds to a held counter, whichever shard it runs in.
+- `counters --increments` lists the workflows of every shard, and asks the counters which of those increments they lack. It fails unless the file has each that a held counter lacks. Those then go the way of `--add-forgotten`.
+- `bar` prints the same list for each state that its `once` adds to, before it looks at any request.
+- Both fail while a group has no leader, or one that has not examined its workflows.
+- `resume` needs the bars of a `once`, and the increments of its counter, from the counter's shard as well as from that of the `once`.
+
+[The design](../named-increments.md#increments-that-only-a-workflow-knows) has the attacks.
+
+## The test
+`a_forgotten_increment_of_a_running_workflow_in_another_shard_is_named_and_stored_again`, in `checked_files.rs`. Of its two workflows, one ends between `bar` and `counters`, and one after `resume`.
+
+## What is left to the operator
+A workflow that had ended before `bar` keeps no increments. `bar` shows its answer, and the operator must put its increment in the file, as for any request that has succeeded.
+So must those that `bar` has listed, if their workflows end before the count. No node can check either.

@@ -496,5 +496,5 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 2004 | [After a rollback, the next edit stranded a paid workflow](2004-rollback-and-edit-strand-a-workflow.md) | Fixed |
 | 2020 | [A vote outlived the disk that gave it, and an order lacked an acknowledged add](2020-vote-outlives-a-reverted-disk.md) | Fixed |
 | 2030 | [A change of release forgot a rollback, and a repeat counted twice](2030-new-release-forgets-a-rollback.md) | Partly fixed |
-| 2040 | [A running transfer is confirmed although its credit was forgotten](2040-running-transfer-loses-its-credit.md) | Open |
+| 2040 | [A running transfer is confirmed although its credit was forgotten](2040-running-transfer-loses-its-credit.md) | Fixed |
 | | [A reconciliation took any well-formed key on trust](reconcile-takes-any-key.md) | Fixed |

@@ -329,6 +329,9 @@ pub struct WorkflowSummary {
     pub pending_take: Option<ListedKeys>,
     /// What it was about to add, if it was left to an operator at an increment.
     pub next_increment: Option<ListedKeys>,
+    /// The increments that it has made or is making, in full, so that their counters can be asked whether they remember them.
+    #[serde(default)]
+    pub increments: Vec<(crate::TableId, Vec<crate::Increment>)>,
     /// Whether it is from before a forced recovery, and has begun a change to a counter that a recount must wait for.
     #[serde(default)]
     pub is_changing_a_counter: bool,

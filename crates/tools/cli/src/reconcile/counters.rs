@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use becalm_ir::{Op, Program, State, Type};
-use becalm_node::Bytes;
+use becalm_ir::{Op, Program, State, StateKind, Type};
+use becalm_node::{Bytes, StepId};
 use becalm_operate::admin::{Admin, TIMEOUT};
 use becalm_operate::key::whole;
 use becalm_operate::reconcile::{
@@ -88,6 +88,28 @@ pub fn run(args: Args) -> Result<()> {
     Ok(out.flush()?)
 }
 
+/// Names the forgotten increments of unfinished workflows, in each state that this `once` adds to. It must come before the bars:
+/// a workflow that ends after them has shown no answer there, and is gone when the counters are compared.
+pub fn name_unfinished(admin: &Admin, held: &[HeldShard], program: &Program, once: StepId) -> Result<()> {
+    let barred = program.requests.iter().flat_map(|request| onces(&request.flow)).filter(|it| it.step.id == once);
+    let merges =
+        barred.flat_map(|it| it.later).filter_map(|it| if let Op::Merge(it) = &it.op { Some(it) } else { None });
+    let states = BTreeSet::from_iter(merges.map(|it| it.state)).into_iter().map(|it| &program.states[it]);
+    for state in states.filter(|it| matches!(it.kind, StateKind::Bounded)) {
+        let forgotten = admin.forgotten_increments_of_workflows(held, state.table)?;
+        if !forgotten.is_empty() {
+            eprint!(
+                "note: unfinished workflows have made increments that held counters of `{}` have forgotten. Add them to your \
+                 count, and to the file for `--increments`, even if those workflows end first ({}):\n{}",
+                state.name,
+                forgotten.len(),
+                Recount { admin, held, program, state }.as_csv(&forgotten)?
+            );
+        }
+    }
+    Ok(())
+}
+
 fn key_of(show: &Correction) -> &Bytes {
     let Correction::Show { key, .. } = show else { unreachable!("each line shows a counter") };
     key
@@ -149,10 +171,20 @@ impl Recount<'_> {
         Ok(counted)
     }
 
-    /// Fails if a stored increment is not counted. Otherwise gives those that are counted and were not found, by their lines.
+    /// Fails if an increment is not counted that is stored, or that only a workflow remembers.
+    /// Otherwise gives those that are counted and were not found, by their lines.
     fn compare(&self, mut counted: Counted, listed: Option<BTreeSet<&Bytes>>) -> Result<Vec<(usize, Increment)>> {
         let is_compared = |key: &Bytes| listed.as_ref().is_none_or(|keys| keys.contains(key));
         let only_held = listed.is_some() || !self.held.is_empty() && !self.may_have_forgotten_a_sender();
+        let mut unfinished = self.admin.forgotten_increments_of_workflows(self.held, self.state.table)?;
+        unfinished.retain(|it| !counted.contains_key(&(it.key.clone(), it.identity.clone(), it.amount)));
+        if !unfinished.is_empty() {
+            eprint!(
+                "Unfinished workflows have made increments that held counters have forgotten, and that your file lacks ({}):\n{}",
+                unfinished.len(),
+                self.as_csv(&unfinished)?
+            );
+        }
         let mut uncounted = Vec::new();
         self.admin.each_increment(self.state.table, only_held, |stored| {
             let is_counted = counted.remove(&(stored.key.clone(), stored.identity.clone(), stored.amount)).is_some();
@@ -171,7 +203,7 @@ impl Recount<'_> {
             self.admin.checklists(self.held, Some(ChecklistChange::Finish(whole)))?;
         }
         ensure!(
-            uncounted.is_empty(),
+            uncounted.is_empty() && unfinished.is_empty(),
             "nothing was changed. Those increments stay, although their senders may have had no answer. Add them to your count \
              and to the file. If a request took such units from another counter, count them as sold there"
         );
@@ -191,22 +223,13 @@ impl Recount<'_> {
     /// can tell a misspelt identity from a forgotten one. Gives the units that counters have gained.
     fn add_forgotten(&self, absent: Vec<(usize, Increment)>, confirmed: Option<u128>) -> Result<Vec<(Bytes, u64)>> {
         let table = self.state.table;
-        let add = |increment: &Increment, is_trial| Correction::AddForgotten {
-            table,
-            increment: increment.clone(),
-            is_trial,
-        };
-        let (mut forgotten, mut gains) = (Vec::new(), Vec::new());
-        self.admin.correct(self.held, &Vec::from_iter(absent.iter().map(|it| add(&it.1, true))), |index, finding| {
-            let (line, increment) = &absent[index];
-            match finding {
-                Finding::Forgotten => forgotten.push(increment.clone()),
-                Finding::NotHeld { .. } => {
-                    eprintln!("note: the increment of line {line} was never made, and its counter is not held, so it is not added")
-                }
-                _ => {}
-            }
-            Ok(())
+        let add = |it: &Increment| Correction::AddForgotten { table, increment: it.clone(), is_trial: false };
+        let ((lines, absent), mut gains): ((Vec<_>, Vec<_>), _) = (absent.into_iter().unzip(), Vec::new());
+        let forgotten = self.admin.forgotten_among(self.held, table, &absent, |index| {
+            let line = lines[index];
+            eprintln!(
+                "note: the increment of line {line} was never made, and its counter is not held, so it is not added"
+            )
         })?;
         if forgotten.is_empty() {
             return Ok(gains);
@@ -221,18 +244,14 @@ impl Recount<'_> {
         );
         // Some of these units may have been sold, so no earlier `lower` will do.
         self.admin.checklists(self.held, Some(ChecklistChange::Begin(Reconciliation::Counts(table))))?;
-        self.admin.correct(
-            self.held,
-            &Vec::from_iter(forgotten.iter().map(|it| add(it, false))),
-            |index, finding| {
-                match finding {
-                    Finding::Added { units } => gains.push((forgotten[index].key.clone(), units)),
-                    Finding::AlreadyDone => {}
-                    _ => bail!("a shard has just been resumed, or recovered again: see `becalm reconcile list`"),
-                }
-                Ok(())
-            },
-        )?;
+        self.admin.correct(self.held, &Vec::from_iter(forgotten.iter().map(add)), |index, finding| {
+            match finding {
+                Finding::Added { units } => gains.push((forgotten[index].key.clone(), units)),
+                Finding::AlreadyDone => {}
+                _ => bail!("a shard has just been resumed, or recovered again: see `becalm reconcile list`"),
+            }
+            Ok(())
+        })?;
         eprintln!("Forgotten increments that are now stored: {}.", forgotten.len());
         Ok(gains)
     }

@@ -246,6 +246,9 @@ fn correct(bulk: &Bulk, takes: OpenTakes, read: impl Fn(&Loaded, &str, Input) ->
             eprintln!("note: each `{request}` that your count includes must be barred, or its repeat counts again");
         }
     }
+    if let Reconciliation::Bars(once) = reconciliation {
+        counters::name_unfinished(&admin, &held, &loaded.program, once)?;
+    }
     let (mut out, mut totals, mut failed) = (std::io::stdout().lock(), BTreeMap::<_, usize>::new(), 0);
     let mut overheld = BTreeSet::new();
     admin.look_for_old_cluster(&held)?;

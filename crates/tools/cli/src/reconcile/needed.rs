@@ -123,8 +123,14 @@ fn by_program(program: &Program, host: impl Fn(RoleId) -> RoleId) -> Vec<Needed>
         }
         let onces = onces(&request.flow);
         for (once, number) in onces.iter().zip(1..) {
-            let adds = once.later.iter().any(|step| matches!(&step.op, Op::Merge(it) if is_recounted(it.state)));
-            if adds || once.later.iter().any(|step| matches!(step.op, Op::Call { .. } | Op::Take { .. })) {
+            // If only the counter's shard has forgotten an increment, only its request's answer or workflow shows that.
+            let added_to = Vec::from_iter(once.later.iter().filter_map(|step| match &step.op {
+                Op::Merge(it) if is_recounted(it.state) => Some(program.states[it.state].role),
+                _ => None,
+            }));
+            if !added_to.is_empty()
+                || once.later.iter().any(|step| matches!(step.op, Op::Call { .. } | Op::Take { .. }))
+            {
                 let name = &request.name;
                 let (suffix, option) = if onces.len() > 1 {
                     (format!(":{number}"), format!(" --once {number}"))
@@ -133,7 +139,9 @@ fn by_program(program: &Program, host: impl Fn(RoleId) -> RoleId) -> Vec<Needed>
                 };
                 let advice =
                     format!("Bar the requests that have run, with `becalm reconcile bar CLUSTER {name} FILE{option}`");
-                need(Reconciliation::Bars(once.step.id), once.role, format!("bar:{name}{suffix}"), advice);
+                for role in added_to.into_iter().chain([once.role]) {
+                    need(Reconciliation::Bars(once.step.id), role, format!("bar:{name}{suffix}"), advice.clone());
+                }
             }
             for step in &once.later {
                 let (reconciliation, role, name, command, task) = match step.op {
@@ -151,10 +159,12 @@ fn by_program(program: &Program, host: impl Fn(RoleId) -> RoleId) -> Vec<Needed>
                         let it = &program.states[state];
                         (Reconciliation::Counts(it.table), it.role, &it.name, "lower", "Recount the counters")
                     }
-                    // Its increment stays in another shard, even if all else that it did is forgotten.
+                    // Its increment stays in another shard, even if all else that it did is forgotten, and the reverse.
                     Op::Merge(ref merge) if is_recounted(merge.state) => {
-                        let (receipt, name, advice) = increments_of(&program.states[merge.state]);
-                        need(receipt, once.role, name, advice);
+                        for role in [once.role, program.states[merge.state].role] {
+                            let (receipt, name, advice) = increments_of(&program.states[merge.state]);
+                            need(receipt, role, name, advice);
+                        }
                         continue;
                     }
                     Op::Erase { role, .. } => {

@@ -29,13 +29,17 @@ fn recovered(role: &str, remembered: &[String], forgotten: &[String]) -> Fleet {
     fleet.stop(3);
     fleet.await_leaders();
     send(forgotten);
+    recover_from_the_third(&fleet, role);
+    fleet
+}
+
+fn recover_from_the_third(fleet: &Fleet, role: &str) {
     [1, 2].into_iter().for_each(|machine| fleet.stop(machine));
     for machine in [1, 2] {
         fs::remove_dir_all(fleet.path(&format!("m{machine}/data/{role}-{machine}"))).unwrap();
     }
     [1, 2, 3].into_iter().for_each(|machine| fleet.start_prepared(machine));
-    crate::runbook::force_recoveries(&fleet, 1);
-    fleet
+    crate::runbook::force_recoveries(fleet, 1);
 }
 
 impl Fleet {
@@ -116,6 +120,54 @@ fn a_forgotten_requests_increment_in_another_shard_is_named_before_its_own_shard
     fleet.ok(&format!("{resume},increments:coins"));
     assert_eq!(fleet.client(1).send(&save("s2", 3)).1["code"], "abandoned");
     assert_eq!(["GET /purses/ada", "GET /jars/0017"].map(|it| fleet.client(1).ok(it)), [json!(5), json!(4)]);
+}
+
+#[test]
+fn a_forgotten_increment_of_a_running_workflow_in_another_shard_is_named_and_stored_again() {
+    let fleet = Fleet::plan_named("pledges");
+    fleet.launch();
+    let client = fleet.client(1);
+    let sign = |id| client.ok(&format!(r#"POST /purses/ada/signatures {{"id": "{id}"}}"#));
+    client.ok(&fill("ada", "first", 9));
+    sign("s1");
+    assert_eq!(client.ok(&save("s1", 1)), json!(true));
+    wait_for(|| crate::runbook::replicas_agree(&fleet).then_some(()));
+    fleet.stop(3);
+    fleet.await_leaders();
+    [save("s2", 2), save("s3", 4)].iter().for_each(|request| client.assert_waits(request));
+    client.eventually("GET /jars/0017", json!(7));
+    // Until its increment has ended, a workflow would send that again.
+    wait_for(|| (fleet.workflows().iter().filter(|it| it["waits_for"] == "data").count() == 2).then_some(()));
+    recover_from_the_third(&fleet, "jar");
+    assert_eq!(client.ok("GET /jars/0017"), json!(1));
+
+    let resume = fleet.resume_command() + " --waive bar:spend";
+    let needs = fleet.fails(&resume);
+    assert!(needs.contains("--waive bar:save") && needs.contains("--waive increments:saved"), "{needs}");
+
+    // `s2` ends between the two commands, so only the first can name it.
+    fleet.write("bars.csv", "purse,id\nada,s1\nada,s2\nada,s3\n");
+    let said = fleet.ok("reconcile bar . save bars.csv");
+    assert!(said.contains("(2):\njar,identity,amount\n0017,s2,2\n0017,s3,4\n"), "{said}");
+    sign("s2");
+    assert_eq!(client.ok(&save("s2", 2)), json!(true));
+
+    let count = "reconcile counters . saved jars.csv --increments savings.csv";
+    fleet.write("jars.csv", "jar\n0017\n");
+    fleet.write("savings.csv", "jar,identity,amount\n0017,s1,1\n0017,s2,2\n");
+    for option in ["", "--add-forgotten 2", "--add-forgotten 2 --only-listed"] {
+        let said = fleet.fails(&format!("{count} {option}"));
+        assert!(said.contains("your file lacks (1):\njar,identity,amount\n0017,s3,4\n"), "{said}");
+    }
+    assert!(fleet.fails(&resume).contains("--waive increments:saved"));
+    fleet.write("savings.csv", "jar,identity,amount\n0017,s1,1\n0017,s2,2\n0017,s3,4\n");
+    assert!(fleet.fails(count).contains("--add-forgotten 6"));
+    assert!(fleet.ok(&format!("{count} --add-forgotten 6")).contains("0017,7,\n"));
+    fleet.write("counts.csv", "jar,seen,unsold\n0017,7,7\n");
+    fleet.ok("reconcile lower . saved counts.csv");
+    fleet.ok(&resume);
+    sign("s3");
+    assert_eq!([&save("s3", 4), "GET /jars/0017"].map(|it| client.ok(it)), [json!(true), json!(7)]);
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! Reads what a cluster stores, a page at a time, so that a command can compare an operator's file with it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Mutex;
 
 use anyhow::{Context, Result};
 use becalm_node::{Correction, END_OF_EXPORT, Finding, Increment, KeyPage, NodeId, TableId};
 
+use super::HeldShard;
 use crate::admin::{Admin, at_once};
 use crate::founding;
 
@@ -21,6 +23,42 @@ impl Admin<'_> {
             stored.into_iter().for_each(&mut visit);
             Some(end)
         })
+    }
+
+    /// The increments of a state that unfinished workflows of any shard have begun, and that held counters lack.
+    pub fn forgotten_increments_of_workflows(&self, held: &[HeldShard], table: TableId) -> Result<Vec<Increment>> {
+        if held.is_empty() {
+            return Ok(Vec::new());
+        }
+        let workflows = self.examined_workflows().context(
+            "nothing was changed, because only a workflow may know of an increment that its counter has forgotten",
+        )?;
+        let steps = workflows.into_iter().flat_map(|(_, it)| it.increments).filter(|step| step.0 == table);
+        let begun = steps.flat_map(|step| step.1).filter(|it| it.amount > 0);
+        let distinct = BTreeSet::from_iter(begun.map(|it| (it.key, it.identity, it.amount)));
+        let begun = distinct.into_iter().map(|(key, identity, amount)| Increment { key, identity, amount });
+        self.forgotten_among(held, table, &Vec::from_iter(begun), |_| {})
+    }
+
+    /// Those of these increments that held counters lack. `not_held` is given the index of each that another counter lacks.
+    pub fn forgotten_among(
+        &self,
+        held: &[HeldShard],
+        table: TableId,
+        increments: &[Increment],
+        mut not_held: impl FnMut(usize),
+    ) -> Result<Vec<Increment>> {
+        let trial = |it: &Increment| Correction::AddForgotten { table, increment: it.clone(), is_trial: true };
+        let mut forgotten = Vec::new();
+        self.correct(held, &Vec::from_iter(increments.iter().map(trial)), |index, finding| {
+            match finding {
+                Finding::Forgotten => forgotten.push(increments[index].clone()),
+                Finding::NotHeld { .. } => not_held(index),
+                _ => {}
+            }
+            Ok(())
+        })?;
+        Ok(forgotten)
     }
 
     /// Has a correction carried out for every hash. `read` gives the hash at which a finding's page has ended.

@@ -306,6 +306,7 @@ impl Workflow {
             seals: self.obligations.seals().map(|keys| keys.listed(env)).collect(),
             pending_take: self.obligations.pending_take().map(|it| Keys::of_take(it).listed(env)),
             next_increment: self.next_increment.as_ref().map(|keys| keys.listed(env)),
+            increments: self.begun_increments(),
             is_changing_a_counter: self.is_changing_a_counter(shared),
             may_have_an_unlogged_stop: self.may_have_an_unlogged_stop(),
             may_be_storing_old_tags: !self.obligations.reads_old_tags && self.obligations.is_storing(),

@@ -115,6 +115,7 @@ impl Scheduler {
 impl WorkflowSummary {
     pub(crate) fn without_what_is_sent(mut self) -> WorkflowSummary {
         self.stuck_call.iter_mut().for_each(|call| (call.head, call.body) = (None, None));
+        self.increments = Vec::new();
         self
     }
 
@@ -127,5 +128,7 @@ impl WorkflowSummary {
 fn effect_bytes(summary: &WorkflowSummary) -> usize {
     let steps = summary.effects.iter().filter_map(LastingEffect::keys).chain(&summary.takes).chain(&summary.seals);
     let sent = summary.stuck_call.iter().flat_map(|call| call.head.iter().chain(&call.body)).map(String::len);
-    steps.flat_map(|step| &step.keys).map(|(key, _)| 100 + key.len()).chain(sent).sum()
+    let increments = summary.increments.iter().flat_map(|it| &it.1);
+    let increments = increments.map(|it| 50 + 4 * (it.key.len() + it.identity.len()));
+    steps.flat_map(|step| &step.keys).map(|(key, _)| 100 + key.len()).chain(sent).chain(increments).sum()
 }

@@ -15,7 +15,7 @@ use crate::leader::workflow::operator::effects::Keys;
 use crate::leader::workflow::{SchedulerState, State, Workflow, is_barred};
 use crate::sim_hooks::covered;
 use crate::wire::OperationId;
-use crate::{Op, Outcome, StepId};
+use crate::{Increment, Op, Outcome, StepId, TableId};
 
 impl Workflow {
     pub(in crate::leader::workflow) fn must_confirm_increment(&self, shared: &SchedulerState, op: &Op) -> bool {
@@ -94,6 +94,17 @@ impl Workflow {
         } else if matches!(self.state, State::Working { .. }) && self.barred_fold(cx, shared).is_some() {
             self.ask_again(cx, shared);
         }
+    }
+
+    /// The increments that some counter may have acknowledged. A pending one is not sent again to those that have.
+    pub(in crate::leader::workflow) fn begun_increments(&self) -> Vec<(TableId, Vec<Increment>)> {
+        let pending = match &self.obligations.pending {
+            // Its intent may never be committed. If it is, every part is sent afterwards.
+            _ if matches!(self.state, State::Logging(_)) => None,
+            Some((_, Intent::Op { op: Op::Increment { table, increments }, .. })) => Some((*table, increments.clone())),
+            _ => None,
+        };
+        self.obligations.increments.iter().cloned().chain(pending).collect()
     }
 
     /// Whether a recount must wait for an increment, for the commit after one, or for a release.
