@@ -31,7 +31,8 @@ impl Admin<'_> {
             return Ok(Vec::new());
         }
         let workflows = self.examined_workflows().context(
-            "nothing was changed, because only a workflow may know of an increment that its counter has forgotten",
+            "nothing was changed, because only a workflow may know of an increment that its counter has forgotten. \
+             Do what `becalm reconcile list` says, and run this again",
         )?;
         let steps = workflows.into_iter().flat_map(|(_, it)| it.increments).filter(|step| step.0 == table);
         let begun = steps.flat_map(|step| step.1).filter(|it| it.amount > 0);
