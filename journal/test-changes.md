@@ -1459,7 +1459,7 @@ An independent reading of each change to an existing test, oracle or audit since
 | The simulator's oracle accepts 500 `lost` after a founding. **Changed after three seeds failed** | Yes, once [K54's exemption](lost-answers.md) had gone | It accepts more than the rule needs: a founding of any shard of the tier, and a cluster's first founding too. Mend: require the workflow's own shard, which the history also records for its heirs, and a founding from `first_recovery` on. **Done.** Even then it does not check that the answer was among the last, that a paid order keeps its answer, or that `lost` stays `lost`. Only `lost_answers.rs` checks that a committed answer is kept. |
 | `a_shard_that_has_lost_only_its_anchors_…`, and P59 | It asked for what let one request have two answers | **A weaker promise**, which is the cost of P312. The test still demands exact answers: the earlier one is kept, and the last is 500. P59 had been reworded, against its list's rule. It has its words back, and notes the weakening. |
 | `retired_states.rs` waits for its last count of keys. **Changed after it failed** | Yes: it lists one replica's store, and no time is promised for that | It allows 60 s, where it allowed none. The count is the same, `found: 0.` is still demanded at once, and the files of every replica are then searched. That the replica was a lagging follower is inferred, and was not shown. |
-| The same test's program gains an `erase` | No | No test now deletes a retired state at a role that has none. Mend: run the body with both programs, and search the files only with this one. |
+| The same test's program gains an `erase` | No | No test now deletes a retired state at a role that has none. Mend: run the body with both programs, and search the files only with this one. **Done.** |
 | `verify/upgrade/run` acknowledges `old_recovery` | It lacked a new step of the upgrade | It does so for any node at any time, so a false report would pass. Mend: fail if a node reports it again. **Done.** `fixtures/check.py` does catch one in a later format. |
 
 ### As strict, or stricter

@@ -137,6 +137,14 @@ impl Cluster {
         self.recut.clone().unwrap_or_else(|| Layout::new(1, 0, roles, nodes, |_| self.groups.max(1)))
     }
 
+    pub fn shards_of(&self, tier: TierId) -> Vec<Shard> {
+        self.layout().shards().filter(|shard| shard.tier == tier).collect()
+    }
+
+    pub fn nodes_of(&self, tier: TierId) -> Vec<NodeId> {
+        self.shards_of(tier).into_iter().flat_map(|shard| self.layout().replicas(shard).to_vec()).collect()
+    }
+
     fn founded(self) -> Cluster {
         let mut cluster = self;
         cluster.layout().tiers.into_iter().flatten().for_each(|shard| cluster.found(shard[0]));

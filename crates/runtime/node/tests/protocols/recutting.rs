@@ -35,14 +35,6 @@ impl HeirStore for Map {
 }
 
 impl Cluster {
-    pub fn shards_of(&self, tier: TierId) -> Vec<Shard> {
-        self.layout().shards().filter(|shard| shard.tier == tier).collect()
-    }
-
-    pub fn nodes_of(&self, tier: TierId) -> Vec<NodeId> {
-        self.shards_of(tier).into_iter().flat_map(|shard| self.layout().replicas(shard).to_vec()).collect()
-    }
-
     /// Replaces all of a tier's shards with so many heirs.
     pub fn recut_into(&mut self, tier: TierId, heirs: usize, groups: usize) {
         let recut = self.prepare(tier, heirs, groups);
