@@ -1484,3 +1484,13 @@ An independent reading of each change to an existing test, oracle or audit since
 ### The disk's test of splits
 `heirs_start_with_their_anchors_…` got a 504 at a load of 300. Its harness dropped `Effect::Fetch`, which a node gives only once its store's reads have been slow by the real clock.
 It now hands the packet back, as the other harnesses do. With the store made to seem always slow, it failed on the same line before, and passed after. No assertion, limit or workload changed.
+
+### An independent reading of those last changes
+These were read, and not run.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| The disk's test of splits hands fetched packets back | As strict | The old harness lost a packet that the real driver and both other harnesses return, and no assertion, limit or workload changed. |
+| The oracle's `was_recovered_within` | Stricter | It accepts 500 `lost` in a subset of the old cases: a founding of the workflow's own shard or of an heir, from the first recovery on. |
+| `retired_states.rs` runs with and without an `erase` | Stricter | The program with an `erase` keeps every assertion and the same deadline, and the one without gets all but the search for bytes that must have left. |
+| `verify/upgrade/run` fails if a node reports `old_recovery` again | Stricter | A report that comes back now fails the run, though a false first report still passes, and only `fixtures/check.py` catches that. |

@@ -27,7 +27,28 @@ Unless a row says otherwise, the program had a workflow whose result names its v
 Three refusals were loud, and as documented. The examples of 0.1.0 need their key written with `address=`, and given to `up` again. Its Quillmart takes no edit that leaves its errors.
 And a forgotten text that comes back by hand gets no number, so the first machine objects and asks for a comment.
 
-Of 34 scripts of earlier bugs in edits and upgrades, 33 pass. The other is about a long body, which gets no prompt 413.
+Of 34 scripts of earlier bugs in edits and upgrades, 33 passed. The other sends a body of 20 MB, and got no prompt 413.
+It passes with the final compiler: the 413 comes within 0.1 s, with and without `Expect`. The first run probably used a build from before the fix, aee2a9ae, but that was not checked.
+
+## The changelog's steps
+A second tester ran these on real processes, with the final compiler, at loads of over 100 and with one client. The program had one `once`, which calls a service over TLS with a bare key.
+Each cluster was founded by 0.5.0, with three replicas and one gateway, on three addresses of a private network namespace. None gave a wrong answer.
+
+| Row | Without the step | With it |
+| --- | --- | --- |
+| `HTTPS_PROXY` | 0.5.0 ignored the proxy. 0.6.0 asked it, and when it refused, the request got 504 and the log named the proxy's 403. | With `NO_PROXY`, that request got 200, and the proxy was not asked. With only `ALL_PROXY`, a call went through it. The service saw four calls for four requests. |
+| A signal to a process group | SIGTERM to the group of `start` or of the agents ended all nodes of 0.5.0, and none of 0.6.0. | `becalm stop` ended all. An agent that still ran started its nodes again, so the row now says to end it first. |
+| Machines listed by name | The `haproxy.cfg` of 0.5.0 gave 200 for names with only IPv4, and 503 for names with both kinds, under either release. A file of 0.6.0 gave 503 once the gateway's name had another address. | 200 in each case, after `balancer` and a restart of HAProxy. The row now says to reload. |
+| Agents on names with IPv4 and IPv6 | Agents of 0.5.0 listened on IPv6, and one of 0.6.0 on IPv4. `scale --plan` failed and named an old agent, but `status` passed. | All listened on IPv4, and `scale` split the shard. |
+| `acknowledge-rollback`, after a forced recovery under 0.5.0. The fixtures' check covers this too, and format 18 | `status` failed and named the three replicas. `status --ready` passed, and requests were served. | `status` passed, also after every node was killed, and after a disk was replaced. |
+| `resume` with a bare key, after all three disks were lost | It refused, and named the secret. It still did once the file was rewritten, until the nodes restarted. | It resumed after a rolling restart, and a new call had the key. |
+
+Two more faults of the docs came up, and are mended:
+
+- An agent of 0.5.0 does not start on a cluster file with `clear_text`. The changelog spoke only of nodes.
+- If the only shard is lost and every gateway restarts too, `force-recover` refuses, since the shard looks new. The manual said only to force its recovery.
+
+A first round was spoilt by the setup: three gateways in one namespace all wanted one port. `balancer --reload`, and a proxy with a password, were not run.
 
 ## Not tried
 An added role across `scale`; `deploy` from a folder of `up`; `--no-old-tags` and `build --accept-takeover`; a workflow that an earlier release had stopped for an operator; and the other eight examples of old releases.
