@@ -19,7 +19,7 @@ One run under nextest, at a load of over 100, with each test under `time`. It le
 Many tests of under a second of CPU took over 250 s. They were waiting for the lock of the build cache, behind three single builds of 115 to 230 CPU-seconds.
 
 ## What was changed
-- **One nextest run, in three groups.** Clusters and other tests each get as many places as there are cores. The simulator's tests use every core themselves, so six run at once.
+- **One nextest run, in groups.** Six clusters under load run at once, with sixteen others and four tests of the disk. The simulator's tests use every core themselves, so six run at once.
 - **The simulator runs under `chrt --idle`,** and whatever else only computes under `nice`. `nice` was not tried for the simulator: six searches have 192 threads, which at the lowest nice level together weigh as much as three ordinary ones, and are not preempted at once.
 - **Locks are files.** `MACHINE` and `TURN` worked only within a process. Each format's fixtures are now a test, and lock their own archives.
 - **Finished builds are kept by a digest** of the package, the runtime and cargo's options, and are read without the lock. Before, every start of `up` waited for the lock, and an edited program and its original evicted each other.
@@ -51,6 +51,7 @@ So one codegen unit is not measurably faster to serve with: the medians differ b
 - Leaving out `all-roles` was expected to shorten an edit. It saves CPU, but on 8 cores the binaries were built side by side, so the wait is the same.
 - The first rule for which binaries a layout runs missed the roles that edits add. No tier is named after them, and their nodes switch to `all-roles` by themselves. A test caught it.
 - At first all that only computes was idle, the models too. A test of one thread then had a tenth of a core among the searches, and the model `seal`, which needs over eight minutes, had half of one. They ended last.
+- Clusters at first had as many places as there are cores, since they mostly wait. But they wait for one disk: 284 threads did so at once, and no agent of one fleet answered in time.
 - One test paused `up` by giving it another `cargo`, which a finished build never runs. `CARGO` is now part of the digest.
 
 ## Not done
