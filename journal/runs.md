@@ -11,7 +11,7 @@ These ran on 32 cores. Other work shared them, unless a row says otherwise.
 | `.ci/run`, at a load of 200 | ed4184fb | Stopped. The tests were built by 878 s, and then the disk was full. |
 | The tests that start no cluster, at a load of 170 | ed4184fb | Stopped for newer code after 1,561 tests. One had failed: a checkout made 277.8 allocations against a limit of 277. One allocation was then removed. |
 | `.ci/run`, in a fresh clone | 87f65860 | Failed after 1,272 s, of which 269 built the tests. 3,020 of 3,022 passed. A link was broken, and [one harness lost packets](test-changes.md#the-disks-test-of-splits). A fuzz target did not compile. |
-| `.ci/run`, in a fresh clone | 5957ec59 | Stopped after ten minutes, when `shards_of_five_replicas_…` had failed: none of five agents answered `scale` in time, at a load of over 400 and with the disk saturated. Fewer clusters now run at once. |
+| `.ci/run`, in a fresh clone | 5957ec59 | Stopped after ten minutes, when `shards_of_five_replicas_…` had failed: none of five agents answered `scale` in time, at a load of over 400 and with the disk saturated. A test of `admin_tls` failed because `status` rightly said that a disk was slow. Fewer clusters now run at once. |
 
 ## Format 25
 These ran on 2e115fc1, side by side on 32 cores, at loads of up to 170. No later commit changes the product.
