@@ -1494,3 +1494,8 @@ These were read, and not run.
 | The oracle's `was_recovered_within` | Stricter | It accepts 500 `lost` in a subset of the old cases: a founding of the workflow's own shard or of an heir, from the first recovery on. |
 | `retired_states.rs` runs with and without an `erase` | Stricter | The program with an `erase` keeps every assertion and the same deadline, and the one without gets all but the search for bytes that must have left. |
 | `verify/upgrade/run` fails if a node reports `old_recovery` again | Stricter | A report that comes back now fails the run, though a false first report still passes, and only `fixtures/check.py` catches that. |
+
+### Answers just before a forced recovery
+`a_held_shard_serves_nothing_erasable_…` failed once with 500 `lost`. It killed two replicas straight after an answer, and repeated that request later. Since [K54's fix](lost-answers.md), the survivor must know that the answer is committed, and followers learn that late.
+So the test asked for more than P59 now promises. It waits until every replica has applied the whole log. `a_shard_that_lost_two_machines_…` and `every_group_is_recovered_from_the_last_front` had the same race, and now make one more entry first.
+No assertion changed. An independent reading agreed, and asked for the comparison of the logs' ends.

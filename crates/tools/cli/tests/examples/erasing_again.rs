@@ -19,6 +19,8 @@ fn a_held_shard_serves_nothing_erasable_and_takes_an_operators_erasures_in_each_
     for pad in ["ada", "bob"] {
         [WRITE, LOOKS[2]].into_iter().for_each(|it| _ = client.ok(&it.replace("{}", pad)));
     }
+    // A recovery loses an answer that its survivor does not know to be committed.
+    fleet.await_quiescence();
     let recover = || {
         lose_and_recover(&fleet, &["pad"]);
         let resume = fleet.ok("reconcile list .").split_once("run: becalm ").unwrap().1.trim().to_owned();

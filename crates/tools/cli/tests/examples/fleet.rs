@@ -7,11 +7,14 @@ use std::process::{Command, Output};
 use std::sync::LazyLock;
 
 use becalm_cluster::{AdminRequest, Cluster};
+use becalm_node::Status;
+use becalm_operate::admin::{Admin, TIMEOUT};
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::client::{Client, TOKEN};
 use crate::intruders::exchange;
+use crate::operations::wait_for;
 use crate::reaper::Reaper;
 
 pub const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/examples/operated.calm");
@@ -235,6 +238,17 @@ impl Fleet {
     #[track_caller]
     pub fn await_health(&self) {
         self.ok("status . --wait 60");
+    }
+
+    /// Waits until nothing is in flight, and every replica has its shard's whole log, and knows that it is committed.
+    pub fn await_quiescence(&self) {
+        let cluster = Cluster::load(&self.path("cluster.toml")).unwrap();
+        let admin = Admin::new(&cluster, TIMEOUT).unwrap();
+        wait_for(|| {
+            let all = admin.ask_all().into_iter().map(Result::ok).collect::<Option<Vec<_>>>()?;
+            let has_whole_log = |it: &Status| it.shard.iter().all(|&peer| all[peer as usize].log_ends == it.log_ends);
+            all.iter().all(|it| it.quiescent && has_whole_log(it)).then_some(())
+        });
     }
 
     /// Resumes the shards that a forced recovery has held, with nothing reconciled.

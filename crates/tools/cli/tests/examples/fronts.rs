@@ -108,6 +108,8 @@ fn every_group_is_recovered_from_the_last_front() {
     for desk in 0..DESKS {
         send(&fleet, &format!(r#"PUT /desks/d{desk}/tickets {{"count": 1}}"#));
         assert_eq!(draw(desk, 1), true);
+        // A recovery loses an answer that its survivor does not know to be committed, which the next entry tells it.
+        assert_eq!(draw(desk, 3), false);
     }
     fleet.stop(1);
     for machine in [1, 2] {

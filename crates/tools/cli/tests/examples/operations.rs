@@ -112,6 +112,8 @@ fn a_shard_that_lost_two_machines_is_recovered_from_the_third() {
     // With the second away, the third must have whatever is acknowledged.
     fleet.stop(2);
     assert_eq!(send(&fleet, r#"POST /desks/front/draws {"id": 2}"#), true);
+    // A recovery loses an answer that its survivor does not know to be committed, which the next entry tells it.
+    assert_eq!(send(&fleet, r#"POST /desks/empty/draws {"id": 1}"#), false);
     fleet.stop(1);
     for machine in [1, 2] {
         fs::remove_dir_all(fleet.path(&format!("m{machine}"))).unwrap();
