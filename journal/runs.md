@@ -12,6 +12,18 @@ These ran on 32 cores. Other work shared them, unless a row says otherwise.
 | The tests that start no cluster, at a load of 170 | ed4184fb | Stopped for newer code after 1,561 tests. One had failed: a checkout made 277.8 allocations against a limit of 277. One allocation was then removed. |
 | `.ci/run`, in a fresh clone | 87f65860 | Failed after 1,272 s, of which 269 built the tests. 3,020 of 3,022 passed. A link was broken, and [one harness lost packets](test-changes.md#the-disks-test-of-splits). A fuzz target did not compile. |
 | `.ci/run`, in a fresh clone | 5957ec59 | Stopped after ten minutes, when `shards_of_five_replicas_…` had failed: none of five agents answered `scale` in time, at a load of over 400 and with the disk saturated. A test of `admin_tls` failed because `status` rightly said that a disk was slow. Fewer clusters now run at once. |
+| `.ci/run`, in a fresh clone | b18e4cbd | Failed after 1,592 s, of which 234 built the tests. 3,024 of 3,025 passed, and [the other raced with a commit](test-changes.md#answers-just-before-a-forced-recovery). The linters and the models passed, the latter in 995 s. The host withheld up to 35% of the CPU, and `verify/check` ran beside the second half. |
+| The steps of `.ci/run` that follow the tests, by hand | The same product | The doctests and the audit's own tests passed. The audit had no finding in 44,893 attempts. |
+
+**`.ci/run` has not passed whole on this release, and 15 minutes is missed.** The tests take 4 minutes to build, and the simulator then needs more CPU than the others leave it. The model `seal` alone needs over 8 minutes of one core.
+
+**`verify/check 90000`** ran only in part, on the product of b18e4cbd, at loads of 100 to 300. Of a first 23 runs, 20 held. Fourteen others were stopped to free the machine, with no verdict.
+
+| Run | Findings | Cause, from reading the record and the code |
+| --- | --- | --- |
+| `recovery`, seed 90026, and `recovery-groups`, 90027: **broken** | Three and four checkouts were `payment_declined`, though the provider had no call of theirs. | A call in flight at a recovery now waits for the operator. The audit's operator declines one that never arrived, and its ledger has no record of that. The checker has not been changed. |
+| `recovery` | Two checkouts that had had no answer got 500 `lost`. Neither was charged. | Probably their rejections were being committed when two replicas were killed, and [such an answer is lost](lost-answers.md). The scene excuses nothing. This was not traced further. |
+| `edits-and-backups`, 90084: timed | `status` said six times that disks were slow. | Other runs shared the disk. |
 
 ## Format 25
 These ran on 2e115fc1, side by side on 32 cores, at loads of up to 170. No later commit changes the product.
