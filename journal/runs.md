@@ -17,7 +17,9 @@ These ran on 32 cores. Other work shared them, unless a row says otherwise.
 
 **`.ci/run` has not passed whole on this release, and 15 minutes is missed.** The tests take 4 minutes to build, and the simulator then needs more CPU than the others leave it. The model `seal` alone needs over 8 minutes of one core.
 
-**`verify/check 90000`** ran only in part, on the product of b18e4cbd, at loads of 100 to 300. Of a first 23 runs, 20 held. Fourteen others were stopped to free the machine, with no verdict.
+**`verify/check 90000`** ran only in part, on the product of b18e4cbd, at loads of 100 to 300. Of the 41 runs that ended, 38 held.
+Fourteen others were stopped to free the machine, with no verdict: the three of clocks, the four of recuts, `hubs`, `stuck-payments`, `deck`, `four-shards`, `five-replicas`, `fronts` and `tiers-overload`.
+`tls` and the two of `courtesy` did not start; the one log that was read lacked Python's `hpack`. A second start of `tls` and `four-shards` found their folders in use. The rest were not begun.
 
 | Run | Findings | Cause, from reading the record and the code |
 | --- | --- | --- |
