@@ -29,7 +29,7 @@ impl Emitter<'_> {
         (statements, self.answer_of(end))
     }
 
-    fn answer_of(&mut self, end: &End) -> TokenStream {
+    pub fn answer_of(&mut self, end: &End) -> TokenStream {
         match end {
             End::Reply { status, body, .. } => {
                 let (status, body) = (number(usize::from(*status)), self.body_of_reply(body));
@@ -55,18 +55,8 @@ impl Emitter<'_> {
     /// Statements, or for a `Once` the expression for its workflow's answer.
     fn operation(&mut self, operation: &Operation) -> TokenStream {
         match operation.action {
-            Action::Let { name, value } => {
-                let (value, name) = (self.owned(value), self.bind(name, Kind::Place));
-                quote!(let #name = #value;)
-            }
-            Action::Narrow { pattern, value } => {
-                let (matched, arm) = (self.owned(value), self.diverted(operation));
-                let pattern = self.pattern(&value.ty, pattern, Kind::Place);
-                quote!(let #pattern = #matched else { #arm };)
-            }
-            Action::If { condition } => {
-                let (condition, arm) = (self.owned(condition), self.diverted(operation));
-                quote!(if #condition { #arm })
+            Action::Let { .. } | Action::Narrow { .. } | Action::If { .. } => {
+                self.pure(&operation.action, |this| this.diverted(operation))
             }
             Action::Merge(merge) => self.merge(operation, merge),
             Action::Read { read, name, until } => self.read(operation, read, name, until),
@@ -84,6 +74,26 @@ impl Emitter<'_> {
                 quote!(flow::early(&cx, #step, #answer?).await;)
             }
             Action::Settle { verdict, ref holds } => self.settle(operation, verdict, holds),
+        }
+    }
+
+    /// The statement of a pure step. `arm` writes those that turn an event from the main line.
+    pub fn pure(&mut self, action: &Action, arm: impl FnOnce(&mut Self) -> TokenStream) -> TokenStream {
+        match *action {
+            Action::Let { name, value } => {
+                let (value, name) = (self.owned(value), self.bind(name, Kind::Place));
+                quote!(let #name = #value;)
+            }
+            Action::Narrow { pattern, value } => {
+                let (matched, arm) = (self.owned(value), arm(self));
+                let pattern = self.pattern(&value.ty, pattern, Kind::Place);
+                quote!(let #pattern = #matched else { #arm };)
+            }
+            Action::If { condition } => {
+                let (condition, arm) = (self.owned(condition), arm(self));
+                quote!(if #condition { #arm })
+            }
+            _ => unreachable!("this is called for a pure step"),
         }
     }
 
@@ -145,14 +155,14 @@ impl Emitter<'_> {
 
 /// The statement that tells the runtime how the passes have rewritten an operation, if they have.
 fn schedule(Operation { rewrites, .. }: &Operation) -> TokenStream {
-    if rewrites.is_empty() {
+    if rewrites.is_empty() || *rewrites == [Pass::CompiledEnds] {
         return TokenStream::new();
     }
     let fields = rewrites.iter().map(|pass| match pass {
         Pass::FenceAtOnce => quote!(fence_at_once),
         Pass::AnswerWithDecision => quote!(answer_with_decision),
         Pass::SkipCommitWait => quote!(skip_commit_wait),
-        Pass::RulesOnDeltas => unreachable!("this pass rewrites no operation"),
+        Pass::RulesOnDeltas | Pass::CompiledEnds => unreachable!("this pass rewrites no workflow"),
     });
     quote!(cx.schedule(Schedule { #(#fields: true,)* ..Schedule::default() });)
 }

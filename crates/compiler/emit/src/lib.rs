@@ -7,6 +7,7 @@
 
 mod constants;
 mod effect;
+mod ends;
 mod expr;
 mod fingerprint;
 mod flow;
@@ -17,6 +18,7 @@ mod old_tags;
 mod openapi;
 mod parts;
 mod print;
+mod projection;
 mod scope;
 mod service;
 mod shared;

@@ -2,7 +2,7 @@
 
 use becalm_ir::{Expr, Lattice, Merge, Outcome, PathPart, StateKind};
 use becalm_plan::{Operation, RuleInput, Watch};
-use proc_macro2::TokenStream;
+use proc_macro2::{Ident, TokenStream};
 use quote::quote;
 
 use crate::Emitter;
@@ -12,7 +12,7 @@ use crate::scope::{Input, Kind};
 
 impl Emitter<'_> {
     pub fn merge(&mut self, operation: &Operation, merge: &Merge) -> TokenStream {
-        let is_retagged = self.may_meet_former_tags(merge);
+        let is_retagged = self.program.may_meet_former_tags(merge);
         let writes = if merge.clauses.is_empty() {
             let write = self.write(merge, is_retagged);
             quote!([#write])
@@ -36,30 +36,21 @@ impl Emitter<'_> {
         quote!(let #name = #writes; #branch)
     }
 
-    /// Whether it matters that formats 20 and 21 may have stored the merge's value as other bytes. A read shows the two forms
-    /// of an element as one, but a seal, a limit and a rule all tell them apart.
-    fn may_meet_former_tags(&self, merge: &Merge) -> bool {
-        let program = self.program;
-        let StateKind::Lattice { lattice, limit, seal_note, .. } = &program.states[merge.state].kind else {
-            return false;
-        };
-        let is_watched = program.rules.iter().any(|rule| rule.state == merge.state);
-        let matters = match merge.path.iter().fold(lattice, Lattice::descend) {
-            Lattice::Set(_) => limit.is_some() || seal_note.is_some() || is_watched,
-            other => matches!(other, Lattice::Max(_)),
-        };
-        matters && program.has_had_other_tags(&merge.value.ty)
-    }
-
     /// One fact for a lattice, or one increment to a bounded counter.
     fn write(&mut self, merge: &Merge, is_retagged: bool) -> TokenStream {
+        self.write_into(None, merge, is_retagged)
+    }
+
+    /// The same. A fact takes the buffers of the `Parsed` with this name, if there is one.
+    pub fn write_into(&mut self, parsed: Option<&Ident>, merge: &Merge, is_retagged: bool) -> TokenStream {
         let key = self.sent(&merge.key.value);
         let identity = merge.identity.as_ref().map(|identity| self.sent(identity));
         let StateKind::Lattice { lattice, .. } = &self.program.states[merge.state].kind else {
             let (amount, state) = (self.sent_owned(&merge.value), &self.globals.states[merge.state]);
             return quote!(#state.increment(#key, #amount, #identity)?);
         };
-        let (mut fact_path, mut lattice) = (quote!(FactPath::at(#key)), lattice);
+        let start = parsed.map_or(quote!(FactPath::at(#key)), |parsed| quote!(FactPath::reusing(#parsed, #key)));
+        let (mut fact_path, mut lattice) = (start, lattice);
         for part in &merge.path {
             fact_path.extend(match part {
                 PathPart::Field(index) => {

@@ -20,12 +20,12 @@ pub fn parameters(request: &Request) -> (Vec<VarId>, Vec<VarId>) {
 }
 
 /// An expression for so many times the ordinary budget.
-fn budget(factor: usize) -> TokenStream {
+pub fn budget(factor: usize) -> TokenStream {
     let factor = (factor > 1).then(|| number(factor)).into_iter();
     quote!(#(#factor *)* becalm_data::budget::EVENT)
 }
 
-impl Emitter<'_> {
+impl<'a> Emitter<'a> {
     /// The top of a role's module, or of the gateway's.
     pub fn header(&mut self, role: Option<RoleId>) -> TokenStream {
         let subject = role.map_or("The gateway".into(), |role| format!("The role `{}`", self.program.roles[role].name));
@@ -46,7 +46,8 @@ impl Emitter<'_> {
     }
 
     pub fn gateway(&mut self) -> TokenStream {
-        let (routes, flows): (Vec<_>, Vec<_>) = self.plan.gateway.iter().map(|it| self.handler(it)).unzip();
+        let (routes, flows): (Vec<_>, Vec<_>) =
+            self.plan.gateway.iter().enumerate().map(|(index, it)| self.handler(index, it)).unzip();
         let (gap, versions) = (self.printer.gap(), &self.earlier);
         quote! {
             #gap
@@ -118,15 +119,22 @@ impl Emitter<'_> {
         }
     }
 
-    /// The request's route, and its flow.
-    fn handler(&mut self, Handler { request, body }: &Handler) -> (TokenStream, TokenStream) {
+    /// The request's route, which has this index; and its flow and its ends.
+    fn handler(
+        &mut self,
+        index: usize,
+        handler @ Handler { request, body }: &Handler<'a>,
+    ) -> (TokenStream, TokenStream) {
         let (in_path, others) = parameters(request);
         let claims = request.claims.iter().map(|(param, _)| param);
-        let params: Vec<_> = claims.chain(&in_path).chain(&others).copied().map(Input::Variable).collect();
+        let variables = Vec::from_iter(claims.chain(&in_path).chain(&others).copied());
+        let params = Vec::from_iter(variables.iter().copied().map(Input::Variable));
         self.hides_fields = self.source.must_hide_fields(request);
         let (function, flow) = self.function_scope(Some(quote!(cx.settings())), |this| {
             this.flow_function(&request.name, request.span, &params, body)
         });
+        let (ends, of_ends) = self.ends(index, handler, &variables).unzip();
+        let ends = option(ends.map(|name| quote!(&#name)));
         self.hides_fields = false;
         let budget = budget(self.program.budget_factor());
         let token = option(request.token.map(|token| self.signed_token(token, request)));
@@ -155,9 +163,10 @@ impl Emitter<'_> {
                 token: #token,
                 durable: #durable,
                 start: |cx, input| flow::start(#budget, self::#function(cx.clone(), #(#args),*)),
+                ends: #ends,
             }
         };
-        (route, flow)
+        (route, quote!(#flow #of_ends))
     }
 
     fn signed_token(&mut self, token: TokenId, request: &Request) -> TokenStream {

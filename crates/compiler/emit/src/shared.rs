@@ -72,6 +72,7 @@ impl<'a> Emitter<'a> {
                     budget_factor: #budget_factor,
                     global_seals: &[#(#global_seals),*],
                     values_read: |request| becalm_data::values_read(gateway::ROUTES, request),
+                    admit: |settings, at, request, params| becalm_data::admit(gateway::ROUTES, settings, at, request, params),
                     source: #text,
                     steps: &[#(#steps),*],
                 },

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Program, State, StateKind, Type};
+use crate::{Lattice, Merge, Program, State, StateKind, Type};
 
 /// The positions of the fields and variants that lead to a record. No edit changes them.
 type Place = Vec<usize>;
@@ -36,6 +36,20 @@ impl Program {
         let mut fields = Fields::default();
         fields.add(self, ty, Vec::new());
         !fields.shared.is_disjoint(&fields.declared)
+    }
+
+    /// Whether it matters that formats 20 and 21 may have stored the merge's value as other bytes. A read shows the two forms
+    /// of an element as one, but a seal, a limit and a rule all tell them apart.
+    pub fn may_meet_former_tags(&self, merge: &Merge) -> bool {
+        let StateKind::Lattice { lattice, limit, seal_note, .. } = &self.states[merge.state].kind else {
+            return false;
+        };
+        let is_watched = self.rules.iter().any(|rule| rule.state == merge.state);
+        let matters = match merge.path.iter().fold(lattice, Lattice::descend) {
+            Lattice::Set(_) => limit.is_some() || seal_note.is_some() || is_watched,
+            other => matches!(other, Lattice::Max(_)),
+        };
+        matters && self.has_had_other_tags(&merge.value.ty)
     }
 
     pub fn may_have_old_tags(&self, state: &State) -> bool {

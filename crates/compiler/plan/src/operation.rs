@@ -26,7 +26,7 @@ pub struct Operation<'a> {
     /// The messages, which are all in flight together. A pure operation has none.
     pub messages: Vec<Message>,
     pub arms: Vec<Arm<'a>>,
-    /// The passes that have changed the operation. Emitted code hands them to the runtime as a `Schedule`.
+    /// The passes that have changed the operation. A workflow's code hands them to the runtime as a `Schedule`.
     pub rewrites: Vec<Pass>,
     /// For a call, what others the workflow might make instead.
     pub other_calls: OtherCalls,

@@ -195,7 +195,7 @@ impl Value for bool {
 }
 
 /// The first and last bytes that are a whole `Int`.
-const ZERO: u8 = 0x08;
+pub(crate) const ZERO: u8 = 0x08;
 const LAST_SMALL: u8 = 0xF7;
 
 impl Value for i64 {

@@ -14,11 +14,17 @@ pub(crate) fn write_string(utf8: &[u8], out: &mut Vec<u8>) {
 
 #[inline]
 pub(crate) fn is_plain(utf8: &[u8]) -> bool {
-    find(utf8, |word| below(word, b' ') | equal(word, b'"') | equal(word, b'\\')).is_none()
+    first_escaped(utf8).is_none()
+}
+
+/// The place of the first byte that a string may not have as it is.
+#[inline]
+pub(crate) fn first_escaped(bytes: &[u8]) -> Option<usize> {
+    find(bytes, |word| below(word, b' ') | equal(word, b'"') | equal(word, b'\\'))
 }
 
 #[cold]
-fn write_escaped(utf8: &[u8], out: &mut Vec<u8>) {
+pub(crate) fn write_escaped(utf8: &[u8], out: &mut Vec<u8>) {
     for &byte in utf8 {
         match byte {
             b'"' | b'\\' => out.extend([b'\\', byte]),

@@ -15,7 +15,7 @@
 //! (`resolve` keeps them apart). Facts are kept in the order of their
 //! paths, which is the order of the values, so reading them back is one pass with no sorting.
 
-use becalm_node::{Bytes, Fact, Facts, RuleInput};
+use becalm_node::{Bytes, Fact, Facts, FactsRef, Parsed, RuleInput};
 
 use crate::former_tags::Reader;
 use crate::optional::Tags;
@@ -33,6 +33,8 @@ pub struct FactPath {
     /// The key and then the path, so that one allocation serves for both.
     bytes: Vec<u8>,
     key_length: usize,
+    /// The buffer for the fact.
+    spare: Facts,
 }
 
 /// A write to one key of a lattice. It holds at most one fact.
@@ -43,9 +45,16 @@ pub struct Write {
 
 impl FactPath {
     pub fn at(key: &impl Value) -> FactPath {
-        let mut bytes = Vec::with_capacity(160);
+        FactPath::reusing(&mut Parsed { key: Bytes(Vec::with_capacity(160)), facts: Facts::default() }, key)
+    }
+
+    /// Like [`FactPath::at`], in the buffers of an earlier write.
+    #[inline]
+    pub fn reusing(earlier: &mut Parsed, key: &impl Value) -> FactPath {
+        let Parsed { key: Bytes(mut bytes), facts: spare } = std::mem::take(earlier);
+        bytes.clear();
         key.encode(&mut bytes);
-        FactPath { key_length: bytes.len(), bytes }
+        FactPath { key_length: bytes.len(), bytes, spare }
     }
 
     #[inline]
@@ -89,7 +98,7 @@ impl FactPath {
     }
 
     fn finish(mut self, path_end: usize) -> Write {
-        let facts = Facts::one(&self.bytes[self.key_length..path_end], &self.bytes[path_end..]);
+        let facts = self.spare.replaced_by_one(&self.bytes[self.key_length..path_end], &self.bytes[path_end..]);
         self.bytes.truncate(self.key_length);
         Write { key: Bytes(self.bytes), facts }
     }
@@ -125,10 +134,10 @@ pub struct FactReader<'a, 'i> {
 
 impl<'a> FactReader<'a, '_> {
     pub fn read<T>(facts: &Facts, read: impl FnOnce(&mut FactReader) -> T) -> T {
-        Self::read_with(Reader::Hiding, facts, read)
+        Self::read_with(Reader::Hiding, facts.view(), read)
     }
 
-    pub(crate) fn read_with<T>(reader: Reader, facts: &Facts, read: impl FnOnce(&mut FactReader) -> T) -> T {
+    pub(crate) fn read_with<T>(reader: Reader, facts: FactsRef, read: impl FnOnce(&mut FactReader) -> T) -> T {
         let mut rest = facts.iter();
         read(&mut FactReader { next: rest.next(), rest: &mut rest, prefix: Some(&[]), reader })
     }

@@ -7,6 +7,7 @@
 pub mod budget;
 mod collections;
 pub mod encoding;
+pub mod ends;
 pub mod flow;
 mod former_tags;
 mod gist;
@@ -16,6 +17,7 @@ pub mod lattice;
 mod macros;
 pub mod optional;
 mod parse;
+pub mod projection;
 mod route;
 mod rule;
 mod scan;
@@ -36,7 +38,7 @@ pub use lattice::{FactPath, FactReader, Write};
 #[doc(hidden)]
 pub use macros::is_empty;
 pub use parse::parse_json;
-pub use route::{Route, Segment, route, values_read};
+pub use route::{Route, Segment, admit, route, values_read};
 pub use rule::Rounds;
 pub use service::{Answer, Form, Headers, NewerAnswers, Service, parse_response, parse_status};
 pub use shape::Shape;

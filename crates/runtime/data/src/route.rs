@@ -5,7 +5,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use becalm_node::{Cx, Flow, MAX_BODY, Reply, Request, Routed};
+use becalm_node::{Cx, Ends, Flow, MAX_BODY, Reply, Request, Routed, Settings, Time};
 use constant_time_eq::constant_time_eq;
 use percent_encoding::percent_decode_str;
 
@@ -31,6 +31,7 @@ pub struct Route {
     pub durable: bool,
     /// Is given the token's claims, the path's parameters and then the fields.
     pub start: fn(Cx, &mut Decoder) -> Flow,
+    pub ends: Option<&'static Ends>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "routes are constants, and are never moved")]
@@ -45,24 +46,24 @@ pub fn route(routes: &[Route], cx: Cx, request: &Request) -> Result<Routed, Repl
     let Some(route) = find(routes, request.method, path) else {
         return Err(problem(404, "not_found", b"No route has this method and path. /openapi.json lists them all."));
     };
-    if route.bearer.is_some_and(|setting| !authorized(request.authorization, &cx.settings()[setting])) {
-        return Err(problem(401, "unauthorized", b"This route needs the right token in `Authorization: Bearer`."));
-    }
     let mut params = Vec::with_capacity(request.target.len() + request.body.map_or(0, <[u8]>::len) + 16);
-    if let Some(Err(detail)) = route.token.map(|token| token.admit(&cx, request.authorization, &mut params)) {
-        return Err(problem(401, "unauthorized", detail.as_bytes()));
-    }
-    let Some(body) = request.body else {
-        return Err(problem(413, "too_large", format!("The body must be at most {MAX_BODY} bytes.").as_bytes()));
-    };
+    route.judge(cx.settings(), cx.arrived(), request, [path, query], &mut params)?;
+    Ok(Routed { name: route.name, flow: route.flow(cx, &params), durable: route.durable })
+}
 
-    let parsed = route.parse_path(path, &mut params).and_then(|()| route.parse_fields(query, body, &mut params));
-    parsed.map_err(|detail| problem(400, "invalid", detail.as_bytes()))?;
-    Ok(Routed {
-        name: route.name,
-        flow: (route.start)(cx, &mut Decoder::of_transcoded(&params)),
-        durable: route.durable,
-    })
+/// The [`AdmitFn`](becalm_node::AdmitFn) of these routes.
+pub fn admit(
+    routes: &[Route],
+    settings: &Settings,
+    arrived: Time,
+    request: &Request,
+    params: &mut Vec<u8>,
+) -> Option<Result<&'static Ends, Reply>> {
+    let (path, query) = split_before(request.target, b'?');
+    let route = find(routes, request.method, path)?;
+    let ends = route.ends?;
+    params.clear();
+    Some(route.judge(settings, arrived, request, [path, query], params).map(|()| ends))
 }
 
 /// The route of a request. Fixed segments may be percent-encoded, which is so rare that it is only tried second.
@@ -135,6 +136,33 @@ fn next_segment(path: &str) -> Option<(&str, &str)> {
 }
 
 impl Route {
+    /// The flow of a request that was judged to have these parameters.
+    pub fn flow(&self, cx: Cx, params: &[u8]) -> Flow {
+        (self.start)(cx, &mut Decoder::of_transcoded(params))
+    }
+
+    /// Appends the parameters of a request that fits this route, or refuses it.
+    fn judge(
+        &self,
+        settings: &Settings,
+        arrived: Time,
+        request: &Request,
+        [path, query]: [&str; 2],
+        params: &mut Vec<u8>,
+    ) -> Result<(), Reply> {
+        if self.bearer.is_some_and(|setting| !authorized(request.authorization, &settings[setting])) {
+            return Err(problem(401, "unauthorized", b"This route needs the right token in `Authorization: Bearer`."));
+        }
+        if let Some(Err(detail)) = self.token.map(|it| it.admit(settings, arrived, request.authorization, params)) {
+            return Err(problem(401, "unauthorized", detail.as_bytes()));
+        }
+        let Some(body) = request.body else {
+            return Err(problem(413, "too_large", format!("The body must be at most {MAX_BODY} bytes.").as_bytes()));
+        };
+        let parsed = self.parse_path(path, params).and_then(|()| self.parse_fields(query, body, params));
+        parsed.map_err(|detail| problem(400, "invalid", detail.as_bytes()))
+    }
+
     fn fits(&self, path: &str, is_same: impl Fn(&str, &str) -> bool) -> bool {
         if path == "/" || self.path.is_empty() {
             return path == "/" && self.path.is_empty();

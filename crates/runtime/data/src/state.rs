@@ -3,7 +3,7 @@
 use std::marker::PhantomData;
 use std::rc::Rc;
 
-use becalm_node::{Bytes, Cx, Derived, Facts, Increment, Op, Outcome, StepId, TableId};
+use becalm_node::{Bytes, Cx, Derived, Facts, FactsRef, Increment, Op, Outcome, StepId, TableId};
 
 use crate::flow::perform;
 use crate::former_tags::Reader;
@@ -62,7 +62,13 @@ impl<K: Value, V: Value> Lattice<K, V> {
     }
 
     fn value_in(&self, cx: &Cx, facts: &Facts) -> V {
-        FactReader::read_with(self.reader.in_flow(cx), facts, self.read)
+        FactReader::read_with(self.reader.in_flow(cx), facts.view(), self.read)
+    }
+
+    /// The value as a request sees it, for a compiled end.
+    pub fn shown(&self, facts: FactsRef) -> V {
+        becalm_node::count_work(facts.bytes().len());
+        FactReader::read_with(self.reader, facts, self.read)
     }
 
     /// Decodes the note of a sealed key.
@@ -110,7 +116,7 @@ impl<K: Value, V: Value> Lattice<K, V> {
         V: 'static,
     {
         let (read, reader) = (self.read, self.reader.in_flow(cx));
-        cx.reduce_with(Rc::new(move |facts| FactReader::read_with(reader, facts, read).to_bytes()));
+        cx.reduce_with(Rc::new(move |facts| FactReader::read_with(reader, facts.view(), read).to_bytes()));
         match perform(cx, step, Op::Read { table: self.table, keys: encoded(keys), may_give_up }).await {
             Outcome::Facts(facts) => zip(keys, facts.iter().map(|facts| self.value_in(cx, facts))),
             Outcome::Reduced(reduced) => zip(keys, reduced.iter().map(|key| V::from_bytes(&key.value))),

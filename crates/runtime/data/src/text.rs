@@ -90,6 +90,12 @@ fn first_special(bytes: &[u8]) -> Option<usize> {
     find(bytes, |word| below(word, ESCAPE + 1))
 }
 
+/// The length of the text that these bytes begin with, unless its encoding has an escape.
+#[inline]
+pub(crate) fn plain_length(encoded: &[u8]) -> Option<usize> {
+    first_special(encoded).filter(|&length| encoded[length] == END)
+}
+
 #[inline]
 pub(crate) fn encode_text(utf8: &[u8], out: &mut Vec<u8>) {
     if first_special(utf8).is_none() {
@@ -121,9 +127,9 @@ impl Value for Text {
 
     #[inline]
     fn decode(input: &mut Decoder) -> Option<Text> {
-        let text = match first_special(input.rest) {
-            Some(length) if input.rest[length] == END => Text::of(&input.bytes(length + 1)?[..length]),
-            _ => Text::of(&input.unescaped()?),
+        let text = match plain_length(input.rest) {
+            Some(length) => Text::of(&input.bytes(length + 1)?[..length]),
+            None => Text::of(&input.unescaped()?),
         };
         (!input.is_in_doubt || str::from_utf8(text.as_bytes()).is_ok()).then_some(text)
     }

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use becalm_node::{Cx, SECOND, Settings};
+use becalm_node::{SECOND, Settings, Time};
 use becalm_token::{Keys, Verifier};
 
 use crate::Shape;
@@ -31,17 +31,23 @@ impl SignedToken {
     }
 
     /// Appends the encoding of the claims, or says why the request gets 401.
-    pub(crate) fn admit(&self, cx: &Cx, authorization: Option<&[u8]>, out: &mut Vec<u8>) -> Result<(), String> {
-        let terms @ [keys, issuer, audience] = (self.terms)(cx.settings());
+    pub(crate) fn admit(
+        &self,
+        settings: &Settings,
+        arrived: Time,
+        authorization: Option<&[u8]>,
+        out: &mut Vec<u8>,
+    ) -> Result<(), String> {
+        let terms @ [keys, issuer, audience] = (self.terms)(settings);
         VERIFIERS.with_borrow_mut(|verifiers| {
             let index = verifiers.iter().position(|(known, _)| *known == terms).unwrap_or_else(|| {
                 let keys = Keys::read(keys).expect("the host checks each set of keys");
-                verifiers.retain(|([keys, ..], _)| cx.settings().contains(keys));
+                verifiers.retain(|([keys, ..], _)| settings.contains(keys));
                 verifiers.push((terms.map(String::from), Verifier::new(keys, issuer, audience)));
                 verifiers.len() - 1
             });
             let verifier = &mut verifiers[index].1;
-            let claims = verifier.claims(authorization, cx.arrived().0 / SECOND).map_err(|it| it.to_string());
+            let claims = verifier.claims(authorization, arrived.0 / SECOND).map_err(|it| it.to_string());
             let admitted = claims.and_then(|claims| {
                 transcode(&Shape::Record(self.claims), claims.as_bytes(), out)
                     .map_err(|it| format!("In the token, {it}"))

@@ -31,6 +31,7 @@ const OPEN: Route = Route {
     token: None,
     durable: false,
     start: echo::<bool>,
+    ends: None,
 };
 
 static ROUTES: &[Route] = &[

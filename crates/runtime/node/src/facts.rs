@@ -34,9 +34,20 @@ pub type Fact<'a> = (&'a [u8], &'a [u8]);
 
 impl Facts {
     pub fn one(path: &[u8], value: &[u8]) -> Facts {
-        let mut facts = Facts(Vec::with_capacity(path.len() + value.len() + 4));
-        facts.push((path, value));
-        facts
+        Facts::default().replaced_by_one(path, value)
+    }
+
+    /// Like [`Facts::one`], in the buffer of these facts.
+    pub fn replaced_by_one(mut self, path: &[u8], value: &[u8]) -> Facts {
+        self.clear();
+        self.0.reserve_exact(path.len() + value.len() + 4);
+        self.push((path, value));
+        self
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        self.0.clear();
     }
 
     /// The merge of facts in any order.
@@ -103,7 +114,8 @@ impl<'a> FactsRef<'a> {
         Some(FactsRef(bytes))
     }
 
-    pub(crate) fn bytes(self) -> &'a [u8] {
+    #[inline]
+    pub fn bytes(self) -> &'a [u8] {
         self.0
     }
 
@@ -111,6 +123,7 @@ impl<'a> FactsRef<'a> {
         Facts(self.0.to_vec())
     }
 
+    #[inline]
     pub fn iter(self) -> impl Iterator<Item = Fact<'a>> {
         let mut rest = self.0;
         std::iter::from_fn(move || next_fact(&mut rest))
@@ -126,13 +139,19 @@ impl<'a> FactsRef<'a> {
     }
 
     /// The facts whose paths begin with `prefix`.
-    pub(crate) fn under(self, prefix: &[u8]) -> FactsRef<'a> {
-        let skip = |facts: FactsRef, is_skipped: &dyn Fn(&[u8]) -> bool| -> usize {
-            let skipped = facts.singly().take_while(|fact| fact.iter().all(|(path, _)| is_skipped(path)));
-            skipped.map(|fact| fact.0.len()).sum()
-        };
-        let rest = FactsRef(&self.0[skip(self, &|path| path < prefix)..]);
-        FactsRef(&rest.0[..skip(rest, &|path| path.starts_with(prefix))])
+    pub(crate) fn under(mut self, prefix: &[u8]) -> FactsRef<'a> {
+        self.split_off_while(|path| path < prefix);
+        self.split_off_while(|path| path.starts_with(prefix))
+    }
+
+    /// Takes the first facts, for as long as their paths pass the test.
+    #[inline]
+    pub fn split_off_while(&mut self, test: impl Fn(&[u8]) -> bool) -> FactsRef<'a> {
+        let (all, mut rest) = (self.0, self.0);
+        while next_fact(&mut rest).is_some_and(|(path, _)| test(path)) {
+            self.0 = rest;
+        }
+        FactsRef(&all[..all.len() - self.0.len()])
     }
 
     pub fn covers(self, other: FactsRef) -> bool {

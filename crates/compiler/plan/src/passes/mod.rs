@@ -1,11 +1,12 @@
-//! The optimiser. Each pass removes one kind of wait from workflows, or repeated work from rules, and its file says why
-//! that keeps the meaning. The passes do not depend on each other.
+//! The optimiser. Each pass removes one kind of wait from workflows, or work from rules or requests, and its file says
+//! why that keeps the meaning. The passes do not depend on each other.
 //!
 //! A pass on workflows changes only when things are written and awaited. It never changes what the journal says or in
 //! which order, so a build with any set of passes can finish a workflow that a build with another set began. Each
 //! looks at every operation: those on the way to a rejection, as well as those of the main line.
 
 mod answer_with_decision;
+mod compiled_ends;
 mod fence_at_once;
 mod rules_on_deltas;
 mod skip_commit_wait;
@@ -18,10 +19,12 @@ pub enum Pass {
     AnswerWithDecision,
     SkipCommitWait,
     RulesOnDeltas,
+    CompiledEnds,
 }
 
 impl Pass {
-    pub const ALL: [Pass; 4] = [Pass::FenceAtOnce, Pass::AnswerWithDecision, Pass::SkipCommitWait, Pass::RulesOnDeltas];
+    pub const ALL: [Pass; 5] =
+        [Pass::FenceAtOnce, Pass::AnswerWithDecision, Pass::SkipCommitWait, Pass::RulesOnDeltas, Pass::CompiledEnds];
 
     /// The name that `--no-optimise` takes.
     pub fn name(self) -> &'static str {
@@ -30,6 +33,7 @@ impl Pass {
             Pass::AnswerWithDecision => "answer-with-decision",
             Pass::SkipCommitWait => "skip-commit-wait",
             Pass::RulesOnDeltas => "rules-on-deltas",
+            Pass::CompiledEnds => "compiled-ends",
         }
     }
 
@@ -40,6 +44,7 @@ impl Pass {
             Pass::AnswerWithDecision => "the answer is stored with the decision, and needs no commit of its own",
             Pass::SkipCommitWait => "the flow goes on without waiting for counters to hear of the commit",
             Pass::RulesOnDeltas => "the rule runs on the new facts of a field, and not on all of them",
+            Pass::CompiledEnds => "the request is parsed and answered with no flow, unless it leaves its main line",
         }
     }
 
@@ -49,6 +54,7 @@ impl Pass {
             Pass::AnswerWithDecision => self.rewrite_workflows(plan, answer_with_decision::rewrite),
             Pass::SkipCommitWait => self.rewrite_workflows(plan, skip_commit_wait::rewrite),
             Pass::RulesOnDeltas => rules_on_deltas::run(plan),
+            Pass::CompiledEnds => compiled_ends::run(plan),
         }
     }
 

@@ -1,4 +1,4 @@
-//! What a node knows of one version of its program for the sake of the others.
+//! What a node knows of one version of its program, mostly for the sake of the others.
 
 use crate::{Request, RoleId, StepId, TableId};
 
@@ -14,6 +14,8 @@ pub struct Edition {
     pub global_seals: &'static [(TableId, RoleId)],
     /// Where this version finds values in a request's body or query, or `None` if it refuses it for anything but its token.
     pub values_read: fn(&Request) -> Option<Places>,
+    /// Judges the requests that have compiled ends.
+    pub admit: crate::AdmitFn,
     /// The program's text.
     pub source: &'static str,
     /// Each step that the runtime carries out.
@@ -40,6 +42,7 @@ impl Edition {
         budget_factor: 1,
         global_seals: &[],
         values_read: |_| None,
+        admit: |_, _, _, _| None,
         source: "",
         steps: &[],
     };

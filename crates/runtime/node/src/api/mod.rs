@@ -2,6 +2,7 @@
 
 mod coroutine;
 mod edition;
+mod ends;
 mod host;
 mod last_read;
 mod latency;
@@ -20,6 +21,7 @@ mod work;
 
 pub use coroutine::*;
 pub use edition::*;
+pub use ends::*;
 pub use host::*;
 pub(crate) use last_read::{LastRead, Seen};
 pub use latency::*;
