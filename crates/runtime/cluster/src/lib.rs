@@ -77,6 +77,7 @@ mod text_file;
 mod tiers;
 mod usable;
 mod validate;
+mod web_origin;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -113,6 +114,7 @@ pub use storage::{ANCHOR_BYTES, LOCK_FILE, Storage};
 pub use text_file::read_text;
 pub use tiers::{ALL_ROLES, Tier, has_role, node_stem};
 pub use usable::{Endpoint, token};
+pub use web_origin::WebOrigin;
 
 /// The longest that a node drains for after SIGTERM. Clients have a third of it to send their last requests, which then
 /// take 10 s at most.
@@ -210,6 +212,12 @@ pub struct Cluster {
     /// load balancer that ends TLS, on a network that you trust. There is no gain to measure. See `journal/clear-text.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clear_text: Option<bool>,
+    /// The origins whose web pages may call the service. If there are any, other pages are refused.
+    ///
+    /// It lets a page do without a proxy. It is empty by default, because only the operator knows which sites to trust.
+    /// List them when browsers are to be clients. There is no gain to measure. See `journal/origins.md`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub allow_origins: Vec<WebOrigin>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub settings: BTreeMap<String, SettingValue>,
     #[serde(rename = "machine")]

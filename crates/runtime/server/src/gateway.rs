@@ -6,6 +6,7 @@ use becalm_node::{Input, Node, Reply, Request, RequestId, Time};
 use mio::Registry;
 
 use crate::setup::NodeSetup;
+use becalm_net::http::origins::Origins;
 use becalm_net::http::{Limits, Response, Server, WORK_PER_ITERATION};
 use becalm_net::net::Source;
 
@@ -44,6 +45,7 @@ impl Gateway {
             work_per_iteration: WORK_PER_ITERATION,
         };
         let mut server = Server::listen(address, limits, registry, Source::Gateway)?;
+        server = server.open_to(Origins::new(&setup.cluster.allow_origins));
         if let Some(https) = &setup.cluster.https {
             server = server.with_tls(https).context("cannot serve clients over TLS, as `[https]` asks")?;
         }

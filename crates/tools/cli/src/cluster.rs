@@ -2,7 +2,7 @@
 
 use crate::load::{Source, load, load_leniently};
 use crate::up::count;
-use crate::{https, settings, shape};
+use crate::{https, origins, settings, shape};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use becalm_cluster::{Cluster, Placement, Secrets, SettingValue, Size, default_groups};
 use becalm_ir::Program;
@@ -49,6 +49,8 @@ pub struct Args {
     trust_network: bool,
     #[command(flatten)]
     https: https::Args,
+    #[command(flatten)]
+    origins: origins::Args,
     #[command(flatten)]
     ports: PortArgs,
     /// The cluster file to write
@@ -171,6 +173,7 @@ pub fn run(args: Args) -> Result<()> {
         trust_network: args.trust_network,
         https: args.https.checked()?,
         clear_text: Some(args.https.clear_text),
+        allow_origins: args.origins.allowed.clone(),
         settings: all_settings(&args, &loaded.program)?,
         machines: parse_machines(&list.with_context(|| format!("cannot read {}", args.machines.display()))?)?,
         nodes: Vec::new(),

@@ -28,6 +28,7 @@ mod metrics;
 mod new;
 mod old_tags;
 mod optimise;
+mod origins;
 mod prepare;
 mod reconcile;
 mod recover_secrets;

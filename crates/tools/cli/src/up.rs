@@ -1,7 +1,7 @@
 //! `becalm up`: builds a program, and runs a whole cluster of it on this machine.
 
 use crate::load::load_sparing;
-use crate::{build, https, settings, shape, versions};
+use crate::{build, https, origins, settings, shape, versions};
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::Size;
 use becalm_launch::restored::served_in_place_of;
@@ -24,6 +24,8 @@ pub struct Args {
     first_port: Option<u16>,
     #[command(flatten)]
     https: https::Args,
+    #[command(flatten)]
+    origins: origins::Args,
     #[command(flatten)]
     settings: settings::Args,
     /// The number of nodes of a role, of roles that are to share them (`ROLE+ROLE`), of `gateway` or of `hub` [default: as before, or to suit the cores]
@@ -50,7 +52,21 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { build, listen, host, first_port, https, settings, nodes, shape, memory, quiet_seconds, moved, restored }: Args,
+    Args {
+        build,
+        listen,
+        host,
+        first_port,
+        https,
+        origins,
+        settings,
+        nodes,
+        shape,
+        memory,
+        quiet_seconds,
+        moved,
+        restored,
+    }: Args,
 ) -> Result<()> {
     let loaded = load_sparing(&build.path, |it| has_served(&build.dir(it), &it.source.text))?;
     let loaded = build.numbered(loaded)?;
@@ -68,6 +84,7 @@ pub fn run(
         endpoints: Endpoints { host, first_port },
         https,
         clear_text,
+        allow_origins: origins.allowed,
         settings,
         sources,
         serve,

@@ -184,6 +184,34 @@ fn a_gateway_that_wants_tls_of_haproxy_does_not_make_a_clients_request_invalid()
 }
 
 #[test]
+#[ignore = "needs HAProxy; `.ci/run` runs it"]
+fn a_listed_page_can_read_haproxys_own_errors() {
+    for (listed, allowed) in [("'https://a.example', 'http://[::1]:8000'", "http://[::1]:8000"), ("'*'", "*")] {
+        let site = Site::new();
+        site.write("cluster.toml", &format!("allow_origins = [{listed}]\n{}", site.read("cluster.toml")));
+        let (haproxy, unready) = site.serve();
+        let ask = |line: &str| haproxy.ask(&format!("{line} HTTP/1.1\r\norigin: http://[::1]:8000"));
+        let is_readable = |head: &str| {
+            let values = head.lines().filter_map(|line| line.strip_prefix("access-control-allow-origin: "));
+            values.eq([allowed])
+        };
+        let lost = ask("GET /hang-up");
+        assert!(lost.problem() == Some((504, "unknown".into())) && is_readable(&lost.head), "{}", lost.head);
+
+        *unready.lock().unwrap() = site.cluster.machines.iter().map(|machine| machine.name.clone()).collect();
+        await_that(|| haproxy.get("/rows/7/widths").status == 503);
+        let (refused, preflight) = (ask("GET /rows/7/widths"), ask("OPTIONS /rows/7/widths"));
+        assert!(refused.status == 503 && is_readable(&refused.head), "{}", refused.head);
+        assert!(refused.head.contains("access-control-expose-headers: retry-after"), "{}", refused.head);
+        assert!(preflight.status == 200 && is_readable(&preflight.head), "{}", preflight.head);
+        assert!(preflight.head.contains("access-control-allow-headers: authorization"), "{}", preflight.head);
+        let other = haproxy.ask("GET /rows/7/widths HTTP/1.1\r\norigin: https://a.example.net");
+        assert_eq!(other.head.contains("access-control"), allowed == "*");
+        assert!(!haproxy.get("/rows/7/widths").head.contains("access-control"));
+    }
+}
+
+#[test]
 fn a_configuration_must_have_tls_just_if_the_gateways_do() {
     let site = Site::new();
     site.becalm("balancer", "").unwrap();

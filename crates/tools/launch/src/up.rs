@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::guards::Consents;
 use becalm_cluster::{
-    Cluster, Fronts, Https, LOCK_FILE, Node, Placement, SECRETS_FILE, Secrets, SettingValue, Size, Storage,
+    Cluster, Fronts, Https, LOCK_FILE, Node, Placement, SECRETS_FILE, Secrets, SettingValue, Size, Storage, WebOrigin,
 };
 use becalm_emit::Source;
 use becalm_operate::admin::{Admin, TIMEOUT};
@@ -54,6 +54,8 @@ pub struct Options {
     pub endpoints: Endpoints,
     pub https: Option<Https>,
     pub clear_text: bool,
+    /// If this is empty, the folder's own list stays.
+    pub allow_origins: Vec<WebOrigin>,
     pub settings: Values,
     /// Where each of the `settings` came from.
     pub sources: BTreeMap<String, becalm_cluster::SettingValue>,
@@ -289,7 +291,10 @@ fn without_nodes(program: &str, sizes: &Sizes, before: Option<Cluster>, options:
     if let Some(asked) = options.groups.filter(|&asked| asked != cluster.groups()) {
         bail!("this folder has the data of {} groups a shard, and not {asked}: use another --dir", cluster.groups());
     }
-    let Cluster { name, restore, drill, old_nodes, version, groups, memory, https, quiet_seconds, .. } = cluster;
+    let Cluster {
+        name, restore, drill, old_nodes, version, groups, memory, https, quiet_seconds, allow_origins, ..
+    } = cluster;
+    let allow_origins = if options.allow_origins.is_empty() { allow_origins } else { options.allow_origins.clone() };
     // A certificate stays, since forgetting the option must not make a port take clear text from everyone.
     let https = options.https.clone().or(https);
     https.as_ref().map(Https::load).transpose().context("cannot use the `[https]` of this folder's cluster.toml")?;
@@ -304,6 +309,7 @@ fn without_nodes(program: &str, sizes: &Sizes, before: Option<Cluster>, options:
         groups,
         https,
         clear_text,
+        allow_origins,
         quiet_seconds,
         memory,
         serve,
@@ -451,6 +457,9 @@ impl Running {
         println!("  nodes: {}; see {}", roles.join(", "), dir.join(LISTING_FILE).display());
         if let Some(https) = &self.cluster.https {
             println!("  HTTPS: on the same ports, with {}; other machines must use it", https.certificate.display());
+        }
+        if let origins @ [_, ..] = &self.cluster.allow_origins[..] {
+            println!("  web pages: of {}", Vec::from_iter(origins.iter().map(WebOrigin::as_str)).join(", "));
         }
         self.settings.generated().for_each(|name| println!("  {name}: in {}", dir.join(secret_file(name)).display()));
         if let remembered @ [_, ..] = &self.settings.remembered()[..] {

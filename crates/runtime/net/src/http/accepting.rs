@@ -176,7 +176,13 @@ impl Server {
         let Ok(mut socket) = Socket::new(stream, registry, self.source.token(connection_id)) else { return };
         socket.assume_readable();
         let socket = Transport::new(socket, self.tls.clone());
-        self.connections.insert(Connection::new(now, socket, key, over_limit, Parser::new(self.own_name.clone())));
+        self.connections.insert(Connection::new(
+            now,
+            socket,
+            key,
+            over_limit,
+            Parser::new(self.own_name.clone(), self.origins),
+        ));
         self.enqueue(arrived, connection_id);
     }
 

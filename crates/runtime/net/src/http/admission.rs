@@ -147,7 +147,7 @@ impl Server {
             let (response, reported) = metered(|| handler(caller, request));
             work += 1 + reported / REPORTED_PER_UNIT;
             if response.is_none() {
-                self.requests.remember(caller.id, Origin { connection_id, stream: None });
+                self.requests.remember(caller.id, Origin { connection_id, stream: None, page: caller.page });
             }
             response
         });

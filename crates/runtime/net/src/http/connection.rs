@@ -7,6 +7,7 @@ use becalm_node::{MILLISECOND, Micros, RequestId, SECOND, Time};
 use super::eviction::blame;
 use super::http2::{self, Http2, PREFACE_START, StreamId};
 use super::ids::ConnectionKey;
+use super::origins::Page;
 use super::parse::{Parsed, Parser, ResponseMode};
 use super::response::UnsentBody;
 use super::transport::Transport;
@@ -109,7 +110,14 @@ pub struct Connection {
 impl Connection {
     pub fn new(now: Time, socket: Transport, key: ConnectionKey, over_limit: bool, parser: Parser) -> Connection {
         Connection {
-            caller: Caller { id: 0, late: over_limit, waited: 0, privacy: socket.privacy, has_a_bad_host: false },
+            caller: Caller {
+                id: 0,
+                late: over_limit,
+                waited: 0,
+                privacy: socket.privacy,
+                has_a_bad_host: false,
+                page: Page::Absent,
+            },
             socket,
             http2: None,
             key,
@@ -345,9 +353,9 @@ impl Connection {
         // What follows a malformed head or chunk is a body, which a proxy has passed on unexamined.
         let is_first = !self.answered && self.parser.held() == 0;
         let begins_http2 = is_first && rest.starts_with(PREFACE_START) && !self.parser.is_closed_to_pages();
-        let parsed = self
-            .parser
-            .parse(&mut rest, |request, has_a_bad_host| handler(Caller { has_a_bad_host, ..caller }, request));
+        let parsed = self.parser.parse(&mut rest, |request, (has_a_bad_host, page)| {
+            handler(Caller { has_a_bad_host, page, ..caller }, request)
+        });
         self.input = rest.to_vec();
 
         let (mode, response) = match parsed {
@@ -356,11 +364,12 @@ impl Connection {
             }
             // The preface of HTTP/2 is designed to be malformed in HTTP/1.
             Parsed::Malformed(_) if begins_http2 => {
-                self.http2 = Some(Box::new(Http2::new(now, std::mem::take(&mut self.input))));
+                let http2 = self.http2.insert(Box::new(Http2::new(now, std::mem::take(&mut self.input))));
+                http2.streams_mut().origins = self.parser.origins;
                 self.enter(now, State::Idle);
                 return Ok(());
             }
-            Parsed::Malformed(response) => (ResponseMode::LAST, Some(response)),
+            Parsed::Malformed(response) => (ResponseMode::LAST, Some(self.parser.origins.refusal_of_head(response))),
             Parsed::Unfinished { expects_continue } => {
                 self.enter(now, State::Receiving);
                 return if expects_continue { self.socket.write(b"HTTP/1.1 100 Continue\r\n\r\n") } else { Ok(()) };

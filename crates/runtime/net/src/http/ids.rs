@@ -9,6 +9,7 @@ use becalm_node::RequestId;
 use foldhash::fast::RandomState;
 
 use super::http2::StreamId;
+use super::origins::Page;
 
 /// Names a connection in a queue, where it may be closed while it waits.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,6 +26,7 @@ pub struct Origin {
     pub connection_id: usize,
     /// `None` over HTTP/1.1.
     pub stream: Option<StreamId>,
+    pub page: Page,
 }
 
 /// Numbers the requests, and remembers the origin of each that the handler will answer later.

@@ -15,6 +15,7 @@ mod http2;
 mod ids;
 mod long_answer;
 mod multiplexing;
+pub mod origins;
 pub mod parse;
 mod prefetching;
 mod response;
@@ -43,6 +44,7 @@ use connection::{Buffers, Connection};
 use eviction::Eviction;
 use ids::{ConnectionKey, Origin, Requests};
 use long_answer::LongAnswer;
+use origins::{Origins, Page};
 pub use response::Response;
 use transport::Offer;
 pub use transport::{Privacy, configure as configure_tls};
@@ -81,6 +83,7 @@ pub struct Caller {
     pub privacy: Privacy,
     /// The request's `Host` is invalid, or is missing though HTTP/1.1 requires it. Its connection can still be used.
     pub has_a_bad_host: bool,
+    page: Page,
 }
 
 /// Answers at once, or returns `None` and calls [`Server::respond`] later, which it must do even if the client has gone.
@@ -92,6 +95,7 @@ pub struct Server {
     pub limits: Limits,
     /// This machine's name, which is set only if requests from web pages are refused. See `browsers`.
     own_name: Option<Rc<str>>,
+    origins: Origins,
     tls: Option<Offer>,
     /// When connections are next accepted. `Time::MAX` means that the listener's backlog is empty.
     next_accept: Time,
@@ -135,6 +139,7 @@ impl Server {
             source,
             limits,
             own_name: None,
+            origins: Origins::default(),
             tls: None,
             next_accept: Time::MAX,
             backlog_since: Time::MAX,
@@ -164,6 +169,11 @@ impl Server {
     /// Refuses whatever a web page may have sent. `own_name` is the machine's address in the cluster file.
     pub fn closed_to_pages(self, own_name: &str) -> Server {
         Server { own_name: Some(own_name.into()), ..self }
+    }
+
+    /// Lets the web pages of these origins read its answers. If there are any, it refuses other pages.
+    pub fn open_to(self, origins: Origins) -> Server {
+        Server { origins, ..self }
     }
 
     /// Speaks TLS to every client on another machine, and to any on this one that asks for it.
@@ -208,7 +218,13 @@ impl Server {
         self.queue_arrivals(now);
         self.accept_newcomers(now, is_behind, registry);
         self.read_frames(now);
-        self.serve_queues(now, handler);
+        if self.origins.is_empty() {
+            self.serve_queues(now, handler);
+        } else {
+            self.serve_queues(now, &mut |caller @ Caller { page, .. }, request| {
+                page.own_answer(request.method).or_else(|| Some(Response { page, ..handler(caller, request)? }))
+            });
+        }
         self.limit_backlog(now, registry);
         self.keep_within_memory(now);
     }
@@ -219,12 +235,12 @@ impl Server {
         &mut self,
         now: Time,
         id: RequestId,
-        Origin { connection_id, stream }: Origin,
+        Origin { connection_id, stream, page }: Origin,
         response: Response,
         is_spared: bool,
     ) -> Option<ConnectionKey> {
         let connection = self.connections.get_mut(connection_id)?;
-        let key = connection.key;
+        let (key, response) = (connection.key, Response { page, ..response });
         if let Some(stream) = stream {
             let is_awaited = connection.http2.as_mut()?.streams_mut().respond(now, stream, id, response, is_spared);
             self.flush_later(connection_id);

@@ -11,6 +11,7 @@ use super::admission::{REPORTED_PER_UNIT, WORK_PER_ITERATION, Work, next_turn};
 use super::connection::Connection;
 use super::http2::StreamId;
 use super::ids::{ConnectionKey, Origin};
+use super::origins::Page;
 use super::{Caller, Handler, Server};
 
 /// The streams that are refused in one iteration, on top of its other work. It is as many as one iteration can read. If
@@ -110,11 +111,13 @@ impl Server {
         };
         let (late, waited, privacy) = (expired || *over_limit, now.since(since), socket.privacy);
         let mut serve = |stream: StreamId| {
-            let caller = Caller { id: self.requests.new_id(), late, waited, privacy, has_a_bad_host: false };
+            let caller =
+                Caller { id: self.requests.new_id(), late, waited, privacy, has_a_bad_host: false, page: Page::Absent };
             http2.streams_mut().serve(now, stream, caller, &mut |caller, request| {
                 let response = handler(caller, request);
                 if response.is_none() {
-                    self.requests.remember(caller.id, Origin { connection_id, stream: Some(stream) });
+                    self.requests
+                        .remember(caller.id, Origin { connection_id, stream: Some(stream), page: caller.page });
                 }
                 response
             })

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use becalm_node::{MAX_BODY, Request};
 use httparse::Status;
 
+use super::origins::{Origins, Page};
 use super::{Response, browsers};
 
 pub const MAX_HEAD: usize = 16 << 10;
@@ -39,6 +40,7 @@ pub struct Parser {
     partial: Option<Box<Partial>>,
     /// This machine's name, which is set only if requests from web pages are refused. See `browsers`.
     own_name: Option<Rc<str>>,
+    pub(super) origins: Origins,
 }
 
 /// A request whose body did not come with its head.
@@ -48,6 +50,7 @@ struct Partial {
     authorization: Option<Vec<u8>>,
     mode: ResponseMode,
     has_a_bad_host: bool,
+    page: Page,
     body: Vec<u8>,
     next: Next,
 }
@@ -66,6 +69,7 @@ struct Head<'a> {
     request: Request<'a>,
     mode: ResponseMode,
     has_a_bad_host: bool,
+    page: Page,
     next: Next,
     expects_continue: bool,
 }
@@ -77,8 +81,8 @@ fn invalid(detail: &str) -> Malformed {
 }
 
 impl Parser {
-    pub fn new(own_name: Option<Rc<str>>) -> Parser {
-        Parser { partial: None, own_name }
+    pub fn new(own_name: Option<Rc<str>>, origins: Origins) -> Parser {
+        Parser { partial: None, own_name, origins }
     }
 
     /// Whether requests from web pages are refused, which only this parser knows how to do.
@@ -87,8 +91,8 @@ impl Parser {
     }
 
     /// Takes what it can from the front of `input`, up to the end of one request, which it passes to `handle`,
-    /// with whether it [has a bad host](super::Caller::has_a_bad_host).
-    pub fn parse<T>(&mut self, input: &mut &[u8], handle: impl FnOnce(Request, bool) -> T) -> Parsed<T> {
+    /// with whether it [has a bad host](super::Caller::has_a_bad_host) and the page that sent it.
+    pub fn parse<T>(&mut self, input: &mut &[u8], handle: impl FnOnce(Request, (bool, Page)) -> T) -> Parsed<T> {
         self.try_parse(input, handle).unwrap_or_else(Parsed::Malformed)
     }
 
@@ -102,12 +106,12 @@ impl Parser {
     fn try_parse<T>(
         &mut self,
         input: &mut &[u8],
-        handle: impl FnOnce(Request, bool) -> T,
+        handle: impl FnOnce(Request, (bool, Page)) -> T,
     ) -> Result<Parsed<T>, Malformed> {
         let (mut partial, expects_continue) = match self.partial.take() {
             Some(partial) => (partial, false),
             None => {
-                let Some(head) = take_head(input, self.own_name.as_deref())? else {
+                let Some(head) = take_head(input, self.own_name.as_deref(), self.origins)? else {
                     return Ok(Parsed::Unfinished { expects_continue: false });
                 };
                 // Nearly always the body is already here, and nothing is copied.
@@ -117,7 +121,7 @@ impl Parser {
                     let body = input.split_off(..length as usize);
                     return Ok(Parsed::Request(
                         head.mode,
-                        handle(Request { body, ..head.request }, head.has_a_bad_host),
+                        handle(Request { body, ..head.request }, (head.has_a_bad_host, head.page)),
                     ));
                 }
                 (Box::new(Partial::new(&head)), head.expects_continue)
@@ -132,11 +136,15 @@ impl Parser {
         let request = Request { method, target, authorization: authorization.as_deref(), body };
         // The rest of a body that is too large may take long, or never come, so no request can follow it.
         let mode = ResponseMode { close: mode.close || body.is_none(), ..*mode };
-        Ok(Parsed::Request(mode, handle(request, partial.has_a_bad_host)))
+        Ok(Parsed::Request(mode, handle(request, (partial.has_a_bad_host, partial.page))))
     }
 }
 
-fn take_head<'a>(input: &mut &'a [u8], own_name: Option<&str>) -> Result<Option<Head<'a>>, Malformed> {
+fn take_head<'a>(
+    input: &mut &'a [u8],
+    own_name: Option<&str>,
+    origins: Origins,
+) -> Result<Option<Head<'a>>, Malformed> {
     let mut headers = [const { MaybeUninit::uninit() }; MAX_HEADERS];
     let mut head = httparse::Request::new(&mut []);
     match head.parse_with_uninit_headers(&input[..input.len().min(MAX_HEAD)], &mut headers) {
@@ -153,7 +161,7 @@ fn take_head<'a>(input: &mut &'a [u8], own_name: Option<&str>) -> Result<Option<
         let detail = "Send no Origin, and call this machine by its IP address or as the cluster file does.";
         return Err(Response::problem(403, "forbidden", detail));
     }
-    interpret(&head).map(Some)
+    interpret(&head, origins).map(Some)
 }
 
 /// Whether an LF has no CR before it. The loop has no early exit, so that the compiler can vectorize it.
@@ -166,9 +174,9 @@ fn bare_line_feed() -> Malformed {
     invalid("Lines must end with CR LF.")
 }
 
-fn interpret<'a>(head: &httparse::Request<'_, 'a>) -> Result<Head<'a>, Malformed> {
+fn interpret<'a>(head: &httparse::Request<'_, 'a>, origins: Origins) -> Result<Head<'a>, Malformed> {
     let (method, old) = (head.method.unwrap_or_default(), head.version == Some(0));
-    let (mut authorization, mut host, mut framing) = (None, None, None);
+    let (mut authorization, mut host, mut framing, mut page) = (None, None, None, Page::Absent);
     let (mut close, mut keep_alive, mut expects_continue) = (false, false, false);
     for &httparse::Header { name, value } in head.headers.iter() {
         let is = |known: &str| name.eq_ignore_ascii_case(known);
@@ -193,12 +201,15 @@ fn interpret<'a>(head: &httparse::Request<'_, 'a>) -> Result<Head<'a>, Malformed
             keep_alive |= has(b"keep-alive");
         } else if is("expect") {
             expects_continue |= !old && items(value).any(|it| it.eq_ignore_ascii_case(b"100-continue"));
+        } else if is("origin") {
+            page = origins.page_after(page, value);
         }
     }
     Ok(Head {
         request: Request { method, target: origin_form(head.path.unwrap_or_default())?, authorization, body: None },
         mode: ResponseMode { close: close || (old && !keep_alive), old, head_only: method == "HEAD" },
         has_a_bad_host: !host.map_or(old, is_a_host),
+        page,
         next: framing.unwrap_or(Next::Bytes(0)),
         expects_continue,
     })
@@ -251,6 +262,7 @@ impl Partial {
             authorization: head.request.authorization.map(Vec::from),
             mode: head.mode,
             has_a_bad_host: head.has_a_bad_host,
+            page: head.page,
             body: Vec::new(),
             next: head.next,
         }

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use http::StatusCode;
 
 use super::date;
+use super::origins::Page;
 use super::parse::ResponseMode;
 
 /// Without this a shared cache may keep a response (RFC 9111, 4.2.2), and then serve a read that lacks an acknowledged write.
@@ -17,6 +18,7 @@ pub struct Response<'a> {
     pub body: Cow<'a, [u8]>,
     /// The name and value of one more header.
     pub header: Option<(&'static str, String)>,
+    pub page: Page,
 }
 
 /// A body that its client has not made room for. It is kept whole, and sent in pieces.
@@ -52,7 +54,7 @@ impl<'a> Response<'a> {
     /// Unless the status is 2xx, `body` is a problem document.
     pub fn json(status: u16, body: impl Into<Cow<'a, [u8]>>) -> Response<'a> {
         let content_type = if (200..300).contains(&status) { "application/json" } else { "application/problem+json" };
-        Response { status, content_type, body: body.into(), header: None }
+        Response { status, content_type, body: body.into(), header: None, page: Page::Absent }
     }
 
     pub fn text(body: String) -> Response<'a> {
@@ -61,6 +63,7 @@ impl<'a> Response<'a> {
             content_type: "text/plain; version=0.0.4",
             body: body.into_bytes().into(),
             header: None,
+            page: Page::Absent,
         }
     }
 
@@ -118,6 +121,7 @@ impl<'a> Response<'a> {
         if let Some((name, value)) = &self.header {
             put(&[name, ": ", value, "\r\n"]);
         }
+        self.page.headers().for_each(|(name, value)| put(&[name, ": ", value, "\r\n"]));
         if mode.close {
             put(&["Connection: close\r\n"]);
         } else if mode.old {

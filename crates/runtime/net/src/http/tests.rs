@@ -11,6 +11,7 @@ mod interop;
 mod long_answers;
 mod memory;
 mod neighbours;
+mod origins;
 mod random;
 #[cfg(target_os = "linux")]
 mod surges;
@@ -362,7 +363,10 @@ fn what_a_proxy_might_read_differently_is_refused() {
 fn a_port_for_tools_is_closed_to_web_pages() {
     let admits = |header: &str| {
         let wire = format!("GET /metrics HTTP/1.1\r\n{header}\r\n\r\n");
-        matches!(Parser::new(Some("m1.example".into())).parse(&mut wire.as_bytes(), |_, _| ()), Parsed::Request(..))
+        matches!(
+            Parser::new(Some("m1.example".into()), Origins::default()).parse(&mut wire.as_bytes(), |_, _| ()),
+            Parsed::Request(..)
+        )
     };
     for header in ["Host: 10.0.0.1:7001", "Host: [::1]:7001", "Host: localhost", "Host: M1.example:7001", "A: b"] {
         assert!(admits(header), "{header}");

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use becalm_interpret::{Answer, HttpRequest, MAX_BODY_BYTES};
 use becalm_ir::Op;
+use becalm_net::http::origins::{Origins, Page};
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Bytes, Incoming};
 use hyper::http::request::Parts;
@@ -21,11 +22,11 @@ const TIMEOUT: Duration = Duration::from_millis(1900);
 const TIMEOUT_WITH_ONCE: Duration = Duration::from_millis(9500);
 const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 
-pub async fn serve(listener: TcpListener, events: &'static Events, openapi: &'static Value) -> ! {
+pub async fn serve(listener: TcpListener, events: &'static Events, openapi: &'static Value, origins: Origins) -> ! {
     loop {
         match listener.accept().await {
             Ok((stream, _)) => {
-                let service = service_fn(move |request| respond(events, openapi, request));
+                let service = service_fn(move |request| respond(events, openapi, origins, request));
                 tokio::spawn(http1::Builder::new().half_close(true).serve_connection(TokioIo::new(stream), service));
             }
             // Out of file descriptors, most likely, which passes.
@@ -37,6 +38,7 @@ pub async fn serve(listener: TcpListener, events: &'static Events, openapi: &'st
 async fn respond(
     events: &'static Events,
     openapi: &Value,
+    origins: Origins,
     request: Request<Incoming>,
 ) -> hyper::Result<Response<Full<Bytes>>> {
     let (head, body) = request.into_parts();
@@ -47,6 +49,14 @@ async fn respond(
         authorization: head.headers.get("authorization").and_then(|value| str::from_utf8(value.as_bytes()).ok()),
         body: &read_body(body).await?,
     };
+    let page =
+        head.headers.get_all("origin").iter().fold(Page::Absent, |page, it| origins.page_after(page, it.as_bytes()));
+    if let Some(own) = page.own_answer(http.method) {
+        let response = begin(own.status, own.page);
+        let response =
+            if own.body.is_empty() { response } else { response.header("content-type", "application/problem+json") };
+        return Ok(response.body(Full::from(own.body)).expect("the status and headers are well formed"));
+    }
     let answer = match events.route(http) {
         _ if !is_unambiguous(&head) => {
             Answer::problem(400, "invalid", "Send one valid Host header, and at most one Authorization.")
@@ -66,12 +76,17 @@ async fn respond(
             }
         }
     };
-    // A shared cache would otherwise serve reads that lack acknowledged writes.
-    let response = Response::builder().status(answer.status).header("cache-control", "no-store");
+    let response = begin(answer.status, page);
     let response = answer.headers().iter().fold(response, |response, (name, value)| response.header(*name, *value));
     let response = if http.body.len() > MAX_BODY_BYTES { response.header("connection", "close") } else { response };
     let body = if answer.has_content() { answer.body.to_string() } else { String::new() };
     Ok(response.body(Full::from(body)).expect("the status and headers are well formed"))
+}
+
+fn begin(status: u16, page: Page) -> hyper::http::response::Builder {
+    // A shared cache would otherwise serve reads that lack acknowledged writes.
+    let response = Response::builder().status(status).header("cache-control", "no-store");
+    page.headers().fold(response, |response, (name, value)| response.header(name, value))
 }
 
 fn is_unambiguous(head: &Parts) -> bool {

@@ -10,10 +10,11 @@ use std::path::PathBuf;
 
 use anyhow::Context as _;
 use becalm_interpret::Context;
+use becalm_net::http::origins::Origins;
 use tokio::net::TcpListener;
 
 use crate::load::load;
-use crate::settings;
+use crate::{origins, settings};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,6 +23,8 @@ pub struct Args {
     /// Where to serve HTTP; port 0 picks a free one
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:8080")]
     listen: SocketAddr,
+    #[command(flatten)]
+    origins: origins::Args,
     #[command(flatten)]
     settings: settings::Args,
 }
@@ -39,6 +42,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
         println!("listening on http://{}", listener.local_addr()?);
         tokio::spawn(events.work_in_background());
-        http::serve(listener, events, openapi).await
+        http::serve(listener, events, openapi, Origins::new(&args.origins.allowed)).await
     })
 }

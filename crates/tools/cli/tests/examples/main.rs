@@ -6,6 +6,7 @@ mod added_roles;
 mod admin_tls;
 #[cfg(target_os = "linux")]
 mod backups;
+mod browser;
 mod chat;
 mod checked_files;
 mod clear_text;
@@ -45,6 +46,7 @@ mod monitoring;
 mod on_the_path;
 #[cfg(target_os = "linux")]
 mod operations;
+mod origins;
 mod poll;
 mod reach;
 mod real_services;
@@ -66,6 +68,7 @@ mod settings;
 mod several_keys;
 #[cfg(target_os = "linux")]
 mod starting;
+mod storefront;
 #[cfg(target_os = "linux")]
 mod surroundings;
 #[cfg(target_os = "linux")]

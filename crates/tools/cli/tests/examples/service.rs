@@ -23,8 +23,12 @@ pub fn example(name: &str) -> PathBuf {
 impl Service {
     /// Under the reference interpreter.
     pub fn run(name: &str, settings: &[String]) -> Service {
+        Service::run_with(name, settings, &[])
+    }
+
+    pub fn run_with(name: &str, settings: &[String], options: &[&str]) -> Service {
         let mut command = Command::new(env!("CARGO_BIN_EXE_becalm"));
-        command.arg("run").arg(example(name)).args(["--listen", "127.0.0.1:0"]);
+        command.arg("run").arg(example(name)).args(["--listen", "127.0.0.1:0"]).args(options);
         let mut process = give_settings(&mut command, settings).stdout(Stdio::piped()).spawn().unwrap();
         let mut line = String::new();
         BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
@@ -46,7 +50,7 @@ impl Service {
         Service::up_with(name, settings, &["--combine", "--groups=3"])
     }
 
-    fn up_with(name: &str, settings: &[String], options: &[&str]) -> Service {
+    pub fn up_with(name: &str, settings: &[String], options: &[&str]) -> Service {
         let dir = tempfile::tempdir().unwrap();
         let cluster = Cluster::up_with(&example(name), dir.path(), settings, options);
         Service { address: cluster.address, _server: Box::new((cluster, dir)) }

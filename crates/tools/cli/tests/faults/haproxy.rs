@@ -32,10 +32,13 @@ impl Haproxy {
     }
 
     pub fn get(&self, target: &str) -> Response {
+        self.ask(&format!("GET {target} HTTP/1.1"))
+    }
+
+    /// `head` is a request's first line, and any headers of its own.
+    pub fn ask(&self, head: &str) -> Response {
         let (mut stream, mut text) = (TcpStream::connect(self.address).unwrap(), String::new());
-        stream
-            .write_all(format!("GET {target} HTTP/1.1\r\nhost: site\r\nconnection: close\r\n\r\n").as_bytes())
-            .unwrap();
+        stream.write_all(format!("{head}\r\nhost: site\r\nconnection: close\r\n\r\n").as_bytes()).unwrap();
         stream.read_to_string(&mut text).unwrap();
         let (head, body) = text.split_once("\r\n\r\n").expect("a response");
         Response { status: head[9..12].parse().unwrap(), head: head.into(), body: body.into() }

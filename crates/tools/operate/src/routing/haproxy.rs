@@ -78,7 +78,7 @@ impl RoutingMap {
     }
 
     fn rules(&self) -> Vec<String> {
-        let (mut rules, mut keys) = (Vec::new(), Vec::new());
+        let (mut rules, mut keys) = (super::origins::rules(&self.allow_origins), Vec::new());
         let is_divided =
             |&tier: &u16| self.tiers[usize::from(tier)].iter().any(|it| it.gateways.len() < self.gateways.len());
         for route in &self.routes {

@@ -3,6 +3,7 @@
 //! `docs/operations/balancer.md` documents its JSON, so fields may be added, and none may change.
 
 pub mod haproxy;
+mod origins;
 
 use anyhow::Result;
 use becalm_cluster::Cluster;
@@ -19,6 +20,7 @@ pub struct RoutingMap {
     pub hash_seed: String,
     pub partitions: usize,
     pub https: bool,
+    pub allow_origins: Vec<becalm_cluster::WebOrigin>,
     pub gateways: Vec<Gateway>,
     /// No request fits two.
     pub routes: Vec<Route>,
@@ -88,6 +90,7 @@ impl RoutingMap {
             hash_seed: cluster.load_secrets()?.hash_seed.to_string(),
             partitions: PARTITIONS,
             https: cluster.https.is_some(),
+            allow_origins: cluster.allow_origins.clone(),
             gateways: gateways.collect(),
             routes: program.requests.iter().map(|request| Route::of(program, request, layout)).collect(),
             tiers,

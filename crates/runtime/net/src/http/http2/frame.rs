@@ -108,6 +108,16 @@ impl Output {
         self.frame(HEADERS, flags | END_HEADERS, stream, &[]);
         self.bytes.extend(std::mem::take(&mut self.owes_table_size).then_some(hpack::NO_TABLE));
         fields.into_iter().for_each(|(name, value)| hpack::encode(name, value, &mut self.bytes));
+        self.set_length(start);
+    }
+
+    /// Adds any fields at all to the last frame, which is one of headers, and begins at `start`.
+    pub fn add_headers<'a>(&mut self, start: usize, fields: impl Iterator<Item = (&'a str, &'a str)>) {
+        fields.for_each(|(name, value)| hpack::encode_literally(name, value, &mut self.bytes));
+        self.set_length(start);
+    }
+
+    fn set_length(&mut self, start: usize) {
         let length = (self.bytes.len() - start - HEADER_LENGTH) as u32;
         self.bytes[start..][..3].copy_from_slice(&length.to_be_bytes()[1..]);
     }

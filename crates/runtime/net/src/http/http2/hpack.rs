@@ -201,6 +201,22 @@ pub fn encode(name: &str, value: &str, out: &mut Vec<u8>) {
     out.extend_from_slice(value.as_bytes());
 }
 
+/// Appends a field with any name, and a value of any length.
+pub fn encode_literally(name: &str, value: &str, out: &mut Vec<u8>) {
+    out.push(0);
+    for text in [name, value] {
+        out.push(text.len().min(0x7f) as u8);
+        if let Some(mut rest) = text.len().checked_sub(0x7f) {
+            while rest >= 0x80 {
+                out.push(rest as u8 | 0x80);
+                rest >>= 7;
+            }
+            out.push(rest as u8);
+        }
+        out.extend_from_slice(text.as_bytes());
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -222,6 +238,16 @@ mod tests {
         assert_eq!(decode(decoder, first).unwrap(), format!(":status=302;{common}"));
         assert_eq!(decode(decoder, "4883640effc1c0bf").unwrap(), format!(":status=307;{common}"));
         assert_eq!((decoder.size, decoder.table.len()), (222, 4));
+    }
+
+    #[test]
+    fn a_literal_field_of_any_length_is_decoded_again() {
+        for value in (0..400).map(|length| "v".repeat(length)) {
+            let (mut block, mut fields) = (Vec::new(), Vec::new());
+            encode_literally("name", &value, &mut block);
+            Decoder::new().decode(&block, |name, value| fields.push([name, value].concat())).unwrap();
+            assert_eq!(fields, [format!("name{value}").into_bytes()]);
+        }
     }
 
     /// Another implementation has encoded this value, which has every byte in order.

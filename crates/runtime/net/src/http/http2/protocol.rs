@@ -188,7 +188,7 @@ impl Protocol {
         block: &[u8],
         news: &mut News,
     ) -> Result<(), ErrorCode> {
-        let mut fields = Fields::default();
+        let mut fields = Fields::new(self.streams.origins);
         self.decoded +=
             self.decoder.decode(block, |name, value| fields.add(name, value)).ok_or(ErrorCode::Compression)?;
         if self.forget_oversized(stream) {

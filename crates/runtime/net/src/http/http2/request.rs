@@ -8,6 +8,7 @@ use std::mem::replace;
 use becalm_node::{MAX_BODY, Request};
 
 use crate::http::Response;
+use crate::http::origins::{Origins, Page};
 use crate::http::parse::{MAX_HEAD, MAX_HEADERS, number};
 
 /// These belong to one hop of HTTP/1.1, and mean nothing in HTTP/2.
@@ -23,6 +24,7 @@ pub struct Incoming {
     received: u64,
     content_length: Option<u64>,
     pub expects_continue: bool,
+    pub page: Page,
     /// Why the request will be refused once it is complete. Some clients do not listen before then.
     pub refusal: Option<Refusal>,
     /// The bytes of the stream's window that the client has spent, and has not been given back.
@@ -49,9 +51,14 @@ pub struct Fields {
     has_ordinary: bool,
     has_host: bool,
     is_malformed: bool,
+    origins: Origins,
 }
 
 impl Fields {
+    pub fn new(origins: Origins) -> Fields {
+        Fields { origins, ..Fields::default() }
+    }
+
     pub fn add(&mut self, name: &[u8], value: &[u8]) {
         let (size, headers) = match name {
             b":method" | b":path" | b":scheme" => (name.len() + value.len() + ": \r\n".len(), 0),
@@ -123,6 +130,7 @@ impl Fields {
                 self.is_malformed |= request.content_length.replace(length).is_some_and(|earlier| earlier != length);
             }
             b"expect" => request.expects_continue = value.eq_ignore_ascii_case(b"100-continue"),
+            b"origin" => request.page = self.origins.page_after(request.page, value),
             b"te" => self.is_malformed |= !value.eq_ignore_ascii_case(b"trailers"),
             _ => {}
         }

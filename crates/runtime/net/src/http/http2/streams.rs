@@ -9,6 +9,7 @@ use super::frame::{DATA, DEFAULT_WINDOW, END_STREAM, ErrorCode, MAX_31_BITS, MAX
 use super::request::{Fields, Incoming};
 use super::table::{Stage, Stream, Table};
 use crate::http::eviction::blame;
+use crate::http::origins::{Origins, Page};
 use crate::http::response::UnsentBody;
 use crate::http::{Caller, Handler, Response, date};
 
@@ -22,6 +23,7 @@ pub struct Streams {
     pub output: Output,
     /// How many bytes of bodies the client has room for, over all streams.
     pub window: i64,
+    pub origins: Origins,
 }
 
 /// What a connection's turn has brought.
@@ -41,7 +43,7 @@ impl Streams {
     pub fn new() -> Streams {
         let mut table = Table::default();
         table.set_initial_window(DEFAULT_WINDOW);
-        Streams { table, output: Output::default(), window: DEFAULT_WINDOW.into() }
+        Streams { table, output: Output::default(), window: DEFAULT_WINDOW.into(), origins: Origins::default() }
     }
 
     /// Begins a stream whose head reached the machine at `arrived`.
@@ -77,7 +79,8 @@ impl Streams {
     pub fn complete(&mut self, arrived: Time, id: StreamId, news: &mut News) {
         let Some(Stream { stage: Stage::Receiving(request), credit, .. }) = self.table.take(id) else { return };
         if let Some(refusal) = request.refusal {
-            self.send(arrived, id, credit, refusal.response(), request.wants_head_only(), false);
+            let response = self.origins.refusal_of_head(refusal.response());
+            self.send(arrived, id, credit, response, request.wants_head_only(), false);
         } else if !request.has_right_length() && !request.is_too_large() {
             self.output.reset(id, ErrorCode::Protocol);
         } else {
@@ -103,7 +106,7 @@ impl Streams {
         let queued = self.table.take_if(id, |stage| matches!(stage, Stage::Queued(_)));
         let Some(Stream { stage: Stage::Queued(request), credit, .. }) = queued else { return false };
         let head_only = request.wants_head_only();
-        match handler(caller, request.as_request()) {
+        match handler(Caller { page: request.page, ..caller }, request.as_request()) {
             Some(response) => self.send(now, id, credit, response, head_only, false),
             None => {
                 self.table.put(id, Stream { since: now, stage: Stage::Handling { id: caller.id, head_only }, credit })
@@ -190,7 +193,11 @@ impl Streams {
     fn send(&mut self, now: Time, id: StreamId, mut credit: i64, response: Response, head_only: bool, is_spared: bool) {
         let body = if response.has_body() && !head_only { &response.body[..] } else { &[] };
         let (flags, mut digits) = (if body.is_empty() { END_STREAM } else { 0 }, [itoa::Buffer::new(); 2]);
+        let start = self.output.bytes.len();
         date::with(|date| self.output.headers(id, flags, response.fields(&mut digits).chain([("date", date)])));
+        if response.page != Page::Absent {
+            self.output.add_headers(start, response.page.headers());
+        }
         // Nearly always nothing is waiting and the body is one frame, so it is never kept.
         let has_turn = self.table.first_sendable().is_none();
         let sent = if has_turn { self.write_frame(id, &mut credit, body) } else { 0 };
