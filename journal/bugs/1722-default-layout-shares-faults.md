@@ -21,5 +21,5 @@ Machines with `cores=N` still share their nodes unless `--separate` is given, si
 A new cluster of `up` with no option takes about a quarter more CPU for each request, by [the earlier runs](../tiers.md#what-it-gains-by-itself). That was not measured again.
 Its nodes are named `cart-1` and so on, where they were `cart-checkout-stock-1`.
 
-## Still open
-`machines_whose_cores_are_given_…`, in the same file of tests, is expected to fail.
+## Closed
+New clusters have [two tiers](../two-tiers.md) on machines too, and `machines_whose_cores_are_given_…` passes.

@@ -68,7 +68,7 @@ class Rig:
             self.write(name, secrets[name] if isinstance(secrets, dict) else f"the-{name}")
             flags += f" --set-file {name}={name}"
         self.must(
-            f"cluster v1/p.calm --machines machines --nodes gateway={gateways} --memory {memory} --trust-network --first-port {PORT} --http-port {PORT + 80}{flags}"
+            f"cluster v1/p.calm --machines machines --separate --nodes gateway={gateways} --memory {memory} --trust-network --first-port {PORT} --http-port {PORT + 80}{flags}"
         )
         self.nodes = re.findall(r'\[\[node\]\]\nname = "([^"]+)"', self.read("cluster.toml"))
 

@@ -195,6 +195,7 @@ class Fleet:
             "cluster",
             "v1/pads.calm",
             *self.listing(machines),
+            "--separate",
             "--memory",
             "128MiB",
             "--trust-network",

@@ -57,6 +57,11 @@ impl Tier {
         Ok(Tier { name: names.join("+").to_lowercase(), replicas: replicas[0] })
     }
 
+    /// Whether it has several roles.
+    pub fn is_shared(&self) -> bool {
+        self.name.contains('+')
+    }
+
     pub fn has_role(&self, role: &str) -> bool {
         has_role(&self.name, role)
     }

@@ -8,6 +8,9 @@
 //! its interval to as little as a quarter, while that leaves it idle a quarter of the time. Waiting for a core counts as
 //! being busy, so on a machine with none to spare the interval grows again. In a shard of several groups every replica leads,
 //! so all would pay for that. Such a shard is there to carry more, and keeps the whole interval.
+//!
+//! A replica with no groups meets a request only once or twice, so a longer interval costs it little time. It stretches
+//! its interval to as much as twice the usual, but only as it runs short of CPU. See `journal/two-tiers.md`.
 
 use becalm_node::{MILLISECOND, Micros, Time};
 
@@ -18,6 +21,9 @@ const QUIET: u64 = 500;
 const BUSY: u64 = 1500;
 /// Each packet or request counts for this many bytes beyond its length, so that many small ones also make the node busy.
 const OVERHEAD: usize = 100;
+/// Between these percentages of the time that it is busy, an interval that may stretch grows to twice its length.
+const STRETCHES_FROM: u64 = 35;
+const STRETCHED_AT: u64 = 55;
 
 /// What one iteration has taken in.
 #[derive(Clone, Copy, Default)]
@@ -42,6 +48,7 @@ impl Intake {
 
 pub struct BatchInterval {
     longest: Micros,
+    may_stretch: bool,
     period: Micros,
     window: Window,
 }
@@ -55,9 +62,11 @@ struct Window {
 }
 
 impl BatchInterval {
-    pub fn new(longest_ms: Option<u8>) -> BatchInterval {
+    /// An interval that the cluster file sets never stretches.
+    pub fn new(longest_ms: Option<u8>, has_only_lattices: bool) -> BatchInterval {
         let longest = Micros::from(longest_ms.unwrap_or(1)) * MILLISECOND;
-        BatchInterval { longest, period: 0, window: Window::default() }
+        let may_stretch = has_only_lattices && longest_ms.is_none();
+        BatchInterval { longest, may_stretch, period: 0, window: Window::default() }
     }
 
     pub fn current(&self) -> Micros {
@@ -81,6 +90,9 @@ impl BatchInterval {
             self.period = self.longest * (rate - QUIET) / (BUSY - QUIET);
             if leads {
                 self.period = (window.busy / window.iterations * 4 / 3).clamp(self.period / 4, self.period);
+            } else if self.may_stretch {
+                let percent = (100 * window.busy / (now - window.began)).clamp(STRETCHES_FROM, STRETCHED_AT);
+                self.period += self.period * (percent - STRETCHES_FROM) / (STRETCHED_AT - STRETCHES_FROM);
             }
         }
         began + self.period
@@ -93,7 +105,11 @@ mod tests {
 
     /// The interval after 100 ms in which an iteration began every millisecond, took in these packets, and took `busy`.
     fn interval(packets: &[usize], busy: Micros, leads: bool) -> Micros {
-        let (mut batch_interval, mut intake) = (BatchInterval::new(None), Intake::default());
+        interval_of(BatchInterval::new(None, false), packets, busy, leads)
+    }
+
+    fn interval_of(mut batch_interval: BatchInterval, packets: &[usize], busy: Micros, leads: bool) -> Micros {
+        let mut intake = Intake::default();
         packets.iter().for_each(|&length| intake.packet(length));
         for began in (0..100).map(|number| Time(number * MILLISECOND)) {
             batch_interval.next_iteration(began, began + busy, intake, leads);
@@ -106,6 +122,13 @@ mod tests {
         assert_eq!(interval(&[100_000], 100, false), 0);
         assert_eq!(interval(&[1000; 4], 100, false), MILLISECOND);
         assert_eq!(interval(&[10; 20], 100, false), MILLISECOND);
+    }
+
+    #[test]
+    fn only_a_busy_replica_with_no_groups_and_no_set_interval_waits_longer() {
+        let interval = |ms, lattices, busy| interval_of(BatchInterval::new(ms, lattices), &[1000; 4], busy, false);
+        assert_eq!([300, 450, 600].map(|busy| interval(None, true, busy)), [1000, 1500, 2000]);
+        assert_eq!([interval(None, false, 600), interval(Some(1), true, 600)], [1000, 1000]);
     }
 
     #[test]

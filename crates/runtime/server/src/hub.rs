@@ -29,7 +29,7 @@ pub fn run(setup: &NodeSetup) -> Result<Infallible> {
         true => setup.cluster.batch_ms,
         false => u8::try_from(setup.cluster.hub_batch() / becalm_node::MILLISECOND).ok(),
     };
-    let (mut clock, mut batch_interval) = (Clock::new(), BatchInterval::new(longest_ms));
+    let (mut clock, mut batch_interval) = (Clock::new(), BatchInterval::new(longest_ms, false));
     tracing::info!(node = %setup.node().name, role = %setup.node().role, address = %setup.ip, "started");
     loop {
         let (began, before) = (clock.now(), peers.counts().packets_forwarded);

@@ -4,7 +4,7 @@ use crate::load::{Source, load, load_leniently};
 use crate::up::count;
 use crate::{https, origins, settings, shape};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use becalm_cluster::{Cluster, Placement, Secrets, SettingValue, Size, default_groups};
+use becalm_cluster::{Cluster, Secrets, SettingValue, Size, default_groups};
 use becalm_ir::Program;
 use becalm_launch::{CLUSTER_FILE, Values};
 use becalm_operate::place::{Ports, parse_machines, place};
@@ -33,7 +33,7 @@ pub struct Args {
     /// How long a call must have been halted before `becalm resolve` takes an answer for it [default: 300]
     #[arg(long, value_name = "SECONDS")]
     quiet_seconds: Option<std::num::NonZeroU32>,
-    /// How long a busy node gathers input before it acts. Try 3 where packets are expensive [default: 1]
+    /// How long a busy node gathers input before it acts. Try 3 where packets are expensive [default: 1, or up to 2 in a tier with no Raft groups]
     #[arg(long, value_name = "MS")]
     batch_ms: Option<u8>,
     /// How long packets gather on their way to and through hubs, when these are busy [default: 4; with a hub on each machine, an eighth for each other machine]
@@ -180,13 +180,10 @@ pub fn run(args: Args) -> Result<()> {
     };
     let roles: Vec<_> = loaded.program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
     let sized = Vec::from_iter(args.nodes.iter().map(|(name, _)| name.as_str()));
-    let usual = match cluster.machines.iter().any(|machine| machine.cores.is_some()) {
-        true => Placement::unless_given(&sized, args.shape.fronts.as_ref()),
-        false => Placement::Separate,
-    };
-    let tiers = args.shape.placement().unwrap_or(usual).tiers(&roles, &sized)?;
-    cluster.groups.get_or_insert(default_groups(&tiers));
-    place(&mut cluster, &roles, &tiers, &args.nodes, args.shape.fronts.as_ref(), args.ports.chosen())?;
+    let (coordinated, fronts) = (becalm_launch::coordinated_roles(loaded.to_emit()), args.shape.fronts.as_ref());
+    let tiers = args.shape.placement().unwrap_or_default().tiers(&roles, &coordinated, &sized, fronts)?;
+    cluster.groups.get_or_insert(default_groups(&tiers, &coordinated));
+    place(&mut cluster, &roles, &tiers, &args.nodes, fronts, args.ports.chosen())?;
     Secrets::create(&secrets).with_context(|| format!("cannot write {}", secrets.display()))?;
     let written = becalm_cluster::create_durably(&args.out, cluster.to_toml().as_bytes(), 0o666);
     // Nothing has used the secrets, and they would be in the next attempt's way.

@@ -6,12 +6,14 @@ use clap::builder::RangedU64ValueParser;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// Let all roles that keep the same number of replicas share their nodes, and so fail together. It cannot change later [default for machines with `cores=N`, unless --nodes or --fronts names a role]
-    // Storage nodes then take a third less CPU (`journal/tiers.md`). It is off in `up` because a role's requests must outlive a crash
-    // or an overload of another role (`journal/bugs/1722-default-layout-shares-faults.md`). Turn it on where CPU matters more.
+    /// Let all roles that keep the same number of replicas share their nodes, and so fail together. It cannot change later [default: the roles that need no coordination share nodes, and the rest share others]
+    // That saves 3.5 to 5 µs a request over HTTP/1.1 (`journal/two-tiers.md`). It is off because merges must outlive a crash
+    // or an overload of workflows (`journal/bugs/1722-default-layout-shares-faults.md`). Turn it on where CPU matters more.
     #[arg(long, overrides_with = "separate")]
     combine: bool,
-    /// Give each role nodes and a program of its own. It cannot change later [default for `up`, and for machines without `cores=N`]
+    /// Give each role nodes and a program of its own. It cannot change later
+    // No role then fails with another. It is off because each tier has a log, which costs 2 to 3 µs a request
+    // (`journal/two-tiers.md`). Turn it on where one coordinated role must outlive another.
     #[arg(long)]
     separate: bool,
     /// The Raft groups of each shard, from 1 to 8, whose leaders are spread over its nodes. It cannot change later

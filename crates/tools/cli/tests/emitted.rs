@@ -108,7 +108,7 @@ fn each_role_is_built_under_the_name_that_its_nodes_look_for() {
     let roles = roles.map(|role| format!("role {role} by key: Text, replicas 3\n"));
     std::fs::write(dir.path().join("names.calm"), roles.concat()).unwrap();
     std::fs::write(dir.path().join("machines"), "127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n").unwrap();
-    for words in ["build . --dir .", "cluster . --machines machines"] {
+    for words in ["build . --dir .", "cluster . --machines machines --separate"] {
         let mut becalm = Command::new(env!("CARGO_BIN_EXE_becalm"));
         becalm.env("BECALM_CACHE", Path::new(env!("CARGO_TARGET_TMPDIR")).join("cache")).current_dir(&dir);
         assert!(becalm.args(words.split(' ')).status().unwrap().success(), "becalm {words}");

@@ -27,6 +27,9 @@ mod reaper;
 #[cfg(target_os = "linux")]
 #[path = "faults/scaling.rs"]
 mod scaling;
+#[cfg(target_os = "linux")]
+#[path = "faults/two_tiers.rs"]
+mod two_tiers;
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};

@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, bail, ensure};
 use becalm_cluster::{Cluster, Fronts, GATEWAY, HUB, Machine, Node, Placement, Tier, default_groups, node_stem};
+use becalm_emit::Source;
 use becalm_ir::Program;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,7 +31,8 @@ pub struct Sizes {
 
 impl Sizes {
     /// What was asked for; or else what there was `before`; or else what suits the cores that we may use.
-    pub fn choose(program: &Program, options: &Options, before: Option<&Cluster>) -> Result<Sizes> {
+    pub fn choose(source: Source, options: &Options, before: Option<&Cluster>) -> Result<Sizes> {
+        let (program, coordinated) = (source.program, coordinated_roles(source));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut asked: BTreeMap<_, _> =
             options.nodes.iter().map(|(role, count)| (role.to_lowercase(), *count)).collect();
@@ -41,7 +43,9 @@ impl Sizes {
             let role = node.role.to_lowercase();
             bail!("this folder has the data of a program with the role `{role}`: undo the edit, or use another --dir");
         }
-        let (tiers, mut sizes) = (tiers(program, options, before)?, Vec::new());
+        let (tiers, mut sizes) = (tiers(program, &coordinated, options, before)?, Vec::new());
+        let needs_none = |role: &&becalm_ir::Role| !coordinated.contains(&role.name.as_str());
+        let uncoordinated = Vec::from_iter(program.roles.iter().filter(needs_none).map(|role| role.name.as_str()));
         for tier in &tiers {
             let (name, replicas) = (tier.name.clone(), tier.replicas);
             let had = before.map(|cluster| cluster.nodes.iter().filter(|node| tier.includes(&node.role)).count());
@@ -60,7 +64,7 @@ impl Sizes {
                     .count()
             });
             let count = tier.take_count(&mut asked)?.filter(|&count| Some(count) != at_first);
-            let count = count.or(had).unwrap_or(replicas * usual_shards(tier, cores));
+            let count = count.or(had).unwrap_or(replicas * usual_shards(tier, &tiers, &uncoordinated, cores));
             let whole_shards = count > 0 && count.is_multiple_of(replicas);
             ensure!(
                 whole_shards,
@@ -89,7 +93,7 @@ impl Sizes {
             bail!("there is no role `{unknown}`; the roles are {}", roles.join(", "));
         }
         ensure!(sizes.iter().all(|(_, count)| *count <= MAX_NODES), "a role may have at most {MAX_NODES} nodes here");
-        Ok(Sizes { counts: sizes, groups: default_groups(&tiers), fronts })
+        Ok(Sizes { counts: sizes, groups: default_groups(&tiers, &coordinated), fronts })
     }
 
     pub fn count_of(&self, tier: &str) -> usize {
@@ -109,9 +113,20 @@ impl Sizes {
     }
 }
 
-/// A shard of several roles keeps three cores of every eight busy, and one of a single role about half as many.
-fn usual_shards(tier: &Tier, cores: usize) -> usize {
-    if tier.name.contains('+') { ((cores + 4) / 8).max(1) } else { cores.div_ceil(16) }
+/// The names of the roles that need Raft groups.
+pub fn coordinated_roles(source: Source<'_>) -> Vec<&str> {
+    let (plan, roles) = (source.plan(), source.program.roles.iter().enumerate());
+    roles.filter(|&(id, _)| plan.needs_consensus(id)).map(|(_, role)| role.name.as_str()).collect()
+}
+
+/// Where roles share nodes, most requests go to the tier with the `uncoordinated` roles, if the program has any. A shard
+/// of that tier keeps three cores of every eight busy, and any other shard about half as many.
+fn usual_shards(tier: &Tier, tiers: &[Tier], uncoordinated: &[&str], cores: usize) -> usize {
+    let has_most_requests = uncoordinated.is_empty() || uncoordinated.iter().any(|role| tier.has_role(role));
+    match has_most_requests && tiers.iter().any(Tier::is_shared) {
+        true => ((cores + 4) / 8).max(1),
+        false => cores.div_ceil(16),
+    }
 }
 
 /// Gateways take at least half of the CPU, and have every core that no replica needs.
@@ -120,13 +135,20 @@ fn usual_gateways(replicas: usize, cores: usize) -> usize {
 }
 
 /// The tiers that there were before, which nothing may change; or else those that were asked for.
-fn tiers(program: &Program, options: &Options, before: Option<&Cluster>) -> Result<Vec<Tier>> {
+fn tiers(program: &Program, coordinated: &[&str], options: &Options, before: Option<&Cluster>) -> Result<Vec<Tier>> {
     let roles: Vec<_> = program.roles.iter().map(|role| (role.name.as_str(), role.replicas)).collect();
     let sized = Vec::from_iter(options.nodes.iter().map(|(name, _)| name.as_str()));
-    let placement = options.placement.unwrap_or(Placement::Separate);
-    let Some(before) = before else { return Ok(placement.tiers(&roles, &sized)?) };
+    let Some(before) = before else {
+        return Ok(options.placement.unwrap_or_default().tiers(
+            &roles,
+            coordinated,
+            &sized,
+            options.fronts.as_ref(),
+        )?);
+    };
     let roles = before.founding_roles(&roles).to_vec();
-    let asked = placement.tiers(&roles, &sized)?;
+    // Only an option can ask an old folder for a shared tier.
+    let asked = options.placement.unwrap_or(Placement::Separate).tiers(&roles, coordinated, &sized, None)?;
     let had = Tier::all(&roles, before.nodes.iter().map(|node| node.role.as_str()))?;
     if let Some(tier) = asked.iter().find(|tier| !had.iter().any(|it| it.includes(&tier.name))) {
         bail!("this folder has the data of a cluster in which `{}` do not share nodes: use another --dir", tier.name);
@@ -279,11 +301,24 @@ pub fn place(
 mod tests {
     use super::*;
 
+    /// The nodes of each of these tiers, and then the gateways. `desk` alone needs no coordination.
+    fn usual_nodes(names: &[&str], cores: usize) -> Vec<usize> {
+        let tiers = Vec::from_iter(names.iter().map(|&name| Tier { name: name.into(), replicas: 3 }));
+        let mut nodes = Vec::from_iter(tiers.iter().map(|tier| 3 * usual_shards(tier, &tiers, &["Desk"], cores)));
+        nodes.push(usual_gateways(nodes.iter().sum(), cores));
+        nodes
+    }
+
     #[test]
     fn shared_nodes_and_gateways_together_have_one_thread_for_each_core() {
-        let tier = Tier { name: "desk+ledger".into(), replicas: 3 };
-        let nodes = |cores| (3 * usual_shards(&tier, cores), usual_gateways(3 * usual_shards(&tier, cores), cores));
-        assert_eq!([1, 3, 8, 12, 24].map(nodes), [(3, 2), (3, 2), (3, 5), (6, 6), (9, 15)]);
+        let nodes = |cores| usual_nodes(&["desk+ledger"], cores);
+        assert_eq!([1, 3, 8, 12, 24].map(nodes), [[3, 2], [3, 2], [3, 5], [6, 6], [9, 15]]);
+    }
+
+    #[test]
+    fn of_two_tiers_the_uncoordinated_one_gets_more_shards_and_gateways_get_half_of_the_cores() {
+        let nodes = |cores| usual_nodes(&["desk", "ledger+vault"], cores);
+        assert_eq!([2, 8, 16, 32].map(nodes), [[3, 3, 2], [3, 3, 4], [6, 3, 8], [12, 6, 16]]);
     }
 
     #[test]

@@ -43,7 +43,7 @@ pub use examples::{example_names, write_example};
 pub use files::{PRIVATE, private_folder, write_durably};
 pub use in_flight::{assume_in_flight, workflows_in_flight};
 pub use inherited::inherited_workflows;
-pub use layout::Endpoints;
+pub use layout::{Endpoints, coordinated_roles};
 pub use nodes::CLUSTER_FILE;
 pub use settings::{needed_when_carried, new_cluster_name};
 pub use up::{Options, SERVED_FILE, up};

@@ -81,7 +81,7 @@ pub fn up(source: Source, before_it: &crate::Earlier, options: &Options) -> Resu
     let mut before = dir.join(CLUSTER_FILE).exists().then(|| Cluster::load(&dir.join(CLUSTER_FILE))).transpose()?;
     before.iter_mut().for_each(|cluster| cluster.nodes.retain(|node| !node.is_retired));
     let map = before.as_ref().and_then(|cluster| cluster.map.clone());
-    let sizes = Sizes::choose(program, options, before.as_ref())?;
+    let sizes = Sizes::choose(source, options, before.as_ref())?;
     let demo = Demo::load(&options.folder)?;
     let past = Past::recall(dir, before.as_ref(), program, &demo, &options.settings)?;
     let mut cluster = without_nodes(source.name, &sizes, before, options)?;

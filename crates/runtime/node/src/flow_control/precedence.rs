@@ -1,4 +1,4 @@
-//! Which work gives way on a node that several roles share: new workflows do, before requests to lattices.
+//! Which work gives way on a node that coordinated and uncoordinated roles share: new workflows do, before requests to lattices.
 //!
 //! Credits cannot decide this. A workflow gives its credit back once it is admitted, and nearly all of its cost comes
 //! later. So a node that is short of time tells its callers to keep new workflows back, unless these have had no more than

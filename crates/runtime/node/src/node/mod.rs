@@ -270,6 +270,11 @@ impl Node {
         &mut self.env.memory
     }
 
+    /// Whether this node is a replica of a shard that has Raft groups.
+    pub fn has_groups(&self) -> bool {
+        self.env.groups > 0
+    }
+
     /// Whether this node leads its shard's only group.
     pub fn leads_alone(&self) -> bool {
         self.storage_node.as_ref().is_some_and(|it| matches!(&it.members[..], [member] if member.leader.is_some()))

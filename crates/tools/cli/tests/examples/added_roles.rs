@@ -51,7 +51,8 @@ fn use_the_new_roles(client: Client) {
 
 #[test]
 fn up_adds_roles_that_need_groups_in_every_layout() {
-    for layout in [&["--separate"][..], &["--combine"], &["--nodes", "pads+seats=3"], &["--nodes", "notes+pads=3"]] {
+    for layout in [&["--separate"][..], &["--combine"], &["--nodes", "pads+seats=3"], &["--nodes", "notes+pads=3"], &[]]
+    {
         let folder = tempfile::tempdir().unwrap();
         let (path, dir) = (folder.path().join("coupons.calm"), folder.path().join("dir"));
         fs::write(&path, FIRST).unwrap();

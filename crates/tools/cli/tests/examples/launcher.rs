@@ -176,7 +176,7 @@ fn mistakes_are_found_before_the_build() {
         assert!(!output.status.success() && errors.contains(expected) && !errors.contains("Building"), "{errors}");
     };
     check(&["--nodes", "cart=4"], "keeps 3 replicas");
-    check(&["--nodes", "shelf=3"], "the roles are cart, checkout, stock, gateway");
+    check(&["--nodes", "shelf=3"], "the roles are cart, checkout+stock, gateway");
     check(&["--set", "colour=red"], "no setting `colour`");
     check(&["--set", "payments_url=http://127.0.0.1:1"], "--set-file payments_key=");
 }

@@ -78,25 +78,37 @@ fn shared_nodes_keep_their_tiers_their_data_and_their_workflows_through_an_edit(
 }
 
 #[test]
-fn by_default_a_roles_merges_outlive_every_node_of_the_other_roles() {
-    let (folder, dir) = (tempdir().unwrap(), tempdir().unwrap());
-    write_program(folder.path(), PROGRAM);
-    let cluster = Cluster::up(folder.path(), dir.path(), &[]);
-    for node in &cluster.nodes {
-        if ["desk", "tickets"].iter().any(|role| node["role"].as_str().unwrap().contains(role)) {
-            assert!(signal("KILL", &node["pid"]));
+fn unless_roles_are_combined_merges_outlive_every_node_of_the_coordinated_roles() {
+    let layouts = [
+        (&[][..], &["desk+tickets", "gateway", "notes"][..]),
+        (&["--separate"], &["desk", "gateway", "notes", "tickets"]),
+    ];
+    for (options, tiers) in layouts {
+        let (folder, dir) = (tempdir().unwrap(), tempdir().unwrap());
+        write_program(folder.path(), PROGRAM);
+        drop(Cluster::up_with(folder.path(), dir.path(), &[], options));
+        // A folder keeps its layout, with no option.
+        let cluster = Cluster::up(folder.path(), dir.path(), &[]);
+        for node in &cluster.nodes {
+            if ["desk", "tickets"].iter().any(|role| node["role"].as_str().unwrap().contains(role)) {
+                assert!(signal("KILL", &node["pid"]));
+            }
         }
+        Client(cluster.address).ok(r#"POST /notes/ada {"number": 7}"#);
+        assert!(roles(&cluster).iter().eq(tiers), "{:?}", roles(&cluster));
     }
-    Client(cluster.address).ok(r#"POST /notes/ada {"number": 7}"#);
-    assert_eq!(roles(&cluster), BTreeSet::from(["desk", "gateway", "notes", "tickets"]));
 }
 
 #[test]
-fn a_new_cluster_file_keeps_roles_apart_or_has_one_tier_with_a_leader_on_each_node() {
+fn a_new_cluster_file_has_one_two_or_three_tiers_and_a_leader_on_each_shared_node() {
     let folder = tempdir().unwrap();
     write_program(folder.path(), PROGRAM);
     fs::write(folder.path().join("machines"), "127.0.0.1 a\n127.0.0.2 b\n127.0.0.3 c\n").unwrap();
-    for (options, role, groups) in [("shared.toml --combine", "notes+desk+tickets", 3), ("usual.toml", "desk", 1)] {
+    for (options, role, groups) in [
+        ("shared.toml --combine", "notes+desk+tickets", 3),
+        ("usual.toml", "desk+tickets", 3),
+        ("apart.toml --separate", "desk", 1),
+    ] {
         let places = becalm(folder.path(), &format!("cluster . --machines machines --out {options}"));
         assert_eq!(places.matches(&format!("\t{role}\t")).count(), 3, "{places}");
         let file = fs::read_to_string(folder.path().join(options.split(' ').next().unwrap())).unwrap();
@@ -124,10 +136,8 @@ fn a_cluster_file_is_written_and_deployed_with_shared_nodes() {
     assert!(refusal.contains("`desk` is in two tiers"), "{refusal}");
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the roles share their nodes")]
-fn machines_whose_cores_are_given_keep_roles_apart_by_default_too() {
+fn machines_whose_cores_are_given_keep_uncoordinated_roles_apart_by_default_too() {
     let folder = tempdir().unwrap();
     write_program(folder.path(), PROGRAM);
     fs::write(folder.path().join("machines"), "127.0.0.1 a cores=8\n127.0.0.2 b cores=8\n127.0.0.3 c cores=8\n")

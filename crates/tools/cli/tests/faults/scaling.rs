@@ -20,6 +20,11 @@ fn one_shard_grows_to_four_and_shrinks_to_one_in_a_flash_sale() {
 }
 
 #[test]
+fn two_tiers_grow_and_shrink_in_a_flash_sale() {
+    grow_and_shrink(&[crate::two_tiers::SECOND_TIER], FLASH);
+}
+
+#[test]
 fn fronts_that_have_every_role_grow_and_shrink_and_keep_their_ports() {
     grow_and_shrink(&["--combine", "--fronts", "--groups=3"], &format!("{RACING} --outside-fault scaling"));
 }
@@ -159,7 +164,7 @@ fn a_split_ends_although_a_source_loses_its_disk_after_the_vote_and_is_started_b
 
 impl Shop {
     /// With one shard of each tier.
-    fn placed(provider: &str, placement: &[&str]) -> Shop {
+    pub fn placed(provider: &str, placement: &[&str]) -> Shop {
         let _share = Some(share_the_machine());
         let folder = tempfile::TempDir::with_prefix_in("scaling-", env!("CARGO_TARGET_TMPDIR")).unwrap();
         let options = format!(
