@@ -1,13 +1,15 @@
 //! Emits each program as a module, with its text as `SOURCE`.
 
 mod nested_types;
+mod projections;
 
 use std::path::PathBuf;
 use std::{env, fs};
 
 use becalm_emit::{Passes, Source};
 
-const PROGRAMS: [(&str, &str); 10] = [
+const PROGRAMS: [(&str, &str); 11] = [
+    ("ends", "programs/ends.calm"),
     ("settings", "programs/settings.calm"),
     ("costs", "programs/costs.calm"),
     ("limited", "programs/limited.calm"),
@@ -50,8 +52,24 @@ fn main() {
     let search = env::var("ROUND_TRIP_SEED").map(|seed| (seed.parse().expect("a seed is a number"), 100));
     let (seed, types) = search.unwrap_or((0, 12));
     code += &module("nested", &nested_types::program(seed, types));
+    code += &programs_with_ends();
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets this"));
     fs::write(out.join("programs.rs"), code).expect("the output can be written");
+}
+
+/// The module `projections`, and some random programs that have compiled ends, which `RANDOM` lists.
+fn programs_with_ends() -> String {
+    println!("cargo::rerun-if-env-changed=ENDS_SEED");
+    let search = env::var("ENDS_SEED").map(|seed| (seed.parse().expect("a seed is a number"), 60, 30));
+    let (seed, states, programs) = search.unwrap_or((0, 10, 3));
+    let random =
+        (10_000 * seed..).map(|seed| (seed, module(&format!("random{seed}"), &becalm_generate::generate(seed))));
+    let (seeds, random): (Vec<_>, String) =
+        random.filter(|it| it.1.matches("ends: Some").count() > 1).take(programs).unzip();
+    let listed = seeds.iter().map(|n| format!("(random{n}::SOURCE, random{n}::GATEWAY, random{n}::ROLES),"));
+    let ty = "(&str, &becalm_node::Program, &[&becalm_node::Program])";
+    let projections = module("projections", &projections::program(seed, states));
+    format!("{projections} {random} pub static RANDOM: &[{ty}] = &[{}];", String::from_iter(listed))
 }
 
 fn module(name: &str, text: &str) -> String {

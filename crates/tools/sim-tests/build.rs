@@ -5,7 +5,7 @@
 use std::path::PathBuf;
 use std::{env, fs};
 
-use becalm_emit::{Passes, Source};
+use becalm_emit::{Pass, Passes, Source};
 use becalm_ir::{Op, Program, Step};
 
 const PROGRAMS: [(&str, &str); 22] = [
@@ -235,11 +235,13 @@ fn emit(code: &mut String, module: &str, name: &str, text: &str, mistake: &Mista
     if let Mistake::Planned(make) = mistake {
         make(&mut program);
     }
-    let [optimised, unoptimised] = [Passes::ALL, Passes::NONE].map(|passes| {
+    // Compiled ends would answer in the place of the flow that has this mistake.
+    let all = if module == "merge_not_awaited" { Passes::ALL.without(Pass::CompiledEnds) } else { Passes::ALL };
+    let [optimised, unoptimised] = [all, Passes::NONE].map(|passes| {
         let emitted = becalm_emit::library(Source { name, text, program: &program, checked: &checked, passes });
         match mistake {
             // The mistake may be in code that only a pass brings about.
-            Mistake::Emitted(right, wrong) if passes == Passes::ALL || emitted.contains(right) => {
+            Mistake::Emitted(right, wrong) if passes == all || emitted.contains(right) => {
                 replace(&emitted, right, wrong)
             }
             _ => emitted,

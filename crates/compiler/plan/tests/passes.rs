@@ -64,6 +64,37 @@ fn what_follows_a_settlement_on_any_path_decides_its_rewrites() {
     }
 }
 
+#[test]
+fn only_a_main_line_with_one_exchange_with_a_lattice_has_compiled_ends() {
+    let program = |steps: &str| {
+        format!(
+            r#"role Desk by id: Text, replicas 3
+            state units at Desk: Bounded
+            state seen at Desk: Set<Text>
+            state private at Desk: Set<Text> expires after 1 day at Desk ordered "a last visit may race"
+            request act(id: Text, n: Int) = POST "/acts/{{id}}"
+            request forget(id: Text) = DELETE "/acts/{{id}}"
+            forget |> once id at Desk[id] for 1 day |> erase Desk[id] within 1 day ordered "a visit may race" |> reply {{}}
+            act |> {steps}"#
+        )
+    };
+    for (steps, has_ends) in [
+        ("merge id into seen[id] |> reply 1", true),
+        ("let key = \"{n}\" |> if n > 2 => reply 2 |> merge id into seen[key] |> if n < 0 => reply 3 |> reply 1", true),
+        ("if n > 2 => merge id into seen[id] |> reply 2 |> read seen[id] as all until id in all |> reply 1", true),
+        ("reply 1", false),
+        ("merge id into seen[id] |> error 409 \"no\" \"No.\"", false),
+        ("merge id into seen[key] for key in [id] |> reply 1", false),
+        ("merge id into seen[id] |> read seen[id] as all |> reply so far all", false),
+        ("merge n into units[id] by id |> reply 1", false),
+        ("merge id into private[id] |> reply 1", false),
+        ("read private[id] as all |> reply so far all", false),
+        ("if n > 2 => once id, n at Desk[id] |> reply 2 |> merge id into seen[id] |> reply 1", false),
+    ] {
+        assert_eq!(passes_on(&program(steps), "").contains(&Pass::CompiledEnds.name()), has_ends, "{steps}");
+    }
+}
+
 /// The take's release waits for a commit, and the answer for the release and then for a commit of its own.
 #[test]
 fn a_failed_take_is_undone_before_the_answer_is_stored() {

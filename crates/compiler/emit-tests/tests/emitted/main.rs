@@ -2,6 +2,8 @@
 
 mod budget;
 mod closes;
+mod ends;
+mod forecast;
 mod format_21_reader;
 mod former_tags;
 mod ids;

@@ -7,10 +7,12 @@ use becalm_data::budget;
 use becalm_interpret::{self as reference, Action, Answer, Context, Event, Held, HttpRequest, Resumed, Scope, Value};
 use becalm_ir::{self as ir, StateId, StateKind};
 use becalm_node::{
-    Abridger, Budget, Bytes, Coroutine, Cx, Facts, Flow, MAX_BODY, Next, Op, Outcome, Part, Program, Reply, Request,
-    StepId, Verdict,
+    Abridger, Budget, Bytes, Coroutine, Cx, Facts, Flow, MAX_BODY, Next, Op, Outcome, Parsed, Part, Program, Reply,
+    Request, StepId, Verdict,
 };
 use serde_json::Value as Json;
+
+use crate::forecast::Forecast;
 
 /// What every external service answers, with status 200, unless a test gives it another response.
 const RESPONSE: &[u8] = br#"{"id": "pi_1", "status": "succeeded", "word": "w", "xs": [3, 1]}"#;
@@ -62,6 +64,9 @@ impl Twins {
                 workflows_read_old_tags: true,
                 budget_of_workflows: Budget::OfProgram,
                 notes: None,
+                may_wait: false,
+                parsed: Parsed::default(),
+                answered_by_ends: BTreeMap::new(),
             },
             reference: Reference {
                 context,
@@ -121,6 +126,11 @@ pub struct Emitted {
     pub budget_of_workflows: Budget,
     /// The note on each sealed key, if seals are kept.
     notes: Option<BTreeMap<(u16, Bytes), Bytes>>,
+    /// Whether a read that falls short ends its request as unknown. Otherwise it fails the test.
+    pub may_wait: bool,
+    parsed: Parsed,
+    /// How often the compiled ends of each request would have answered it.
+    pub answered_by_ends: BTreeMap<&'static str, usize>,
 }
 
 impl Emitted {
@@ -128,10 +138,26 @@ impl Emitted {
         let Part::Gateway { route } = self.gateway.part else { unreachable!() };
         let (authorization, body) = (authorization.map(str::as_bytes), Some(body).filter(|it| it.len() <= MAX_BODY));
         let (cx, mut spent) = (Cx::new(self.settings.clone()), Vec::new());
-        let reply = match route(cx.clone(), &Request { method, target, authorization, body }) {
-            Ok(routed) => self.drive(cx, routed.flow, &mut spent),
-            Err(refusal) => refusal,
+        let (request, earlier) = (Request { method, target, authorization, body }, self.performed.len());
+        let forecast = Forecast::of(self.gateway, &self.settings, &request, &mut self.parsed, |table, parsed| {
+            let key = (table, parsed.key.clone());
+            let is_sealed = self.notes.as_ref().is_some_and(|notes| notes.contains_key(&key));
+            (!is_sealed).then(|| self.facts.get(&key).cloned().unwrap_or_default())
+        });
+        let reply = match (route(cx.clone(), &request), &forecast.admitted) {
+            (Ok(routed), Some((ends, params))) => {
+                assert!(routed.name == ends.name && !routed.durable);
+                *self.answered_by_ends.entry(ends.name).or_default() += usize::from(forecast.reply.is_some());
+                self.answered_by_ends.retain(|_, count| *count > 0);
+                // Half of the flows are made from the saved parameters.
+                let flow = if earlier % 2 == 0 { routed.flow } else { (ends.flow)(cx.clone(), params) };
+                self.drive(cx, flow, &mut spent)
+            }
+            (Ok(routed), None) => self.drive(cx, routed.flow, &mut spent),
+            (Err(refusal), None) => refusal,
+            (Err(refusal), Some(_)) => panic!("only the ends have admitted a request that gets {refusal:?}"),
         };
+        forecast.check(&self.performed[earlier..], &reply);
         Passage::new(spent, reply.status, serde_json::from_slice(&reply.body).unwrap())
     }
 
@@ -139,6 +165,9 @@ impl Emitted {
         let (mut flow, mut outcome) = (Coroutine::new(cx.clone(), flow), None);
         loop {
             let next = flow.resume(outcome);
+            if self.may_wait && matches!(next, Next::Perform(_, Op::Poll)) {
+                return Reply::unknown();
+            }
             // A merge that first looks for old tags has paid by then, and the reference has no such read.
             let has_paid = matches!(
                 (&next, self.performed.last()),
@@ -234,7 +263,10 @@ impl Reference {
                 reference::Next::Errored(fault) => return Passage::new(spent, 422, Answer::from(*fault).body),
                 reference::Next::Action { action, .. } => self.perform(action),
             };
-            assert_eq!(event.resume(outcome), Resumed::Moved);
+            match event.resume(outcome) {
+                Resumed::NotYet => return Passage { spent, status: 504, body: "unknown".into() },
+                resumed => assert_eq!(resumed, Resumed::Moved),
+            }
         }
     }
 

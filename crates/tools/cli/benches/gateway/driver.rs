@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use becalm_node::{Coroutine, Cx, Facts, Next, Op, Outcome, Part, Reply, Request, Settings};
+use becalm_node::{Coroutine, Cx, Facts, Next, Op, Outcome, Parsed, Part, Reply, Request, Settings, Time};
 // For its allocator.
 use becalm_server as _;
 
@@ -19,6 +19,7 @@ struct Case {
 }
 
 fn main() {
+    becalm_net::allocator::reuse_freed_blocks();
     let cases: [(&str, fn(&mut Ids) -> Case); 6] = [
         ("add", add),
         ("remove", remove),
@@ -30,14 +31,33 @@ fn main() {
     let (only, mut ids) = (std::env::args().skip(1).find(|arg| arg != "--bench").unwrap_or_default(), Ids(1));
     for (name, case) in cases.into_iter().filter(|(name, _)| name.contains(&only)) {
         let (cases, settings): (Vec<_>, _) = ((0..VARIETY).map(|_| case(&mut ids)).collect(), settings());
-        let (started, mut best) = (Instant::now(), Duration::MAX);
-        while started.elapsed() < Duration::from_secs(1) {
-            let round = Instant::now();
-            cases.iter().for_each(|case| drop(black_box(serve(&settings, case, &mut |_| {}))));
-            best = best.min(round.elapsed());
+        let (mut params, mut parsed) = Default::default();
+        print!("{name:10} {:7} ns by its flow", nanoseconds(&cases, |case| Some(serve(&settings, case, &mut |_| {}))));
+        if serve_by_ends(&settings, &cases[0], &mut params, &mut parsed).is_some() {
+            let time = nanoseconds(&cases, |case| serve_by_ends(&settings, case, &mut params, &mut parsed));
+            print!(" {time:7} ns by its compiled ends");
         }
-        println!("{name:10} {:7} ns", best.as_nanos() / VARIETY as u128);
+        println!();
     }
+}
+
+/// The time for one case in the quickest round of half a second.
+fn nanoseconds(cases: &[Case], mut serve: impl FnMut(&Case) -> Option<Reply>) -> u128 {
+    let (started, mut best) = (Instant::now(), Duration::MAX);
+    while started.elapsed() < Duration::from_millis(500) {
+        let round = Instant::now();
+        cases.iter().for_each(|case| drop(black_box(serve(case))));
+        best = best.min(round.elapsed());
+    }
+    best.as_nanos() / VARIETY as u128
+}
+
+fn serve_by_ends(settings: &Settings, case: &Case, params: &mut Vec<u8>, parsed: &mut Parsed) -> Option<Reply> {
+    let Case { method, target, body, stored } = case;
+    let request = Request { method, target, authorization: None, body: Some(body.as_bytes()) };
+    let ends = (shared::GATEWAY.schema.edition.admit)(settings, Time::MAX, &request, params)?.ok()?;
+    (ends.parse)(settings, params, parsed)?;
+    (ends.write)(settings, params, stored.view())
 }
 
 fn settings() -> Rc<Settings> {

@@ -20,7 +20,7 @@ fn main() -> anyhow::Result<()> {
     let files = vec![("src/lib.rs".into(), library), ("src/main.rs".into(), include_str!("driver.rs").into())];
     let binaries = vec![("gateway-bench".into(), "src/main.rs".into())];
     let package =
-        Package { name: "gateway-bench", uses: &["data", "node", "server"], files, binaries, optimised: true };
+        Package { name: "gateway-bench", uses: &["data", "net", "node", "server"], files, binaries, optimised: true };
     let built = Cache::open()?.build(&package, Path::new(env!("CARGO_TARGET_TMPDIR")))?;
     anyhow::ensure!(Command::new(&built[0]).args(std::env::args().skip(1)).status()?.success());
     Ok(())
