@@ -76,5 +76,6 @@ fn is_part_of_an_example(path: &Path) -> bool {
     if path.is_dir() {
         return !name.starts_with('.') && name != "target" && !path.join("bin").exists();
     }
-    [".calm", ".html", ".md", ".py", ".rs", "becalm.toml", "Cargo.toml"].iter().any(|ending| name.ends_with(ending))
+    let endings = [".calm", ".calmtest", ".html", ".md", ".py", ".rs", "becalm.toml", "Cargo.toml"];
+    endings.iter().any(|ending| name.ends_with(ending))
 }

@@ -1,2 +1,2 @@
-" Becalm programs end in .calm.
-autocmd BufNewFile,BufRead *.calm setfiletype becalm
+" Becalm programs end in .calm, and their tests in .calmtest.
+autocmd BufNewFile,BufRead *.calm,*.calmtest setfiletype becalm

@@ -1,5 +1,7 @@
 //! The choices that the language leaves open.
 
+use crate::{Event, Outcome};
+
 /// Decides what a program's meaning does not. Every sequence of answers gives a behaviour that the language allows.
 ///
 /// Whose turn it is, is for the caller of [`World::advance`](crate::World::advance) to decide.
@@ -9,6 +11,9 @@ pub trait Schedule {
 
     /// Whether this happens now. Each is something that only a late message, or a replica that is behind, brings about.
     fn allows(&mut self, anomaly: Anomaly) -> bool;
+
+    /// Is told each outcome that an event is about to be given.
+    fn observe(&mut self, _event: &Event, _outcome: &Outcome) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,6 +12,7 @@ mod history;
 mod injective;
 mod old_tags;
 mod past;
+mod suite;
 mod types;
 mod walk;
 
@@ -20,6 +21,7 @@ pub use expr::*;
 pub use flow::*;
 pub use history::*;
 pub use past::Past;
+pub use suite::*;
 pub use types::*;
 pub use walk::{entry_keys, expressions, expressions_after};
 

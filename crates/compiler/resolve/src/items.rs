@@ -32,11 +32,12 @@ impl Resolver {
             let label = "must be `Text`, `Int`, `Bool` or `Secret`";
             return self.fail(Diagnostic::new("a setting cannot have this type", item.ty.span, label));
         }
-        let default = item.default.as_ref().map(|default| self.default(default, &ty)).transpose()?;
+        let default = item.default.as_ref().map(|default| self.plain_value(default, &ty, "default")).transpose()?;
         Ok(Setting { name: item.name.text.clone(), ty, default, ordered: item.ordered.clone(), span: item.span })
     }
 
-    fn default(&mut self, default: &ast::Expr, ty: &Type) -> Resolved<String> {
+    /// A value for a setting, as it would be written after `--set name=`. `noun` is what an error calls it.
+    pub(crate) fn plain_value(&mut self, default: &ast::Expr, ty: &Type, noun: &str) -> Resolved<String> {
         let within = |length: (usize, usize), text: &str| (length.0..=length.1).contains(&text.len());
         let spelt = |ranges: &[(u8, u8)], text: &str| {
             text.bytes().all(|byte| ranges.iter().any(|(low, high)| (*low..=*high).contains(&byte)))
@@ -60,7 +61,7 @@ impl Resolver {
             }
             _ => {
                 let label = format!("must be a plain value that fits {}", self.show(ty));
-                self.fail(Diagnostic::new("this cannot be the setting's default", default.span, label))
+                self.fail(Diagnostic::new(format!("this cannot be the setting's {noun}"), default.span, label))
             }
         }
     }

@@ -18,13 +18,15 @@ mod items;
 mod names;
 mod order;
 mod routes;
+mod suite;
 mod tokens;
 mod types;
 
 pub use describe::describe;
 pub use ids::table as table_id;
 
-use becalm_ir::{Program, Span, StateId, Type, VarId};
+use becalm_ir::{Program, Span, StateId, Suite, Type, VarId};
+use becalm_syntax::ast::Module;
 use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 use names::Names;
 use std::collections::HashMap;
@@ -52,30 +54,34 @@ pub struct Link {
 }
 
 pub fn analyse(source: &str) -> Analysis {
-    let module = match becalm_syntax::parse(source) {
-        Ok(module) => module,
-        Err(diagnostics) => return Analysis { diagnostics, ..Analysis::default() },
-    };
-    let mut resolver = Resolver::default();
-    resolver.first_names(&module);
-    // Each kind of item refers only to its own kind and those before it.
-    resolver.types(&module.types);
-    resolver.settings(&module.settings);
-    resolver.tokens(&module.tokens);
-    resolver.roles(&module.roles);
-    resolver.functions(&module.functions);
-    resolver.states(&module.states);
-    resolver.services(&module.services);
-    resolver.requests(&module.requests, &module.pipelines);
-    resolver.rules(&module.rules);
-    let Resolver { mut program, links, mut diagnostics, .. } = resolver;
-    identities::tell_apart(&mut program);
-    ids::give_to_steps(&mut program);
-    if diagnostics.is_empty() {
-        diagnostics.extend(ids::collisions(&program).take(MAX_DIAGNOSTICS));
+    match becalm_syntax::parse(source) {
+        Ok(module) => Resolver::of(&module).into_analysis(),
+        Err(diagnostics) => Analysis { diagnostics, ..Analysis::default() },
     }
-    diagnostics.sort_by_key(|diagnostic| diagnostic.primary.span);
-    Analysis { program, links, diagnostics }
+}
+
+/// Resolves a file of tests against its program. `text` has the tests, and from `program_start` on the program, so that a span
+/// tells which of the two it is in. Errors and links point only into the tests.
+pub fn analyse_tests(text: &str, program_start: usize) -> (Analysis, Suite) {
+    let failed = |diagnostics| (Analysis { diagnostics, ..Analysis::default() }, Suite::default());
+    let tests = match becalm_syntax::parse_tests(&text[..program_start]) {
+        Ok(tests) => tests,
+        Err(diagnostics) => return failed(diagnostics),
+    };
+    let resolver = becalm_syntax::parse_from(text, program_start).map(|module| Resolver::of(&module));
+    let Some(mut resolver) = resolver.ok().filter(|it| it.diagnostics.is_empty()) else {
+        return failed(vec![Diagnostic::new("the program of these tests has errors", Span::default(), "")]);
+    };
+    let suite = resolver.suite(&tests);
+    let mut analysis = resolver.into_analysis();
+    analysis.links.retain(|link| link.usage.end <= program_start);
+    for error in &mut analysis.diagnostics {
+        error.secondary.retain(|label| label.span.start < program_start);
+        if error.primary.span.end > program_start {
+            error.primary.span = Span::default();
+        }
+    }
+    (analysis, suite)
 }
 
 /// The error is already in `Resolver::diagnostics`.
@@ -104,6 +110,8 @@ struct Resolver {
     without_settings: Option<&'static str>,
     /// The state that each `seal` or `take` holds, by the name that it bound.
     holds: HashMap<VarId, StateId>,
+    /// See [`Suite::absences`].
+    absences: Vec<VarId>,
 }
 
 /// What some code would amount to with its functions inlined and its types written out.
@@ -118,6 +126,33 @@ struct Cost {
 const MAX_EXPANDED_SIZE: usize = 1_000_000;
 
 impl Resolver {
+    fn of(module: &Module) -> Resolver {
+        let mut resolver = Resolver::default();
+        resolver.first_names(module);
+        // Each kind of item refers only to its own kind and those before it.
+        resolver.types(&module.types);
+        resolver.settings(&module.settings);
+        resolver.tokens(&module.tokens);
+        resolver.roles(&module.roles);
+        resolver.functions(&module.functions);
+        resolver.states(&module.states);
+        resolver.services(&module.services);
+        resolver.requests(&module.requests, &module.pipelines);
+        resolver.rules(&module.rules);
+        identities::tell_apart(&mut resolver.program);
+        ids::give_to_steps(&mut resolver.program);
+        if resolver.diagnostics.is_empty() {
+            resolver.diagnostics.extend(ids::collisions(&resolver.program).take(MAX_DIAGNOSTICS));
+        }
+        resolver
+    }
+
+    fn into_analysis(self) -> Analysis {
+        let Resolver { program, links, mut diagnostics, .. } = self;
+        diagnostics.sort_by_key(|diagnostic| diagnostic.primary.span);
+        Analysis { program, links, diagnostics }
+    }
+
     fn report(&mut self, error: Diagnostic) -> Reported {
         self.reports += 1;
         // An arm for several outcomes is resolved once for each.

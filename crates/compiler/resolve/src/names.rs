@@ -157,6 +157,16 @@ impl Resolver {
         self.names.scope.truncate(outer);
         result
     }
+
+    /// Like [`Resolver::scoped`], and also gives the names that were in scope at its end, each with its last meaning.
+    pub(crate) fn collecting<T>(
+        &mut self,
+        resolve: impl FnOnce(&mut Self) -> T,
+    ) -> (T, Vec<(String, Resolved<VarId>)>) {
+        let outer = self.names.scope.len();
+        let result = resolve(self);
+        (result, BTreeMap::from_iter(self.names.scope.split_off(outer)).into_iter().collect())
+    }
 }
 
 fn twice(noun: &str, name: &Name, first: Span) -> Diagnostic {

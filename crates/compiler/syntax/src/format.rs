@@ -5,7 +5,7 @@
 
 use crate::Diagnostic;
 use crate::lexer::{self, Kind, Token};
-use crate::parser::parse_with_layout;
+use crate::parser::{layout_of_program, layout_of_tests};
 use becalm_ir::Span;
 use std::collections::{HashMap, HashSet};
 
@@ -22,7 +22,15 @@ pub(crate) struct Layout {
 
 /// Formats a program that parses. Formatting the result changes nothing.
 pub fn format(source: &str) -> Result<String, Vec<Diagnostic>> {
-    let (_, layout) = parse_with_layout(source)?;
+    Ok(print(source, layout_of_program(source)?))
+}
+
+/// The same for a file of tests.
+pub fn format_tests(source: &str) -> Result<String, Vec<Diagnostic>> {
+    Ok(print(source, layout_of_tests(source)?))
+}
+
+fn print(source: &str, layout: Layout) -> String {
     let mut printer = Printer { source, layout, text: String::new(), open: Vec::new(), margin: 0, end: 0 };
     let (mut previous, mut comments) = ("", Vec::new());
     for token in lexer::tokens(source, Span { start: 0, end: source.len() }) {
@@ -34,7 +42,7 @@ pub fn format(source: &str) -> Result<String, Vec<Diagnostic>> {
         }
     }
     printer.comments(&comments, 0);
-    Ok(if printer.text.is_empty() { printer.text } else { printer.text + "\n" })
+    if printer.text.is_empty() { printer.text } else { printer.text + "\n" }
 }
 
 struct Printer<'a> {

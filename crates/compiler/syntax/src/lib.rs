@@ -7,7 +7,11 @@ mod diagnostic;
 mod format;
 mod lexer;
 mod parser;
+pub mod test_ast;
 
 pub use diagnostic::{Diagnostic, Label, MAX_DIAGNOSTICS, Style, render, render_warnings};
-pub use format::format;
-pub use parser::parse;
+pub use format::{format, format_tests};
+pub use parser::{parse, parse_from, parse_tests};
+
+/// The tests of `shop.calm` are in `shop.calmtest`.
+pub const TESTS_EXTENSION: &str = "calmtest";

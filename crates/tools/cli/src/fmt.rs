@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Each a .calm file, or a folder with exactly one
+    /// Each a .calm or .calmtest file, or a folder with exactly one program, whose tests are then formatted too
     #[arg(default_value = ".")]
     paths: Vec<PathBuf>,
     /// Change nothing, and fail if anything would change
@@ -17,9 +17,15 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut untidy = Vec::new();
+    let mut sources = Vec::new();
     for path in &args.paths {
         let source = Source::read(path)?;
-        let formatted = becalm_syntax::format(&source.text).map_err(|errors| source.reject(&errors))?;
+        let tests = Some(source.path_of_tests()).filter(|tests| path.is_dir() && tests.exists());
+        sources.extend([source].into_iter().chain(tests.map(|tests| Source::read(&tests)).transpose()?));
+    }
+    for source in sources {
+        let format = if source.is_tests() { becalm_syntax::format_tests } else { becalm_syntax::format };
+        let formatted = format(&source.text).map_err(|errors| source.reject(&errors))?;
         let path = source.path.display();
         if formatted == source.text {
             continue;

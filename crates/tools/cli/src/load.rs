@@ -5,7 +5,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use becalm_emit::Passes;
 use becalm_interpret::{Fault, Scope};
 use becalm_ir::{Program, StateKind};
-use becalm_syntax::{Diagnostic, Style, render, render_warnings};
+use becalm_syntax::{Diagnostic, Style, TESTS_EXTENSION, render, render_warnings};
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
@@ -105,6 +105,15 @@ impl Source {
         Ok(Source { path, text })
     }
 
+    pub fn is_tests(&self) -> bool {
+        self.path.extension().is_some_and(|extension| extension == TESTS_EXTENSION)
+    }
+
+    /// Where the tests of this program are, if it has any.
+    pub fn path_of_tests(&self) -> PathBuf {
+        self.path.with_extension(TESTS_EXTENSION)
+    }
+
     /// Loads a text that some compiler has accepted, and so does not judge it again. `None` if it does not resolve.
     pub fn load_quietly(self) -> Option<Loaded> {
         let program = becalm_resolve::resolve(&self.text).ok()?;
@@ -123,7 +132,7 @@ impl Source {
         }
     }
 
-    fn print(&self, diagnostics: &[Diagnostic], render: fn(&[Diagnostic], &str, &str, Style) -> String) {
+    pub fn print(&self, diagnostics: &[Diagnostic], render: fn(&[Diagnostic], &str, &str, Style) -> String) {
         let coloured = std::io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none();
         let path = self.path.display().to_string();
         let rendered = render(diagnostics, &path, &self.text, if coloured { Style::Coloured } else { Style::Plain });

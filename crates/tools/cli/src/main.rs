@@ -48,6 +48,7 @@ mod start;
 mod status;
 mod stop;
 mod terminal;
+mod test;
 mod trust_disk;
 mod up;
 mod upgrade;
@@ -67,6 +68,8 @@ enum Command {
     New(new::Args),
     /// Find the errors in a program
     Check(check::Args),
+    /// Run a program's tests, each in many orders and with repeated requests
+    Test(test::Args),
     /// Show each stream's type, each network edge, each point of coordination, and each request's hops and syncs
     Explain(explain::Args),
     /// Serve a program from one process, with the reference interpreter
@@ -171,6 +174,7 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::New(args) => new::run(args),
         Command::Check(args) => check::run(args),
+        Command::Test(args) => test::run(args),
         Command::Explain(args) => explain::run(args),
         Command::Run(args) => run::run(args),
         Command::Build(args) => build::run(args),

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 
 const PROGRAM: &str = include_str!("new.calm");
+const TESTS: &str = include_str!("new.calmtest");
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,7 +27,10 @@ pub fn run(Args { name: folder, example }: Args) -> anyhow::Result<()> {
     fs::create_dir(&folder).with_context(|| format!("cannot make the folder {shown}"))?;
     match &example {
         Some(example) => becalm_launch::write_example(example, &folder)?,
-        None => fs::write(folder.join(format!("{name}.calm")), PROGRAM)?,
+        None => {
+            fs::write(folder.join(format!("{name}.calm")), PROGRAM)?;
+            fs::write(folder.join(format!("{name}.calmtest")), TESTS)?;
+        }
     }
     let name = example.as_deref().unwrap_or(name);
     fs::write(folder.join(".gitignore"), ".becalm/\ntarget/\n")?;
@@ -40,6 +44,7 @@ pub fn run(Args { name: folder, example }: Args) -> anyhow::Result<()> {
         "Made {shown}/{name}.calm. Next:
 
   becalm check {shown}      find its errors
+  becalm test {shown}       run its tests
   becalm explain {shown}    see what runs where, and what is coordinated{run}
   becalm sim {shown}        try the split program against simulated faults
   becalm up {shown}         run the split program on this machine"

@@ -69,6 +69,8 @@ fn the_crates_know_nothing_of_shops() {
 fn the_examples_are_formatted() {
     let problem = "not as `becalm fmt` would have it";
     assert_no_file(&["examples/*/*.calm"], problem, |_, text| becalm_syntax::format(text).as_deref() != Ok(text));
+    let tests = ["examples/*/*.calmtest"];
+    assert_no_file(&tests, problem, |_, text| becalm_syntax::format_tests(text).as_deref() != Ok(text));
 }
 
 /// The modules of `node`, from the bottom up. All may use the public types, which the crate's root exports.

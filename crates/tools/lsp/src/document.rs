@@ -17,6 +17,8 @@ pub struct Document {
     /// Empty while there are errors.
     plan: Explanation,
     warnings: Vec<becalm_syntax::Diagnostic>,
+    /// The program, if this is a file of tests. Its spans follow those of the tests, after a line break.
+    program: Option<Lines>,
 }
 
 impl Document {
@@ -34,7 +36,14 @@ impl Document {
         }
         let warnings =
             if analysis.diagnostics.is_empty() { becalm_check::warnings(&analysis.program) } else { Vec::new() };
-        Document { lines: Lines::new(text), analysis, plan, warnings }
+        Document { lines: Lines::new(text), analysis, plan, warnings, program: None }
+    }
+
+    /// A file of tests, whose `program` is another file.
+    pub fn of_tests(text: String, program: &str) -> Document {
+        let (analysis, _) = becalm_resolve::analyse_tests(&format!("{text}\n{program}"), text.len());
+        let (plan, warnings) = Default::default();
+        Document { lines: Lines::new(text), analysis, plan, warnings, program: Some(Lines::new(program.to_owned())) }
     }
 
     pub fn diagnostics(&self, uri: &Uri) -> Vec<Diagnostic> {
@@ -59,10 +68,26 @@ impl Document {
         errors.chain(self.warnings.iter().map(|it| convert(it, DiagnosticSeverity::WARNING))).collect()
     }
 
-    pub fn definition(&self, position: Position) -> Option<Range> {
+    pub fn text(&self) -> &str {
+        &self.lines.text
+    }
+
+    /// Where a name is defined, and whether that is in the program of these tests.
+    pub fn definition(&self, position: Position) -> Option<(Range, bool)> {
         let offset = self.lines.offset(position);
         let link = self.analysis.links.iter().find(|link| touches(link.usage, offset))?;
-        Some(self.lines.range(link.definition))
+        let (lines, span) = self.locate(link.definition);
+        Some((lines.range(span), span != link.definition))
+    }
+
+    /// The file that a span is in, and its place there.
+    fn locate(&self, span: Span) -> (&Lines, Span) {
+        match (&self.program, self.lines.text.len() + 1) {
+            (Some(program), start) if span.start >= start => {
+                (program, Span { start: span.start - start, end: span.end - start })
+            }
+            _ => (&self.lines, span),
+        }
     }
 
     /// Returns what to show on hovering: for a value, its type; for a stream or the rest of a step, the stream's type;
@@ -98,7 +123,8 @@ impl Document {
     }
 
     pub fn format(&self) -> Option<Vec<TextEdit>> {
-        let formatted = becalm_syntax::format(&self.lines.text).ok()?;
+        let format = if self.program.is_some() { becalm_syntax::format_tests } else { becalm_syntax::format };
+        let formatted = format(&self.lines.text).ok()?;
         Some(vec![TextEdit::new(self.lines.range(Span { start: 0, end: self.lines.text.len() }), formatted)])
     }
 
@@ -110,6 +136,7 @@ impl Document {
     }
 
     fn named_stream(&self, offset: usize) -> Option<&Stream> {
+        self.plan.flows.first()?;
         // Every stream is consumed, so a link leads to its name.
         let name = self.analysis.links.iter().find(|link| touches(link.definition, offset))?.definition;
         let keyword = self.lines.text[..name.start].split_whitespace().next_back()?;
@@ -133,7 +160,7 @@ impl Document {
     }
 
     fn line_at(&self, span: Span) -> &str {
-        let text = &self.lines.text;
+        let (Lines { text, .. }, span) = self.locate(span);
         text[text[..span.start].rfind('\n').map_or(0, |end| end + 1)..].lines().next().unwrap_or_default()
     }
 }

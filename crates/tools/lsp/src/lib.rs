@@ -81,7 +81,10 @@ impl Server {
     }
 
     fn analyse(&mut self, uri: Uri, version: i32, text: String) -> PublishDiagnosticsParams {
-        let document = Document::new(text);
+        let document = match program_of(&uri) {
+            Some(program) => Document::of_tests(text, &self.text_of(&program)),
+            None => Document::new(text),
+        };
         let diagnostics = document.diagnostics(&uri);
         self.documents.insert(uri.to_string(), document);
         PublishDiagnosticsParams::new(uri, diagnostics, Some(version))
@@ -95,8 +98,9 @@ impl Server {
             }),
             GotoDefinition::METHOD => respond::<GotoDefinition>(request, |params| {
                 let at = params.text_document_position_params;
-                let range = self.document(&at.text_document)?.definition(at.position)?;
-                Some(GotoDefinitionResponse::Scalar(Location::new(at.text_document.uri, range)))
+                let (range, is_in_program) = self.document(&at.text_document)?.definition(at.position)?;
+                let uri = if is_in_program { program_of(&at.text_document.uri)? } else { at.text_document.uri };
+                Some(GotoDefinitionResponse::Scalar(Location::new(uri, range)))
             }),
             InlayHintRequest::METHOD => respond::<InlayHintRequest>(request, |params| {
                 Some(self.document(&params.text_document)?.hints(params.range))
@@ -110,9 +114,22 @@ impl Server {
         }
     }
 
+    /// The text that the editor has, or else the saved one. Without either, each use of the program is an error.
+    fn text_of(&self, program: &Uri) -> String {
+        let open = self.documents.get(program.as_str()).map(|document| document.text().to_owned());
+        let path = program.path().as_estr().decode().into_string_lossy();
+        open.or_else(|| std::fs::read_to_string(&*path).ok()).unwrap_or_default().trim_start_matches('\u{feff}').into()
+    }
+
     fn document(&self, file: &TextDocumentIdentifier) -> Option<&Document> {
         self.documents.get(file.uri.as_str())
     }
+}
+
+/// The program of a file of tests.
+fn program_of(tests: &Uri) -> Option<Uri> {
+    let stem = tests.as_str().strip_suffix(becalm_syntax::TESTS_EXTENSION)?.strip_suffix('.')?;
+    format!("{stem}.calm").parse().ok()
 }
 
 fn respond<R: lsp_types::request::Request>(request: Request, answer: impl FnOnce(R::Params) -> R::Result) -> Response {

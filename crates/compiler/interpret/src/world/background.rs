@@ -53,6 +53,11 @@ impl World<'_> {
             || schedule.index(self.tasks.len()).map(|index| self.do_task(index, schedule)).is_some()
     }
 
+    /// Whether [`World::work_in_background`] may have something to do.
+    pub fn has_background_work(&self) -> bool {
+        !self.tasks.is_empty() || self.next_expiry().is_some_and(|due| due <= self.calendar.now)
+    }
+
     /// Returns a state on which a rule has gone over its budget since it was last returned.
     pub fn take_state_over_budget(&mut self) -> Option<StateId> {
         self.over_budget.pop_first()

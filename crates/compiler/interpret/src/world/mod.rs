@@ -117,7 +117,7 @@ impl<'p> World<'p> {
             }
             _ => return self.advance_by_a_part(id, event, schedule),
         };
-        outcome.map(|outcome| resume(event, outcome)).is_some()
+        outcome.map(|outcome| resume(event, outcome, schedule)).is_some()
     }
 
     /// Drops an event wherever it has got to, as a gateway does that crashes or runs out of time. A merge stays in the
@@ -175,12 +175,12 @@ impl<'p> World<'p> {
         if step.outcome == Outcome::Full && !step.has_merged && self.running.contains_key(&id) {
             step.outcome = Outcome::AllFull;
         }
-        if resume(event, step.outcome) == Resumed::NotYet {
+        if resume(event, step.outcome, schedule) == Resumed::NotYet {
             if self.deadlines.get(&id) != Some(&None) {
                 self.waiting.insert(id, step.since);
                 return true;
             }
-            let _ = resume(event, Outcome::Late);
+            let _ = resume(event, Outcome::Late, schedule);
         }
         self.deadlines.remove(&id);
         true
@@ -257,7 +257,8 @@ fn gives_up(event: &Event, schedule: &mut dyn Schedule) -> bool {
     has_arm && !is_releasing && schedule.allows(Anomaly::GiveUp)
 }
 
-fn resume(event: &mut Event, outcome: Outcome) -> Resumed {
+fn resume(event: &mut Event, outcome: Outcome, schedule: &mut dyn Schedule) -> Resumed {
+    schedule.observe(event, &outcome);
     let resumed = event.resume(outcome);
     assert_ne!(resumed, Resumed::Impossible, "the world gave an outcome that the step cannot have");
     resumed

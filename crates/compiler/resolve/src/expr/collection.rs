@@ -99,7 +99,7 @@ impl Resolver {
         }
     }
 
-    fn item_type(&mut self, source: &Expr) -> Resolved<Type> {
+    pub(crate) fn item_type(&mut self, source: &Expr) -> Resolved<Type> {
         let wanted = "a list, a set or an `Option`";
         match &source.ty {
             Type::List(item) | Type::Set(item) | Type::Option(item) => Ok((**item).clone()),

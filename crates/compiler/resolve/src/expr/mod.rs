@@ -4,6 +4,7 @@
 //! how `none`, `[]` and a bare variant get theirs, and how a record's fields get their order. There are no type
 //! variables to solve, so an error is always at the expression that is wrong. Every type here is erased.
 
+mod answer;
 mod call;
 mod collection;
 mod operator;
@@ -147,7 +148,7 @@ impl Resolver {
         self.check_or_infer(value, ty.as_ref())
     }
 
-    fn binding(&mut self, binding: &ast::Binding) -> Resolved<(VarId, Expr)> {
+    pub(crate) fn binding(&mut self, binding: &ast::Binding) -> Resolved<(VarId, Expr)> {
         let value = self.annotated(binding.ty.as_ref(), &binding.value);
         let name = self.bind(&binding.name, type_of(&value));
         Ok((name?, value?))
@@ -209,6 +210,9 @@ impl Resolver {
             return self.variant(Some(of), name, &[], None);
         }
         let record = self.infer(record)?;
+        if let Some(part) = self.part_of_an_answer(&record, name)? {
+            return Ok(part);
+        }
         let Type::Record(fields) = &record.ty else { return Err(self.unsuitable(&record, "a record")) };
         let index = self.field_index(fields, name)?;
         let ty = fields[index].1.clone();

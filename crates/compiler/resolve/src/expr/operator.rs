@@ -23,8 +23,9 @@ impl Resolver {
             OrElse => self.or_else(left, right, expected)?,
         };
         let ty = match op {
+            Equal | NotEqual => return Ok(self.equality(op, left, right)),
             Add | Subtract | Multiply | Divide | Remainder | OrElse => right.ty.clone(),
-            Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual | And | Or | In => Type::Bool,
+            Less | LessOrEqual | Greater | GreaterOrEqual | And | Or | In => Type::Bool,
         };
         Ok((ExprKind::Binary(op, Box::new(left), Box::new(right)), ty))
     }
@@ -57,6 +58,8 @@ impl Resolver {
     fn or_else(&mut self, option: &ast::Expr, default: &ast::Expr, expected: Option<&Type>) -> Resolved<(Expr, Expr)> {
         let expected = expected.map(|ty| Type::Option(Box::new(ty.clone())));
         let option = self.guided(option, expected.as_ref().filter(|_| self.needs_context(option)))?;
+        let part = self.optional_part(&option).filter(|_| !matches!(option.ty, Type::Option(_))).cloned();
+        let option = part.unwrap_or(option);
         let Type::Option(item) = &option.ty else { return Err(self.unsuitable(&option, "an `Option`")) };
         let default = self.check(default, item)?;
         Ok((option, default))

@@ -22,7 +22,7 @@ impl Resolver {
     }
 
     /// Resolves a place that must name a whole key, for the steps that act on all that is under one.
-    pub(super) fn whole_key(&mut self, place: &Place) -> Resolved<(StateId, Key)> {
+    pub(crate) fn whole_key(&mut self, place: &Place) -> Resolved<(StateId, Key)> {
         self.no_path(place)?;
         self.state_and_key(place)
     }

@@ -100,7 +100,7 @@ impl Resolver {
         }
     }
 
-    pub(super) fn value_type(&self, state: StateId) -> Type {
+    pub(crate) fn value_type(&self, state: StateId) -> Type {
         match &self.program.states[state].kind {
             StateKind::Lattice { lattice, .. } => lattice.value_type().erased(),
             StateKind::Bounded => Type::Int(None),

@@ -46,6 +46,11 @@ impl Parser<'_> {
         self.expr_at(Level::Or)
     }
 
+    /// An expression that an `or` ends.
+    pub(super) fn expr_before_or(&mut self) -> Parsed<Expr> {
+        self.expr_at(Level::And)
+    }
+
     /// Ends an expression that began at `start`. A chain such as `a + b + c` is deep without the parser recursing,
     /// so the tree's height is checked here as well.
     pub(super) fn node(&mut self, kind: ExprKind, start: usize) -> Parsed<Expr> {
@@ -245,7 +250,7 @@ impl Parser<'_> {
         })
     }
 
-    fn binding(&mut self) -> Parsed<Binding> {
+    pub(super) fn binding(&mut self) -> Parsed<Binding> {
         let name = self.name()?;
         let ty = self.after(":", Self::ty)?;
         self.expect("=")?;

@@ -117,7 +117,7 @@ impl Parser<'_> {
         Ok(State { name, was, role, ty, initial, limit, seal_note, sealed_for, expires, span: self.since(start) })
     }
 
-    fn function(&mut self, start: usize) -> Parsed<Function> {
+    pub(super) fn function(&mut self, start: usize) -> Parsed<Function> {
         let (name, params) = (self.name()?, self.params()?);
         self.expect("->")?;
         let result = self.ty()?;

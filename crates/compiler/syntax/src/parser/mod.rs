@@ -7,11 +7,13 @@ mod expiry;
 mod expr;
 mod item;
 mod step;
+mod test;
 mod text;
 
 use crate::ast::{Module, Name, Number};
 use crate::format::Layout;
 use crate::lexer::{self, Kind, Token};
+use crate::test_ast::TestModule;
 use crate::{Diagnostic, MAX_DIAGNOSTICS};
 use becalm_ir::Span;
 
@@ -26,19 +28,40 @@ const RESERVED: [&str; 14] =
     ["and", "else", "false", "for", "if", "in", "let", "match", "none", "not", "or", "some", "then", "true"];
 
 pub fn parse(source: &str) -> Result<Module, Vec<Diagnostic>> {
-    parse_with_layout(source).map(|(module, _)| module)
+    parse_from(source, 0)
 }
 
-pub(crate) fn parse_with_layout(source: &str) -> Result<(Module, Layout), Vec<Diagnostic>> {
-    if source.len() > MAX_SOURCE_BYTES {
+/// Parses the program that begins at this offset. Its spans count from the start of the whole text.
+pub fn parse_from(source: &str, start: usize) -> Result<Module, Vec<Diagnostic>> {
+    parse_items(source, start, Parser::item).map(|(module, _)| module)
+}
+
+pub fn parse_tests(source: &str) -> Result<TestModule, Vec<Diagnostic>> {
+    parse_items(source, 0, Parser::test_item).map(|(module, _)| module)
+}
+
+pub(crate) fn layout_of_program(source: &str) -> Result<Layout, Vec<Diagnostic>> {
+    parse_items(source, 0, Parser::item).map(|(_, layout)| layout)
+}
+
+pub(crate) fn layout_of_tests(source: &str) -> Result<Layout, Vec<Diagnostic>> {
+    parse_items(source, 0, Parser::test_item).map(|(_, layout)| layout)
+}
+
+fn parse_items<'a, M: Default>(
+    source: &'a str,
+    start: usize,
+    item: fn(&mut Parser<'a>, &mut M) -> Parsed<()>,
+) -> Result<(M, Layout), Vec<Diagnostic>> {
+    if source.len() - start > MAX_SOURCE_BYTES {
         let label = format!("a program may have {} KiB of text", MAX_SOURCE_BYTES / 1024);
         return Err(vec![Diagnostic::new("this program is too long", Span::default(), label)]);
     }
-    let mut parser = Parser::new(source, Span { start: 0, end: source.len() }, 0);
-    let mut module = Module::default();
+    let mut parser = Parser::new(source, Span { start, end: source.len() }, 0);
+    let mut module = M::default();
     while parser.peek().kind != Kind::End && parser.diagnostics.len() < MAX_DIAGNOSTICS {
         let (position, start) = (parser.position, parser.start());
-        if parser.item(&mut module).is_ok() {
+        if item(&mut parser, &mut module).is_ok() {
             parser.layout.blocks.insert(start, parser.end);
         } else {
             parser.position = parser.position.max(position + 1);
