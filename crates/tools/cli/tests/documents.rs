@@ -2,6 +2,7 @@
 //!
 //! A `calm` block must check. A `calm,error` block must be rejected, and if a `text` block comes next, the errors that
 //! it quotes must be among those given. A `calm,fragment` block is not a whole program.
+//! `business_tests.rs` runs the `calmtest` block.
 
 use becalm_syntax::{Diagnostic, Style, render};
 
@@ -41,7 +42,8 @@ fn complaint(block: &Block, next: Option<&Block>) -> Option<String> {
             let stale = quoted.find(|quoted| !titles.iter().any(|title| title == quoted))?;
             Some(format!("the error is not {stale:?}, but {titles:?}"))
         }
-        tag => (tag.starts_with("calm") && tag != "calm,fragment").then(|| format!("unknown tag `{tag}`")),
+        tag => (tag.starts_with("calm") && !["calm,fragment", "calmtest"].contains(&tag))
+            .then(|| format!("unknown tag `{tag}`")),
     }
 }
 

@@ -209,3 +209,26 @@ fn a_token_and_its_keys_lead_to_their_definitions() {
         assert_eq!(editor.ask("definition", json!({ "position": usage }))["range"]["start"], definition);
     }
 }
+
+#[test]
+fn a_file_of_tests_is_served_against_its_program() {
+    let (mut editor, _) = Editor::open(PROGRAM);
+    let mut errors_of = |text: &str| {
+        let file = json!({ "uri": format!("{URI}test"), "languageId": "becalm", "version": 1, "text": text });
+        editor.notify("textDocument/didOpen", json!({ "textDocument": file }));
+        editor.errors()
+    };
+    assert!(errors_of("test \"t\" { bid(1, \"b\") }")[0]["message"].as_str().unwrap().contains("expected `Text`"));
+    assert_eq!(errors_of("test \"t\" {bid(\"a\", \"b\")}"), json!([]));
+    let mut ask = |question: &str| {
+        let file = json!({ "uri": format!("{URI}test") });
+        let params =
+            json!({ "textDocument": file, "position": at(0, 11), "options": { "tabSize": 2, "insertSpaces": true } });
+        editor.request(&format!("textDocument/{question}"), params).result.unwrap()
+    };
+    let definition = ask("definition");
+    assert_eq!((&definition["uri"], &definition["range"]["start"]), (&json!(URI), &at(2, 0)));
+    assert!(ask("hover")["contents"]["value"].as_str().unwrap().contains("request bid(lot: Text"));
+    assert_eq!(ask("formatting")[0]["newText"], "test \"t\" { bid(\"a\", \"b\") }\n");
+    editor.quit();
+}

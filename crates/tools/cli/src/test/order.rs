@@ -11,6 +11,7 @@ const MOST_OVERSHOOTS: usize = 2;
 pub struct Choice {
     pub taken: usize,
     pub among: usize,
+    pub is_in_a_race: bool,
 }
 
 #[derive(Clone, Default)]
@@ -49,7 +50,7 @@ impl Order {
             (None, Some((random, percent))) => usize::from(random.u8(..100) < *percent) * random.usize(1..among),
             (None, None) => 0,
         };
-        self.made.push(Choice { taken, among });
+        self.made.push(Choice { taken, among, is_in_a_race: self.is_racing });
         taken
     }
 }

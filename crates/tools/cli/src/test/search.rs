@@ -16,7 +16,7 @@ use super::run::{Failure, Run};
 
 const USUAL_ORDERS: usize = 500;
 /// Unless a number of orders is asked for, no new one is begun after so many turns. Time would make the verdict depend on the machine.
-const USUAL_TURNS: usize = 60_000;
+const USUAL_TURNS: usize = 40_000;
 /// A long test still gets this many orders.
 const FEWEST_ORDERS: usize = 10;
 const MOST_SHOWN_LINES: usize = 60;
@@ -77,11 +77,13 @@ pub fn judge(tested: &Tested, test: &Test, effort: Effort) -> Verdict {
     Verdict::Passed { orders, marks: races.marks_tried(program) }
 }
 
-/// Each other choice that the written order could have made, with its position.
+/// Each other choice that the written order could have made, with its position. They are tried from the last.
 fn near_orders(made: &[Choice], random: &mut fastrand::Rng) -> Vec<(usize, usize)> {
     let others = |(position, choice): (usize, &Choice)| (1..choice.among).map(move |other| (position, other));
     let mut near = Vec::from_iter(made.iter().enumerate().flat_map(others));
     random.shuffle(&mut near);
+    // A long test has no time for all, so its races come first.
+    near.sort_by_key(|&(position, _)| (made[position].is_in_a_race, std::cmp::Reverse(made[position].among)));
     near
 }
 
