@@ -89,5 +89,5 @@ pub enum Branch {
     /// One client, and the variables that it binds.
     One(Vec<Statement>, Vec<VarId>),
     /// A client for each turn.
-    Each(Loop),
+    Each(Box<Loop>),
 }

@@ -222,7 +222,7 @@ impl Resolver {
         let mut names = Vec::new();
         let branches = self.all(written, |resolver, statement| {
             let (branch, bound) = resolver.collecting(|resolver| match &statement.kind {
-                Written::For(written) => resolver.repetition(written, true).map(Branch::Each),
+                Written::For(written) => resolver.repetition(written, true).map(|each| Branch::Each(Box::new(each))),
                 Written::Sequence(body) => Ok(Branch::One(resolver.statements(body, true)?, Vec::new())),
                 _ => Ok(Branch::One(resolver.statements(std::slice::from_ref(statement), true)?, Vec::new())),
             });
