@@ -16,6 +16,20 @@ const MOST_BYTES: usize = 12 * LINE;
 /// One thing for each message of a group.
 pub type Group<T> = SmallVec<[T; GROUP]>;
 
+/// Gives `handle` the items, a group at a time.
+#[inline]
+pub fn in_groups<T>(mut items: impl Iterator<Item = T>, mut handle: impl FnMut(&[T])) {
+    let mut group = Group::new();
+    loop {
+        group.clear();
+        group.extend(items.by_ref().take(GROUP));
+        if group.is_empty() {
+            return;
+        }
+        handle(&group);
+    }
+}
+
 /// Asks the CPU to fetch the start of a value into its cache, and does not wait for that.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {

@@ -22,6 +22,12 @@ bugs! {
     ReadShowsUnsynced,
     RefuseAfterSending,
     NewcomerInheritsRpc,
+    HandOverForgetsRecipients,
+    HandOverForgetsIncarnations,
+    HandOverChecksAgain,
+    RowHasNoLimit,
+    RowIgnoresHeader,
+    RowShowsFirstFacts,
     FullOnOneReplica,
     ReadWithoutRepair,
     NoFence,
@@ -145,6 +151,7 @@ mod enabled {
 
     use super::Bug;
     use crate::storage::key::{Space, split};
+    use crate::wire::{Message, Row, RowAnswer, open_packet};
     use crate::{Bytes, TableId};
 
     thread_local! {
@@ -177,9 +184,14 @@ mod enabled {
         LARGEST_KEYS.take()
     }
 
-    /// How many messages a packet has, for the simulator to charge for.
+    /// How many messages a packet has, for the simulator to charge for. A batch counts as those that it stands for.
     pub fn messages_in(packet: &[u8]) -> usize {
-        crate::wire::open_packet(packet).map_or(0, |(_, messages)| messages.count())
+        let count = |message| match message {
+            Message::Rows(batch) => Row::all_in(batch).count(),
+            Message::Answers(batch) => RowAnswer::all_in(batch).count(),
+            _ => 1,
+        };
+        open_packet(packet).map_or(0, |(_, messages)| messages.map(count).sum())
     }
 
     pub(crate) fn planted(bug: Bug) -> bool {

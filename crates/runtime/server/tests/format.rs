@@ -41,6 +41,7 @@ const BY_HAND: &[(&str, &[&str])] = &[
     ("node/src/stored/frozen.rs", &["hash_key", "idempotency_key", "decision_digest", "secret_digest"]),
     ("node/src/stored/value.rs", &["split"]),
     ("node/src/crdt/reservations.rs", &["key_of"]),
+    ("node/src/wire/batch.rs", &["put", "put_head", "put_bytes"]),
     ("node/src/wire/header.rs", &["close_packet", "put_length"]),
     ("node/src/stored/phase.rs", &["frozen", "reopened", "SealPayload", "encode", "decode"]),
     ("disk/src/anchor.rs", &["COPY_BYTES", "decode", "checksum"]),

@@ -211,6 +211,13 @@ impl Layout {
         &self.tiers[shard.tier as usize][shard.index as usize]
     }
 
+    /// Those of a shard's replicas that are in a mask of replica indexes.
+    #[inline]
+    pub(crate) fn replicas_in(&self, shard: Shard, replica_mask: u8) -> impl Iterator<Item = NodeId> {
+        let replicas = self.replicas(shard).iter().enumerate();
+        replicas.filter(move |(replica_index, _)| replica_mask & 1 << replica_index != 0).map(|(_, &node)| node)
+    }
+
     /// Whether there is such a group, or has ever been.
     pub fn has(&self, group: GroupId) -> bool {
         self.groups(group.shard).any(|(known, _)| known == group)

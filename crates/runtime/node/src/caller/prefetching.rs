@@ -1,28 +1,31 @@
-//! Fetches into the CPU's cache the RPCs that a group of messages answers.
+//! Fetches into the CPU's cache the RPCs and rows that a group of replies answers.
 
 use super::work::Exchange;
 use super::{Caller, Owner};
 use crate::prefetch::{Group, prefetch};
-use crate::wire::{CorrelationId, Message};
+use crate::wire::CorrelationId;
 
 impl Caller {
-    /// Returns the owners of the RPCs that these messages are likely to end.
-    pub fn prefetch_for(&self, messages: &[Message]) -> Group<&Owner> {
-        let answered = || messages.iter().filter_map(answered_by);
-        answered().for_each(|id| self.rpcs.prefetch(id.rpc));
-        let sub_requests = answered().filter_map(|id| {
-            let rpc = self.rpcs.peek(id.rpc)?;
-            Some((rpc.owner.as_ref()?, rpc.work.sub_requests.get(id.sub_request as usize)?))
-        });
-        let sub_requests: Group<_> = sub_requests.inspect(|(_, sub_request)| prefetch(*sub_request)).collect();
+    /// Returns the owners of those that the replies with these ids are likely to end.
+    pub fn prefetch_for(&self, answered: impl Iterator<Item = CorrelationId> + Clone) -> Group<Owner> {
+        answered.clone().for_each(|id| self.rpcs.prefetch(id.rpc));
+        let (mut owners, mut sub_requests) = (Group::new(), Group::new());
+        for id in answered {
+            if let Some(row) = self.rpcs.peek_row(id.rpc) {
+                owners.extend(row.prefetch());
+            } else if let Some(rpc) = self.rpcs.peek(id.rpc)
+                && let Some((owner, sub_request)) =
+                    rpc.owner.as_ref().zip(rpc.work.sub_requests.get(id.sub_request as usize))
+            {
+                prefetch(sub_request);
+                sub_requests.push((owner, sub_request));
+            }
+        }
         let ending = sub_requests.into_iter().filter(|(_, sub_request)| match &sub_request.exchange {
             Exchange::Quorum(quorum) => quorum.prefetch(),
             _ => true,
         });
-        ending.map(|(owner, _)| owner).collect()
+        owners.extend(ending.map(|(owner, _)| *owner));
+        owners
     }
-}
-
-fn answered_by<'a>(message: &'a Message) -> Option<&'a CorrelationId> {
-    if let Message::FromReplica(id, _) | Message::Outcome(id, _) = message { Some(id) } else { None }
 }

@@ -13,10 +13,12 @@ mod overtaking;
 mod replies;
 mod rereading;
 mod reserving;
+mod sent;
 
 use std::mem::replace;
 
 pub use reserving::Reserver;
+pub use sent::{Asking, Sent};
 
 use super::peers::Peers;
 use super::{Merger, Probe, Responder};
@@ -28,6 +30,7 @@ use crate::wire::{
 };
 use crate::{Bytes, Facts, FactsRef, FencingToken, Incarnation, NodeId, Outcome, Shard, TableId, Time};
 
+#[derive(Clone)]
 pub struct Quorum {
     /// What a merge or a reservation carries as its limit.
     limit: usize,
@@ -81,6 +84,7 @@ pub struct Quorum {
     start: overtaking::Start,
 }
 
+#[derive(Clone)]
 pub enum Stage {
     Merge {
         forced: bool,
@@ -413,13 +417,13 @@ impl Quorum {
             }
             return;
         }
-        let message = match (&self.stage, &self.decider) {
-            (Stage::SealDecision { phase, .. }, Some(by)) => Message::Reopen(correlation_id, key, *phase, by.clone()),
-            _ => Message::ToReplica(correlation_id, key, request),
-        };
-        let replicas = env.config.layout.replicas(self.shard).iter().enumerate();
-        let asked = replicas.filter(|(replica_index, _)| replica_mask & 1 << replica_index != 0);
-        env.outbox.send_to_each(asked.map(|(_, &node)| node), &message);
+        let asked = env.config.layout.replicas_in(self.shard, replica_mask);
+        match (&self.stage, &self.decider) {
+            (Stage::SealDecision { phase, .. }, Some(by)) => {
+                env.outbox.send_to_each(asked, &Message::Reopen(correlation_id, key, *phase, by.clone()))
+            }
+            _ => env.outbox.ask_each(asked, correlation_id, key, request),
+        }
     }
 
     fn handle_sealed(&mut self, voter: u8, facts: FactsRef, payload: &[u8]) {

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use super::rows::Row;
+use super::sending::Sending;
 use super::work::SubRequest;
 use super::{Rpc, RpcId};
 use crate::Time;
@@ -19,11 +21,23 @@ const INDEX_BITS: u32 = 24;
 pub struct Rpcs {
     /// The id of the RPC at each index, if there is one. Most lookups are for RPCs that have ended, and stop here.
     ids: Vec<Option<RpcId>>,
-    entries: Vec<Option<Rpc>>,
+    entries: Vec<Entry>,
     free: Vec<usize>,
     pub serial: u64,
     /// The sub-requests that are due at each time. An entry is stale unless it matches its sub-request's `due`.
     timers: BTreeMap<Time, Vec<CorrelationId>>,
+}
+
+enum Entry {
+    Free,
+    Rpc(Rpc),
+    Row(Row),
+}
+
+impl Entry {
+    fn rpc(&mut self) -> Option<&mut Rpc> {
+        if let Entry::Rpc(rpc) = self { Some(rpc) } else { None }
+    }
 }
 
 impl Rpcs {
@@ -33,20 +47,32 @@ impl Rpcs {
     }
 
     /// The id that the next RPC will get.
-    fn next_id(&self) -> RpcId {
+    pub fn next_id(&self) -> RpcId {
         self.serial << INDEX_BITS | self.free.last().copied().unwrap_or(self.ids.len()) as u64
     }
 
     pub fn insert(&mut self, rpc: Rpc) -> RpcId {
+        let (id, index) = self.allot();
+        self.entries[index] = Entry::Rpc(rpc);
+        id
+    }
+
+    #[inline]
+    pub fn insert_row(&mut self, row: Row) {
+        let (_, index) = self.allot();
+        self.entries[index] = Entry::Row(row);
+    }
+
+    fn allot(&mut self) -> (RpcId, usize) {
         let id = self.spend_id();
         let index = self.free.pop().unwrap_or_else(|| {
             assert!(self.ids.len() < 1 << INDEX_BITS, "the budget of memory allows far fewer RPCs");
             self.ids.push(None);
-            self.entries.push(None);
+            self.entries.push(Entry::Free);
             self.ids.len() - 1
         });
-        (self.ids[index], self.entries[index]) = (Some(id), Some(rpc));
-        id
+        self.ids[index] = Some(id);
+        (id, index)
     }
 
     /// Uses up an id, for work that is finished at once and so never enters the table.
@@ -61,12 +87,50 @@ impl Rpcs {
         (*self.ids.get(index)? == Some(id)).then_some(index)
     }
 
+    /// This finds no row, and nor does any other method that does not name them.
     pub fn get(&mut self, id: RpcId) -> Option<&mut Rpc> {
-        self.index(id).and_then(|index| self.entries[index].as_mut())
+        self.index(id).and_then(|index| self.entries[index].rpc())
     }
 
     pub fn peek(&self, id: RpcId) -> Option<&Rpc> {
-        self.index(id).and_then(|index| self.entries[index].as_ref())
+        if let Entry::Rpc(rpc) = &self.entries[self.index(id)?] { Some(rpc) } else { None }
+    }
+
+    #[inline]
+    pub fn row(&mut self, id: RpcId) -> Option<&mut Row> {
+        let index = self.index(id)?;
+        if let Entry::Row(row) = &mut self.entries[index] { Some(row) } else { None }
+    }
+
+    pub fn peek_row(&self, id: RpcId) -> Option<&Row> {
+        if let Entry::Row(row) = &self.entries[self.index(id)?] { Some(row) } else { None }
+    }
+
+    pub fn rows(&self) -> Vec<RpcId> {
+        self.ids.iter().flatten().copied().filter(|&id| self.peek_row(id).is_some()).collect()
+    }
+
+    /// Takes a row out, and keeps its id for the RPC that is then [put](Rpcs::put) in its place.
+    #[inline]
+    pub fn take_row(&mut self, id: RpcId) -> Option<Row> {
+        let index = self.index(id).filter(|&index| matches!(self.entries[index], Entry::Row(_)))?;
+        if let Entry::Row(row) = std::mem::replace(&mut self.entries[index], Entry::Free) { Some(row) } else { None }
+    }
+
+    pub fn put(&mut self, id: RpcId, rpc: Rpc) {
+        let index = self.index(id).expect("its id has been kept");
+        self.entries[index] = Entry::Rpc(rpc);
+    }
+
+    /// That of a sub-request, or of a row.
+    #[inline]
+    fn sending(&mut self, id: CorrelationId) -> Option<&mut Sending> {
+        let index = self.index(id.rpc)?;
+        match &mut self.entries[index] {
+            Entry::Rpc(rpc) => Some(&mut rpc.work.sub_requests.get_mut(id.sub_request as usize)?.sending),
+            Entry::Row(row) => Some(&mut row.sending),
+            Entry::Free => None,
+        }
     }
 
     pub fn prefetch(&self, id: RpcId) {
@@ -79,17 +143,17 @@ impl Rpcs {
         self.get(id.rpc)?.work.sub_requests.get_mut(id.sub_request as usize)
     }
 
+    /// Removes an RPC, or a row.
     pub fn remove(&mut self, env: &mut Env, id: RpcId) {
         let index = self.index(id).expect("it is in flight");
         self.ids[index] = None;
         self.free.push(index);
-        let rpc = self.entries[index].as_ref().expect("each id has an entry");
-        env.memory.update(Holder::Reads, rpc.buffered_bytes, 0);
-        self.entries[index] = None;
+        env.memory.update(Holder::Reads, self.entries[index].rpc().map_or(0, |rpc| rpc.buffered_bytes), 0);
+        self.entries[index] = Entry::Free;
     }
 
     pub fn iter(&mut self) -> impl Iterator<Item = (RpcId, &mut Rpc)> {
-        self.ids.iter().zip(&mut self.entries).filter_map(|(id, rpc)| id.zip(rpc.as_mut()))
+        self.ids.iter().zip(&mut self.entries).filter_map(|(id, entry)| id.zip(entry.rpc()))
     }
 
     /// Finds sub-requests among all that are in flight.
@@ -106,7 +170,7 @@ impl Rpcs {
 
     /// Sets a sub-request's timer, in place of any that it had.
     pub fn schedule(&mut self, id: CorrelationId, due: Time) {
-        self.sub_request(id).expect("it is in flight").sending.due = due;
+        self.sending(id).expect("it is in flight").due = due;
         self.timers.entry(due).or_default().push(id);
     }
 
@@ -116,7 +180,7 @@ impl Rpcs {
         loop {
             let (at, mut ids) = self.timers.pop_first()?;
             while let Some(&id) = ids.last() {
-                if self.sub_request(id).is_some_and(|it| it.sending.due == at) {
+                if self.sending(id).is_some_and(|it| it.due == at) {
                     let due = ids.pop_if(|_| at <= now);
                     self.timers.insert(at, ids);
                     return due;

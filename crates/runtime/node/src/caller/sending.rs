@@ -5,7 +5,7 @@
 
 use super::debts::{EXPENSIVE, class_of};
 use super::peers::Need;
-use super::window::URGENT;
+use super::window::{URGENT, Window};
 use super::work::{Exchange, SubRequest};
 use super::{Caller, ENOUGH_TRIES, Owner, RESEND_DELAY, RpcId, WAIT_LEASE};
 use crate::env::Env;
@@ -50,6 +50,27 @@ impl Sending {
         vain_tries: 0,
         receipts: 0,
     };
+
+    /// That of a row which has just been sent for the first time.
+    pub fn first(now: Time, credits: Credits) -> Sending {
+        Sending { credits, sent_at: Some(now), tries: 1, vain_tries: 1, ..Sending::NEW }
+    }
+
+    /// Ends the wait for an answer, and gives the credits back to their window.
+    #[inline]
+    pub fn stop(&mut self, window: &mut Window, now: Time) {
+        if let Some(sent_at) = self.sent_at.filter(|_| self.credits > 0) {
+            window.give_back(self.credits);
+            window.answered(sent_at, now);
+            if self.tries == 1 {
+                window.measured(now - sent_at, now);
+            }
+        }
+        if self.tries > 1 && self.vain_tries != PARKED {
+            window.answered_late_at = Some(now);
+        }
+        *self = Sending { sent_at: self.sent_at, ..Sending::NEW };
+    }
 }
 
 /// A request's rank in the queue of every window. Ids are spread evenly over 16 ranks, by Fibonacci hashing.
@@ -133,17 +154,7 @@ impl Caller {
     /// Ends a sub-request's wait for an answer, and gives back its credits.
     pub(super) fn stop_sending(&mut self, now: Time, id: CorrelationId) {
         let SubRequest { target, sending, .. } = self.rpcs.sub_request(id).expect("it is in flight");
-        if let Some(sent_at) = sending.sent_at.filter(|_| sending.credits > 0) {
-            self.windows.of(*target).give_back(sending.credits);
-            self.windows.of(*target).answered(sent_at, now);
-            if sending.tries == 1 {
-                self.windows.of(*target).measured(now - sent_at, now);
-            }
-        }
-        if sending.tries > 1 && sending.vain_tries != PARKED {
-            self.windows.of(*target).answered_late_at = Some(now);
-        }
-        *sending = Sending { sent_at: sending.sent_at, ..Sending::NEW };
+        sending.stop(self.windows.of(*target), now);
     }
 
     /// Sends the next stage of a sub-request as if it were new, but under the credits that the last one held.
@@ -171,6 +182,7 @@ impl Caller {
 
     /// Resends at once what has been sent and is `affected` by some news.
     pub(super) fn resend(&mut self, env: &mut Env, affected: impl Fn(&SubRequest) -> bool) {
+        self.hand_over_all(env);
         for id in self.rpcs.select(|it| it.sending.sent_at.is_some() && affected(it) && !it.sending.is_queued) {
             self.offer(env, id);
         }
@@ -179,6 +191,7 @@ impl Caller {
     pub fn fire_timers(&mut self, env: &mut Env) {
         self.debts.forgive(env.now);
         while let Some(id) = self.rpcs.take_due(env.now) {
+            self.hand_over(env, id.rpc);
             self.handle_timer(env, id);
         }
         for target in std::mem::take(&mut self.windows.backlogged) {

@@ -213,8 +213,7 @@ impl Replica {
         if let FromReplica::Frozen(_) | FromReplica::Waiting = reply {
             self.waiters.add(key, (to, correlation_id));
         }
-        let reply = Message::FromReplica(correlation_id, reply);
-        if durable { env.outbox.send(to, &reply) } else { env.outbox.send_durably(to, &reply) }
+        env.outbox.answer(to, correlation_id, reply, durable);
     }
 
     /// The peers that are known to have no room at all in this key, as a mask of replica indexes.

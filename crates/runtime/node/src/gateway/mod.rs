@@ -14,7 +14,7 @@ pub use isolation::Isolation;
 use reopenings::Reopenings;
 
 use crate::api::CLIENT_LEFT;
-use crate::caller::{Account, Caller, Owner, Reachability, RpcId, WhenHeld, Work};
+use crate::caller::{Account, Caller, OneKey, Owner, Reachability, RpcId, Target, WhenHeld, Work};
 use crate::env::{Env, HashMap};
 use crate::flow_control::{Holder, LONGEST_WAIT};
 use crate::prefetch::{Group, prefetch};
@@ -301,17 +301,40 @@ impl Gateway {
         task.waited |= matches!(op, Op::Poll);
         task.is_erasable = op.table().is_some_and(|table| env.lifespans.is_erasable(table));
         let writes = !matches!(op, Op::Poll | Op::Read { .. } | Op::LeaderRead { .. });
-        let mut work = match op {
-            Op::Poll => Work::watch(env, task.flow.last_read()),
-            op => Work::of(env, step, op, None),
-        };
-        if task.is_erasable && !writes {
-            work = work.when_held(WhenHeld::GivesUp);
+        let when_held = if task.is_erasable && !writes { WhenHeld::GivesUp } else { WhenHeld::GoesOn };
+        if let Some(op) = OneKey::of(env, &op)
+            && (!writes || task.wrote || task.reachability(env, caller, [op.target()]) == Reachability::Yes)
+            && let Some(rpc) = caller.begin_row(env, id, &op, when_held)
+        {
+            task.account = task.account.or(Some(op.account));
+            task.waits = if writes { TaskWait::Write(rpc) } else { TaskWait::Read(rpc) };
+        } else {
+            let work = match op {
+                Op::Poll => Work::watch(env, task.flow.last_read()),
+                op => Work::of(env, step, op, None),
+            };
+            self.begin_work(env, caller, id, &mut task, work.when_held(when_held), writes);
         }
+        self.tasks.insert(id, (task.deadline, task));
+        if env.memory.is_over(Holder::Requests) && !planted(Bug::NoEviction) {
+            self.evict(env, caller);
+        }
+    }
+
+    fn begin_work(
+        &mut self,
+        env: &mut Env,
+        caller: &mut Caller,
+        id: RequestId,
+        task: &mut Task,
+        mut work: Work,
+        writes: bool,
+    ) {
         work.reduce_with(task.flow.reducer());
         task.account = task.account.or(work.account());
-        task.waits = match if writes && !task.wrote { task.reachability(env, caller, &work) } else { Reachability::Yes }
-        {
+        let reachability =
+            if writes && !task.wrote { task.reachability(env, caller, work.targets()) } else { Reachability::Yes };
+        task.waits = match reachability {
             Reachability::Yes if writes => begin_write(env, caller, id, work),
             Reachability::Yes => TaskWait::Read(caller.begin(env, Owner::Request(id), work)),
             Reachability::Unknown | Reachability::Overloaded => {
@@ -319,10 +342,6 @@ impl Gateway {
                 TaskWait::Probe { work: Box::new(work), until: env.now + LONGEST_WAIT }
             }
         };
-        self.tasks.insert(id, (task.deadline, task));
-        if env.memory.is_over(Holder::Requests) && !planted(Bug::NoEviction) {
-            self.evict(env, caller);
-        }
     }
 
     /// Makes room in memory, by dropping the requests of the key that holds the most, weighted by the seconds for which
@@ -388,7 +407,7 @@ impl Gateway {
                     continue;
                 }
             };
-            match task.reachability(env, caller, &work) {
+            match task.reachability(env, caller, work.targets()) {
                 Reachability::Yes => task.waits = begin_write(env, caller, id, *work),
                 _ if env.now < until.min(task.deadline) => {
                     task.waits = TaskWait::Probe { work, until };
@@ -396,7 +415,7 @@ impl Gateway {
                 }
                 reachability => {
                     let refusal = match reachability {
-                        _ if task.hold_in_the_way(env, caller, &work).is_some() => held,
+                        _ if task.hold_in_the_way(env, caller, work.targets()).is_some() => held,
                         Reachability::Overloaded => overloaded,
                         _ => no_majority,
                     };
@@ -446,17 +465,28 @@ impl Task {
         }
     }
 
-    fn hold_in_the_way(&self, env: &Env, caller: &Caller, work: &Work) -> Option<crate::Shard> {
-        self.is_erasable.then(|| work.targets().map(|it| it.0).find(|&shard| caller.peers.is_held(env, shard)))?
+    fn hold_in_the_way(
+        &self,
+        env: &Env,
+        caller: &Caller,
+        targets: impl IntoIterator<Item = Target>,
+    ) -> Option<crate::Shard> {
+        self.is_erasable.then(|| targets.into_iter().map(|it| it.0).find(|&shard| caller.peers.is_held(env, shard)))?
     }
 
-    fn reachability(&self, env: &mut Env, caller: &mut Caller, work: &Work) -> Reachability {
-        if let Some(shard) = self.hold_in_the_way(env, caller, work) {
+    fn reachability(
+        &self,
+        env: &mut Env,
+        caller: &mut Caller,
+        targets: impl IntoIterator<Item = Target> + Clone,
+    ) -> Reachability {
+        if let Some(shard) = self.hold_in_the_way(env, caller, targets.clone()) {
             // It may have been resumed since its last packet.
             caller.peers.ping(env, shard);
             return Reachability::Unknown;
         }
-        work.targets()
+        targets
+            .into_iter()
             .map(|(shard, need)| caller.peers.reachability(env, shard, need))
             .max()
             .unwrap_or(Reachability::Yes)

@@ -1,12 +1,12 @@
 //! Packets: which of those that arrive are believed and where their messages go, and how the node's own leave.
 
 use super::Node;
-use crate::bytes::encode;
 use crate::caller::{Answer, Responder};
-use crate::prefetch::{GROUP, Group};
+use crate::prefetch::{GROUP, Group, in_groups};
 use crate::sim_hooks::covered;
 use crate::wire::{
-    Decider, Forwarded, FromReplica, Header, Message, PeerMessage, Piece, ToReplica, close_packet, open_packet,
+    Decider, Forwarded, FromReplica, Header, Message, PeerMessage, Piece, RowAnswer, ToReplica, close_packet,
+    open_packet,
 };
 use crate::{Effect, FactsRef, GroupId, NodeId};
 
@@ -62,12 +62,7 @@ impl Node {
             self.prefetch_for(&some);
             for message in some.drain(..) {
                 match &self.storage_node {
-                    Some(storage_node) if may_fetch && let Some(keys) = storage_node.slow_keys(&message) => {
-                        let mut packet = encode(&message);
-                        close_packet(&mut packet, &header);
-                        self.env.counts.fetches += 1;
-                        self.env.effects.push_back(Effect::Fetch { keys, from: node, packet });
-                    }
+                    Some(storage_node) if may_fetch && storage_node.fetch(&mut self.env, node, &header, &message) => {}
                     _ => self.handle_message(node, &header, message),
                 }
             }
@@ -96,8 +91,9 @@ impl Node {
         }
         match (message, &replica, &mut self.storage_node) {
             (Message::FromReplica(correlation_id, reply), Some(from), _) => {
-                caller.handle_answer(env, from, correlation_id, Answer::Replica(reply))
+                caller.handle_reply(env, from, correlation_id, reply)
             }
+            (Message::Answers(batch), Some(from), _) => self.handle_answers(from, batch),
             (Message::Outcome(correlation_id, outcome), Some(from), _) => {
                 caller.handle_answer(env, from, correlation_id, Answer::Outcome(outcome))
             }
@@ -137,6 +133,16 @@ impl Node {
             _ => {}
         }
         self.finish_rpcs();
+    }
+
+    fn handle_answers(&mut self, from: &Responder, batch: &[u8]) {
+        in_groups(RowAnswer::all_in(batch), |answers| {
+            self.prefetch_for_replies(answers.iter().map(|answer| answer.id));
+            for answer in answers {
+                self.caller.handle_reply(&mut self.env, from, answer.id, answer.reply());
+                self.finish_rpcs();
+            }
+        });
     }
 
     fn handle_piece(&mut self, node: NodeId, header: &Header, piece: Piece) {

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::caller::Owner;
-use crate::wire::Message;
+use crate::wire::{CorrelationId, Message};
 
 impl Node {
     /// A host may say which calls it is about to report. That only makes them quicker to handle.
@@ -13,8 +13,15 @@ impl Node {
 
     pub(super) fn prefetch_for(&self, messages: &[Message]) {
         self.storage_node.iter().for_each(|storage_node| storage_node.prefetch_for(messages));
-        let owners = self.caller.prefetch_for(messages);
-        let workflows = owners.iter().filter_map(|owner| match **owner {
+        self.prefetch_for_replies(messages.iter().filter_map(|message| match message {
+            Message::FromReplica(id, _) | Message::Outcome(id, _) => Some(*id),
+            _ => None,
+        }));
+    }
+
+    pub(super) fn prefetch_for_replies(&self, answered: impl Iterator<Item = CorrelationId> + Clone) {
+        let owners = self.caller.prefetch_for(answered);
+        let workflows = owners.iter().filter_map(|owner| match *owner {
             Owner::Step(workflow) | Owner::Settlement { workflow, .. } => Some(workflow),
             _ => None,
         });

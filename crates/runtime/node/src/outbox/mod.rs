@@ -1,11 +1,13 @@
 //! Gathers messages into one packet for each destination, and holds back those that must wait for the disk. Long
 //! messages are left to [`lanes`].
 
+mod batches;
 mod lanes;
 mod pace;
 
 use std::collections::VecDeque;
 
+use batches::Batches;
 use lanes::{Lanes, Parcel};
 pub use lanes::{Place, RESEND};
 pub use pace::{FIRST_WINDOW, MAX_WINDOW};
@@ -14,8 +16,8 @@ use crate::bytes::{encode, put};
 use crate::fatal::FatalOnPanic;
 use crate::flow_control::{Charge, Holder, Memory, Room};
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::wire::{CorrelationId, FromReplica, Lane, Message};
-use crate::{BULK_BYTES, Layout, NodeId, Position, Time};
+use crate::wire::{CorrelationId, FromReplica, KeyRef, Lane, Message, Row, RowAnswer, ToReplica};
+use crate::{BULK_BYTES, Layout, NodeId, Position, Time, Tuning};
 
 /// A packet takes no more messages once it is this long.
 const FULL_PACKET: usize = 1 << 20;
@@ -41,6 +43,11 @@ pub struct Outbox {
     /// The messages that wait for the log batch that is being built.
     held: Packets,
     held_parcels: Vec<Parcel>,
+    /// The batches that will join `ready`, and those that will join `held`. See [`Tuning::batch_bytes`].
+    rows: Batches,
+    answers: Batches,
+    held_answers: Batches,
+    batch_bytes: usize,
     /// What waits for a log batch to be synced, by the batch's position.
     waiting: VecDeque<(Position, Vec<Packet>, Vec<Parcel>)>,
     /// The room for answers with much data. One that finds none is lost, and its caller asks again.
@@ -58,7 +65,8 @@ struct Packets {
 }
 
 impl Outbox {
-    pub fn new(own: NodeId, layout: &Layout, room: usize, seed: u64) -> Outbox {
+    pub fn new(own: NodeId, layout: &Layout, tuning: &Tuning, seed: u64) -> Outbox {
+        assert!(tuning.batch_bytes <= BULK_BYTES, "no batch is a long message");
         let nodes = layout.nodes;
         let shard = layout.shard_and_index(own).map_or(&[][..], |(shard, _)| layout.replicas(shard));
         let packets = || Packets { list: Vec::new(), latest: vec![0; nodes], queued: vec![0; nodes] };
@@ -71,8 +79,12 @@ impl Outbox {
             lanes: Lanes::new(shard.to_vec(), seed),
             held: packets(),
             held_parcels: Vec::new(),
+            rows: Batches::new(|batch| Message::Rows(batch), nodes),
+            answers: Batches::new(|batch| Message::Answers(batch), nodes),
+            held_answers: Batches::new(|batch| Message::Answers(batch), nodes),
+            batch_bytes: tuning.batch_bytes,
             waiting: VecDeque::new(),
-            room: Room::new(layout, room),
+            room: Room::new(layout, tuning.flow_bytes),
             messages_sent: 0,
             scratch: Vec::new(),
         }
@@ -85,6 +97,7 @@ impl Outbox {
             packets.latest.resize(layout.nodes, 0);
             packets.queued.resize(layout.nodes, 0);
         }
+        [&mut self.rows, &mut self.answers, &mut self.held_answers].into_iter().for_each(|it| it.grow(layout.nodes));
         self.room.follow_layout(layout);
     }
 
@@ -97,6 +110,39 @@ impl Outbox {
         if let Some(parcel) = self.ready.put_or_wrap(&self.room, to, message) {
             self.dispatch(parcel, None);
         }
+    }
+
+    /// Sends a request to several replicas, in their batches if it can be a row.
+    #[inline]
+    pub fn ask_each(
+        &mut self,
+        nodes: impl Iterator<Item = NodeId>,
+        id: CorrelationId,
+        key: KeyRef,
+        request: ToReplica,
+    ) {
+        let Some(row) = Row::of(id, key, &request).filter(|_| self.batch_bytes > 0) else {
+            return self.send_to_each(nodes, &Message::ToReplica(id, key, request));
+        };
+        for to in nodes {
+            self.messages_sent += 1;
+            self.rows.add(to, self.batch_bytes, |batch| row.put(batch), |batch| self.ready.put_batch(to, batch));
+        }
+    }
+
+    /// Sends a replica's reply, in a batch if it can be. Unless what it says `is_durable`, it waits for the next sync.
+    #[inline]
+    pub fn answer(&mut self, to: NodeId, id: CorrelationId, reply: FromReplica, is_durable: bool) {
+        let Some(answer) = RowAnswer::of(id, &reply).filter(|_| self.batch_bytes > 0) else {
+            let reply = Message::FromReplica(id, reply);
+            return if is_durable { self.send(to, &reply) } else { self.send_durably(to, &reply) };
+        };
+        let (batches, packets) = match is_durable || planted(Bug::AckBeforeSync) {
+            true => (&mut self.answers, &mut self.ready),
+            false => (&mut self.held_answers, &mut self.held),
+        };
+        self.messages_sent += 1;
+        batches.add(to, self.batch_bytes, |batch| answer.put(batch), |batch| packets.put_batch(to, batch));
     }
 
     /// Sends a request to several nodes, and encodes it only once.
@@ -170,6 +216,7 @@ impl Outbox {
 
     /// Makes the held messages wait for `position`, the batch that completes everything logged so far.
     pub fn end_batch(&mut self, position: Position) {
+        self.held_answers.close_all(|to, batch| self.held.put_batch(to, batch));
         if !self.held.list.is_empty() || !self.held_parcels.is_empty() {
             let (packets, parcels) = (std::mem::take(&mut self.held.list), std::mem::take(&mut self.held_parcels));
             self.waiting.push_back((position, packets, parcels));
@@ -215,6 +262,9 @@ impl Outbox {
     }
 
     pub fn take_ready(&mut self, now: Time) -> Vec<Packet> {
+        for batches in [&mut self.answers, &mut self.rows] {
+            batches.close_all(|to, batch| self.ready.put_batch(to, batch));
+        }
         let mut packets = self.ready.take();
         packets.append(&mut self.bulk.take());
         self.bulk_charges.clear();
@@ -224,6 +274,9 @@ impl Outbox {
 
     /// Takes the packets that this node has addressed to itself, and leaves the others to grow.
     pub fn take_own(&mut self) -> Vec<Packet> {
+        for batches in [&mut self.answers, &mut self.rows] {
+            batches.close(self.own, |batch| self.ready.put_batch(self.own, batch));
+        }
         let mut packets = self.ready.take_for(self.own);
         packets.append(&mut self.bulk.take_for(self.own));
         self.bulk_charges.retain(|(to, _)| *to != self.own);
@@ -235,6 +288,7 @@ impl Outbox {
     pub fn clear(&mut self) {
         self.lanes.clear();
         self.take_ready(Time::MIN);
+        self.held_answers.close_all(|_, _| {});
         self.held.list.clear();
         self.held.queued.fill(0);
         self.held_parcels.clear();
@@ -293,6 +347,10 @@ impl Packets {
         self.write(to, |packet| put(packet, message)).map(|bytes| Parcel::new(to, message, bytes, None))
     }
 
+    fn put_batch(&mut self, to: NodeId, batch: &Message) {
+        assert!(self.write(to, |packet| put(packet, batch)).is_none(), "no batch is a long message");
+    }
+
     /// Has `write` add one message to its destination's packet. If that is long, it is taken out again and returned.
     fn write(&mut self, to: NodeId, write: impl FnOnce(&mut Vec<u8>)) -> Option<Vec<u8>> {
         if self.queued[to as usize] >= MAX_QUEUED {
@@ -331,7 +389,12 @@ mod tests {
     use crate::wire::{CorrelationId, ToLeader};
 
     fn outbox() -> Outbox {
-        Outbox::new(2, &Layout::new(1, 0, Vec::new(), 3, |_| 1), 1 << 30, 0)
+        Outbox::new(
+            2,
+            &Layout::new(1, 0, Vec::new(), 3, |_| 1),
+            &Tuning { flow_bytes: 1 << 30, ..Tuning::default() },
+            0,
+        )
     }
 
     fn memory_for(node: NodeId, packets: &[Packet]) -> usize {
@@ -369,6 +432,28 @@ mod tests {
         outbox.send(0, &Message::ToLeader(CorrelationId::new(0, 0), ToLeader { group: 0, request: &long }));
         outbox.send(0, &Message::Ping);
         assert_eq!(outbox.take_ready(Time::MIN)[0].1, [encode(&Message::Pong), encode(&Message::Ping)].concat());
+    }
+
+    #[test]
+    fn a_flood_of_answers_to_rows_takes_no_more_memory_than_other_messages() {
+        let (mut outbox, id) = (outbox(), CorrelationId::new(0, 0));
+        let [short, long] = [BULK_BYTES - 100, 100_000].map(|bytes| crate::Facts::one(b"", &vec![0; bytes]));
+        (0..1000).for_each(|_| outbox.answer(0, id, FromReplica::Facts(Default::default(), long.view()), true));
+        outbox.send(0, &Message::Pong);
+        assert!(outbox.room.held() > 0, "long answers take room");
+        assert_eq!(outbox.take_ready(Time::MIN)[0].1, encode(&Message::Pong));
+        (0..5000).for_each(|_| outbox.answer(0, id, FromReplica::Facts(Default::default(), short.view()), true));
+        assert!((MAX_QUEUED..2 * MAX_QUEUED).contains(&memory_for(0, &outbox.take_ready(Time::MIN))));
+    }
+
+    #[test]
+    fn no_answer_in_an_open_batch_outlives_its_incarnation() {
+        let (mut outbox, id) = (outbox(), CorrelationId::new(0, 0));
+        [true, false].into_iter().for_each(|it| outbox.answer(0, id, FromReplica::Stored(Default::default()), it));
+        outbox.clear();
+        outbox.end_batch(Position(1));
+        outbox.release(Position(1));
+        assert_eq!(outbox.take_ready(Time::MIN), []);
     }
 
     #[test]

@@ -2,15 +2,18 @@
 
 use super::StorageNode;
 use super::member::Gate;
+use crate::bytes::encode;
 use crate::caller::{Caller, Owner, Responder, Work};
 use crate::clocks::Reading;
 use crate::env::Env;
 use crate::leader::keys_read_by;
+use crate::prefetch::{Group, in_groups};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
-    CorrelationId, Forwarded, FromReplica, GroupMessage, Header, Message, PeerMessage, ToLeader, ToReplica,
+    CorrelationId, Forwarded, FromReplica, GroupMessage, Header, KeyRef, Message, PeerMessage, Row, ToLeader,
+    ToReplica, close_packet,
 };
-use crate::{Bytes, GroupId, Incarnation, NodeId};
+use crate::{Bytes, Effect, GroupId, Incarnation, NodeId};
 
 impl StorageNode {
     /// Learns what a packet's header says, and returns whether to read the packet's messages.
@@ -58,7 +61,7 @@ impl StorageNode {
 
     /// Fetches into the CPU's cache what messages that are about to be handled will need.
     pub fn prefetch_for(&self, messages: &[Message]) {
-        let mut hashes = crate::prefetch::Group::new();
+        let mut hashes = Group::new();
         for message in messages {
             if let Message::ToLeader(_, ToLeader { group, request }) = message
                 && let Some(leader) = self.members.get(usize::from(*group)).and_then(|it| it.leader.as_ref())
@@ -80,8 +83,19 @@ impl StorageNode {
         self.members.iter().flat_map(|it| &it.leader).for_each(|leader| leader.prefetch_workflows(ids.clone()));
     }
 
+    /// Has the host fetch the keys that a message would wait for the disk to read, and then give the message back. Returns
+    /// whether there are any.
+    pub fn fetch(&self, env: &mut Env, from: NodeId, header: &Header, message: &Message) -> bool {
+        let Some(keys) = self.slow_keys(message) else { return false };
+        let mut packet = encode(message);
+        close_packet(&mut packet, header);
+        env.counts.fetches += 1;
+        env.effects.push_back(Effect::Fetch { keys, from, packet });
+        true
+    }
+
     /// The keys that this message would have to wait for the disk to read, if any.
-    pub fn slow_keys(&self, message: &Message) -> Option<Vec<Bytes>> {
+    fn slow_keys(&self, message: &Message) -> Option<Vec<Bytes>> {
         let keys = match message {
             _ if !self.disk.cache.store().is_slow() => return None,
             Message::ToReplica(_, key, request) => {
@@ -149,14 +163,16 @@ impl StorageNode {
                 env.outbox.send_durably(node, &Message::FromReplica(correlation_id, FromReplica::Outdated));
             }
             // Old facts and new ones together could be more than a key may hold.
-            Message::ToReplica(..) if self.lifecycle.identity.is_unvetted => {}
-            Message::ToReplica(..) if self.lifecycle.is_unconfirmed() && self.catch_up.is_none() => {}
+            Message::ToReplica(..) | Message::Rows(_) if self.lifecycle.identity.is_unvetted => {}
+            Message::ToReplica(..) | Message::Rows(_) if self.lifecycle.is_unconfirmed() && self.catch_up.is_none() => {
+            }
             Message::ToReplica(correlation_id, key, request) => {
-                self.replica.follow_incarnations(&self.lifecycle.identity.incarnations);
-                self.replica.reservations.founding = self.lifecycle.identity.founding.nonce;
-                self.replica.audit.follow(env, &mut self.disk, caller, self.lifecycle.identity.founding.nonce);
-                self.replica.serve(env, &mut self.disk, self.catch_up.is_some(), (node, correlation_id), key, request);
-                self.replica.reservations.promote(env, caller);
+                self.prepare_to_serve(env, caller);
+                self.serve(env, caller, (node, correlation_id), key, request);
+            }
+            Message::Rows(batch) => {
+                self.prepare_to_serve(env, caller);
+                in_groups(Row::all_in(batch), |rows| self.serve_rows(env, caller, node, header, rows));
             }
             Message::List { nonce, table, from }
                 if self.lifecycle.is_serving() && !self.lifecycle.identity.is_unvetted =>
@@ -210,6 +226,43 @@ impl StorageNode {
                 }
             }
             _ => {}
+        }
+    }
+
+    fn prepare_to_serve(&mut self, env: &mut Env, caller: &mut Caller) {
+        self.replica.follow_incarnations(&self.lifecycle.identity.incarnations);
+        self.replica.reservations.founding = self.lifecycle.identity.founding.nonce;
+        self.replica.audit.follow(env, &mut self.disk, caller, self.lifecycle.identity.founding.nonce);
+    }
+
+    #[inline]
+    fn serve(
+        &mut self,
+        env: &mut Env,
+        caller: &mut Caller,
+        to: (NodeId, CorrelationId),
+        key: KeyRef,
+        request: ToReplica,
+    ) {
+        self.replica.serve(env, &mut self.disk, self.catch_up.is_some(), to, key, request);
+        self.replica.reservations.promote(env, caller);
+    }
+
+    /// Serves a group of a batch's rows. One that would wait for the disk comes back later, as a message of its own.
+    fn serve_rows(&mut self, env: &mut Env, caller: &mut Caller, from: NodeId, header: &Header, rows: &[Row]) {
+        let hashes = Group::from_iter(rows.iter().map(|row| self.disk.keys.hash(row.key.key)));
+        for (_, &hash) in rows.iter().zip(&hashes).filter(|(row, _)| row.is_merge()) {
+            self.replica.prefetch_bucket(self.disk.keys.bucket_of_hash(hash));
+        }
+        self.disk.prefetch(&hashes);
+        let (is_slow, is_for_clients) = (self.disk.cache.store().is_slow(), env.shard_and_index(from).is_none());
+        for row in rows {
+            if is_slow && self.fetch(env, from, header, &row.message()) {
+                continue;
+            } else if is_for_clients {
+                env.precedence.serve_client();
+            }
+            self.serve(env, caller, (from, row.id), row.key, row.request());
         }
     }
 

@@ -187,6 +187,9 @@ impl Cluster {
         let tuning = Tuning { quiet_time: QUIET_TIME, ..tuning };
         let mut tuning = Tuning { cache_bytes: self.cache_bytes.unwrap_or(tuning.cache_bytes), ..tuning };
         self.tune.iter().for_each(|tune| tune(&mut tuning));
+        if std::env::var_os("WITHOUT_BATCHES").is_some() {
+            tuning.batch_bytes = 0;
+        }
         let (cluster, seed) = ("test".to_string(), self.now + u64::from(node));
         let edited = [self.edited_sets, self.edited, self.edited_units, self.edited_gateway][role];
         let program = edited.or(ROLES.get(role)).unwrap_or(&GATEWAY);

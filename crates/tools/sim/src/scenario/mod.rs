@@ -288,7 +288,15 @@ fn tuning(random: &mut Random) -> Tuning {
         if drawn.log_bytes == 3000 && drawn.bucket_bits < 5 { 1 } else { usual.work_per_iteration };
     // A window shrinks to its least while its node is told of long delays.
     let credits = if drawn.bucket_bits < 5 { 1..=*drawn.credits.end() } else { drawn.credits.clone() };
+    // A batch has one row, a few, or all that a turn has; or there are none.
+    let batch_bytes = match (drawn.log_bytes, drawn.chunk_bytes) {
+        (200, 200) | (3000, 16) => 0,
+        (_, 16) => 1,
+        (_, 200) => 60,
+        _ => usual.batch_bytes,
+    };
     Tuning {
+        batch_bytes,
         credits,
         large_bytes: usual.large_bytes.min(drawn.chunk_bytes / 5),
         flow_bytes,

@@ -17,7 +17,7 @@ use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{CorrelationId, Count, MAX_REPLICAS};
 use crate::{Outcome, Reserved, TableKind, Time};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tally {
     /// What each replica that has voted has, by replica index.
     pub counts: [Count; MAX_REPLICAS],
@@ -25,6 +25,31 @@ pub struct Tally {
     overlap: Option<Box<Overlap>>,
     /// The replicas of that overlap, for as long as it is worth waiting for their counts.
     pub awaited: u8,
+}
+
+/// Whether the counts of a majority, whose sum has at least so many `repeats`, show that a key has room. Of the replicas that
+/// have given `votes`, those that are `flagged` have no room, and have sent no count.
+pub(super) fn leave_room(
+    counts: &[Count; MAX_REPLICAS],
+    [votes, flagged]: [u8; 2],
+    repeats: usize,
+    limit: usize,
+) -> bool {
+    let Some(new) = counts_of(counts, votes & !flagged).map(|it| it.new as usize).min() else { return false };
+    let most = match planted(Bug::CheckTrustsTheGreatestCount) {
+        true => counts_of(counts, votes).map(|it| it.facts as usize).max().unwrap_or_default(),
+        false => sum_of(counts, votes).saturating_sub(repeats),
+    };
+    // Paths that some replica has are in the key already, and a better value takes no room.
+    new == 0 || flagged == 0 && most + new <= limit
+}
+
+fn counts_of(counts: &[Count; MAX_REPLICAS], replica_mask: u8) -> impl Iterator<Item = &Count> {
+    counts.iter().enumerate().filter(move |it| replica_mask & 1 << it.0 != 0).map(|it| it.1)
+}
+
+fn sum_of(counts: &[Count; MAX_REPLICAS], replica_mask: u8) -> usize {
+    counts_of(counts, replica_mask).map(|it| it.facts as usize).sum()
 }
 
 impl Quorum {
@@ -66,31 +91,15 @@ impl Quorum {
     }
 
     fn counts_leave_room(&self, env: &Env) -> bool {
-        let Some(new) = self.counts_of(self.votes & !self.flagged).map(|it| it.new as usize).min() else {
-            return false;
-        };
         let holds = |it: &&Overlap| it.replicas & !self.votes == 0 && it.incarnations == self.incarnations;
         let repeats = self.tally.overlap.as_deref().filter(holds).map_or(0, |it| it.repeats);
-        let most = match planted(Bug::CheckTrustsTheGreatestCount) {
-            true => self.counts_of(self.votes).map(|it| it.facts as usize).max().unwrap_or_default(),
-            false => self.sum_of_counts().saturating_sub(repeats),
-        };
-        // Paths that some replica has are in the key already, and a better value takes no room.
-        new == 0 || self.flagged == 0 && most + new <= self.limit(env)
-    }
-
-    fn counts_of(&self, replica_mask: u8) -> impl Iterator<Item = &Count> {
-        self.tally.counts.iter().enumerate().filter(move |it| replica_mask & 1 << it.0 != 0).map(|it| it.1)
-    }
-
-    fn sum_of_counts(&self) -> usize {
-        self.counts_of(self.votes).map(|it| it.facts as usize).sum()
+        leave_room(&self.tally.counts, [self.votes, self.flagged], repeats, self.limit(env))
     }
 
     /// Records what a read has found, now that a majority has answered it.
     pub(super) fn note_overlap(&self, env: &Env, overlaps: &mut Overlaps) {
         covered("key read to find room");
-        let repeats = self.sum_of_counts().saturating_sub(self.facts.len());
+        let repeats = sum_of(&self.tally.counts, self.votes).saturating_sub(self.facts.len());
         let overlap = Overlap { replicas: self.votes, incarnations: self.incarnations, repeats };
         overlaps.insert(env, self.table, &self.key, overlap);
     }

@@ -17,7 +17,7 @@ impl Quorum {
     pub(super) fn judge(&mut self, env: &mut Env, correlation_id: CorrelationId) -> SubRequestStatus {
         let replicas = env.replicas(self.shard).len() as u32;
         let majority = |mask: u8| mask.count_ones() > replicas / 2;
-        let enough = majority(self.votes) || self.votes != 0 && self.trusts_one_replica();
+        let enough = self.are_enough(env, self.votes);
         match self.stage {
             Stage::Sealed { ref payload, ref mut outcome, .. } if enough => {
                 let read = || Outcome::of_sealed(std::mem::take(&mut self.facts), payload);
@@ -84,6 +84,12 @@ impl Quorum {
             _ => {}
         }
         self.wait(env, correlation_id)
+    }
+
+    /// Whether the votes of these replicas, which are a mask of replica indexes, decide the present stage.
+    #[inline]
+    pub(super) fn are_enough(&self, env: &Env, votes: u8) -> bool {
+        votes.count_ones() as usize > env.replicas(self.shard).len() / 2 || votes != 0 && self.trusts_one_replica()
     }
 
     /// Acts on a majority's replies to a probe. What follows is a new round, in which its late replies do not count.

@@ -49,6 +49,13 @@ impl Start {
         }
     }
 
+    /// The start of a merge that began `earlier` than this one, and whose facts were first sent at the same moment.
+    pub(super) fn moved_back_to(self, earlier: Time) -> Start {
+        let Start::At(began, readings) = self else { return self };
+        let shift = began.since(earlier).div_ceil(UNIT) as u32;
+        Start::At(earlier, Readings { units: readings.units.map(|units| units.wrapping_sub(shift)), ..readings })
+    }
+
     /// Drops the readings, when the key has moved to replicas with other clocks.
     pub(super) fn forget_readings(&mut self) {
         if let Start::At(_, Readings { known: Some(known), .. }) = self {

@@ -17,6 +17,7 @@ use crate::wire::{CorrelationId, FromReplica};
 use crate::{Bytes, Facts, Outcome, Reserved};
 
 /// What the exchange goes back to. A read leaves nothing that could land later, so `asked` is put back too.
+#[derive(Clone)]
 pub struct Interrupted {
     pub(super) stage: Stage,
     pub facts: Facts,
