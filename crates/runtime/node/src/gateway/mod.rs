@@ -4,12 +4,14 @@
 //! The gateway's one promise is the difference between *refused* and *unknown*. A write goes out only if a majority has
 //! answered recently, and a request that has sent a write is never refused, since a late copy may still land.
 
+mod code;
 mod isolation;
 mod reopenings;
 
 use std::collections::BinaryHeap;
 use std::rc::Rc;
 
+use code::{Admitted, Code};
 pub use isolation::Isolation;
 use reopenings::Reopenings;
 
@@ -20,8 +22,8 @@ use crate::flow_control::{Holder, LONGEST_WAIT};
 use crate::prefetch::{Group, prefetch};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{
-    Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Program, Reply, Request, RequestId, RouteFn, Run,
-    SECOND, Settings, StepId, Time, Trace, Version, may_have_stored,
+    Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Parsed, Program, Reply, Request, RequestId, RouteFn,
+    Routed, Run, SECOND, Settings, StepId, Time, Trace, Version, may_have_stored,
 };
 
 const TIME_LIMIT: Micros = 1800 * MILLISECOND;
@@ -55,11 +57,13 @@ pub struct Gateway {
     started_at: Time,
     ready: bool,
     pub reopenings: Reopenings,
+    /// The buffers that compiled ends write into, for one request after another.
+    scratch: (Vec<u8>, Parsed),
 }
 
 struct Task {
     name: &'static str,
-    flow: Coroutine,
+    code: Code,
     step: StepId,
     arrived: Time,
     /// How long the host had the request before that.
@@ -119,6 +123,7 @@ impl Gateway {
             started_at: env.now,
             ready: false,
             reopenings: Reopenings::default(),
+            scratch: Default::default(),
         };
         gateway.follow_later_versions(&[]);
         gateway
@@ -153,33 +158,44 @@ impl Gateway {
         self.newer.iter().any(|it| it.reads_more_than(&self.served, request))
     }
 
+    /// Finds a request's route, checks its token and validates it. Gives its name, its time limit and its code.
+    #[inline]
+    fn admit(&mut self, env: &Env, request: &Request) -> Result<(&'static str, Micros, Code), Reply> {
+        let (settings, arrived, parameters) = (self.settings.clone(), env.clocks.wall(env.now), &mut self.scratch.0);
+        if let Some(ends) = (self.served.admit)(&settings, arrived, request, parameters).transpose()? {
+            let admitted = Admitted { ends, parameters: parameters[..].into(), settings, arrived };
+            return Ok((ends.name, TIME_LIMIT, Code::Ends(admitted)));
+        }
+        let cx = Cx::of_request(settings, arrived);
+        let Routed { name, flow, durable } = (self.route)(cx.clone(), request)?;
+        Ok((name, if durable { DURABLE_TIME_LIMIT } else { TIME_LIMIT }, Code::Flow(Coroutine::new(cx, flow))))
+    }
+
     pub fn request(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, request: &Request, waited: Micros) {
         env.counts.requests += 1;
-        let cx = Cx::of_request(self.settings.clone(), env.clocks.wall(env.now));
         if self.is_for_a_newer_version(request) {
             covered("request was for a newer version");
             return respond(env, id, for_a_newer_version());
         }
-        let routed = match (self.route)(cx.clone(), request) {
-            Ok(routed) if self.closed.iter().any(|name| name == routed.name) => {
-                env.timings.record_request(routed.name, 503, waited);
+        let (name, limit, code) = match self.admit(env, request) {
+            Ok((name, ..)) if self.closed.iter().any(|closed| closed == name) => {
+                env.timings.record_request(name, 503, waited);
                 return respond(env, id, closed());
             }
-            Ok(routed) => routed,
+            Ok(admitted) => admitted,
             Err(reply) => {
                 env.timings.record_request("", reply.status, waited);
                 return respond(env, id, reply);
             }
         };
-        let limit = if routed.durable { DURABLE_TIME_LIMIT } else { TIME_LIMIT };
         // Its client has waited long enough, and so have those of any requests that are pipelined behind it.
         if waited >= limit {
-            env.timings.record_request(routed.name, 503, waited);
+            env.timings.record_request(name, 503, waited);
             return respond(env, id, too_late());
         }
         let task = Task {
-            name: routed.name,
-            flow: Coroutine::new(cx, routed.flow),
+            name,
+            code,
             step: 0,
             arrived: env.now,
             queued_for: waited,
@@ -225,7 +241,7 @@ impl Gateway {
     pub fn prefetch_tasks(&self, ids: impl Iterator<Item = RequestId>) {
         let tasks = ids.filter_map(|id| self.tasks.get(&id)).map(|(_, task)| &**task);
         let tasks: Group<_> = tasks.inspect(|task| prefetch(*task)).collect();
-        tasks.iter().for_each(|task| task.flow.prefetch());
+        tasks.iter().for_each(|task| task.code.prefetch());
     }
 
     /// Gives an RPC's outcome to the task that began it, and to no other that has had its id.
@@ -273,7 +289,7 @@ impl Gateway {
         task.has_stored |= outcome.as_ref().is_some_and(|outcome| may_have_stored(task.keys_merged, outcome));
         // A workflow knows nothing of what its request merged before the `once`.
         let is_denied = matches!(&outcome, Some(Outcome::Answer(reply)) if reply.denies_effects());
-        let next = task.flow.resume(outcome);
+        let next = task.code.resume(outcome, &mut self.scratch.1);
         let is_partly_done = task.has_stored && (is_denied || matches!(next, Next::RuntimeError(_)));
         let (step, op) = match next {
             // This may be the repeat of a request that has taken effect within a larger budget.
@@ -289,7 +305,7 @@ impl Gateway {
             }
             Next::Perform(step, op) => (step, op),
         };
-        let memory = TASK_BYTES + task.flow.memory_estimate();
+        let memory = TASK_BYTES + task.code.memory_estimate();
         env.memory.update(Holder::Requests, std::mem::replace(&mut task.memory, memory), memory);
         env.trace(|| Trace::Began { run: Run::Request(id), step, op: op.clone() });
         task.step = step;
@@ -310,7 +326,7 @@ impl Gateway {
             task.waits = if writes { TaskWait::Write(rpc) } else { TaskWait::Read(rpc) };
         } else {
             let work = match op {
-                Op::Poll => Work::watch(env, task.flow.last_read()),
+                Op::Poll => Work::watch(env, task.code.flow().expect("only a flow waits").last_read()),
                 op => Work::of(env, step, op, None),
             };
             self.begin_work(env, caller, id, &mut task, work.when_held(when_held), writes);
@@ -330,7 +346,7 @@ impl Gateway {
         mut work: Work,
         writes: bool,
     ) {
-        work.reduce_with(task.flow.reducer());
+        work.reduce_with(task.code.flow().and_then(Coroutine::reducer));
         task.account = task.account.or(work.account());
         let reachability =
             if writes && !task.wrote { task.reachability(env, caller, work.targets()) } else { Reachability::Yes };

@@ -1,0 +1,91 @@
+//! The program's code for one request: its flow, or the compiled [`Ends`] that stand in for that on the main line.
+//!
+//! Both ask for the same operation and give the same reply, so the gateway treats them alike. A flow is made only if the ends
+//! give up. It is made from the parameters with which the request was admitted, and so can refuse nothing.
+
+use std::rc::Rc;
+
+use crate::sim_hooks::covered;
+use crate::{Coroutine, Cx, Ends, FactsRef, Next, Op, Outcome, Parsed, Settings, Time};
+
+pub enum Code {
+    Flow(Coroutine),
+    Ends(Admitted),
+}
+
+/// A request with compiled ends, as it was when it came.
+pub struct Admitted {
+    pub ends: &'static Ends,
+    pub parameters: Box<[u8]>,
+    pub settings: Rc<Settings>,
+    pub arrived: Time,
+}
+
+impl Code {
+    /// Runs to the next operation or the end. There is no outcome the first time. `scratch` only lends its buffers.
+    #[inline]
+    pub fn resume(&mut self, outcome: Option<Outcome>, scratch: &mut Parsed) -> Next {
+        let admitted = match self {
+            Code::Flow(flow) => return flow.resume(outcome),
+            Code::Ends(admitted) => admitted,
+        };
+        if let Some(next) = admitted.resume(outcome.as_ref(), scratch) {
+            return next;
+        }
+        covered("compiled ends gave way to a flow");
+        let cx = Cx::of_request(admitted.settings.clone(), admitted.arrived);
+        let mut flow = Coroutine::new(cx.clone(), (admitted.ends.flow)(cx, &admitted.parameters));
+        if outcome.is_some() {
+            let first = flow.resume(None);
+            assert!(
+                matches!(first, Next::Perform(step, _) if step == admitted.ends.step),
+                "a flow begins as its ends do"
+            );
+        }
+        let next = flow.resume(outcome);
+        *self = Code::Flow(flow);
+        next
+    }
+
+    /// `None` while the ends stand in for it, since those never wait for a change or read several keys.
+    pub fn flow(&self) -> Option<&Coroutine> {
+        if let Code::Flow(flow) = self { Some(flow) } else { None }
+    }
+
+    pub fn memory_estimate(&self) -> usize {
+        match self {
+            Code::Flow(flow) => flow.memory_estimate(),
+            Code::Ends(admitted) => admitted.parameters.len(),
+        }
+    }
+
+    /// Fetches into the CPU's cache what [`Code::resume`] needs.
+    pub fn prefetch(&self) {
+        match self {
+            Code::Flow(flow) => flow.prefetch(),
+            Code::Ends(admitted) => crate::prefetch(&*admitted.parameters),
+        }
+    }
+}
+
+impl Admitted {
+    #[inline]
+    fn resume(&self, outcome: Option<&Outcome>, parsed: &mut Parsed) -> Option<Next> {
+        let &Ends { step, table, merges, parse, write, .. } = self.ends;
+        let facts = match outcome {
+            None => {
+                parse(&self.settings, &self.parameters, parsed)?;
+                let op = match merges {
+                    true => Op::Merge { table, writes: vec![(parsed.key.clone(), parsed.facts.clone())] },
+                    false => Op::Read { table, keys: vec![parsed.key.clone()], may_give_up: false },
+                };
+                return Some(Next::Perform(step, op));
+            }
+            Some(Outcome::Done) if merges => FactsRef::default(),
+            Some(Outcome::Facts(values)) if !merges => values[0].view(),
+            Some(_) => return None,
+        };
+        crate::count_work(facts.bytes().len());
+        write(&self.settings, &self.parameters, facts).map(Next::Reply)
+    }
+}
