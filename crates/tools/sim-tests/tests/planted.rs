@@ -43,6 +43,9 @@ const RECUTS: [(Bug, Make); 10] = [
     (Bug::MergeSpreadsDoubt, programs::quillmart),
 ];
 
+/// Bugs in rows, and in what they take along when they are handed over.
+const ROWS: [Bug; 3] = [Bug::RowShowsFirstFacts, Bug::HandOverForgetsRecipients, Bug::HandOverChecksAgain];
+
 fn first_failure(under_test: &ProgramUnderTest, options: &Options) -> Option<(u64, Violation)> {
     survey(under_test, 0..SEEDS, options, programs::cores()).failures.into_iter().next()
 }
@@ -55,6 +58,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
     for &bug in Bug::ALL {
         let under_test = match bug {
             _ if FLOW_CONTROL.iter().any(|(planted, ..)| *planted == bug) => continue,
+            _ if ROWS.contains(&bug) => continue,
             _ if RECUTS.iter().any(|(planted, _)| *planted == bug) => continue,
             // These show only with short lifetimes, which have tests of their own.
             Bug::ExpiresAtOnce | Bug::ExpiryIgnoresDigest | Bug::ExpiryIgnoresLocks | Bug::ExpiryLeavesNoMarker => {
@@ -111,6 +115,17 @@ fn every_bug_planted_in_the_runtime_is_caught() {
         let (seed, violation) = failure.unwrap_or_else(|| panic!("{bug:?} was not caught"));
         println!("{bug:?}: seed {seed}, {}", violation.promise);
         assert_eq!(run(under_test, seed, &Options::default()).violation, None, "seed {seed} fails without {bug:?}");
+    }
+}
+
+#[test]
+fn every_bug_planted_in_rows_is_caught() {
+    let (limits, options) = (programs::limits(), Options { push_limits: true, ..Options::default() });
+    for bug in ROWS {
+        let failure = first_failure(&limits, &Options { plant: Some(bug), ..options.clone() });
+        let (seed, violation) = failure.unwrap_or_else(|| panic!("{bug:?} was not caught"));
+        println!("{bug:?}: seed {seed}, {}", violation.promise);
+        assert_eq!(run(&limits, seed, &options).violation, None, "seed {seed} fails without {bug:?}");
     }
 }
 

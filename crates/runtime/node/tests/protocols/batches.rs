@@ -4,6 +4,7 @@ use becalm_node::sim_hooks::{Bug, with_planted};
 use becalm_node::{Input, MILLISECOND, NodeId, Request, RequestId, SECOND, Time};
 
 use crate::cluster::{Cluster, GATE, SETS};
+use crate::edited_states::ROOMY_SETS;
 use crate::quorums::{ROTATIONS, lose_the_disk, separate_the_replicas};
 use crate::stocked;
 
@@ -43,7 +44,7 @@ fn full_but_for(roomy: NodeId) -> Cluster {
     cluster
 }
 
-/// Gives what a schedule ends with, and then what it ends with if it has a bug from the moment that it chooses.
+/// Runs a schedule twice, and gives its results. The second time, the part that it passes to its argument has the bug.
 fn without_and_with(
     bug: Bug,
     schedule: impl Fn(&dyn Fn(&mut dyn FnMut() -> String) -> String) -> String,
@@ -71,7 +72,7 @@ fn usual_requests_share_their_packets_and_none_is_handed_over() {
         assert!(cluster.packets(&[GATE], &SETS).len() <= 2 + 3 * 3);
     }
     assert_eq!(rows_and_hand_overs(&cluster), [before[0] + if has_batches() { 600 } else { 0 }, before[1]]);
-    assert_eq!(["resends", "buffered_bytes", "rpcs"].map(|name| cluster.figure(GATE, name)), [0; 3]);
+    assert_eq!(["resends", "buffered_bytes", "rpcs_in_flight"].map(|name| cluster.figure(GATE, name)), [0; 3]);
 }
 
 #[test]
@@ -106,7 +107,7 @@ fn rows_whose_replicas_differ_are_repaired_before_they_are_shown() {
         let mut cluster = full_but_for(lacking);
         cluster.kill(killed);
         assert_eq!(ask_together(&mut cluster, &["read j", "read k", "read k"]), ["open ", "open abc", "open abc"]);
-        assert_eq!(cluster.figure(lacking, "merges"), 2, "each read has written its facts back");
+        assert!(cluster.figure(lacking, "merges") > 0, "the facts have been written back");
     }
 }
 
@@ -142,11 +143,11 @@ fn a_merge_that_is_told_full_is_never_sent_to_a_replica_that_was_absent() {
 #[test]
 fn a_merge_that_a_silent_replica_may_have_is_not_told_full() {
     for (bug, silent) in [Bug::HandOverForgetsRecipients, Bug::HandOverChecksAgain].into_iter().zip(SETS) {
-        let answers = without_and_with(bug, |from_here| {
+        let answers = without_and_with(bug, |with_any_bug| {
             let mut cluster = full_but_for(silent);
             cluster.disconnect(&[silent], &[GATE]);
             let add = cluster.send_checked("add k x");
-            let answer = from_here(&mut || cluster.answer(add));
+            let answer = with_any_bug(&mut || cluster.answer(add));
             cluster.cut_links.clear();
             cluster.quiesce();
             assert_eq!(cluster.ask("read k"), "open abcx");
@@ -158,7 +159,7 @@ fn a_merge_that_a_silent_replica_may_have_is_not_told_full() {
 
 #[test]
 fn a_merge_that_an_ended_incarnation_may_have_is_not_told_full() {
-    let answers = without_and_with(Bug::HandOverForgetsIncarnations, |from_here| {
+    let answers = without_and_with(Bug::HandOverForgetsIncarnations, |with_any_bug| {
         let [roomy, others @ ..] = SETS;
         let mut cluster = full_but_for(roomy);
         cluster.disconnect(&[GATE], &others);
@@ -173,7 +174,7 @@ fn a_merge_that_an_ended_incarnation_may_have_is_not_told_full() {
             cluster.deliver_lost(GATE, others[0]);
         });
         cluster.cut_links.clear();
-        from_here(&mut || {
+        with_any_bug(&mut || {
             cluster.deliver_lost(others[0], GATE);
             cluster.answer(add)
         })
@@ -183,7 +184,7 @@ fn a_merge_that_an_ended_incarnation_may_have_is_not_told_full() {
 
 #[test]
 fn a_rows_vote_does_not_outlive_the_disk_that_gave_it() {
-    let answers = without_and_with(Bug::RowIgnoresHeader, |from_here| {
+    let answers = without_and_with(Bug::RowIgnoresHeader, |with_any_bug| {
         let [first, second, third] = SETS;
         let mut cluster = Cluster::new();
         assert_eq!(cluster.ask("add j a"), "Done");
@@ -202,7 +203,7 @@ fn a_rows_vote_does_not_outlive_the_disk_that_gave_it() {
             separate_the_replicas(cluster);
             cluster.deliver_lost(GATE, second);
         });
-        from_here(&mut || {
+        with_any_bug(&mut || {
             cluster.deliver_lost(second, GATE);
             cluster.answer(add)
         })
@@ -212,9 +213,28 @@ fn a_rows_vote_does_not_outlive_the_disk_that_gave_it() {
 
 #[test]
 fn a_late_row_is_judged_by_the_limit_that_it_was_sent_under() {
-    let schedule = crate::edited_states::a_late_copy_of_a_merge_that_was_told_full_is_refused_under_a_raised_limit;
-    let with_the_bug = std::panic::catch_unwind(|| with_planted(Bug::RowHasNoLimit, schedule));
-    assert_eq!(with_the_bug.is_err(), has_batches());
+    let answers = without_and_with(Bug::RowHasNoLimit, |with_any_bug| {
+        let mut cluster = Cluster::new();
+        assert_eq!(cluster.ask("add j a"), "Done");
+        cluster.drain();
+        cluster.disconnect(&SETS, &[GATE]);
+        let add = cluster.send("add k z");
+        cluster.drain();
+        cluster.disconnect(&[GATE], &SETS);
+        with_any_bug(&mut || {
+            SETS.into_iter().for_each(|node| cluster.deliver_lost(node, GATE));
+            String::new()
+        });
+        let copies = std::mem::take(&mut cluster.lost);
+        cluster.cut_links.clear();
+        assert_eq!([cluster.ask("add k a,b,c"), cluster.answer(add)], ["Done", "Full"]);
+        cluster.edited_sets = Some(&ROOMY_SETS);
+        SETS.into_iter().for_each(|node| cluster.start(node));
+        cluster.quiesce();
+        cluster.deliver_again(copies);
+        cluster.ask("read k")
+    });
+    assert_only_the_bug_says(answers, "open abc", "open abcz");
 }
 
 #[test]

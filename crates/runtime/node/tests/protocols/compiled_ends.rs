@@ -141,5 +141,5 @@ fn a_drain_waits_for_such_a_request_until_its_client_hangs_up() {
     cluster.input(GATE, Input::HungUp { id });
     assert_eq!((cluster.answer_so_far(id).unwrap(), cluster.is_drained(GATE)), ("504".to_owned(), true));
     cluster.wait(SECOND);
-    assert_eq!(["rpcs", "flow_bytes"].map(|name| cluster.figure(GATE, name)), [0; 2]);
+    assert_eq!(["rpcs_in_flight", "flow_bytes"].map(|name| cluster.figure(GATE, name)), [0; 2]);
 }

@@ -39,7 +39,7 @@ static ROOMY: Schema = Schema {
     ],
     ..SCHEMA
 };
-static ROOMY_SETS: Program = Program { schema: &ROOMY, ..ROLES[0] };
+pub static ROOMY_SETS: Program = Program { schema: &ROOMY, ..ROLES[0] };
 static ROOMY_GATEWAY: Program = Program { schema: &ROOMY, ..GATEWAY };
 
 #[test]

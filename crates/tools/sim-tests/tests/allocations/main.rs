@@ -44,8 +44,8 @@ fn requests_allocate_no_more_often_than_they_did() {
     let mut shop = Shop::open(becalm_sim_tests::quillmart().emitted());
     let adds = (0..3).flat_map(|line| (0..CARTS).map(move |cart| shop::add(cart, line)));
     let counts = [
-        ("an add", allocations_for_each(&mut shop, adds), 15.0),
-        ("a view", allocations_for_each(&mut shop, (0..CARTS).map(shop::view)), 17.5),
+        ("an add", allocations_for_each(&mut shop, adds), 12.0),
+        ("a view", allocations_for_each(&mut shop, (0..CARTS).map(shop::view)), 8.0),
         ("a checkout", allocations_for_each(&mut shop, (0..CARTS).map(shop::checkout)), 277.0),
     ];
     println!("{counts:.1?}");
