@@ -16,6 +16,7 @@ mod identities;
 mod marks;
 mod merge;
 mod misuse;
+mod ranges;
 mod retry;
 mod rules;
 mod runtime_errors;

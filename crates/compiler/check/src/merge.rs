@@ -4,7 +4,7 @@ use becalm_ir::{BinaryOp, Clause, Expr, ExprKind, Lattice, Merge, Program, Span,
 use becalm_syntax::Diagnostic;
 
 use crate::flow::Path;
-use crate::growth::Monotonicity;
+use crate::growth::{Monotonicity, Shape, place_of};
 use crate::misuse::Need;
 use crate::values::{Inputs, RacyRead};
 use crate::{Bound, Checker, StreamType};
@@ -87,6 +87,7 @@ impl<'a> Checker<'a> {
         entry_keys(&merge.path).for_each(|key| self.require_fixed(key, Need::Key));
         let at = merge.value.span;
         let rank = self.values.growth.shape(&merge.value).rank(at);
+        let rank = self.rank_of_copy(&merge.value).unwrap_or(rank);
         match target(self.program, merge) {
             Lattice::Max(_) => self.require_rising(rank, at, Need::Maximum),
             Lattice::Flag => self.require_rising(rank, at, Need::Flag),
@@ -94,6 +95,19 @@ impl<'a> Checker<'a> {
             Lattice::Min(_) => self.misuse(rank, at, Need::Minimum),
             Lattice::Counter => self.increment(merge, span, duplicates),
             Lattice::Set(_) | Lattice::Map(..) | Lattice::Record(_) => self.require_fixed(&merge.value, Need::Element),
+        }
+    }
+
+    /// A record that has another's first fields in their order, and fixed ones otherwise, sorts as that one does.
+    fn rank_of_copy(&mut self, value: &'a Expr) -> Option<Monotonicity> {
+        let ExprKind::Record(fields) = &self.values.definition(value).kind else { return None };
+        let moving = Vec::from_iter(fields.iter().filter(|field| !self.values.growth.shape(field).is_fixed()));
+        let ExprKind::Field(original, 0) = &moving.first()?.kind else { return None };
+        let (root, path) = place_of(original)?;
+        let is_copied = |(index, field)| place_of(field) == Some((root, [&path[..], &[Some(index)]].concat()));
+        match self.values.growth.shape(original) {
+            Shape::Whole { monotonicity, .. } if moving.into_iter().enumerate().all(is_copied) => Some(monotonicity),
+            _ => None,
         }
     }
 

@@ -3,13 +3,21 @@
 //! These reject nothing. No program can exclude going over its budget, and one with live data may not be free to move
 //! its steps.
 
-use becalm_ir::{BinaryOp, Builtin, Expr, ExprKind, Flow, Op, Program, Span, Step};
+use std::borrow::Cow;
+
+use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, Flow, Op, Program, Span, Step};
 use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
+
+use crate::ranges::Known;
 
 /// Gives the warnings of a program that has passed [`check`](crate::check), in the order of the text.
 pub fn warnings(program: &Program) -> Vec<Diagnostic> {
     let mut walk = Walk { program, in_functions: vec![None; program.functions.len()], warnings: Vec::new() };
-    program.requests.iter().for_each(|request| walk.flow(&request.flow, Path::default()));
+    for request in &program.requests {
+        let mut known = Known::default();
+        request.params.iter().for_each(|&param| known.declare(param, &program.variables[param].ty));
+        walk.flow(&request.flow, Path::default(), known);
+    }
     walk.warnings.sort_by_key(|warning| warning.primary.span);
     // A named stream is walked once for each use.
     walk.warnings.dedup_by_key(|warning| warning.primary.span);
@@ -41,23 +49,34 @@ struct Walk<'a> {
 }
 
 impl Walk<'_> {
-    fn flow(&mut self, flow: &Flow, mut path: Path) {
+    fn flow(&mut self, flow: &Flow, mut path: Path, mut known: Known) {
         for step in &flow.steps {
-            self.examine(step.op.expressions(), path);
+            self.examine(step.op.clauses(), step.op.expressions(), path, &known);
             let after = path.after(step);
             let may_have_acted = matches!(step.op, Op::Call { .. }) || step.op.has_several_keys();
             let in_arms = Path { effect: if may_have_acted { after.effect } else { path.effect }, ..path };
-            step.arms.iter().for_each(|arm| self.flow(&arm.flow, in_arms));
+            let mut diverted = known.clone();
+            match &step.op {
+                Op::Let { name, value } => known.bind(*name, value),
+                Op::If { condition } => {
+                    diverted.assume(condition, true);
+                    known.assume(condition, false);
+                }
+                _ => {}
+            }
+            step.arms.iter().for_each(|arm| self.flow(&arm.flow, in_arms, diverted.clone()));
             path = after;
         }
-        self.examine(Vec::from_iter(flow.end.expression()), path);
+        self.examine(&[], Vec::from_iter(flow.end.expression()), path, &known);
     }
 
-    fn examine(&mut self, expressions: Vec<&Expr>, path: Path) {
+    fn examine(&mut self, clauses: &[Clause], expressions: Vec<&Expr>, path: Path, known: &Known) {
         let Some(effect) = path.effect else { return };
         let least = if path.holds > 0 || path.has_answered { Risk::Overflow } else { Risk::Division };
-        let risks = expressions.into_iter().flat_map(Expr::subexpressions).map(|expr| (self.risk(expr), expr.span));
-        let Some((risk, span)) = risks.filter(|(risk, _)| *risk >= least).max() else { return };
+        let (risk, span) = self.worst_in(clauses, expressions, known);
+        if risk < least {
+            return;
+        }
         let label = if risk == Risk::Division { "this may divide by zero" } else { "this may overflow" };
         let explanation = if path.has_answered {
             "Its client would have an answer, and the rest would wait until an operator abandons it."
@@ -69,22 +88,58 @@ impl Walk<'_> {
         let warning = Diagnostic::new("a runtime error here would leave the event half done", span, label)
             .also(effect, "by then this may have taken effect")
             .explain(explanation)
-            .hint("compute it in a `let` before that step, where an error only refuses the request");
+            .hint(
+                "compute it in a `let` before that step, where an error only refuses the request; \
+                 or test its operands first, as in `if n < 1_000_000 then n + 1 else n`",
+            );
         self.warnings.push(warning);
     }
 
+    /// The greatest risk in some expressions, and where it is. Those of the clauses come first, and guard the rest.
+    fn worst_in(&mut self, clauses: &[Clause], expressions: Vec<&Expr>, known: &Known) -> (Risk, Span) {
+        let (mut known, mut worst) = (Cow::Borrowed(known), (Risk::None, Span::default()));
+        for (index, expr) in expressions.into_iter().enumerate() {
+            worst = worst.max(self.worst(expr, &known));
+            clauses.get(index).into_iter().for_each(|clause| known.to_mut().enter(clause));
+        }
+        worst
+    }
+
+    fn worst(&mut self, expr: &Expr, known: &Known) -> (Risk, Span) {
+        let inside = match &expr.kind {
+            ExprKind::If(test, then, otherwise) => (self.worst(test, known))
+                .max(self.worst(then, &known.assuming(test, true)))
+                .max(self.worst(otherwise, &known.assuming(test, false))),
+            ExprKind::Binary(op @ (BinaryOp::And | BinaryOp::Or), left, right) => {
+                self.worst(left, known).max(self.worst(right, &known.assuming(left, *op == BinaryOp::And)))
+            }
+            ExprKind::Let(name, value, body) => {
+                let mut inner = known.clone();
+                inner.bind(*name, value);
+                self.worst(value, known).max(self.worst(body, &inner))
+            }
+            ExprKind::ListOf(_, clauses) | ExprKind::MapOf(.., clauses) | ExprKind::TallyOf(.., clauses) => {
+                self.worst_in(clauses, expr.children(), known)
+            }
+            _ => self.worst_in(&[], expr.children(), known),
+        };
+        inside.max((self.risk(expr, known), expr.span))
+    }
+
     /// The risk of this one operation, apart from its operands.
-    fn risk(&mut self, expr: &Expr) -> Risk {
+    fn risk(&mut self, expr: &Expr, known: &Known) -> Risk {
         match &expr.kind {
-            ExprKind::Binary(BinaryOp::Divide | BinaryOp::Remainder, _, divisor) => {
-                if matches!(divisor.kind, ExprKind::Int(1..)) { Risk::None } else { Risk::Division }
+            ExprKind::Binary(BinaryOp::Divide | BinaryOp::Remainder, _, divisor) if !known.is_nonzero(divisor) => {
+                Risk::Division
             }
             ExprKind::Binary(BinaryOp::Add | BinaryOp::Subtract | BinaryOp::Multiply, ..)
-            | ExprKind::Builtin(Builtin::Sum, _)
-            | ExprKind::TallyOf(..) => Risk::Overflow,
+                if !known.result(expr).fits() =>
+            {
+                Risk::Overflow
+            }
+            ExprKind::Builtin(Builtin::Sum, _) | ExprKind::TallyOf(..) => Risk::Overflow,
             &ExprKind::Call(function, _) => self.in_functions[function].unwrap_or_else(|| {
-                let body = &self.program.functions[function].body;
-                let risk = body.subexpressions().map(|expr| self.risk(expr)).max().unwrap_or(Risk::None);
+                let (risk, _) = self.worst(&self.program.functions[function].body, &Known::default());
                 *self.in_functions[function].insert(risk)
             }),
             _ => Risk::None,

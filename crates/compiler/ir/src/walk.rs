@@ -68,6 +68,14 @@ impl Op {
         if let Op::Read { within, .. } | Op::Close { within, .. } = self { within.as_ref() } else { None }
     }
 
+    /// The clauses of a merge, a read or a take. Their inputs are the first of its [expressions](Op::expressions).
+    pub fn clauses(&self) -> &[Clause] {
+        match self {
+            Op::Merge(Merge { clauses, .. }) | Op::Read { clauses, .. } | Op::Take { clauses, .. } => clauses,
+            _ => &[],
+        }
+    }
+
     /// Whether this is a merge, read or take whose key can differ from one round of its clauses to the next.
     pub fn has_several_keys(&self) -> bool {
         let (Op::Merge(Merge { key, clauses, .. }) | Op::Read { key, clauses, .. } | Op::Take { key, clauses, .. }) =

@@ -34,7 +34,7 @@ pub struct Args {
     /// Print everything, as one object a line
     #[arg(long)]
     json: bool,
-    /// The program, to show keys as values [default: the one in CLUSTER, if that is a folder]
+    /// The program, to show keys and identities as values [default: the one in CLUSTER, if that is a folder]
     #[arg(long, value_name = "PATH")]
     program: Option<PathBuf>,
 }
@@ -47,6 +47,7 @@ pub fn run(args: Args) -> Result<()> {
         writeln!(out, "{}", COLUMNS.join("\t"))?;
     }
     let [mut withheld, mut failed] = [const { BTreeMap::<String, usize>::new() }; 2];
+    let versions = program.as_ref().map(becalm_emit::workflow_versions).unwrap_or_default();
     for (leader, summary) in listing.workflows {
         if let Some(key) = summary.stuck_call.as_ref().and_then(|call| call.lacks.as_ref()) {
             *withheld.entry(describe_lacked_key(key)).or_default() += 1;
@@ -60,6 +61,10 @@ pub fn run(args: Args) -> Result<()> {
         row["node"] = json!(leader.name);
         row["version"] = json!(format!("{:016x}", summary.version));
         row["key"] = key::show(program.as_ref(), key::Of::Node(admin.cluster, leader), &summary.key);
+        let request = versions.iter().find(|(_, version)| *version == summary.version);
+        let parts =
+            |(program, (request, _)): (_, &(&str, u64))| key::show_identity(program, request, &summary.identity);
+        row["identity_parts"] = json!(program.as_ref().zip(request).and_then(parts));
         row["in_words"] = json!(effects::describe(&summary, program.as_ref()));
         if !summary.units.is_empty() {
             let shown = |(state, hex, units): &(String, String, u64)| json!({ "state": state, "key": key::show(program.as_ref(), key::Of::State(state), hex), "units": units });
@@ -90,6 +95,9 @@ pub fn run(args: Args) -> Result<()> {
 fn line(row: &Value) -> String {
     let cell = |column| match (column, &row[column]) {
         ("stuck_call", call) => call["idempotency_key"].as_str().unwrap_or("-").to_owned(),
+        ("identity", _) if let Some(parts) = row["identity_parts"].as_array() => {
+            Vec::from_iter(parts.iter().map(Value::to_string)).join(",").replace(' ', "\\u0020")
+        }
         ("effects_digest", Value::Null) => "-".to_owned(),
         ("calls" | "in_words", Value::Array(items)) if items.is_empty() => "-".to_owned(),
         ("in_words", Value::Array(lines)) => lines.iter().filter_map(Value::as_str).collect::<Vec<_>>().join("; "),

@@ -5,7 +5,7 @@ use becalm_cluster::{Cluster, Node};
 use becalm_data::optional::{Nesting, Tags, is_tag};
 use becalm_data::{Text, Value as _};
 use becalm_interpret::Value as Typed;
-use becalm_ir::{Program, Type};
+use becalm_ir::{Op, Program, Type};
 use serde_json::Value;
 
 /// Whose key it is, by name.
@@ -18,6 +18,21 @@ pub enum Of<'a> {
 /// The value, if the program is at hand and these bytes are such a key of it. Otherwise the bytes.
 pub fn show(program: Option<&Program>, of: Of, hex: &str) -> Value {
     program.and_then(|program| decode(program, of, hex)).unwrap_or(format!("0x{hex}").into())
+}
+
+/// The parts of an identity, if these bytes mean the same to every `once` of the request that can read them.
+pub fn show_identity(program: &Program, request: &str, hex: &str) -> Option<Vec<Value>> {
+    let (request, bytes) = (program.requests.iter().find(|it| it.name == request)?, from_hex(hex)?);
+    let mut readings = request.flow.all_steps().into_iter().filter_map(|step| {
+        let (Op::Once { identity, .. }, mut rest) = (&step.op, &bytes[..]) else { return None };
+        let parts = identity.iter().map(|part| Some(value(program, &part.ty, &mut rest)?.to_json(&part.ty, program)));
+        parts.collect::<Option<Vec<_>>>().filter(|_| rest.is_empty())
+    });
+    readings.next().filter(|first| readings.all(|other| other == *first))
+}
+
+fn from_hex(hex: &str) -> Option<Vec<u8>> {
+    (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok()).collect()
 }
 
 /// Appends the encoding of a key or an identity of this type.
@@ -98,8 +113,7 @@ fn decode(program: &Program, of: Of, hex: &str) -> Option<Value> {
             program.roles.iter().filter(|role| node.has_role(&role.name) || is_added(&role.name)).collect()
         }
     };
-    let bytes = (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok());
-    let bytes = bytes.collect::<Option<Vec<_>>>()?;
+    let bytes = from_hex(hex)?;
     let mut readings =
         roles.into_iter().filter_map(|role| Some(whole(program, &role.key, &bytes)?.to_json(&role.key, program)));
     // The bytes may be a key of several of a tier's roles. They are shown as a value only if they mean the same to all.
@@ -249,4 +263,13 @@ fn the_key_of_an_added_role_is_read_by_its_own_type() {
     let bytes = encode_value(&program, &program.roles[1].key, &Typed::Text("spring".into()));
     let hex = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
     assert_eq!(show(Some(&program), Of::Node(&cluster, &cluster.nodes[0]), &hex), "spring");
+}
+
+#[test]
+fn an_identity_is_shown_as_its_parts() {
+    let text = r#"role R by k: Text, replicas 3  request go(id: Text, n: Int) = POST "/go"
+        go |> once id, n at R[id] |> reply 1"#;
+    let program = becalm_resolve::resolve(text).unwrap();
+    assert_eq!(show_identity(&program, "go", "6b31000a"), Some(vec!["k1".into(), 2.into()]));
+    assert_eq!(show_identity(&program, "go", "6b3100"), None);
 }

@@ -16,7 +16,7 @@ use becalm_ir::{
     BinaryOp, Builtin, Clause, EnumId, Expr, ExprKind, FunctionId, Pattern, Program, SettingId, Span, Type, VarId,
 };
 
-pub(crate) use divisors::{Place, nonzero_if};
+pub(crate) use divisors::{Place, Root, nonzero_if, place_of};
 pub(crate) use failures::{Failure, Failures};
 pub use monotonicity::{Loss, Monotonicity};
 pub use shape::Shape;
@@ -306,6 +306,8 @@ impl<'a> Growth<'a> {
                     let mut parts: Vec<_> = (0..fields.len()).map(|field| whole.field(field, place.span)).collect();
                     parts[*index] = shape;
                     self.sharpen(record, Shape::Parts(parts));
+                } else if *index == 0 {
+                    self.sharpen(record, shape);
                 }
             }
             _ => {}

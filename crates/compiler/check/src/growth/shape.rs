@@ -9,7 +9,8 @@ use super::{Loss, Monotonicity};
 pub enum Shape {
     /// Always `0`, `false`, `none` or empty. It is also the shape of what cannot exist, such as an item of `[]`.
     Least,
-    /// The value moves as a whole, in the total order of its type. `non_negative` speaks only of an `Int`.
+    /// The value moves as a whole, in the total order of its type. `non_negative` speaks of an `Int`, or of the
+    /// one with which a record begins.
     Whole { monotonicity: Monotonicity, non_negative: bool },
     /// A record, field by field; or an enum that keeps its variant, with a part for each variant that has a payload.
     Parts(Vec<Shape>),
@@ -108,7 +109,7 @@ impl Shape {
         match self {
             Shape::Least => Shape::Least,
             Shape::Parts(parts) => parts[index].clone(),
-            Shape::Whole { monotonicity, .. } if index == 0 => Shape::whole(*monotonicity),
+            Shape::Whole { .. } if index == 0 => self.clone(),
             _ => Shape::opaque([self], at, "records are compared by their first field, so this one can go either way"),
         }
     }

@@ -6,6 +6,7 @@ mod early;
 mod examples;
 mod expiry;
 mod hidden_races;
+mod records;
 mod rejected_coordination;
 mod rejected_disguises;
 mod rejected_growth;

@@ -35,3 +35,20 @@ fn arithmetic_before_any_change_and_division_by_a_constant_are_not_warned_of() {
     assert_eq!(warned("let x = 1 / n |> CREDIT |> let y = x / 2 |> commit funds |> reply y"), [""; 0]);
     assert_eq!(warned("release funds |> reply 1 / n"), [""; 0]);
 }
+
+#[test]
+fn a_test_of_the_operands_spares_the_warning() {
+    let after_credit = |steps: &str| warned(&format!("CREDIT |> {steps} |> commit funds |> reply x"));
+    for guarded in [
+        "let x = if n < 1_000_000 then n + 1 else n",
+        "let x = n != 0 and 7 / n == 1",
+        "let x = [m - 1 for m in [n] if m > 0]",
+        "if n < 0 or n > 99 => release funds |> reply 0 |> let y = n * n |> let x = y * 1000 + count(to)",
+    ] {
+        assert_eq!(after_credit(guarded), [""; 0], "{guarded}");
+    }
+    assert_eq!(after_credit("let x = if n > 0 then n + 1 else n"), ["n + 1"]);
+    assert_eq!(after_credit("let x = if n < 9 then 0 else n * 2"), ["n * 2"]);
+    assert_eq!(after_credit("let x = n >= 0 and 7 / n == 1"), ["7 / n"]);
+    assert_eq!(after_credit("let x = n != 0 or 7 / n == 1"), ["7 / n"]);
+}

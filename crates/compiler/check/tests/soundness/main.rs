@@ -79,9 +79,7 @@ fn lattice(facts: &[Fact]) -> Value {
 fn related(shape: &Shape, now: &Value, later: &Value) -> bool {
     match (shape, now, later) {
         (Shape::Least, ..) => is_least(now) && is_least(later),
-        (Shape::Whole { non_negative: true, .. }, Value::Int(now), Value::Int(later)) if *now < 0 || *later < 0 => {
-            false
-        }
+        (Shape::Whole { non_negative: true, .. }, ..) if begins_negative(now) || begins_negative(later) => false,
         (Shape::Whole { monotonicity, .. }, ..) => match monotonicity {
             Monotonicity::Fixed => now == later,
             Monotonicity::Rises(_) => now <= later,
@@ -105,6 +103,13 @@ fn related(shape: &Shape, now: &Value, later: &Value) -> bool {
                 Monotonicity::Unstable(_) => true,
             }
         }
+    }
+}
+
+fn begins_negative(value: &Value) -> bool {
+    match value {
+        Value::Record(fields) => fields.first().is_some_and(begins_negative),
+        other => matches!(other, Value::Int(..0)),
     }
 }
 
