@@ -41,3 +41,19 @@ they can happen (LVars' "a write after a freeze is an outcome").
 ## What it costs
 An event cannot do two different operations at once; only one operation over many keys (`for`) runs in parallel. A
 stream cannot be aggregated except through state. Both have been bearable in five programs.
+
+## Where the ideas come from
+
+- **CALM** (Hellerstein and Alvaro, *Keeping CALM*, 2020): a problem has a consistent, coordination-free implementation
+  exactly when it is monotone. Hence marks, and where they go.
+- **BloomL** (Conway, Marczak, Alvaro, Hellerstein and Maier, *Logic and Lattices for Distributed Programming*, 2012)
+  carried that analysis from sets to lattices and the monotone functions between them. Our growth analysis infers
+  monotonicity for ordinary expressions, where BloomL has it declared for each method.
+- **LVars** (Kuper, Turon, Krishnaswami and Newton, *Freeze After Writing*, 2014): threshold reads, handlers and
+  freezing are our `until`, `watch` and `seal`. There a write after a freeze is an error; here it is an arm.
+- **Blazes** (Alvaro, Conway, Hellerstein and Maier, 2014) finds where a dataflow needs coordination and generates it,
+  preferring a seal for each key to an order.
+- **Flo** (Laddad, Cheung, Hellerstein and Milano, 2025) names two properties, eager execution and streaming progress,
+  and tells bounded streams, on which an operator may wait, from unbounded ones. Hydro (Laddad, 2025) makes location,
+  order and duplication further axes of a stream's type.
+- **Escrow** (O'Neil, 1986) is the ancestor of `take`.

@@ -21,6 +21,7 @@ mod retry;
 mod rules;
 mod runtime_errors;
 mod services;
+mod shared_calls;
 mod size;
 mod stops;
 mod stream;
@@ -139,7 +140,10 @@ impl<'a> Checker<'a> {
         answers.flat_map(|answer| &answer.counts).for_each(|mark| self.reason(mark));
         for request in &program.requests {
             if self.errors.len() < MAX_DIAGNOSTICS {
+                let known = self.errors.len();
                 self.request(request);
+                let errors = self.errors.split_off(known);
+                self.errors.extend(errors.into_iter().map(|error| error.in_flows(&request.uses)));
             }
         }
         self.expiries();

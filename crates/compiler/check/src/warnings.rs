@@ -16,10 +16,14 @@ pub fn warnings(program: &Program) -> Vec<Diagnostic> {
     for request in &program.requests {
         let mut known = Known::default();
         request.params.iter().for_each(|&param| known.declare(param, &program.variables[param].ty));
+        let earlier = std::mem::take(&mut walk.warnings);
         walk.flow(&request.flow, Path::default(), known);
+        walk.warnings =
+            earlier.into_iter().chain(walk.warnings.drain(..).map(|it| it.in_flows(&request.uses))).collect();
     }
+    walk.warnings.extend(crate::shared_calls::warnings(program));
     walk.warnings.sort_by_key(|warning| warning.primary.span);
-    // A named stream is walked once for each use.
+    // A flow is walked once for each use.
     walk.warnings.dedup_by_key(|warning| warning.primary.span);
     walk.warnings.truncate(MAX_DIAGNOSTICS);
     walk.warnings

@@ -204,7 +204,17 @@ pub struct Request {
     /// The claims whose author accepts that a retry may find them changed.
     pub claim_marks: Vec<(VarId, Mark)>,
     pub flow: Flow,
+    /// The shared flows that have been written out in `flow`. They matter only to messages.
+    pub uses: Vec<FlowUse>,
     pub span: Span,
+}
+
+/// `|> name(args)`, and the `flow` item of that name.
+#[derive(Clone, Debug)]
+pub struct FlowUse {
+    pub name: String,
+    pub at: Span,
+    pub body: Span,
 }
 
 impl Request {

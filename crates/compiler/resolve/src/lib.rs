@@ -25,7 +25,7 @@ mod types;
 pub use describe::describe;
 pub use ids::table as table_id;
 
-use becalm_ir::{Program, Span, StateId, Suite, Type, VarId};
+use becalm_ir::{FlowUse, Program, Span, StateId, Suite, Type, VarId};
 use becalm_syntax::ast::Module;
 use becalm_syntax::{Diagnostic, MAX_DIAGNOSTICS};
 use names::Names;
@@ -110,6 +110,10 @@ struct Resolver {
     without_settings: Option<&'static str>,
     /// The state that each `seal` or `take` holds, by the name that it bound.
     holds: HashMap<VarId, StateId>,
+    /// Indexed as `names` has them.
+    shared: Vec<flow::Shared>,
+    /// Those of the request that is being resolved.
+    flow_uses: Vec<FlowUse>,
     /// See [`Suite::absences`].
     absences: Vec<VarId>,
 }
@@ -137,6 +141,7 @@ impl Resolver {
         resolver.functions(&module.functions);
         resolver.states(&module.states);
         resolver.services(&module.services);
+        resolver.flows(module);
         resolver.requests(&module.requests, &module.pipelines);
         resolver.rules(&module.rules);
         identities::tell_apart(&mut resolver.program);

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, HashMap};
 /// The syntax always says which of these it wants, so a state and a request may share a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Kind {
+    Flow,
     Function,
     Role,
     Service,
@@ -33,6 +34,7 @@ pub(crate) struct Names {
 impl Kind {
     fn noun(self) -> &'static str {
         match self {
+            Kind::Flow => "flow",
             Kind::Function => "function",
             Kind::Role => "role",
             Kind::Service => "service",
@@ -100,6 +102,7 @@ impl Resolver {
                 let error = error.also(items[&name.text].0, format!("this is a {}", kind.noun()));
                 match (kind, noun) {
                     (Kind::State, "value") => error.hint(format!("get its value with `read {}[key] as …`", name.text)),
+                    (Kind::Service, "flow") => error.hint(format!("write `call {}(…) as …`", name.text)),
                     _ => error,
                 }
             }
@@ -155,6 +158,18 @@ impl Resolver {
         let outer = self.names.scope.len();
         let result = resolve(self);
         self.names.scope.truncate(outer);
+        result
+    }
+
+    /// Hides every variable but these from `resolve`.
+    pub(crate) fn with_scope<T>(
+        &mut self,
+        scope: Vec<(String, Resolved<VarId>)>,
+        resolve: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let outer = std::mem::replace(&mut self.names.scope, scope);
+        let result = resolve(self);
+        self.names.scope = outer;
         result
     }
 

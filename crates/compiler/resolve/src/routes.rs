@@ -31,7 +31,7 @@ impl Resolver {
                 resolver.program.history.params.extend(first_names);
                 let path = params.clone().and_then(|params| resolver.route(endpoint, &params, &mut routes));
                 let credential = resolver.credential(bearer.as_ref());
-                let flow = resolver.flow(&line?)?;
+                let (flow, uses) = resolver.flow(&line?)?;
                 let (name, method) = (endpoint.name.text.clone(), endpoint.method);
                 let (params, path, (bearer, token)) = (params?, path?, credential?);
                 let claims = resolver.claims(&endpoint.params, &params, &path, token)?;
@@ -48,6 +48,7 @@ impl Resolver {
                     claims,
                     claim_marks,
                     flow,
+                    uses,
                     span: *span,
                 })
             });

@@ -16,6 +16,7 @@ pub struct Module {
     pub services: Vec<Service>,
     pub requests: Vec<Request>,
     pub pipelines: Vec<Pipeline>,
+    pub flows: Vec<Flow>,
     pub rules: Vec<Rule>,
     pub retired: Vec<Retired>,
 }
@@ -241,6 +242,15 @@ pub struct Pipeline {
     pub steps: Vec<Step>,
 }
 
+/// `flow name(params) |> step |> …`, with at least one step.
+#[derive(Clone, Debug)]
+pub struct Flow {
+    pub name: Name,
+    pub params: Vec<Typed>,
+    pub steps: Vec<Step>,
+    pub span: Span,
+}
+
 /// `watch state[key] as name |> step |> …`, with at least one step.
 #[derive(Clone, Debug)]
 pub struct Rule {
@@ -340,6 +350,11 @@ pub enum Op {
     /// The step in it is a `reply` or an `error`.
     Early(Box<Step>),
     Done,
+    /// `name(args)`: the path goes on in a flow, and ends there.
+    Flow {
+        name: Name,
+        args: Vec<Expr>,
+    },
     Reply {
         status: Option<Number>,
         so_far: Option<Span>,
@@ -451,7 +466,7 @@ pub enum Clause {
 impl Op {
     /// Whether this is the end of a path.
     pub fn answers(&self) -> bool {
-        matches!(self, Op::Reply { .. } | Op::Error { .. } | Op::Done)
+        matches!(self, Op::Reply { .. } | Op::Error { .. } | Op::Done | Op::Flow { .. })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Errors as data, and the one place where they become text.
 
 use annotate_snippets::{AnnotationKind, Level, Renderer, Snippet};
-use becalm_ir::Span;
+use becalm_ir::{FlowUse, Span};
 
 /// A stage stops reporting after this many errors: nobody reads further, and each one costs time to word and draw.
 pub const MAX_DIAGNOSTICS: usize = 50;
@@ -49,6 +49,14 @@ impl Diagnostic {
     pub fn also(mut self, span: Span, label: impl Into<String>) -> Self {
         self.secondary.push(Label { span, text: label.into() });
         self
+    }
+
+    /// If the error is in one of these flows, says where that is used.
+    pub fn in_flows(self, uses: &[FlowUse]) -> Self {
+        match uses.iter().find(|it| (it.body.start..it.body.end).contains(&self.primary.span.start)) {
+            Some(FlowUse { name, at, .. }) => self.also(*at, format!("when `{name}` is used here")),
+            None => self,
+        }
     }
 
     /// Says what would go wrong if the program were allowed.

@@ -17,6 +17,7 @@ mod items;
 mod lifetimes;
 mod names;
 mod ordered;
+mod shared;
 mod tokens;
 mod types;
 
@@ -29,6 +30,7 @@ pub use declarations::edit_a_declaration;
 pub use early::with_early_answers;
 pub use edit::{Edit, edit};
 pub use lifetimes::{with_an_erasure, with_lifetimes};
+pub use shared::with_flows;
 pub use tokens::with_tokens;
 
 /// The same seed always gives the same program. Every setting but a secret has a default.

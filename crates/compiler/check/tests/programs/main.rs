@@ -12,6 +12,7 @@ mod rejected_disguises;
 mod rejected_growth;
 mod services;
 mod settings;
+mod shared_flows;
 mod stream_types;
 mod tokens;
 mod warnings;

@@ -287,7 +287,7 @@ impl<'a> Digester<'a> {
 
     fn request(
         &mut self,
-        Request { name, params, method, path, bearer, token, claims, claim_marks: _, flow, span: _ }: &Request,
+        Request { name, params, method, path, bearer, token, claims, claim_marks: _, flow, uses: _, span: _ }: &Request,
     ) -> u64 {
         (self.steps, self.binding) = (1, (1, 0));
         let params = list(params.iter().map(|&id| node(&self.program.variables[id].name, [self.bind(id)])));

@@ -307,7 +307,9 @@ impl<'a> Describer<'a> {
             Action::Settle { ref holds, .. } => Vec::from_iter(holds.iter().map(|it| self.name(it.0.name))).join(", "),
             _ => action.place().map(|place| self.place(place.state, place.key)).unwrap_or_default(),
         };
-        format!("{} {object}", self.source.first_word(step.span)).trim_end().to_owned()
+        // The argument of a shared flow is a `let` that nobody wrote.
+        let word = if let Action::Let { .. } = action { "let" } else { self.source.first_word(step.span) };
+        format!("{word} {object}").trim_end().to_owned()
     }
 
     fn value(&self, step: &Step) -> Option<String> {

@@ -3,11 +3,15 @@
 mod outcome;
 mod place;
 mod rule;
+mod shared;
 mod splice;
 mod step;
 
+pub(crate) use shared::Shared;
+
+use crate::names::Kind;
 use crate::{Reported, Resolved, Resolver};
-use becalm_ir::{End, Flow, Step, Type};
+use becalm_ir::{End, Flow, FlowUse, Step, Type};
 use becalm_syntax::Diagnostic;
 use becalm_syntax::ast::{self, Name, Op};
 
@@ -18,8 +22,9 @@ const MAX_STEPS: usize = 256;
 type Line<'a> = Vec<(&'a ast::Step, Option<&'a Name>)>;
 
 impl Resolver {
-    pub(crate) fn flow(&mut self, line: &Line) -> Resolved<Flow> {
-        self.path_from(line, false)
+    pub(crate) fn flow(&mut self, line: &Line) -> Resolved<(Flow, Vec<FlowUse>)> {
+        let (flow, uses) = (self.path_from(line, false), std::mem::take(&mut self.flow_uses));
+        Ok((flow?, uses))
     }
 
     fn path_from(&mut self, line: &Line, mut after_once: bool) -> Resolved<Flow> {
@@ -31,6 +36,15 @@ impl Resolver {
         });
         let end = match rest {
             [] => self.fail(unanswered(before[length - 1].0)),
+            [(ast::Step { op: Op::Flow { name, args }, span, .. }, _)] => {
+                let rest = self.use_flow(*span, name, args, after_once)?;
+                return Ok(Flow { steps: steps?.into_iter().chain(rest.steps).collect(), end: rest.end });
+            }
+            [(ast::Step { op: Op::Flow { name, .. }, span, .. }, _), (late, _), ..] => {
+                self.lookup(Kind::Flow, name)?;
+                let error = Diagnostic::new("a step comes after a flow", late.span, "this is never reached");
+                self.fail(error.also(*span, "the path ends in this flow").hint("move the step into the flow"))
+            }
             [(answer, _)] => self.end(answer, after_once),
             [(answer, _), (late, _), ..] => self.fail(
                 Diagnostic::new("a step comes after the answer", late.span, "this has yet to happen")
@@ -94,10 +108,4 @@ fn unanswered(last: &ast::Step) -> Diagnostic {
             .hint("give the arm an answer of its own, and end the main line with one too"),
         None => error.hint("end it with `|> reply …`, or name it with `stream name = …` and go on from there"),
     }
-}
-
-/// The step, and all those in its arms, once for each of their outcomes. It stops counting just past the limit.
-fn count(step: &ast::Step) -> usize {
-    let in_arm = |arm: &ast::Arm| arm.outcomes.len().max(1) * arm.steps.iter().map(count).sum::<usize>();
-    1 + step.arms.iter().map(in_arm).sum::<usize>().min(MAX_STEPS)
 }

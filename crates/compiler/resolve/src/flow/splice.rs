@@ -3,7 +3,7 @@
 //! A stream is consumed exactly once. That is what makes a reply come after every step before it: were a stream
 //! shared, one reader could answer while another was still writing.
 
-use super::{Line, MAX_STEPS};
+use super::Line;
 use crate::names::Kind;
 use crate::{Reported, Resolved, Resolver};
 use becalm_syntax::Diagnostic;
@@ -72,10 +72,7 @@ impl Resolver {
             let last = pipeline.steps.len() - 1;
             line.extend(pipeline.steps.iter().enumerate().map(|(index, step)| (step, next.filter(|_| index == last))));
         }
-        if line.iter().map(|(step, _)| super::count(step)).sum::<usize>() > MAX_STEPS {
-            let label = format!("it has over {MAX_STEPS}, counting those in arms");
-            return self.fail(Diagnostic::new("this request has too many steps", request.span, label));
-        }
+        self.size_within_limits("request", request, line.iter().map(|(step, _)| *step))?;
         Ok(line)
     }
 }

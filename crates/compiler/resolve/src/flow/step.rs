@@ -18,7 +18,7 @@ pub(super) fn names(step: &ast::Step) -> Vec<&Name> {
         Keep { name, .. } | Call { name, .. } | Clause(ast::Clause::Each(name, _)) => vec![name],
         Fold { before, after, .. } | Clause(ast::Clause::EachEntry(before, after, _)) => vec![after, before],
         If(_) | Clause(_) | Merge(_) | Once { .. } | Commit(_) | Release(_) | Erase { .. } => vec![],
-        Reply { .. } | Error { .. } | Early(_) | Done => vec![],
+        Reply { .. } | Error { .. } | Early(_) | Done | Flow { .. } => vec![],
     }
 }
 
@@ -96,7 +96,9 @@ impl Resolver {
                 Ok(Op::Erase { key: self.key(role, place)?, role, within: within? })
             }
             ast::Op::Early(answer) => self.end(answer, true).map(Op::Early),
-            ast::Op::Reply { .. } | ast::Op::Error { .. } | ast::Op::Done => unreachable!("an answer ends its flow"),
+            ast::Op::Reply { .. } | ast::Op::Error { .. } | ast::Op::Done | ast::Op::Flow { .. } => {
+                unreachable!("an answer ends its flow")
+            }
         }
     }
 

@@ -6,8 +6,8 @@ use crate::ast::*;
 use crate::lexer::Kind;
 use becalm_ir::{Encoding, ItemKind, Mark, Method};
 
-const ITEMS: &str = "a program is made of setting, token, type, enum, role, state, request, service, fn, stream and \
-    watch items, and of pipelines such as `name |> reply {}`";
+const ITEMS: &str = "a program is made of setting, token, type, enum, role, state, request, service, fn, flow, stream \
+    and watch items, and of pipelines such as `name |> reply {}`";
 
 impl Parser<'_> {
     pub(super) fn item(&mut self, module: &mut Module) -> Parsed<()> {
@@ -15,6 +15,7 @@ impl Parser<'_> {
         match () {
             () if self.eat("setting") => module.settings.push(self.setting(start)?),
             () if self.ahead(1).text != "|>" && self.eat("token") => module.tokens.push(self.token(start)?),
+            () if self.ahead(1).text != "|>" && self.eat("flow") => module.flows.push(self.flow(start)?),
             () if self.eat("type") => module.types.push(self.alias(start)?),
             () if self.eat("enum") => module.types.push(self.enumeration(start)?),
             () if self.eat("role") => module.roles.push(self.role(start)?),
@@ -229,6 +230,13 @@ impl Parser<'_> {
 
     fn body_test(&mut self) -> Parsed<BodyTest> {
         Ok(BodyTest { ty: self.ty()?, condition: self.after("if", Self::expr)? })
+    }
+
+    fn flow(&mut self, start: usize) -> Parsed<Flow> {
+        if Self::operator_named(self.peek().text).is_some() {
+            return self.fail(Diagnostic::new("a flow cannot have the name of a step", self.peek().span, ""));
+        }
+        Ok(Flow { name: self.name()?, params: self.params()?, steps: self.steps()?, span: self.since(start) })
     }
 
     fn rule(&mut self, start: usize) -> Parsed<Rule> {

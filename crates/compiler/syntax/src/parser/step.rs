@@ -79,7 +79,27 @@ impl Parser<'_> {
     }
 
     fn op(&mut self) -> Parsed<Op> {
-        let parse: fn(&mut Self) -> Parsed<Op> = match self.peek().text {
+        if let Some(parse) = Self::operator_named(self.peek().text) {
+            self.advance();
+            return parse(self);
+        }
+        if self.peek().kind != Kind::Word || self.ahead(1).text != "(" {
+            let error = self.unexpected("a step");
+            return self.fail(error.hint(STEPS));
+        }
+        let name = self.name()?;
+        self.attached("(").expect("(")?;
+        let args = self.until(")", Self::expr)?;
+        if self.at("as") {
+            let error = Diagnostic::new("a flow gives nothing back", self.peek().span, "the path ends in the flow");
+            return self.fail(error.hint("for a service, write `call` before its name; for a function, use `let`"));
+        }
+        Ok(Op::Flow { name, args })
+    }
+
+    /// What parses the rest of the step that begins with this word.
+    pub(super) fn operator_named(word: &str) -> Option<fn(&mut Self) -> Parsed<Op>> {
+        Some(match word {
             "let" => Self::let_step,
             "if" => |parser| parser.expr().map(Op::If),
             "each" => |parser| parser.each().map(Op::Clause),
@@ -103,13 +123,8 @@ impl Parser<'_> {
             "error" => Self::error,
             "early" => Self::early,
             "done" => |_| Ok(Op::Done),
-            _ => {
-                let error = self.unexpected("a step");
-                return self.fail(error.hint(STEPS));
-            }
-        };
-        self.advance();
-        parse(self)
+            _ => return None,
+        })
     }
 
     fn let_step(&mut self) -> Parsed<Op> {

@@ -46,3 +46,22 @@ fn the_order_of_requests_and_rules_on_a_record_is_no_edit() {
         assert_eq!(refusals(&text, &reversed, Terms::default()), "", "seed {seed}:\n{text}");
     }
 }
+
+#[test]
+fn moving_steps_into_flows_keeps_every_id_and_version() {
+    let mut uses = 0;
+    for seed in 0..200 {
+        let text = program(seed);
+        let whole = becalm_resolve::resolve(&text).unwrap();
+        let edited = random::with_flows(&text, &whole, seed, compiles);
+        let cut = becalm_resolve::resolve(&becalm_syntax::format(&edited).unwrap()).unwrap();
+        let ids = |program: &becalm_ir::Program| {
+            Vec::from_iter(program.requests.iter().flat_map(|it| it.flow.all_steps()).map(|step| step.id))
+        };
+        assert_eq!(ids(&whole), ids(&cut), "seed {seed}:\n{edited}");
+        assert_eq!(becalm_emit::workflow_versions(&whole), becalm_emit::workflow_versions(&cut), "seed {seed}");
+        assert_eq!(refusals(&text, &edited, Terms::default()), "", "seed {seed}:\n{edited}");
+        uses += cut.requests.iter().map(|it| it.uses.len()).sum::<usize>();
+    }
+    assert!(uses > 400, "only {uses} requests were cut");
+}
