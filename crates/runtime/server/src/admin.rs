@@ -207,6 +207,9 @@ fn command(now: Time, node: Option<&mut Node>, request: &Request) -> Response<'s
     match (request.method, request.target) {
         ("GET", target) if let Some(from) = target.strip_prefix("/workflows?from=") => workflows(now, node, from),
         ("GET", target) if let Some(query) = target.strip_prefix("/export?page=") => export::slice(now, node, query),
+        ("POST", target) if let Some(query) = target.strip_prefix("/look-up?part=") => {
+            export::look_up(now, node, query, body)
+        }
         ("POST", "/cancel") => cancel(now, node, body),
         ("POST", "/halt") => halt(now, node, body),
         ("POST", "/resolve") => resolve(now, node, body),

@@ -13,7 +13,7 @@ pub struct Args {
     pub path: PathBuf,
     /// Where everything is put [default: .becalm, beside the program]
     #[arg(long)]
-    dir: Option<PathBuf>,
+    pub dir: Option<PathBuf>,
     /// An earlier version to carry, such as the one that is running. The last three built in DIR are kept anyway
     #[arg(long, value_name = "PATH")]
     keep: Vec<PathBuf>,

@@ -40,9 +40,11 @@ mod rollout;
 mod routes;
 mod run;
 mod scale;
+mod send;
 mod served_errors;
 mod settings;
 mod shape;
+mod show;
 mod sim;
 mod start;
 mod status;
@@ -53,6 +55,7 @@ mod trust_disk;
 mod up;
 mod upgrade;
 mod versions;
+mod watch;
 mod workflows;
 
 use becalm_net::{os, output};
@@ -124,6 +127,10 @@ enum Command {
     Backups(backups::Args),
     /// Make a new cluster from a backup
     Restore(restore::Args),
+    /// Print all that is stored under one key: each state's value, the answers, and the workflows in flight
+    Show(show::Args),
+    /// Import a file: make a request of each row of CSV, or each line of JSON
+    Send(send::Args),
     /// Write every key of a state, with its value, as JSON lines
     Export(export::Args),
     /// List the keys in which release 0.3.0 or 0.4.0 stored a `?` field after an enum
@@ -202,6 +209,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Backup(args) => backup::run(args),
         Command::Backups(args) => backups::run(args),
         Command::Restore(args) => restore::run(args),
+        Command::Show(args) => show::run(args),
+        Command::Send(args) => send::run(args),
         Command::Export(args) => export::run(args),
         Command::OldTags(args) => old_tags::run(args),
         Command::ForceRecover(args) => force_recover::run(args),

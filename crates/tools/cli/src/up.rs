@@ -1,10 +1,11 @@
 //! `becalm up`: builds a program, and runs a whole cluster of it on this machine.
 
 use crate::load::load_sparing;
-use crate::{build, https, origins, settings, shape, versions};
+use crate::{build, https, origins, settings, shape, versions, watch};
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::Size;
 use becalm_launch::restored::served_in_place_of;
+use becalm_launch::watch::Stage;
 use becalm_launch::{Endpoints, Provenance};
 use std::net::{IpAddr, SocketAddr};
 
@@ -49,9 +50,24 @@ pub struct Args {
     // on only if the original is lost. There is no gain to measure. See `journal/bugs/434-up-believes-an-old-copy.md`.
     #[arg(long)]
     restored: bool,
+    #[command(flatten)]
+    watch: watch::Args,
 }
 
-pub fn run(
+pub fn run(mut args: Args) -> Result<()> {
+    match args.watch.watcher_stage {
+        None if args.watch.watch => return watch::run(&args.build),
+        None | Some(Stage::FirstStart) => return start(args),
+        // What the user has accepted of the first text says nothing of later ones.
+        Some(_) => args.build.consent = Default::default(),
+    }
+    match args.watch.watcher_stage {
+        Some(Stage::Restart) => start(args),
+        stage => watch::trial(args.build, &args.settings, stage == Some(Stage::FreshTrial)),
+    }
+}
+
+fn start(
     Args {
         build,
         listen,
@@ -66,6 +82,7 @@ pub fn run(
         quiet_seconds,
         moved,
         restored,
+        watch: _,
     }: Args,
 ) -> Result<()> {
     let loaded = load_sparing(&build.path, |it| has_served(&build.dir(it), &it.source.text))?;

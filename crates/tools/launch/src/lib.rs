@@ -30,6 +30,7 @@ mod stub;
 pub mod terms;
 mod up;
 mod usable;
+pub mod watch;
 
 use std::path::{Path, PathBuf};
 

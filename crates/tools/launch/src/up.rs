@@ -225,7 +225,7 @@ fn keep_promises(source: Source, settings: &Settings, dir: &Path, options: &Opti
 }
 
 /// Keeps any other `up` out of the folder, for as long as the result lives.
-fn claim(dir: &Path) -> Result<File> {
+pub(crate) fn claim(dir: &Path) -> Result<File> {
     let lock = files::open_lock(dir)?;
     lock.try_lock().with_context(|| format!("{} is in use: stop that cluster, or use another --dir", dir.display()))?;
     // Its process ids are stale.

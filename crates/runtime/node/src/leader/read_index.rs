@@ -48,6 +48,8 @@ pub enum Wanted {
     Key(Bytes),
     /// A page of an export, from this hash on.
     Page(u64),
+    /// The answers and the workflows at a role's key, from this hash on.
+    Requests(crate::RoleId, Bytes, u64),
 }
 
 impl ReadIndex {
@@ -125,6 +127,7 @@ impl ReadIndex {
 
 impl PendingRead {
     fn size(&self) -> usize {
-        size_of::<PendingRead>() + if let Wanted::Key(key) = &self.wanted { key.len() } else { 0 }
+        size_of::<PendingRead>()
+            + if let Wanted::Key(key) | Wanted::Requests(_, key, _) = &self.wanted { key.len() } else { 0 }
     }
 }

@@ -34,6 +34,7 @@ pub struct Node {
     isolation: Isolation,
     corrections: admin::reconcile::Batches,
     exports: admin::export::Exports,
+    lookups: admin::lookups::Lookups,
     cuts: admin::cuts::Cuts,
     disk_failed: bool,
     is_draining: bool,
@@ -76,6 +77,7 @@ impl Node {
             isolation: Isolation::default(),
             corrections: Default::default(),
             exports: Default::default(),
+            lookups: Default::default(),
             cuts: Default::default(),
             disk_failed: false,
             is_draining: false,
@@ -195,6 +197,7 @@ impl Node {
             match (owner, &mut self.gateway, &mut self.storage_node) {
                 (Owner::Request(id), Some(gateway), _) => gateway.finish_step(env, caller, id, rpc, outcome),
                 (Owner::Reopening, Some(gateway), _) => gateway.reopenings.finish(env, caller, rpc),
+                (Owner::Export, ..) if self.lookups.awaits(rpc) => self.lookups.finish(rpc, outcome),
                 (Owner::Export, ..) => self.exports.finish(env, caller, rpc, outcome),
                 (Owner::Operator, ..) => self.corrections.finish(env, caller, rpc, outcome),
                 (_, _, Some(storage_node)) => storage_node.rpc_done(env, caller, owner, outcome),
@@ -214,6 +217,7 @@ impl Node {
         self.isolation.fire_timers(&mut self.env, &mut self.caller);
         self.env.outbox.fire_timers(self.env.now);
         self.exports.forget_unwanted(&mut self.env, &mut self.caller);
+        self.lookups.forget_unwanted(&mut self.env, &mut self.caller);
         loop {
             self.caller.fire_timers(&mut self.env);
             self.gateway.iter_mut().for_each(|gateway| gateway.flush(&mut self.env, &mut self.caller));

@@ -61,6 +61,8 @@ pub enum LeaderRequest {
     /// Asks for the verdicts of the first of these hashes: those of erased keys, and perhaps of sealed and expired ones. Gives them,
     /// and the hash at which they end, encoded as its one value.
     ListVerdicts { hashes: Range<u64>, with_seals: bool },
+    /// Asks for the answers and the workflows at a role's key, from a hash on. Gives what [`super::Lookup::Requests`] does.
+    ListRequests { role: RoleId, key: Bytes, from: u64 },
 }
 
 /// Which effect of which workflow an operation is, and the version of that workflow, which has a fold's update.

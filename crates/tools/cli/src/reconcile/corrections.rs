@@ -258,6 +258,11 @@ pub fn onces(flow: &Flow) -> Vec<Once<'_>> {
     found
 }
 
+/// Each `once` of the program, after its request.
+pub fn onces_of(program: &becalm_ir::Program) -> impl Iterator<Item = (&becalm_ir::Request, Once<'_>)> {
+    program.requests.iter().flat_map(|request| onces(&request.flow).into_iter().map(move |once| (request, once)))
+}
+
 #[test]
 fn a_line_is_barred_only_at_the_once_that_the_operator_names() {
     let folder = tempfile::tempdir().unwrap();

@@ -122,7 +122,7 @@ fn pattern(text: &str) -> String {
     String::from_iter(classes)
 }
 
-fn is_a_total(cell: &str) -> bool {
+pub fn is_a_total(cell: &str) -> bool {
     let words = cell.trim().trim_end_matches(':').to_lowercase();
     TOTALS.contains(&&*words)
         || words.starts_with('(') && ["row)", "rows)", "affected)"].iter().any(|it| words.ends_with(it))

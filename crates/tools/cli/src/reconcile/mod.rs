@@ -2,13 +2,15 @@
 
 mod corrections;
 mod counters;
-mod damage;
+pub mod damage;
 mod in_flight;
 mod input;
 mod leftovers;
 pub mod needed;
 mod records;
-mod sheet;
+pub mod sheet;
+
+pub use corrections::onces_of;
 
 use crate::cluster::Existing;
 use crate::load::Loaded;

@@ -233,7 +233,7 @@ pub fn value(program: &Program, ty: &Type, cell: &str) -> Result<Value> {
 }
 
 /// Whether the cell has the form `1.23457E+15`.
-fn is_rounded(cell: &str) -> bool {
+pub fn is_rounded(cell: &str) -> bool {
     let is_number = |part: &str| !part.is_empty() && part.bytes().all(|byte| b"0123456789.,".contains(&byte));
     let parts = cell.split_once("E+").or(cell.split_once("e+"));
     parts.is_some_and(|(digits, exponent)| is_number(digits) && is_number(exponent))

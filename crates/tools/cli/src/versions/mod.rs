@@ -32,7 +32,7 @@ pub const REMEMBERED: usize = 3;
 const EVERY_REQUEST: &str = "*";
 
 // What an edit may do only with its operator's word. (Clap would show a documentation comment as the command's own.)
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct Consent {
     /// Accept an edit across which a repeated request could take effect twice. No client may repeat one from before it.
     /// Name the request, and give this once for each; with no name it covers all

@@ -51,6 +51,7 @@ mod poll;
 mod reach;
 mod real_services;
 mod reaper;
+mod recipes;
 mod restored_counts;
 mod restored_folders;
 #[cfg(target_os = "linux")]
@@ -62,10 +63,12 @@ mod rolled_back;
 mod rotation;
 mod runbook;
 mod seats;
+mod sending;
 mod served_errors;
 mod service;
 mod settings;
 mod several_keys;
+mod showing;
 #[cfg(target_os = "linux")]
 mod starting;
 mod storefront;
@@ -75,6 +78,7 @@ mod surroundings;
 mod tiers;
 #[cfg(target_os = "linux")]
 mod upgrades;
+mod watching;
 mod workflow_numbers;
 
 use std::net::TcpListener;

@@ -3,30 +3,35 @@
 use becalm_interpret::Value;
 use becalm_ir::{Lattice, Program, State, StateKind, Type};
 use becalm_node::{Fact, Facts, Outcome};
+use serde_json::Value as Json;
 
 use crate::key::{int, value, whole};
 
 /// `{"key":…,"value":…}`, and `"sealed":…` with the note of a sealed key, or `null` if that is lost.
 /// `None` unless the bytes are of the state's types.
 pub fn line(program: &Program, state: &State, key: &[u8], outcome: &Outcome) -> Option<String> {
+    let ((value, note), ty) = (value_and_note(program, state, outcome)?, &program.roles[state.role].key);
+    let (key, sealed) =
+        (whole(program, ty, key)?.to_json(ty, program), note.map(|note| format!(r#","sealed":{note}"#)));
+    Some(format!(r#"{{"key":{key},"value":{value}{}}}"#, sealed.unwrap_or_default()))
+}
+
+/// The `value` and any `sealed` of a [`line`].
+pub fn value_and_note(program: &Program, state: &State, outcome: &Outcome) -> Option<(Json, Option<Json>)> {
     let json = |ty: &Type, bytes: &[u8]| Some(whole(program, ty, bytes)?.to_json(ty, program));
     let of_facts = |lattice: &Lattice, facts: &Facts| {
         Some(read(program, lattice, &Vec::from_iter(facts.iter()))?.to_json(&lattice.value_type(), program))
     };
-    let (value, sealed) = match (&state.kind, outcome) {
+    Some(match (&state.kind, outcome) {
         (StateKind::Lattice { lattice, .. }, Outcome::Facts(facts)) => (of_facts(lattice, facts.first()?)?, None),
         (StateKind::Lattice { lattice, seal_note: Some(note), .. }, Outcome::Final { facts, payload }) => {
             (of_facts(lattice, facts)?, Some(json(note, payload)?))
         }
-        (StateKind::Lattice { lattice, .. }, Outcome::NoteLost(facts)) => {
-            (of_facts(lattice, facts)?, Some(serde_json::Value::Null))
-        }
+        (StateKind::Lattice { lattice, .. }, Outcome::NoteLost(facts)) => (of_facts(lattice, facts)?, Some(Json::Null)),
         (StateKind::Bounded, Outcome::Units(units)) => ((*units.first()?).into(), None),
         (StateKind::Ordered { ty, .. }, Outcome::Values(values)) => (json(ty, values.first()?.as_ref()?)?, None),
         _ => return None,
-    };
-    let (key, sealed) = (json(&program.roles[state.role].key, key)?, sealed.map(|note| format!(r#","sealed":{note}"#)));
-    Some(format!(r#"{{"key":{key},"value":{value}{}}}"#, sealed.unwrap_or_default()))
+    })
 }
 
 /// The value of a lattice that has these facts, whose paths are sorted and have lost the prefix that leads to it.

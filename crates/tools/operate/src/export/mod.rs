@@ -1,4 +1,4 @@
-//! Fetches the pages of an export through any replica that can gather them.
+//! Fetches the pages of an export, or what one key has, through any replica that can gather that.
 
 mod line;
 
@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use becalm_cluster::{Cluster, Node};
 pub use becalm_node::Outcome;
-use becalm_node::TableId;
 pub use becalm_node::{END_OF_EXPORT, ExportPage};
-pub use line::line;
+use becalm_node::{Lookup, TableId};
+pub use line::{line, value_and_note};
 
 use crate::admin::Admin;
 
@@ -43,11 +43,33 @@ impl<'a> Export<'a> {
         patience: Duration,
         latest: impl Fn() -> Result<Cluster>,
     ) -> Result<Option<ExportPage>> {
+        self.gather(from, None, patience, latest)
+    }
+
+    /// Like [`Export::page`], for a question about one key of any state or role.
+    pub fn look_up(
+        &mut self,
+        lookup: &Lookup,
+        patience: Duration,
+        latest: impl Fn() -> Result<Cluster>,
+    ) -> Result<Option<Outcome>> {
+        self.id = new_id();
+        let page = self.gather(0, Some(&serde_json::to_vec(lookup)?), patience, latest)?;
+        page.map(|mut page| Ok(page.keys.pop().context("it does not answer as a node does")?.1)).transpose()
+    }
+
+    fn gather(
+        &mut self,
+        from: u64,
+        lookup: Option<&[u8]>,
+        patience: Duration,
+        latest: impl Fn() -> Result<Cluster>,
+    ) -> Result<Option<ExportPage>> {
         let (deadline, mut turn) = (Instant::now() + patience, TIME_FOR_A_REPLICA);
         let version = |cluster: &Cluster| cluster.map.as_ref().map(|map| map.version);
         loop {
             let replica = *self.replicas.first().context("the cluster has no replica")?;
-            match self.fetch(replica, from, deadline.min(Instant::now() + turn)) {
+            match self.fetch(replica, from, lookup, deadline.min(Instant::now() + turn)) {
                 Ok(page) => return Ok(Some(page)),
                 Err(_) if version(&latest()?) > version(self.admin.cluster) => return Ok(None),
                 Err(error) if Instant::now() >= deadline => {
@@ -66,11 +88,14 @@ impl<'a> Export<'a> {
         }
     }
 
-    fn fetch(&self, replica: &Node, from: u64, deadline: Instant) -> Result<ExportPage> {
+    fn fetch(&self, replica: &Node, from: u64, lookup: Option<&[u8]>, deadline: Instant) -> Result<ExportPage> {
         let (began, mut bytes) = (Instant::now(), Vec::new());
         loop {
-            let target = format!("/export?page={},{},{from},{}", self.id, self.table, bytes.len());
-            let answer = self.admin.send(replica, "GET", &target, b"")?;
+            let (id, table, offset) = (self.id, self.table, bytes.len());
+            let answer = match lookup {
+                Some(lookup) => self.admin.send(replica, "POST", &format!("/look-up?part={id},{offset}"), lookup)?,
+                None => self.admin.send(replica, "GET", &format!("/export?page={id},{table},{from},{offset}"), b"")?,
+            };
             let Some((length, slice)) = answer.split_first_chunk() else {
                 ensure!(Instant::now() < deadline, "it has had no answer");
                 std::thread::sleep((began.elapsed() / 4).clamp(PAUSES.0, PAUSES.1));

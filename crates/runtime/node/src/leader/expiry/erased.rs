@@ -53,7 +53,7 @@ impl Context<'_> {
         matches!(stored, Some(Marker::Erased(_))) && !planted(Bug::ErasureSparesOrderedValues)
     }
 
-    pub(super) fn erasure_of(&self, role: RoleId, key: &[u8]) -> Option<Marker> {
+    pub fn erasure_of(&self, role: RoleId, key: &[u8]) -> Option<Marker> {
         self.elapsed.has_begun().then(|| self.marker(&Name::Erased(role, key).key(self.disk, 0)))?
     }
 

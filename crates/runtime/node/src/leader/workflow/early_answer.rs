@@ -48,7 +48,7 @@ impl Workflow {
     }
 
     /// What a caller that comes now is told at once, if anything.
-    pub(super) fn answer_for_a_repeat(&self) -> Option<&Reply> {
+    pub fn answer_for_a_repeat(&self) -> Option<&Reply> {
         self.told_answer().inspect(|_| covered("early answer given again from memory"))
     }
 

@@ -1,7 +1,8 @@
-//! Serves operators' commands: backups, exports, decisions and reconciliations.
+//! Serves operators' commands: backups, exports, lookups, decisions and reconciliations.
 
 pub mod cuts;
 pub mod export;
 pub mod keys;
+pub mod lookups;
 pub mod operator;
 pub mod reconcile;

@@ -3,3 +3,4 @@
 pub mod decisions;
 pub mod erased_copies;
 pub mod listing;
+pub mod requests;

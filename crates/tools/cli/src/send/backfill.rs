@@ -1,0 +1,185 @@
+//! Refuses to send an export to a request that would count it twice, or keep it past an erasure.
+//!
+//! A second export may give another value, and another amount is another increment. So no amount or identity may come
+//! from a value that can still change. An element of a set and a key of a map never do.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use becalm_ir::{Expr, ExprKind, Lattice, Op, Program, Request, State, StateKind, Type, VarId};
+use serde_json::{Map, Value as Json};
+
+use super::columns::{EACH, Parameter};
+use super::dependence::{Binding, bindings, identity_of};
+
+#[derive(clap::Args, Default)]
+#[group(skip)]
+pub struct Args {
+    /// The input is `becalm export` of this state. Parameters are the fields of its `value`, and the role's key is `key`
+    #[arg(long, value_name = "STATE")]
+    pub export_of: Option<String>,
+    /// Let that export's values be amounts, since no request changes the state any more, or has counted it elsewhere
+    // This lets a counter be copied. It is off because a total that has changed is added again in full. Turn it on once no
+    // version that serves can change the state. There is no gain to measure. See `journal/send.md`.
+    #[arg(long, requires = "export_of")]
+    pub values_are_final: bool,
+    /// The lines have `key` and `value`, but do not come from `becalm export`
+    #[arg(long, conflicts_with = "export_of")]
+    pub not_an_export: bool,
+}
+
+pub struct Backfill {
+    /// Whether only a sealed key may be sent.
+    needs_a_seal: bool,
+}
+
+/// The variables whose values another export may change, each with the lattice that it is all of, if it is one.
+struct Changing<'p>(HashMap<VarId, Option<&'p Lattice>>);
+
+impl Args {
+    pub fn state<'p>(&self, program: &'p Program) -> Result<Option<&'p State>> {
+        let find = |name: &String| {
+            let found = program.states.iter().find(|state| state.name == *name);
+            found.with_context(|| format!("the program that is served has no state `{name}`"))
+        };
+        self.export_of.as_ref().map(find).transpose()
+    }
+
+    /// An export does not name its state, and cannot be judged without that.
+    pub fn check_shape(&self, first: Option<Map<String, Json>>) -> Result<()> {
+        let is_an_export = first.is_some_and(|it| {
+            let is_ours = |name: &String| ["key", "value", "sealed", "_line", "_error"].contains(&name.as_str());
+            it.contains_key("key") && it.contains_key("value") && it.keys().all(is_ours)
+        });
+        ensure!(
+            !is_an_export || self.export_of.is_some() || self.not_an_export,
+            "these lines seem to be an export. Name its state with --export-of, or give --not-an-export"
+        );
+        Ok(())
+    }
+
+    pub fn judge(
+        &self,
+        program: &Program,
+        request: &Request,
+        parameters: &[Parameter],
+        each: Option<&str>,
+    ) -> Result<Option<Backfill>> {
+        let Some(source) = self.state(program)? else { return Ok(None) };
+        check_erasure(program, request, parameters, source)?;
+        let changing = Changing::of(request, parameters, source, each);
+        let counted = request.flow.all_steps().into_iter().find_map(|step| match &step.op {
+            Op::Merge(merge) if merge.identity.is_some() => {
+                identity_of(merge).chain([&merge.value]).any(|it| changing.affects(it)).then_some(merge.state)
+            }
+            Op::Take { amount, state, .. } => changing.affects(amount).then_some(*state),
+            _ => None,
+        });
+        let counted = counted.filter(|_| !self.values_are_final);
+        if let (Some(target), false) = (counted, matches!(source.kind, StateKind::Lattice { seal_note: Some(_), .. })) {
+            bail!(
+                "`{}` would count a value of `{source}` in `{}`. That value can still change, and a second run would then count \
+                 it again. Once no request changes `{source}`, give --values-are-final",
+                request.name,
+                program.states[target].name,
+                source = source.name
+            );
+        }
+        Ok(Some(Backfill { needs_a_seal: counted.is_some() }))
+    }
+}
+
+impl Backfill {
+    pub fn check(&self, row: &Json) -> Result<()> {
+        ensure!(
+            !self.needs_a_seal || row.get("sealed").is_some(),
+            "its key is not sealed, so its value can still change, and would then count twice"
+        );
+        Ok(())
+    }
+}
+
+/// Whatever the request stores must go when the exported key is erased.
+fn check_erasure(program: &Program, request: &Request, parameters: &[Parameter], source: &State) -> Result<()> {
+    let eraser_of = |state: &State| state.expiry.idle.as_ref().map(|idle| idle.role);
+    let Some(eraser) = eraser_of(source).filter(|&role| program.erasures().any(|it| it.0 == role)) else {
+        return Ok(());
+    };
+    let role = &program.roles[eraser].name;
+    for step in request.flow.all_steps() {
+        let (state, key) = match &step.op {
+            Op::Merge(merge) => (Some(merge.state), &merge.key),
+            Op::Fold { state, key, .. } | Op::Seal { state, key, .. } => (Some(*state), key),
+            Op::Once { role, key, .. } if *role == eraser => (None, key),
+            Op::Once { .. } => {
+                bail!("`{}` is erased at `{role}`, so the `once` of `{}` must be there", source.name, request.name)
+            }
+            _ => continue,
+        };
+        let state = state.map(|id| &program.states[id]);
+        let is_the_key =
+            |it: &Parameter| it.column() == Some("key") && matches!(key.value.kind, ExprKind::Var(id) if id == it.id);
+        ensure!(
+            state.is_none_or(|state| eraser_of(state) == Some(eraser)) && parameters.iter().any(is_the_key),
+            "an `erase` of a key of `{}` would leave its copy in {}. A backfill must store under the exported key, in states \
+             that say `expires … at {role}`",
+            source.name,
+            state.map_or("the answers".into(), |state| format!("`{}`", state.name))
+        );
+    }
+    Ok(())
+}
+
+impl<'p> Changing<'p> {
+    fn of(request: &Request, parameters: &[Parameter], source: &'p State, each: Option<&str>) -> Changing<'p> {
+        let whole = if let StateKind::Lattice { lattice, .. } = &source.kind { Some(lattice) } else { None };
+        // Gives `None` for what cannot change. A seal's note and the key never do.
+        let at = |column: &str| {
+            let mut names = column.split('.');
+            (names.next() == Some("value")).then(|| names.try_fold(whole?, field))
+        };
+        let at = |column: &str| match each.filter(|_| column.split('.').next() == Some(EACH)) {
+            Some(array) => at(array).filter(|it| !matches!(it, Some(Lattice::Set(_)))).map(|_| None),
+            None => at(column),
+        };
+        let mut changing = Changing(parameters.iter().filter_map(|it| Some((it.id, at(it.column()?)?))).collect());
+        for binding in bindings(request) {
+            let bound = match binding {
+                Binding::Whole(name, value) if changing.affects(value) => vec![(name, changing.lattice(value))],
+                Binding::Element(_, all) if matches!(changing.lattice(all), Some(Lattice::Set(_))) => vec![],
+                Binding::Entry(_, value, map) if let Some(Lattice::Map(_, inner)) = changing.lattice(map) => {
+                    vec![(value, Some(&**inner))]
+                }
+                Binding::Entry(key, value, map) if changing.affects(map) => vec![(key, None), (value, None)],
+                Binding::Element(name, from) | Binding::Derived(name, from) if changing.affects(from) => {
+                    vec![(name, None)]
+                }
+                _ => vec![],
+            };
+            changing.0.extend(bound);
+        }
+        changing
+    }
+
+    fn affects(&self, expression: &Expr) -> bool {
+        expression.variables().any(|id| self.0.contains_key(&id))
+    }
+
+    fn lattice(&self, expression: &Expr) -> Option<&'p Lattice> {
+        match &expression.kind {
+            ExprKind::Var(id) => *self.0.get(id)?,
+            ExprKind::Field(record, index) if let Type::Record(fields) = &record.ty => {
+                field(self.lattice(record)?, &fields[*index].0)
+            }
+            _ => None,
+        }
+    }
+}
+
+fn field<'p>(lattice: &'p Lattice, name: &str) -> Option<&'p Lattice> {
+    match lattice {
+        Lattice::Record(fields) => fields.iter().find(|it| it.0 == name).map(|it| &it.1),
+        Lattice::Map(_, inner) => Some(inner),
+        _ => None,
+    }
+}

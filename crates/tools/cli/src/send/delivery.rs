@@ -1,0 +1,239 @@
+//! Sends the rows, many at a time, and each again until its answer is definite.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Bytes;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::{Method, Request};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::report::{Fate, Report};
+use super::rows::{Call, Row, Rows};
+
+/// A gateway answers within ten seconds.
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(12);
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// The rows that have no answer yet take no more than this, and those that have been read ahead far less.
+const MOST_BYTES_IN_FLIGHT: usize = 64 << 20;
+const BYTES_OF_A_BATCH: usize = 32 << 10;
+const LONGEST_ERROR: usize = 64 << 10;
+
+pub struct Destination {
+    /// The URL of each gateway, with no slash at its end.
+    pub bases: Vec<String>,
+    /// A gateway serves a busy connection of HTTP/2 after others, so an import yields to the service's own clients.
+    pub speaks_http2: bool,
+    pub method: Method,
+    pub authorization: Option<HeaderValue>,
+    pub at_once: usize,
+    pub patience: Duration,
+}
+
+struct Sender {
+    to: Destination,
+    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    /// How many rows each gateway has, with those that are resting after it has failed them.
+    loads: Vec<AtomicUsize>,
+    last_failure: Mutex<String>,
+}
+
+/// The rows that have no answer yet.
+#[derive(Default)]
+struct Window {
+    tasks: JoinSet<(Row, Fate)>,
+    /// For each key with a row in flight, the rows that must wait for it.
+    queues: HashMap<u64, VecDeque<Row>>,
+    /// How many rows there are of each line.
+    lines: BTreeMap<u64, usize>,
+    rows: usize,
+    bytes: usize,
+}
+
+impl Destination {
+    pub fn deliver(self, rows: Rows<'static>, report: &mut Report) -> Result<()> {
+        let (batches, received) = mpsc::channel(16);
+        std::thread::spawn(move || read_ahead(rows, &batches));
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let outcome = runtime.block_on(Arc::new(Sender::new(self)).send_all(received, report));
+        runtime.shutdown_background();
+        outcome
+    }
+}
+
+/// The last batch is empty, so that a panic of this thread cannot pass for the end of the input.
+fn read_ahead(mut rows: Rows, batches: &mpsc::Sender<Vec<Result<Row>>>) {
+    loop {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while bytes < BYTES_OF_A_BATCH
+            && let Some(row) = rows.next()
+        {
+            bytes += row.as_ref().map_or(BYTES_OF_A_BATCH, size_of_row);
+            batch.push(row);
+        }
+        let is_last = batch.is_empty();
+        if batches.blocking_send(batch).is_err() || is_last {
+            return;
+        }
+    }
+}
+
+fn size_of_row(row: &Row) -> usize {
+    size_of::<Row>() + row.fields.len() + row.call.as_ref().map_or(0, |call| call.target.len() + call.body.len())
+}
+
+impl Sender {
+    fn new(to: Destination) -> Sender {
+        let mut direct = HttpConnector::new();
+        direct.enforce_http(false);
+        direct.set_nodelay(true);
+        let tls = HttpsConnectorBuilder::new().with_tls_config(becalm_server::tls_for_calls().0);
+        let mut client = Client::builder(TokioExecutor::new());
+        // Pings show that a connection is dead, which would otherwise be used for as long as TCP tries.
+        client.http2_only(to.speaks_http2).timer(TokioTimer::new()).http2_keep_alive_interval(ATTEMPT_LIMIT / 4);
+        client.http2_keep_alive_timeout(ATTEMPT_LIMIT / 2);
+        let client = client.build(tls.https_or_http().enable_http1().wrap_connector(direct));
+        let loads = to.bases.iter().map(|_| AtomicUsize::new(0)).collect();
+        Sender { to, client, loads, last_failure: Mutex::new("no answer".into()) }
+    }
+
+    async fn send_all(
+        self: Arc<Self>,
+        mut batches: mpsc::Receiver<Vec<Result<Row>>>,
+        report: &mut Report,
+    ) -> Result<()> {
+        let (mut window, mut ready, mut is_all_read) = (Window::default(), Vec::new().into_iter(), false);
+        let (mut ticks, mut answered_at) = (tokio::time::interval(Duration::from_millis(250)), Instant::now());
+        loop {
+            while window.rows < self.to.at_once
+                && window.bytes < MOST_BYTES_IN_FLIGHT
+                && let Some(row) = ready.next()
+            {
+                if let Some(row) = report.admit(row?)? {
+                    answered_at = if window.rows == 0 { Instant::now() } else { answered_at };
+                    window.add(row, &self);
+                }
+            }
+            if is_all_read && window.rows == 0 {
+                return Ok(());
+            }
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => {
+                    let Some(&oldest) = window.lines.keys().next() else { continue };
+                    report.show_progress(oldest);
+                    if answered_at.elapsed() > self.to.patience {
+                        bail!(
+                            "no row has been answered for {} s, and {} are waiting. The last failure was: {}. Run this again, \
+                             with `--from-line {oldest}` to save time",
+                            self.to.patience.as_secs(),
+                            window.rows,
+                            self.last_failure.lock().expect("no holder panics")
+                        );
+                    }
+                }
+                batch = batches.recv(), if ready.len() == 0 && !is_all_read => {
+                    ready = batch.ok_or_else(|| anyhow!("the input was not read to its end"))?.into_iter();
+                    is_all_read = ready.len() == 0;
+                }
+                Some(ended) = window.tasks.join_next() => {
+                    let (row, fate) = ended?;
+                    window.remove(&row, &self);
+                    answered_at = Instant::now();
+                    report.ended(&row, fate)?;
+                }
+            }
+        }
+    }
+
+    async fn send(self: Arc<Self>, row: Row) -> (Row, Fate) {
+        let call = row.call.as_ref().expect("only a valid row is sent");
+        let (mut pause, mut failed_at, mut is_in_doubt) = (FIRST_PAUSE, None, false);
+        loop {
+            let load = |&index: &usize| (failed_at == Some(index), self.loads[index].load(Relaxed));
+            let gateway = (0..self.loads.len()).min_by_key(load).expect("a cluster has a gateway or a front");
+            self.loads[gateway].fetch_add(1, Relaxed);
+            let answer = timeout(ATTEMPT_LIMIT, self.attempt(gateway, call)).await;
+            let (failure, may_have_run) = match answer.unwrap_or_else(|_| Err(anyhow!("no answer"))) {
+                Ok((status @ (408 | 429 | 502..=504), said)) => (said, matches!(status, 502 | 504)),
+                Ok((status, said)) => {
+                    self.loads[gateway].fetch_sub(1, Relaxed);
+                    // The answer of a `once` speaks for all of its attempts.
+                    let fate = Fate::of(status, said, is_in_doubt && call.turn.is_none());
+                    return (row, fate);
+                }
+                Err(error) => {
+                    let has_not_left = error.downcast_ref().is_some_and(hyper_util::client::legacy::Error::is_connect);
+                    (format!("{}: {error:#}", self.to.bases[gateway]), !has_not_left)
+                }
+            };
+            *self.last_failure.lock().expect("no holder panics") = failure;
+            sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
+            self.loads[gateway].fetch_sub(1, Relaxed);
+            (pause, failed_at, is_in_doubt) =
+                (LONGEST_PAUSE.min(2 * pause), Some(gateway), is_in_doubt || may_have_run);
+        }
+    }
+
+    /// The status, and unless that is a success, what the answer says.
+    async fn attempt(&self, gateway: usize, call: &Call) -> Result<(u16, String)> {
+        let request = Request::builder().method(&self.to.method).uri([&*self.to.bases[gateway], &call.target].concat());
+        let request = request.header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        let request = self.to.authorization.iter().fold(request, |request, it| request.header(AUTHORIZATION, it));
+        let (head, mut body) = self.client.request(request.body(Full::new(call.body.clone()))?).await?.into_parts();
+        let status = head.status.as_u16();
+        if head.status.is_success() {
+            while let Some(Ok(_)) = body.frame().await {}
+            return Ok((status, String::new()));
+        }
+        let body = Limited::new(body, LONGEST_ERROR).collect().await.map(|it| it.to_bytes()).unwrap_or_default();
+        let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+        Ok(match (problem["code"].as_str(), problem["detail"].as_str()) {
+            (Some(code), Some(detail)) => (status, format!("{status} {code}: {detail}")),
+            _ => (status, head.status.to_string()),
+        })
+    }
+}
+
+impl Window {
+    fn add(&mut self, row: Row, sender: &Arc<Sender>) {
+        (self.rows, self.bytes) = (self.rows + 1, self.bytes + size_of_row(&row));
+        *self.lines.entry(row.line).or_default() += 1;
+        match turn_of(&row).map(|turn| self.queues.entry(turn)) {
+            Some(Entry::Occupied(mut queue)) => return queue.get_mut().push_back(row),
+            Some(Entry::Vacant(place)) => _ = place.insert(VecDeque::new()),
+            None => {}
+        }
+        self.tasks.spawn(sender.clone().send(row));
+    }
+
+    fn remove(&mut self, row: &Row, sender: &Arc<Sender>) {
+        (self.rows, self.bytes) = (self.rows - 1, self.bytes - size_of_row(row));
+        match self.lines.get_mut(&row.line).expect("it was added") {
+            1 => _ = self.lines.remove(&row.line),
+            count => *count -= 1,
+        }
+        if let Some(Entry::Occupied(mut queue)) = turn_of(row).map(|turn| self.queues.entry(turn)) {
+            match queue.get_mut().pop_front() {
+                Some(next) => _ = self.tasks.spawn(sender.clone().send(next)),
+                None => _ = queue.remove(),
+            }
+        }
+    }
+}
+
+fn turn_of(row: &Row) -> Option<u64> {
+    row.call.as_ref().ok()?.turn
+}

@@ -1,0 +1,169 @@
+//! What `becalm send` makes of its inputs, with no service.
+
+use super::*;
+
+const PROGRAM: &str = r#"
+type Id = Text(1..64, "a-z0-9-")
+type Entry = { id: Id, n: Int(0..999) }
+role Bin by bin: Id, replicas 3
+role Other by other: Id, replicas 3
+state total at Bin: Counter
+state parts at Bin: { entries: Set<Entry>, total: Counter }
+state closing at Bin: Counter sealed with Int
+state notes at Bin: Set<Text> expires after 9 days at Bin ordered "a"
+state copies at Bin: Set<Text> expires after 9 days at Bin ordered "a"
+state kept at Bin: Set<Text>
+request fill(bin: Id, id: Id, n: Int(0..999), note: Option<Text>) = POST "/bins/{bin}"
+fill |> merge n into total[bin] by id |> reply {}
+request doubled(bin: Id, value: Int(0..999)) = PUT "/doubled/{bin}"
+doubled |> let twice = 2 * value |> merge twice into total[bin] by "old" |> reply {}
+request summed(bin: Id, entries: Set<Entry>) = PUT "/summed/{bin}"
+summed |> merge entry.n into total[bin] by entry.id for entry in entries |> reply {}
+request counted(bin: Id, entries: Set<Entry>) = PUT "/counted/{bin}"
+counted |> merge count(entries) into total[bin] by "old" |> reply {}
+request copy(bin: Id, text: Text) = PUT "/copies/{bin}"
+copy |> merge text into copies[bin] |> reply {}
+request keep(bin: Id, text: Text) = PUT "/kept/{bin}"
+keep |> merge text into kept[bin] |> reply {}
+request invert(bin: Id, text: Id) = PUT "/inverted/{bin}"
+invert |> merge bin into copies[text] |> reply {}
+request find(text: Text, is_new: Bool, near: Option<Text>) = GET "/find/{text}"
+find |> reply {}
+request forget(bin: Id) = DELETE "/bins/{bin}"
+forget |> once bin at Bin[bin] |> erase Bin[bin] within 9 days |> reply {}
+"#;
+
+/// A line for each row: its request and any warning, or its problem. `words` are the request and the options.
+fn read(words: &str, input: impl Into<Vec<u8>>) -> Result<Vec<String>, String> {
+    #[derive(clap::Parser)]
+    struct Command {
+        #[command(flatten)]
+        args: Args,
+    }
+    let (name, options) = words.split_once(' ').unwrap_or((words, ""));
+    let words = ["send", ".", name, "-"].into_iter().chain(options.split_whitespace());
+    let (args, program) =
+        (<Command as clap::Parser>::parse_from(words).args, becalm_resolve::resolve(PROGRAM).unwrap());
+    let request = program.requests.iter().find(|it| it.name == name).unwrap();
+    let lines = lines::Lines::new(Box::new(std::io::Cursor::new(input.into())), args.encoding);
+    let rows = Rows::new(&program, request, lines, &args.columns, &args.backfill).map_err(|it| format!("{it:#}"))?;
+    let describe = |row: Result<rows::Row>| match row.unwrap() {
+        rows::Row { call: Ok(call), warning, .. } => {
+            format!("{} {}{}", call.target, str::from_utf8(&call.body).unwrap(), warning.unwrap_or_default())
+        }
+        rows::Row { call: Err(problem), line, .. } => format!("{line}: {problem}"),
+    };
+    Ok(rows.map(describe).collect())
+}
+
+#[test]
+fn a_file_as_people_save_it_gives_the_same_requests_as_a_clean_one() {
+    let clean = "bin,id,n,note\na,x,3,\nb,y,0,\"café; \"\"1,2\"\"\nend\"\n";
+    let wanted = [r#"/bins/a {"id":"x","n":3}"#, r#"/bins/b {"id":"y","n":0,"note":"café; \"1,2\"\nend"}"#];
+    let utf16 =
+        Vec::from_iter(format!("\u{feff}{}", clean.replace(",x,", ", x ,")).encode_utf16().flat_map(u16::to_le_bytes));
+    let saved = [
+        clean.into(),
+        utf16,
+        format!("\u{feff}{}\r\n,,,\r\n\x1a", clean.replace('\n', "\r\n")).into(),
+        clean.replace('\n', "\r").into(),
+        "sep=;\nTitle\n\nNote;N ;ID;Bin;;\n;3;x;a;;\n\"café; \"\"1,2\"\"\nend\";0;y;b;;".into(),
+        b"bin\tid\tn\tnote\twho\na\tx\t3\t\tRen\xE9\nb\ty\t0\t\"caf\xC3\xA9; \"\"1,2\"\"\nend\"\t12\"\n".into(),
+        concat!(r#"{"bin":"a","id":"x","n":"3"}"#, "\n\n", r#"{"bin":"b","id":"y","n":0,"note":"café; \"1,2\"\nend"}"#)
+            .into(),
+    ];
+    for input in saved {
+        assert_eq!(read("fill", input.clone()).unwrap(), wanted, "{}", String::from_utf8_lossy(&input));
+    }
+    let legacy = encoding_rs::WINDOWS_1252.encode(clean).0;
+    assert_eq!(read("fill --encoding windows-1252", legacy.clone()).unwrap(), wanted);
+    assert!(read("fill", legacy).unwrap()[1].contains("give --encoding"));
+}
+
+#[test]
+fn a_bad_row_is_named_by_its_line_and_costs_no_other() {
+    for (row, cause) in [
+        ("b,y,1.000,", "`n` is \"1.000\""),
+        ("b,y,1,000,", "5 cells"),
+        ("b,y,1", "3 cells"),
+        ("B,y,1,", "'B' is not allowed"),
+        ("b,y,1,\"open", "a quote opens"),
+        ("b,y,1,\"12\" pipe", "a quote opens"),
+        ("b,y,1,spaced ", "the spaces around it"),
+        ("b,y,1,1.23457E+15", "rounded"),
+        ("\u{feff}bin,id,n,note", "names the columns again"),
+        ("b,y,1,\"Al\nd,y,2,pipe 12\"", "all up to line 4"),
+    ] {
+        let rows = read("fill", format!("bin,id,n,note\na,x,3,\n{row}\nc,z,4,\"q\"\n")).unwrap();
+        assert!(rows.len() == 3 && rows[1].starts_with("3: ") && rows[1].contains(cause), "{row}: {rows:?}");
+        assert_eq!(rows[2], r#"/bins/c {"id":"z","n":4,"note":"q"}"#);
+    }
+    let rows = read("fill --value id=x", "bin,n\ntotal,1\na,2\nTotal,3\n").unwrap();
+    assert!(rows[0].starts_with("/bins/total") && rows[2] == "4: it seems to be a row of totals", "{rows:?}");
+    let rows = read("keep", "{\"bin\":\"a\"}\n{\"bin\":\n[]\n{\"bin\":\"a\",\"text\":\"\"}").unwrap();
+    assert!(
+        rows[0] == "1: it has no field `text`" && rows[1].starts_with("2: ") && rows[3].starts_with("/kept/a"),
+        "{rows:?}"
+    );
+}
+
+#[test]
+fn an_input_that_fits_no_row_is_refused_with_its_cause() {
+    for (words, input, cause) in [
+        ("fill", "", "empty"),
+        ("fill", "bin,id,count\na,x,1\n", "no column `n`"),
+        ("fill", "bin,id,n,N\n", "two columns"),
+        ("fill", "b\0i\0n\0", "not UTF-8"),
+        ("fill", "[\n{}\n]", "one whole object on each line"),
+        ("fill --map m=n", "n", "no parameter `m`"),
+        ("fill --map note=remark", "bin,id,n\n", "no column `remark`"),
+        ("fill --value n=1000", "n", "does not fit"),
+    ] {
+        assert!(read(words, input).is_err_and(|error| error.contains(cause)), "{input}: {:?}", read(words, input));
+    }
+}
+
+#[test]
+fn a_text_stays_one_value_in_a_path_and_in_a_query() {
+    let rows = read("find --map text=what", "What,Is New,near\n../a?b #%,TRUE,x&is_new=false+\n").unwrap();
+    assert_eq!(rows, ["/find/%2E%2E%2Fa%3Fb%20%23%25?is_new=true&near=x%26is_new%3Dfalse%2B "]);
+}
+
+#[test]
+fn a_row_with_the_identity_of_an_earlier_one_gets_a_warning() {
+    let rows = read("fill", "bin,id,n\na,x,66\nb,x,66\na,x,10\na,x,66\n").unwrap();
+    assert!(rows[1].ends_with('}'), "{rows:?}");
+    assert!(rows[2].ends_with("it differs from line 2, but has the same `bin` and `id`, so both amounts are added"));
+    assert!(rows[3].ends_with("it repeats line 2, so the two count once"));
+}
+
+#[test]
+fn an_exported_value_is_no_amount_while_it_can_change() {
+    let (total, parts) =
+        (r#"{"key":"a","value":66}"#, r#"{"key":"a","value":{"entries":[{"id":"x","n":1}],"total":5}}"#);
+    assert!(read("doubled --map bin=key", total).unwrap_err().contains("--export-of"));
+    for (words, input) in [
+        ("doubled --export-of total", total),
+        ("counted --export-of parts", parts),
+        ("doubled --export-of parts --map value=value.total", parts),
+        ("fill --export-of parts --each value.entries --map n=value.total", parts),
+    ] {
+        assert!(read(words, input).unwrap_err().contains("--values-are-final"), "{words}");
+        assert!(read(&format!("{words} --values-are-final"), input).unwrap()[0].starts_with('/'), "{words}");
+    }
+    assert_eq!(read("summed --export-of parts", parts).unwrap(), [r#"/summed/a {"entries":[{"id":"x","n":1}]}"#]);
+    assert_eq!(read("fill --export-of parts --each value.entries", parts).unwrap(), [r#"/bins/a {"id":"x","n":1}"#]);
+    let rows =
+        read("doubled --export-of closing", format!("{total}\n{}", r#"{"key":"b","value":7,"sealed":1}"#)).unwrap();
+    assert!(rows[0].starts_with("1: its key is not sealed") && rows[1] == r#"/doubled/b {"value":7}"#, "{rows:?}");
+}
+
+#[test]
+fn what_can_be_erased_is_copied_only_where_the_erasure_reaches() {
+    let read = |name| {
+        read(&format!("{name} --export-of notes --each value --map text=each"), r#"{"key":"a","value":["b","c"]}"#)
+    };
+    assert_eq!(read("copy").unwrap(), [r#"/copies/a {"text":"b"}"#, r#"/copies/a {"text":"c"}"#]);
+    assert!(read("keep").unwrap_err().contains("would leave its copy in `kept`"));
+    assert!(read("invert").unwrap_err().contains("would leave its copy in `copies`"));
+}
