@@ -99,6 +99,10 @@ pub fn of_cell(program: &Program, ty: &Type, cell: &Cell) -> Result<Value> {
             Err(_) => Ok(Value::from_text(trimmed, ty, program)?),
         },
         Type::Bool => sheet::value(program, ty, &text.to_ascii_lowercase()),
+        // Three zeros may be thousands.
+        Type::Int(_) if let Some((whole, "0" | "00")) = trimmed.split_once(['.', ',']) => {
+            sheet::value(program, ty, whole)
+        }
         _ => sheet::value(program, ty, text),
     }
 }

@@ -96,7 +96,7 @@ impl Table {
         let fillers = [self.separator, b'"'];
         let Some(first) = self.lines.skip_blanks(&fillers)? else { return Ok(None) };
         let (line, is_cut) = (first.number, first.is_cut);
-        let Some((cells, length)) = split(&mut self.lines, self.separator)?.filter(|_| !is_cut) else {
+        let Some((mut cells, length)) = split(&mut self.lines, self.separator)?.filter(|_| !is_cut) else {
             let bytes = self.lines.take()?.expect("it was seen").bytes;
             let cell = |bytes: &[u8]| Cell { bytes: bytes.into(), is_quoted: false };
             let problem = match is_cut {
@@ -106,6 +106,11 @@ impl Table {
             let cells = bytes.split(|&it| it == self.separator).take(self.names.len()).map(cell).collect();
             return Ok(Some(Record { line, cells, problem: Some(problem.into()) }));
         };
+        // If the names have a space after each separator, so may the values.
+        if self.names.len() > 1 && self.names[1..].iter().all(|name| name.starts_with(' ')) {
+            let spaced = cells.iter_mut().skip(1).filter(|cell| !cell.is_quoted);
+            spaced.for_each(|cell| cell.bytes = cell.bytes.trim_ascii_start().into());
+        }
         let mut like_rows = 0;
         for _ in 0..length {
             let bytes = self.lines.take()?.expect("it was seen").bytes;

@@ -65,6 +65,7 @@ fn a_file_as_people_save_it_gives_the_same_requests_as_a_clean_one() {
     let saved = [
         clean.into(),
         utf16,
+        "bin, id, n, note\na, x, 3.0,\nb, y, 0.00, \"café; \"\"1,2\"\"\nend\"".into(),
         format!("\u{feff}{}\r\n,,,\r\n\x1a", clean.replace('\n', "\r\n")).into(),
         clean.replace('\n', "\r").into(),
         "sep=;\nTitle\n\nNote;N ;ID;Bin;;\n;3;x;a;;\n\"café; \"\"1,2\"\"\nend\";0;y;b;;".into(),
@@ -75,6 +76,7 @@ fn a_file_as_people_save_it_gives_the_same_requests_as_a_clean_one() {
     for input in saved {
         assert_eq!(read("fill", input.clone()).unwrap(), wanted, "{}", String::from_utf8_lossy(&input));
     }
+    assert_eq!(read("keep", "bin, text\na, b c\n").unwrap(), [r#"/kept/a {"text":"b c"}"#]);
     let legacy = encoding_rs::WINDOWS_1252.encode(clean).0;
     assert_eq!(read("fill --encoding windows-1252", legacy.clone()).unwrap(), wanted);
     assert!(read("fill", legacy).unwrap()[1].contains("give --encoding"));
