@@ -106,6 +106,15 @@ fn check_erasure(program: &Program, request: &Request, parameters: &[Parameter],
         return Ok(());
     };
     let role = &program.roles[eraser].name;
+    let mut keys = Vec::from_iter(parameters.iter().filter(|it| it.column() == Some("key")).map(|it| it.id));
+    let is_among = |keys: &[VarId], value: &Expr| matches!(value.kind, ExprKind::Var(id) if keys.contains(&id));
+    for binding in bindings(request) {
+        if let Binding::Whole(name, value) = binding
+            && is_among(&keys, value)
+        {
+            keys.push(name);
+        }
+    }
     for step in request.flow.all_steps() {
         let (state, key) = match &step.op {
             Op::Merge(merge) => (Some(merge.state), &merge.key),
@@ -117,10 +126,8 @@ fn check_erasure(program: &Program, request: &Request, parameters: &[Parameter],
             _ => continue,
         };
         let state = state.map(|id| &program.states[id]);
-        let is_the_key =
-            |it: &Parameter| it.column() == Some("key") && matches!(key.value.kind, ExprKind::Var(id) if id == it.id);
         ensure!(
-            state.is_none_or(|state| eraser_of(state) == Some(eraser)) && parameters.iter().any(is_the_key),
+            state.is_none_or(|state| eraser_of(state) == Some(eraser)) && is_among(&keys, &key.value),
             "an `erase` of a key of `{}` would leave its copy in {}. A backfill must store under the exported key, in states \
              that say `expires … at {role}`",
             source.name,

@@ -51,7 +51,7 @@ pub struct Args {
     /// Write the rejected rows here, as JSON lines that can be corrected and sent
     #[arg(long, value_name = "FILE")]
     rejects: Option<PathBuf>,
-    /// Pass over the rows before this line
+    /// Pass over the rows before this line, and add to the file of rejects
     #[arg(long, value_name = "LINE", default_value_t = 1)]
     from_line: u64,
     /// Send to this address, such as that of `becalm run` or a balancer. CLUSTER is then the program
@@ -92,7 +92,7 @@ pub fn run(args: Args) -> Result<()> {
     let read = lines.bytes_read();
     let mut rows = Rows::new(program, request, lines, &args.columns, &args.backfill).context("nothing was sent")?;
     rows.from_line = args.from_line;
-    let mut report = Report::new(args.rejects.as_deref(), &args.file, (read, size), args.dry_run)?;
+    let mut report = Report::new(&args, (read, size))?;
     let outcome = match destination {
         Some(destination) => destination.deliver(rows, &mut report),
         None => rows.try_for_each(|row| report.checked(row?)),

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value as Json};
 
+use super::Args;
 use super::rows::Row;
 use crate::terminal::printable;
 
@@ -55,8 +56,11 @@ pub struct Report {
 }
 
 impl Report {
-    pub fn new(rejects: Option<&Path>, path: &Path, input: (Arc<AtomicU64>, u64), is_dry: bool) -> Result<Report> {
-        let open = |it: &Path| open_rejects(it, path).with_context(|| format!("cannot write {}", it.display()));
+    pub fn new(args: &Args, input: (Arc<AtomicU64>, u64)) -> Result<Report> {
+        let (rejects, is_dry) = (args.rejects.as_deref(), args.dry_run);
+        let open = |it: &Path| {
+            open_rejects(it, &args.file, args.from_line > 1).with_context(|| format!("cannot write {}", it.display()))
+        };
         Ok(Report {
             rejects: rejects.map(|it| anyhow::Ok((it.into(), BufWriter::new(open(it)?)))).transpose()?,
             is_dry,
@@ -172,9 +176,9 @@ fn reject(row: &Row, why: &str) -> String {
     printable(&format!(r#"{REJECT}{},"_error":{}{fields}}}"#, row.line, Json::from(why)))
 }
 
-/// Replaces the rejects of an earlier run, but no other file.
-fn open_rejects(path: &Path, input: &Path) -> Result<File> {
-    let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+/// Replaces the rejects of an earlier run, unless this one `goes_on` from that, but no other file.
+fn open_rejects(path: &Path, input: &Path, goes_on: bool) -> Result<File> {
+    let mut file = File::options().append(true).create(true).mode(0o600).open(path)?;
     let own = file.metadata()?;
     if own.is_file() {
         let input = std::fs::metadata(if input == "-" { Path::new("/dev/stdin") } else { input });
@@ -182,7 +186,11 @@ fn open_rejects(path: &Path, input: &Path) -> Result<File> {
         let mut start = Vec::new();
         File::open(path)?.take(REJECT.len() as u64).read_to_end(&mut start)?;
         ensure!(REJECT.as_bytes().starts_with(&start), "it exists, and is not a file of rejects");
-        file.set_len(0)?;
+        match goes_on && !start.is_empty() {
+            // A kill may have cut the last line short.
+            true => writeln!(file)?,
+            false => file.set_len(0)?,
+        }
     }
     Ok(file)
 }

@@ -57,7 +57,9 @@ enum Input {
 struct Each {
     field: String,
     line: u64,
-    /// The line's object, without the array.
+    /// The fields that parameters come from. Each row has a copy of these, and of nothing else.
+    columns: Vec<String>,
+    /// Those fields of the line's object.
     object: Json,
     elements: std::vec::IntoIter<Json>,
 }
@@ -89,7 +91,7 @@ impl<'p> Rows<'p> {
         let parameters = options.parameters(program, request, usual)?;
         let backfill = backfill.judge(program, request, &parameters, options.each.as_deref())?;
         let input = match is_json {
-            true => Input::Json(lines, options.each.clone().map(Each::new)),
+            true => Input::Json(lines, options.each.clone().map(|field| Each::new(field, &parameters))),
             false => open_table(lines, &parameters)?,
         };
         let dependence = Dependence::of(request);
@@ -107,6 +109,7 @@ impl<'p> Rows<'p> {
             Input::Json(lines, each) => {
                 let Some((line, fields, object)) = next_object(lines, each)? else { return Ok(None) };
                 let values = object.and_then(|object| {
+                    check_correction(&object)?;
                     self.backfill.iter().try_for_each(|backfill| backfill.check(&object))?;
                     self.parameters.iter().map(|parameter| of_object(self.program, parameter, &object)).collect()
                 });
@@ -232,12 +235,23 @@ fn fields_of(record: &Record, names: &[String], parameters: &[Parameter], places
     out
 }
 
+fn field_of<'j>(object: &'j Json, column: &str) -> Option<&'j Json> {
+    object.get(column).or_else(|| column.split('.').try_fold(object, |json, name| json.get(name)))
+}
+
+/// A reject has lost what made it doubtful, such as a cell too many. Sent as it is, it could go in with a wrong value.
+fn check_correction(object: &Json) -> Result<()> {
+    const ADVICE: &str = "delete `_error` once you have corrected this: ";
+    let error = object.get("_error").and_then(Json::as_str);
+    error.map_or(Ok(()), |error| Err(anyhow!("{ADVICE}{}", error.trim_start_matches(ADVICE))))
+}
+
 fn of_object(program: &Program, parameter: &Parameter, object: &Json) -> Result<Value> {
     let column = match &parameter.source {
         Source::Constant(value) => return Ok(value.clone()),
         Source::Column(column) => column,
     };
-    match object.get(column).or_else(|| column.split('.').try_fold(object, |json, name| json.get(name))) {
+    match field_of(object, column) {
         None if matches!(parameter.ty, Type::Option(_)) => Ok(Value::NONE),
         None => Err(anyhow!("it has no field `{column}`")),
         Some(json) => columns::of_json(program, parameter.ty, json)
@@ -270,8 +284,14 @@ fn next_object(lines: &mut Lines, each: &mut Option<Each>) -> Result<Option<(u64
 }
 
 impl Each {
-    fn new(field: String) -> Each {
-        Each { field, line: 0, object: Json::Null, elements: Vec::new().into_iter() }
+    fn new(field: String, parameters: &[Parameter]) -> Each {
+        let columns = parameters
+            .iter()
+            .filter_map(Parameter::column)
+            .chain(["key", "_error", &field])
+            .map(String::from)
+            .collect();
+        Each { field, columns, line: 0, object: Json::Null, elements: Vec::new().into_iter() }
     }
 
     fn array(&mut self) -> Option<&mut Vec<Json>> {
@@ -282,6 +302,20 @@ impl Each {
         (self.line, self.object) = (line, object);
         let elements = self.array().map(std::mem::take);
         self.elements = elements.with_context(|| format!("it has no array `{}`", self.field))?.into_iter();
+        let mut kept =
+            Json::Object(self.object.get("sealed").map(|_| ("sealed".into(), true.into())).into_iter().collect());
+        for column in &self.columns {
+            if let Some(value) = self.object.get(column) {
+                kept[column] = value.clone();
+            } else if let Some(value) = field_of(&self.object, column) {
+                let place = column.split('.').fold(&mut kept, |json, name| {
+                    *json = if json.is_object() { json.take() } else { Json::Null };
+                    &mut json[name]
+                });
+                *place = value.clone();
+            }
+        }
+        self.object = kept;
         Ok(())
     }
 

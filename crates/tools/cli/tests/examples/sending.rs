@@ -64,7 +64,12 @@ fn after_a_kill_and_a_second_run_beside_a_dead_machine_every_good_row_counts_onc
     fs::write(fleet.path("bad.jsonl"), rejects.replace(r#""qty":"1.000""#, r#""qty":"1000""#)).unwrap();
     assert!(fleet.fails("send . restock bad.jsonl --rejects bad.jsonl").contains("it is the input"));
     assert!(fleet.fails("send . restock bad.jsonl --rejects stock.csv").contains("not a file of rejects"));
+    assert!(fleet.fails("send . restock bad.jsonl --map id=delivery").contains("Done: 0. Rejected: 6."));
+    let corrected = fs::read_to_string(fleet.path("bad.jsonl")).unwrap().replace(r#""_error""#, r#""_was""#);
+    fs::write(fleet.path("bad.jsonl"), corrected).unwrap();
     fleet.ok("send . restock bad.jsonl --map id=delivery");
+    fleet.fails("send . restock stock.csv --map id=delivery --rejects bad.jsonl --from-line 5000 --dry-run");
+    assert_eq!(lines_of(&fs::read_to_string(fleet.path("bad.jsonl")).unwrap()).len(), 7);
     wanted.insert("s7".into(), wanted["s7"] + 6000);
     assert_eq!(units(), wanted);
 }
