@@ -259,8 +259,10 @@ fn of_object(program: &Program, parameter: &Parameter, object: &Json) -> Result<
     }
 }
 
-/// The next row's line, its fields for the file of rejects, and its object or what is wrong with that.
-fn next_object(lines: &mut Lines, each: &mut Option<Each>) -> Result<Option<(u64, Vec<u8>, Result<Json>)>> {
+/// A row's line, its fields for the file of rejects, and its object or what is wrong with that.
+type JsonRow = (u64, Vec<u8>, Result<Json>);
+
+fn next_object(lines: &mut Lines, each: &mut Option<Each>) -> Result<Option<JsonRow>> {
     loop {
         if let Some(row) = each.as_mut().and_then(Each::next_row) {
             return Ok(Some(row));
@@ -320,7 +322,7 @@ impl Each {
     }
 
     /// Its fields are those of a line whose array has this one element.
-    fn next_row(&mut self) -> Option<(u64, Vec<u8>, Result<Json>)> {
+    fn next_row(&mut self) -> Option<JsonRow> {
         let element = self.elements.next()?;
         *self.array()? = vec![element.clone()];
         let (fields, mut object) = (self.object.to_string(), self.object.clone());
