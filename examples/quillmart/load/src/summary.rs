@@ -123,6 +123,8 @@ pub struct Counts {
     pub late: u64,
     /// Attempts to add that were refused or unknown, though no checkout of that cart had been sent.
     pub adds_failed: u64,
+    /// The connections that the generator opened, or tried to.
+    pub dialed: u64,
 }
 
 /// What a cart's requests are measured against.
@@ -221,6 +223,12 @@ impl Tally {
         }
     }
 
+    pub fn note_dials(&mut self, now: Micros, count: u64) {
+        if count > 0 {
+            self.second(now).counts.dialed += count;
+        }
+    }
+
     pub fn note_violation(&mut self, violation: Violation) {
         *self.violations.entry(violation.promise).or_default() += 1;
         self.keep_example(violation);
@@ -276,6 +284,7 @@ impl Second {
         ours.unknown += theirs.unknown;
         ours.late += theirs.late;
         ours.adds_failed += theirs.adds_failed;
+        ours.dialed += theirs.dialed;
     }
 }
 

@@ -7,6 +7,7 @@ mod dial;
 mod http2;
 mod response;
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -56,6 +57,10 @@ pub struct Pool<T> {
     /// The least time between two writes to the links.
     pub flush_every: Micros,
     next_flush: Micros,
+    /// Whether a request takes the connection that has been idle longest. Otherwise it takes the last used, so that few are warm.
+    pub rotates: bool,
+    /// How many connections it has opened since this was last taken.
+    pub dialed: u64,
     /// How many connections of HTTP/2 a server is to have when it is added.
     links_per_server: usize,
     next_substitute: usize,
@@ -68,8 +73,8 @@ pub struct Pool<T> {
 
 struct Server {
     address: SocketAddr,
-    /// A stack, so that few connections are warm.
-    idle: Vec<usize>,
+    /// The last used is at the back.
+    idle: VecDeque<usize>,
     open: usize,
     /// How many connections of HTTP/2 it is to have, and those that it has.
     most_links: usize,
@@ -119,6 +124,8 @@ impl<T> Pool<T> {
             unflushed: Vec::new(),
             flush_every: 0,
             next_flush: 0,
+            rotates: false,
+            dialed: 0,
             links_per_server: 0,
             next_substitute: 0,
             starved: 0,
@@ -210,7 +217,7 @@ impl<T> Pool<T> {
             && self.connections.len() < self.limit
             && let Ok(key) = self.connect(server)
         {
-            self.servers[server].idle.insert(0, key);
+            self.servers[server].idle.push_front(key);
         }
     }
 
@@ -219,7 +226,8 @@ impl<T> Pool<T> {
         if self.servers[server].most_links > 0 {
             return self.send_on_link(server, bytes, request, deadline);
         }
-        let Some(key) = self.servers[server].idle.pop().or_else(|| self.connect(server).ok()) else {
+        let idle = &mut self.servers[server].idle;
+        let Some(key) = if self.rotates { idle.pop_front() } else { idle.pop_back() }.or_else(|| self.connect(server).ok()) else {
             self.servers[server].avoid(self.clock.now());
             return self.failed.push((request, Reply::Unsent));
         };
@@ -259,7 +267,7 @@ impl<T> Pool<T> {
             match connection.advance(&mut self.scratch, event.is_read_closed() || event.is_error(), &mut on_reply) {
                 Ok(true) => {
                     self.servers[connection.server].note_answer(now);
-                    self.servers[connection.server].idle.push(key);
+                    self.servers[connection.server].idle.push_back(key);
                 }
                 Ok(false) => {}
                 Err(_) => broken.push(key),
@@ -368,6 +376,7 @@ impl<T> Pool<T> {
             let ours = matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::ADDRNOTAVAIL));
             self.starved += u64::from(ours);
         })?;
+        self.dialed += 1;
         stream.set_nodelay(true)?;
         self.poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         Ok(stream)
@@ -376,7 +385,7 @@ impl<T> Pool<T> {
     fn connect(&mut self, server: usize) -> io::Result<usize> {
         if self.connections.len() >= self.limit {
             let idlest = self.servers.iter().max_by_key(|server| server.idle.len());
-            idlest.and_then(|server| server.idle.first().copied()).inspect(|&key| self.close(key));
+            idlest.and_then(|server| server.idle.front().copied()).inspect(|&key| self.close(key));
         }
         let stream = self.open(server, Token(self.connections.vacant_key()))?;
         self.servers[server].open += 1;

@@ -299,6 +299,7 @@ impl<'a> Run<'a> {
             (None, _) => self.client.pool(connections)?,
         };
         pool.flush_every = self.options.write_every.into();
+        pool.rotates = self.options.rotate_connections;
         let (schedule, seed) = (self.schedule.clone(), hash(self.shop.seed, first_new.0));
         let mut worker = Worker::new(&self.client, live, schedule, shoppers, spill.recorder(), pool, seed);
         if let (0, Some(cart)) = (thread, self.stuck_cart()) {
@@ -312,7 +313,7 @@ impl<'a> Run<'a> {
         }
         // Enough for the checkouts that are at the provider, and for a stall of twice the latency limit.
         let spare = self.schedule.rate * (self.profile.mix.checkouts() * 0.6 + 0.04);
-        worker.run(self.carts_from(first_new, thread).take(spare as usize))
+        worker.run(self.carts_from(first_new, thread).take(if self.options.dial_on_demand { 0 } else { spare as usize }))
     }
 
     /// Sends each write whose outcome is unknown until it is known, then reads every cart that was touched.

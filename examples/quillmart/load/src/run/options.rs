@@ -85,6 +85,14 @@ pub struct Options {
     /// The most connections to open, over all threads and gateways.
     #[arg(long, default_value_t = 16_000, help_heading = "The generator")]
     pub connections: usize,
+    /// Open a connection only when a request finds none idle. Otherwise enough for a short stall are opened early on.
+    // This and the next are what many clients' pools do, and gain nothing. They are off so that results compare with earlier
+    // ones. Turn them on to see what a start or a stall costs such clients. See `journal/client-sockets.md`.
+    #[arg(long, conflicts_with = "http2", help_heading = "The generator")]
+    pub dial_on_demand: bool,
+    /// Use the connection that has been idle longest, so that all stay in use. Otherwise the last used is taken.
+    #[arg(long, conflicts_with = "http2", help_heading = "The generator")]
+    pub rotate_connections: bool,
     /// Over HTTP/2, let a thread write at most this often. The wait counts in every request's latency.
     // A busy thread otherwise writes up to 4,000 times a second. This is off because it adds half of its time to each
     // request, and saved no CPU on loopback. Turn it on where packets are expensive. See `journal/routing.md`.

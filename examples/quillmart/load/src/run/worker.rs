@@ -306,6 +306,7 @@ impl<'a> Worker<'a> {
                 self.try_now(attempt.request, now);
             }
         }
+        self.leftovers.tally.note_dials(now, std::mem::take(&mut self.pool.dialed));
         self.live.report(&mut self.window);
     }
 
