@@ -37,7 +37,7 @@ def arguments():
     add("--seconds", type=int, default=60)
     add("--threads", type=int, help="of all generators (default: 2, and 1 per 20,000/s, or 60,000 with --http2)")
     add("--generators", type=int, default=1, help="processes, each with 16,000 connections (default: 1)")
-    add("--http2", type=int, metavar="CONNECTIONS", help="for Becalm: send the traffic over so many, in all, of HTTP/2")
+    add("--http2", type=int, metavar="CONNECTIONS", help="not for PostgreSQL: send over so many, in all, of HTTP/2")
     add("--faults", help="for Becalm, such as kill:cart.0@40+10; see `quillmart-load run --help`")
     add("--up", action="append", default=[], metavar="OPTION", help="for `becalm up`, such as --up=--nodes=Cart=6")
     add("--peer", action="append", default=[], metavar="OPTION", help="for redis/up, such as --peer=--shards=1")

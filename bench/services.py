@@ -96,13 +96,19 @@ class Redis:
     first_rate_per_core = 17_500
 
     def __init__(self, folder: Path, provider_url: str, args: Namespace) -> None:
-        port = free_port(2 + 6 * args.cores)
+        port = free_port(2 + 7 * args.cores)
         self.address = f"127.0.0.1:{port}"
         self.command = [ROOT / "bench" / "redis" / "up", "--dir", folder, "--listen", self.address]
         self.command += ["--redis-port", (port + 1) | 1, "--admin-token", ADMIN_TOKEN]
         self.command += ["--payments", provider_url, "--payments-key", PAYMENTS_KEY, *args.peer]
         self.environment = {"CARGO_TARGET_DIR": str(TARGET / "redis")}
         self.target = ["--url", f"http://{self.address}"]
+        if vars(args).get("http2"):
+            # The kernel would spread a few connections to one port unevenly. HTTP/2 needs fewer gateways.
+            given = [int(option.partition("=")[2]) for option in args.peer if option.startswith("--gateways=")]
+            count, first = given[-1] if given else max(1, args.cores * 3 // 8), port + 2 + 6 * args.cores
+            self.command += ["--gateways", count, "--gateway-port", first]
+            self.target = ["--url", ",".join(f"http://127.0.0.1:{first + index}" for index in range(count))]
 
     def roles(self, up: int) -> dict[int, str]:
         commands = {pid: Path(f"/proc/{pid}/cmdline").read_text() for pid in children(up)}

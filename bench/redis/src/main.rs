@@ -4,9 +4,11 @@ mod cart;
 mod checkout;
 mod db;
 mod http;
+mod http2;
 
 use serde::Deserialize;
 use std::{borrow::Cow, cell::Cell, ops::RangeInclusive, time::Duration};
+use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout, timeout_at, Instant};
 
 use cart::Cart;
@@ -43,6 +45,11 @@ impl Problem {
             Problem::Refused(detail) => (503, "refused", detail),
             Problem::Unknown => (504, "unknown", "The outcome is not known yet. Send the same request again."),
         }
+    }
+
+    fn document(&self) -> (u16, String) {
+        let (status, code, detail) = self.describe();
+        (status, serde_json::json!({"status": status, "code": code, "detail": detail}).to_string())
     }
 }
 
@@ -217,12 +224,24 @@ async fn serve() -> std::io::Result<()> {
         sleep(Duration::from_millis(10)).await;
     }
 
+    let shared = listen(&setting("LISTEN"))?;
+    if let Ok(own) = std::env::var("OWN_ADDRESS") {
+        tokio::spawn(accept(app, listen(&own)?));
+    }
+    accept(app, shared).await
+}
+
+fn listen(address: &str) -> std::io::Result<TcpListener> {
     let socket = tokio::net::TcpSocket::new_v4()?;
     socket.set_reuseaddr(true)?;
     socket.set_reuseport(true)?; // the kernel spreads connections over the gateways
-    socket.bind(setting("LISTEN").parse().expect("an IPv4 address and a port"))?;
+    socket.bind(address.parse().expect("an IPv4 address and a port"))?;
     let listener = socket.listen(4096)?;
     println!("serving on http://{}", listener.local_addr()?);
+    Ok(listener)
+}
+
+async fn accept(app: &'static App, listener: TcpListener) -> std::io::Result<()> {
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             sleep(Duration::from_millis(10)).await;
