@@ -3,13 +3,11 @@
 //! A late answer, a late hang-up or a stale entry of a queue must never reach a later client. So each name has a count
 //! of 64 bits in it, with nothing else mixed in. At a million requests a second that lasts for 500,000 years.
 
-use std::collections::HashMap;
-
 use becalm_node::RequestId;
-use foldhash::fast::RandomState;
 
 use super::http2::StreamId;
 use super::origins::Page;
+use super::ring::Ring;
 
 /// Names a connection in a queue, where it may be closed while it waits.
 #[derive(Clone, Copy, PartialEq)]
@@ -33,7 +31,7 @@ pub struct Origin {
 #[derive(Default)]
 pub struct Requests {
     last: RequestId,
-    unanswered: HashMap<RequestId, Origin, RandomState>,
+    unanswered: Ring<Origin, 1>,
 }
 
 impl Requests {
@@ -47,10 +45,10 @@ impl Requests {
     }
 
     pub fn origin(&self, id: RequestId) -> Option<&Origin> {
-        self.unanswered.get(&id)
+        self.unanswered.get(id)
     }
 
     pub fn take_origin(&mut self, id: RequestId) -> Option<Origin> {
-        self.unanswered.remove(&id)
+        self.unanswered.remove(id)
     }
 }

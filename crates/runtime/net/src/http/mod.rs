@@ -9,8 +9,8 @@ mod accepting;
 mod admission;
 mod browsers;
 mod connection;
-mod date;
 mod eviction;
+mod heads;
 mod http2;
 mod ids;
 mod long_answer;
@@ -19,6 +19,7 @@ pub mod origins;
 pub mod parse;
 mod prefetching;
 mod response;
+mod ring;
 #[cfg(test)]
 mod tests;
 mod transport;
@@ -210,7 +211,7 @@ impl Server {
 
     /// Does one iteration's worth of the work that is waiting, and gives the handler each request that it finds.
     pub fn receive(&mut self, now: Time, registry: &Registry, handler: &mut Handler) {
-        date::refresh(now);
+        heads::refresh(now);
         if now >= self.next_sweep {
             self.sweep(now);
         }

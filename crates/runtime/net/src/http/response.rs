@@ -4,12 +4,13 @@ use std::borrow::Cow;
 
 use http::StatusCode;
 
-use super::date;
+use super::heads;
 use super::origins::Page;
 use super::parse::ResponseMode;
 
 /// Without this a shared cache may keep a response (RFC 9111, 4.2.2), and then serve a read that lacks an acknowledged write.
 const CACHE_CONTROL: &str = "no-store";
+const JSON: &str = "application/json";
 
 #[derive(Debug)]
 pub struct Response<'a> {
@@ -53,7 +54,7 @@ impl UnsentBody {
 impl<'a> Response<'a> {
     /// Unless the status is 2xx, `body` is a problem document.
     pub fn json(status: u16, body: impl Into<Cow<'a, [u8]>>) -> Response<'a> {
-        let content_type = if (200..300).contains(&status) { "application/json" } else { "application/problem+json" };
+        let content_type = if (200..300).contains(&status) { JSON } else { "application/problem+json" };
         Response { status, content_type, body: body.into(), header: None, page: Page::Absent }
     }
 
@@ -82,34 +83,48 @@ impl<'a> Response<'a> {
         !matches!(self.status, 204 | 205 | 304)
     }
 
-    /// The status and the headers, for HTTP/2. That is not offered on the admin port, which alone sets `header`.
-    /// The numbers among them are written in `digits`.
-    pub(super) fn fields<'d>(&self, digits: &'d mut [itoa::Buffer; 2]) -> impl Iterator<Item = (&'d str, &'d str)> {
-        let [status, length] = digits;
-        let of_body = [("content-type", self.content_type), ("content-length", length.format(self.body.len()))];
+    /// Whether its head begins as that of nearly every response does.
+    pub(super) fn is_usual(&self) -> bool {
+        self.status == 200 && self.content_type == JSON
+    }
+
+    /// The status and the headers but for the date and the length, for HTTP/2. That is not offered on the admin port, which
+    /// alone sets `header`. The status is written in `digits`.
+    pub(super) fn fields<'d>(&self, digits: &'d mut itoa::Buffer) -> impl Iterator<Item = (&'d str, &'d str)> {
         let advice = match self.status {
             503 => Some(("retry-after", "1")),
             401 => Some(("www-authenticate", "Bearer")),
             _ => None,
         };
-        let always = [(":status", status.format(self.status_code().as_u16())), ("cache-control", CACHE_CONTROL)];
-        always.into_iter().chain(of_body.into_iter().filter(|_| self.has_body())).chain(advice)
+        let always = [(":status", digits.format(self.status_code().as_u16())), ("cache-control", CACHE_CONTROL)];
+        always.into_iter().chain(self.has_body().then_some(("content-type", self.content_type))).chain(advice)
     }
 
     fn status_code(&self) -> StatusCode {
         StatusCode::from_u16(self.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR)
     }
 
+    /// Encodes the head for HTTP/1.1, up to the body's length.
+    pub(super) fn write_start(&self, date: &str, out: &mut Vec<u8>) {
+        let mut put = |parts: &[&str]| parts.iter().for_each(|part| out.extend_from_slice(part.as_bytes()));
+        let status = self.status_code();
+        put(&["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default(), "\r\n"]);
+        put(&["Date: ", date, "\r\nCache-Control: ", CACHE_CONTROL, "\r\n"]);
+        if self.has_body() {
+            put(&["Content-Type: ", self.content_type, "\r\nContent-Length: "]);
+        }
+    }
+
     /// Encodes the response for HTTP/1.1.
     pub(super) fn write(&self, mode: ResponseMode, out: &mut Vec<u8>) {
+        heads::with(|heads| match self.is_usual() {
+            true => out.extend_from_slice(&heads.usual_in_http1),
+            false => self.write_start(&heads.date, out),
+        });
         let mut put = |parts: &[&str]| parts.iter().for_each(|part| out.extend_from_slice(part.as_bytes()));
         let (status, has_body) = (self.status_code(), self.has_body());
-        put(&["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default(), "\r\n"]);
-        date::with(|date| put(&["Date: ", date, "\r\n"]));
-        put(&["Cache-Control: ", CACHE_CONTROL, "\r\n"]);
         if has_body {
-            put(&["Content-Type: ", self.content_type, "\r\n"]);
-            put(&["Content-Length: ", itoa::Buffer::new().format(self.body.len()), "\r\n"]);
+            put(&[itoa::Buffer::new().format(self.body.len()), "\r\n"]);
         }
         match status {
             StatusCode::SERVICE_UNAVAILABLE => put(&["Retry-After: 1\r\n"]),

@@ -1,6 +1,7 @@
 //! The frames of HTTP/2 (RFC 9113, sections 4 and 6): cutting them from what is read, and writing them.
 
 use super::hpack;
+use crate::http::{Response, heads};
 
 pub const DATA: u8 = 0;
 pub const HEADERS: u8 = 1;
@@ -97,27 +98,31 @@ pub struct Output {
 
 impl Output {
     pub fn frame(&mut self, kind: u8, flags: u8, stream: StreamId, payload: &[u8]) {
-        self.bytes.extend(((payload.len() as u32) << 8 | u32::from(kind)).to_be_bytes());
-        self.bytes.push(flags);
-        self.bytes.extend(stream.to_be_bytes());
+        let ([_, a, b, c], [d, e, f, g]) = ((payload.len() as u32).to_be_bytes(), stream.to_be_bytes());
+        self.bytes.extend_from_slice(&[a, b, c, kind, flags, d, e, f, g]);
         self.bytes.extend_from_slice(payload);
     }
 
-    pub fn headers<'a>(&mut self, stream: StreamId, flags: u8, fields: impl IntoIterator<Item = (&'a str, &'a str)>) {
+    /// Writes a response's head.
+    pub fn head(&mut self, stream: StreamId, flags: u8, response: &Response) {
+        self.headers(stream, flags, |block| {
+            heads::with(|heads| match response.is_usual() {
+                true => block.extend_from_slice(&heads.usual_in_http2),
+                false => encode_start(response, &heads.date, block),
+            });
+            if response.has_body() {
+                hpack::encode_at(hpack::CONTENT_LENGTH, itoa::Buffer::new().format(response.body.len()), block);
+            }
+            response.page.headers().for_each(|(name, value)| hpack::encode_literally(name, value, block));
+        });
+    }
+
+    /// Writes a frame with the block of headers that `encode` appends.
+    pub fn headers(&mut self, stream: StreamId, flags: u8, encode: impl FnOnce(&mut Vec<u8>)) {
         let start = self.bytes.len();
         self.frame(HEADERS, flags | END_HEADERS, stream, &[]);
         self.bytes.extend(std::mem::take(&mut self.owes_table_size).then_some(hpack::NO_TABLE));
-        fields.into_iter().for_each(|(name, value)| hpack::encode(name, value, &mut self.bytes));
-        self.set_length(start);
-    }
-
-    /// Adds any fields at all to the last frame, which is one of headers, and begins at `start`.
-    pub fn add_headers<'a>(&mut self, start: usize, fields: impl Iterator<Item = (&'a str, &'a str)>) {
-        fields.for_each(|(name, value)| hpack::encode_literally(name, value, &mut self.bytes));
-        self.set_length(start);
-    }
-
-    fn set_length(&mut self, start: usize) {
+        encode(&mut self.bytes);
         let length = (self.bytes.len() - start - HEADER_LENGTH) as u32;
         self.bytes[start..][..3].copy_from_slice(&length.to_be_bytes()[1..]);
     }
@@ -139,4 +144,10 @@ impl Output {
             self.frame(WINDOW_UPDATE, 0, stream, &std::mem::take(spent).to_be_bytes());
         }
     }
+}
+
+/// Begins the block of a response's headers, with those that do not depend on its body or its page.
+pub fn encode_start(response: &Response, date: &str, block: &mut Vec<u8>) {
+    let mut digits = itoa::Buffer::new();
+    response.fields(&mut digits).chain([("date", date)]).for_each(|(name, value)| hpack::encode(name, value, block));
 }

@@ -99,7 +99,7 @@ impl Decoder {
     /// Gives `take` the name and value of each field of a whole block, and returns their total size. After `None` the
     /// table is unusable, and the connection must end.
     pub fn decode(&mut self, mut block: &[u8], mut take: impl FnMut(&[u8], &[u8])) -> Option<usize> {
-        let (mut decoded, mut literal) = (0, Vec::with_capacity(256));
+        let (mut decoded, mut plain_name, mut plain_value) = (0, Vec::new(), Vec::new());
         while let Some(&first) = block.first() {
             let (name, value) = match first {
                 0x80.. => self.look_up(integer(&mut block, 7)?)?,
@@ -109,28 +109,20 @@ impl Decoder {
                     continue;
                 }
                 _ => {
-                    let name_length = self.literal(&mut block, if first >= 0x40 { 6 } else { 4 }, &mut literal)?;
-                    if first >= 0x40 {
-                        self.insert(Field { bytes: literal[..].into(), name_length });
-                    }
-                    literal.split_at(name_length)
+                    let name = match integer(&mut block, if first >= 0x40 { 6 } else { 4 })? {
+                        0 => string(&mut block, &mut plain_name)?,
+                        index => self.look_up(index)?.0,
+                    };
+                    (name, string(&mut block, &mut plain_value)?)
                 }
             };
             decoded = Some(decoded + name.len() + value.len() + FIELD_OVERHEAD).filter(|&it| it <= MAX_DECODED)?;
             take(name, value);
+            if let 0x40..0x80 = first {
+                self.insert(Field { bytes: [name, value].concat().into(), name_length: name.len() });
+            }
         }
         Some(decoded)
-    }
-
-    /// Reads a field whose value is spelled out into `out`, and returns the length of its name.
-    fn literal(&self, block: &mut &[u8], prefix: u32, out: &mut Vec<u8>) -> Option<usize> {
-        out.clear();
-        match integer(block, prefix)? {
-            0 => string(block, out)?,
-            index => out.extend_from_slice(self.look_up(index)?.0),
-        }
-        let name_length = out.len();
-        string(block, out).map(|()| name_length)
     }
 
     fn look_up(&self, index: usize) -> Option<(&[u8], &[u8])> {
@@ -175,23 +167,34 @@ fn integer(block: &mut &[u8], prefix: u32) -> Option<usize> {
     None
 }
 
-fn string(block: &mut &[u8], out: &mut Vec<u8>) -> Option<()> {
+/// Takes a string. Only one that is compressed is copied, into `plain`.
+fn string<'a, 'b: 'a>(block: &mut &'b [u8], plain: &'a mut Vec<u8>) -> Option<&'a [u8]> {
     let is_compressed = *block.first()? >= 0x80;
     let length = integer(block, 7)?;
     let bytes = block.split_off(..length)?;
-    if is_compressed {
-        return huffman::decode(bytes, out);
+    if !is_compressed {
+        return Some(bytes);
     }
-    out.extend_from_slice(bytes);
-    Some(())
+    plain.clear();
+    plain.reserve(2 * length);
+    huffman::decode(bytes, plain).map(|()| &plain[..])
 }
 
 /// Begins a block by saying that the encoder's table has no room, which suits any limit that the client may have set.
 pub const NO_TABLE: u8 = 0x20;
 
+/// The index of that name in the static table.
+pub const CONTENT_LENGTH: u8 = 28;
+
 /// Appends a field whose name is in the static table, and whose value is short.
 pub fn encode(name: &str, value: &str, out: &mut Vec<u8>) {
     let index = 1 + STATIC_TABLE.iter().position(|field| field.0 == name).expect("the name is a standard one") as u8;
+    encode_at(index, value, out);
+}
+
+/// The same, given the index of the name.
+#[inline]
+pub fn encode_at(index: u8, value: &str, out: &mut Vec<u8>) {
     assert!(value.len() < 0x7f, "the value's length fits in one byte");
     match index.checked_sub(0x0f) {
         None => out.push(index),

@@ -3,6 +3,7 @@
 //! What HTTP/1.1 would answer with 400 or 431 gets the same here. What only HTTP/2 forbids has its stream reset. Neither
 //! touches the connection, since a balancer passes on much that its clients send without looking at it.
 
+use std::borrow::Cow;
 use std::mem::replace;
 
 use becalm_node::{MAX_BODY, Request};
@@ -11,12 +12,9 @@ use crate::http::Response;
 use crate::http::origins::{Origins, Page};
 use crate::http::parse::{MAX_HEAD, MAX_HEADERS, number};
 
-/// These belong to one hop of HTTP/1.1, and mean nothing in HTTP/2.
-const HOP_BY_HOP: [&[u8]; 5] = [b"connection", b"keep-alive", b"proxy-connection", b"transfer-encoding", b"upgrade"];
-
 #[derive(Default)]
 pub struct Incoming {
-    method: String,
+    method: Cow<'static, str>,
     target: String,
     authorization: Option<Vec<u8>>,
     /// This is dropped once it is too large. The rest is then read and dropped too.
@@ -40,7 +38,7 @@ pub enum Refusal {
 /// Reads one block of fields: a request's head, or its trailers.
 #[derive(Default)]
 pub struct Fields {
-    request: Incoming,
+    request: Box<Incoming>,
     /// The size that the fields would have over HTTP/1.1, and the number of headers that they would be.
     size: usize,
     headers: usize,
@@ -89,18 +87,28 @@ impl Fields {
     }
 
     /// The request that these fields begin, or `None` if it is malformed.
-    pub fn into_head(self) -> Option<Incoming> {
+    pub fn into_head(self) -> Option<Box<Incoming>> {
         let is_whole = self.pseudo[..3] == [true; 3] || self.request.refusal == Some(Refusal::TooLarge);
         (is_whole && !self.is_malformed).then_some(self.request)
     }
 
     fn pseudo(&mut self, name: &[u8], value: &[u8]) -> Result<(), &'static str> {
-        let known = [&b":method"[..], b":path", b":scheme", b":authority"].iter().position(|&known| known == name);
+        let known = match name {
+            b":method" => Some(0),
+            b":path" => Some(1),
+            b":scheme" => Some(2),
+            b":authority" => Some(3),
+            _ => None,
+        };
         self.is_malformed |= self.has_ordinary || known.is_none_or(|it| std::mem::replace(&mut self.pseudo[it], true));
         let text = || str::from_utf8(value).ok();
         match name {
             b":method" => {
-                self.request.method = text().filter(|_| is_token(value)).ok_or("The method is invalid.")?.into()
+                self.request.method = match value {
+                    b"GET" => "GET".into(),
+                    b"POST" => "POST".into(),
+                    _ => text().filter(|_| is_token(value)).ok_or("The method is invalid.")?.to_owned().into(),
+                }
             }
             b":path" => {
                 let is_path = (value.starts_with(b"/") || value == b"*") && is_visible(value) && !value.contains(&b'#');
@@ -115,8 +123,9 @@ impl Fields {
 
     fn ordinary(&mut self, name: &[u8], value: &[u8]) -> Result<(), &'static str> {
         self.has_ordinary = true;
-        self.is_malformed |= HOP_BY_HOP.contains(&name) || has_any(name, |byte| byte.is_ascii_uppercase());
-        if !is_token(name) || has_any(value, |byte| byte.is_ascii_control() & (byte != b'\t')) {
+        let is_plain = !name.is_empty() && !has_any(name, |byte| !byte.is_ascii_lowercase() & (byte != b'-'));
+        self.is_malformed |= is_of_one_hop(name) || !is_plain && has_any(name, |byte| byte.is_ascii_uppercase());
+        if !is_plain && !is_token(name) || has_any(value, |byte| byte.is_ascii_control() & (byte != b'\t')) {
             return Err("A header has a character that is not allowed.");
         }
         let (request, value) = (&mut self.request, value.trim_ascii());
@@ -174,7 +183,7 @@ impl Incoming {
     /// The memory that the request takes.
     pub fn held(&self) -> usize {
         let authorization = self.authorization.as_ref().map_or(0, Vec::capacity);
-        size_of::<Incoming>() + self.method.capacity() + self.target.capacity() + authorization + self.body.capacity()
+        size_of::<Incoming>() + self.method.len() + self.target.capacity() + authorization + self.body.capacity()
     }
 }
 
@@ -187,6 +196,11 @@ impl Refusal {
             }
         }
     }
+}
+
+/// Whether a header belongs to one hop of HTTP/1.1, and so means nothing in HTTP/2.
+fn is_of_one_hop(name: &[u8]) -> bool {
+    matches!(name, b"connection" | b"keep-alive" | b"proxy-connection" | b"transfer-encoding" | b"upgrade")
 }
 
 fn is_token(bytes: &[u8]) -> bool {

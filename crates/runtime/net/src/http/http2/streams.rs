@@ -6,12 +6,13 @@
 use becalm_node::{RequestId, Time};
 
 use super::frame::{DATA, DEFAULT_WINDOW, END_STREAM, ErrorCode, MAX_31_BITS, MAX_PAYLOAD, Output, StreamId};
+use super::hpack;
 use super::request::{Fields, Incoming};
 use super::table::{Stage, Stream, Table};
 use crate::http::eviction::blame;
-use crate::http::origins::{Origins, Page};
+use crate::http::origins::Origins;
 use crate::http::response::UnsentBody;
-use crate::http::{Caller, Handler, Response, date};
+use crate::http::{Caller, Handler, Response};
 
 /// The most open streams. A balancer has only a few connections, and workflows can keep thousands of requests waiting.
 pub const MAX_STREAMS: usize = 4096;
@@ -53,9 +54,9 @@ impl Streams {
             Some(_) if self.table.len() >= MAX_STREAMS => self.output.reset(id, ErrorCode::RefusedStream),
             Some(request) => {
                 if request.expects_continue && !request.is_too_large() {
-                    self.output.headers(id, 0, [(":status", "100")]);
+                    self.output.headers(id, 0, |block| hpack::encode(":status", "100", block));
                 }
-                self.table.put(id, Stream { since: arrived, stage: Stage::Receiving(Box::new(request)), credit: 0 });
+                self.table.put(id, Stream { since: arrived, stage: Stage::Receiving(request), credit: 0 });
             }
         }
     }
@@ -103,14 +104,9 @@ impl Streams {
 
     /// Gives the handler a queued request, unless its stream has been reset meanwhile. Returns whether it did.
     pub fn serve(&mut self, now: Time, id: StreamId, caller: Caller, handler: &mut Handler) -> bool {
-        let queued = self.table.take_if(id, |stage| matches!(stage, Stage::Queued(_)));
-        let Some(Stream { stage: Stage::Queued(request), credit, .. }) = queued else { return false };
-        let head_only = request.wants_head_only();
-        match handler(Caller { page: request.page, ..caller }, request.as_request()) {
-            Some(response) => self.send(now, id, credit, response, head_only, false),
-            None => {
-                self.table.put(id, Stream { since: now, stage: Stage::Handling { id: caller.id, head_only }, credit })
-            }
+        let Some(request) = self.table.hand_over(now, id, caller.id) else { return false };
+        if let Some(response) = handler(Caller { page: request.page, ..caller }, request.as_request()) {
+            self.respond(now, id, caller.id, response, false);
         }
         true
     }
@@ -124,8 +120,7 @@ impl Streams {
         response: Response,
         is_spared: bool,
     ) -> bool {
-        let waiting = self.table.take_if(id, |stage| matches!(*stage, Stage::Handling { id, .. } if id == request));
-        let Some(Stream { stage: Stage::Handling { head_only, .. }, credit, .. }) = waiting else { return false };
+        let Some((head_only, credit)) = self.table.take_handled(id, request) else { return false };
         self.send(now, id, credit, response, head_only, is_spared);
         true
     }
@@ -192,12 +187,7 @@ impl Streams {
     /// Writes a response, and keeps its body if there is no room for all of it.
     fn send(&mut self, now: Time, id: StreamId, mut credit: i64, response: Response, head_only: bool, is_spared: bool) {
         let body = if response.has_body() && !head_only { &response.body[..] } else { &[] };
-        let (flags, mut digits) = (if body.is_empty() { END_STREAM } else { 0 }, [itoa::Buffer::new(); 2]);
-        let start = self.output.bytes.len();
-        date::with(|date| self.output.headers(id, flags, response.fields(&mut digits).chain([("date", date)])));
-        if response.page != Page::Absent {
-            self.output.add_headers(start, response.page.headers());
-        }
+        self.output.head(id, if body.is_empty() { END_STREAM } else { 0 }, &response);
         // Nearly always nothing is waiting and the body is one frame, so it is never kept.
         let has_turn = self.table.first_sendable().is_none();
         let sent = if has_turn { self.write_frame(id, &mut credit, body) } else { 0 };

@@ -1,16 +1,16 @@
 //! The streams of one connection, and the memory that they take. Nothing of a stream is kept once it has ended.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use becalm_node::{RequestId, Time};
-use foldhash::fast::RandomState;
 
 use super::frame::StreamId;
 use super::request::Incoming;
 use crate::http::response::UnsentBody;
+use crate::http::ring::Ring;
 
 /// What a stream takes in the maps, which may be mostly empty.
-const BYTES_PER_STREAM: usize = 3 * size_of::<(u64, Stream)>() + 64;
+const BYTES_PER_STREAM: usize = 4 * size_of::<(u64, Stream)>() + 64;
 
 pub struct Stream {
     /// When the stream's stage began. For one that is queued, that is when the end of its request reached the machine.
@@ -37,14 +37,14 @@ pub enum Stage {
     },
 }
 
-/// A stream is changed by taking it out and putting it back, so that the totals are kept in these two places only.
+/// A stream is changed by taking it out and putting it back, or by [`Table::hand_over`], so that only these keep the totals.
 #[derive(Default)]
 pub struct Table {
     /// The streams that wait for the server. Nearly all do, and they need no order.
-    owed: HashMap<StreamId, Stream, RandomState>,
-    /// The most that there have been since that map last shrank.
-    most_owed: usize,
-    /// The streams that wait for the client. Each has a ticket, which is the greater the later it was last put here.
+    owed: Ring<Stream, 2>,
+    /// The stream that last received part of its request. Nearly always the next frame completes that, so it joins no map.
+    receiving: Option<(StreamId, Stream)>,
+    /// The other streams that wait for the client. Each has a ticket, which is the greater the later it was last put here.
     transferring: BTreeMap<StreamId, (u64, Stream)>,
     last_ticket: u64,
     /// The streams that have something to send, and room for it in their own windows, by their tickets.
@@ -74,47 +74,78 @@ impl Stream {
 }
 
 impl Table {
+    #[inline]
     pub fn put(&mut self, id: StreamId, stream: Stream) {
+        debug_assert!(!self.contains(id), "a stream is in the table once");
         self.held += stream.held();
         self.weighted_starts += stream.weighted_start();
-        self.last_ticket += 1;
+        self.queued += usize::from(matches!(stream.stage, Stage::Queued(_)));
         match stream.stage {
-            Stage::Queued(_) => self.queued += 1,
-            Stage::Sending { .. } if self.window_of(&stream) > 0 => _ = self.sendable.insert(self.last_ticket, id),
-            _ => {}
+            Stage::Queued(_) | Stage::Handling { .. } => self.owed.insert(id.into(), stream),
+            Stage::Receiving(_) => {
+                if let Some((id, earlier)) = self.receiving.replace((id, stream)) {
+                    self.put_transferring(id, earlier);
+                }
+            }
+            Stage::Sending { .. } => self.put_transferring(id, stream),
         }
-        let is_new = match stream.stage {
-            Stage::Queued(_) | Stage::Handling { .. } => self.owed.insert(id, stream).is_none(),
-            _ => self.transferring.insert(id, (self.last_ticket, stream)).is_none(),
-        };
-        self.most_owed = self.most_owed.max(self.owed.len());
-        assert!(is_new, "a stream is in the table once");
     }
 
-    pub fn take(&mut self, id: StreamId) -> Option<Stream> {
-        let stream = self.owed.remove(&id).or_else(|| {
-            let (ticket, stream) = self.transferring.remove(&id)?;
-            self.sendable.remove(&ticket);
-            Some(stream)
-        })?;
-        if self.owed.len() < self.most_owed / 4 {
-            self.owed.shrink_to_fit();
-            self.most_owed = self.owed.len();
+    fn put_transferring(&mut self, id: StreamId, stream: Stream) {
+        self.last_ticket += 1;
+        if matches!(stream.stage, Stage::Sending { .. }) && self.window_of(&stream) > 0 {
+            self.sendable.insert(self.last_ticket, id);
         }
-        self.held -= stream.held();
-        self.weighted_starts -= stream.weighted_start();
-        self.queued -= usize::from(matches!(stream.stage, Stage::Queued(_)));
+        assert!(self.transferring.insert(id, (self.last_ticket, stream)).is_none(), "a stream is in the table once");
+    }
+
+    #[inline]
+    pub fn take(&mut self, id: StreamId) -> Option<Stream> {
+        let stream = match self.receiving.take_if(|(found, _)| *found == id) {
+            Some((_, stream)) => stream,
+            None => self.take_from_maps(id)?,
+        };
+        self.discount(&stream);
         Some(stream)
     }
 
-    /// Takes a stream that waits for the server, if its stage `is_wanted`.
-    pub fn take_if(&mut self, id: StreamId, is_wanted: impl FnOnce(&Stage) -> bool) -> Option<Stream> {
-        is_wanted(&self.owed.get(&id)?.stage).then(|| self.take(id))?
+    fn take_from_maps(&mut self, id: StreamId) -> Option<Stream> {
+        self.owed.remove(id.into()).or_else(|| {
+            let (ticket, stream) = self.transferring.remove(&id)?;
+            self.sendable.remove(&ticket);
+            Some(stream)
+        })
+    }
+
+    fn discount(&mut self, stream: &Stream) {
+        self.held -= stream.held();
+        self.weighted_starts -= stream.weighted_start();
+        self.queued -= usize::from(matches!(stream.stage, Stage::Queued(_)));
+    }
+
+    /// If this stream is queued, takes its request, and notes that the handler has it under the id `request`.
+    pub fn hand_over(&mut self, now: Time, id: StreamId, request: RequestId) -> Option<Box<Incoming>> {
+        let stream = self.owed.get_mut(id.into())?;
+        let Stage::Queued(incoming) = &stream.stage else { return None };
+        let stage = Stage::Handling { id: request, head_only: incoming.wants_head_only() };
+        let before = std::mem::replace(stream, Stream { since: now, stage, credit: stream.credit });
+        self.discount(&before);
+        if let Stage::Queued(incoming) = before.stage { Some(incoming) } else { None }
+    }
+
+    /// Takes a stream if it waits for the answer to this request. Returns whether it wants only the head, and its credit.
+    pub fn take_handled(&mut self, id: StreamId, request: RequestId) -> Option<(bool, i64)> {
+        let &Stream { stage: Stage::Handling { id: handled, head_only }, credit, .. } = self.owed.get(id.into())?
+        else {
+            return None;
+        };
+        (handled == request).then(|| self.owed.remove(id.into())).map(|_| (head_only, credit))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (StreamId, &Stream)> {
-        let owed = self.owed.iter().map(|(&id, stream)| (id, stream));
-        self.transferring.iter().map(|(&id, (_, stream))| (id, stream)).chain(owed)
+        let owed = self.owed.iter().map(|(id, stream)| (id as StreamId, stream));
+        let receiving = self.receiving.iter().map(|(id, stream)| (*id, stream));
+        self.transferring.iter().map(|(&id, (_, stream))| (id, stream)).chain(receiving).chain(owed)
     }
 
     pub fn initial_window(&self) -> i64 {
@@ -139,11 +170,13 @@ impl Table {
     }
 
     pub fn contains(&self, id: StreamId) -> bool {
-        self.owed.contains_key(&id) || self.transferring.contains_key(&id)
+        self.receiving.as_ref().is_some_and(|(found, _)| *found == id)
+            || self.owed.get(id.into()).is_some()
+            || self.transferring.contains_key(&id)
     }
 
     pub fn len(&self) -> usize {
-        self.owed.len() + self.transferring.len()
+        self.owed.len() + usize::from(self.receiving.is_some()) + self.transferring.len()
     }
 
     pub fn held(&self) -> usize {
@@ -171,7 +204,8 @@ impl Table {
 
     /// When the stage of the earliest stream that waits for the client began.
     pub fn first_start(&self) -> Option<Time> {
-        self.transferring.values().next().map(|(_, stream)| stream.since)
+        let receiving = self.receiving.iter().map(|(_, stream)| stream.since);
+        self.transferring.values().next().map(|(_, stream)| stream.since).into_iter().chain(receiving).min()
     }
 
     /// How many of the streams wait in the server's queue.
@@ -181,6 +215,6 @@ impl Table {
 
     /// Whether any complete request has yet to be answered.
     pub fn owes_an_answer(&self) -> bool {
-        !self.owed.is_empty()
+        self.owed.len() > 0
     }
 }

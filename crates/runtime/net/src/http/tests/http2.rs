@@ -91,7 +91,7 @@ fn odd_requests_are_treated_as_over_http1() {
     client.assert_served(&mut rig);
     assert_eq!((rig.handled.len(), client.answers.len(), client.resets.contains_key(&short)), (1, 2, true));
 
-    let mut digits = [itoa::Buffer::new(); 2];
+    let mut digits = itoa::Buffer::new();
     let refusal = BTreeMap::from_iter(Response::readiness(false).fields(&mut digits));
     let fields = [":status", "content-type", "retry-after", "cache-control"].map(|name| refusal[name]);
     assert_eq!(fields, ["503", "application/problem+json", "1", "no-store"]);
