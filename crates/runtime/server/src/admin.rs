@@ -8,6 +8,7 @@ mod guard;
 mod metrics;
 mod orders;
 mod program;
+mod readiness;
 mod reconcile;
 
 use std::cell::OnceCell;
@@ -19,6 +20,7 @@ use mio::Registry;
 use serde::Deserialize;
 
 use crate::backup::Backup;
+use crate::gateway::Gateway;
 use crate::peers::Peers;
 use crate::setup::NodeSetup;
 use access::Access;
@@ -140,7 +142,7 @@ impl Admin {
         registry: &Registry,
         mut node: Option<&mut Node>,
         peers: &Peers,
-        shed: u64,
+        gateway: Option<&Gateway>,
         disk: Option<&Disk>,
     ) {
         self.long_batch.expire(now);
@@ -153,7 +155,7 @@ impl Admin {
             status.drill = self.is_drill;
             status.remembers.extend(has_served);
             status.counters.extend(peers.counts().named().map(|(name, count)| (name.into(), count)));
-            let (cpu, peak_memory) = os::usage();
+            let ((cpu, peak_memory), shed) = (os::usage(), gateway.map_or(0, |gateway| gateway.shed));
             status.counters.extend([("cpu_microseconds".into(), cpu), ("requests_shed".into(), shed)]);
             status.gauges.push(("peak_memory_bytes".into(), peak_memory));
             let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -168,7 +170,10 @@ impl Admin {
         self.server.receive(now, registry, &mut |caller, request| {
             Some(match (request.method, request.target) {
                 _ if let Some(refusal) = self.access.refusal(caller.privacy, &request) => refusal,
-                ("GET" | "HEAD", "/ready") => Response::readiness(node.as_ref().is_none_or(|node| node.is_ready(now))),
+                ("GET" | "HEAD", readiness::READY) => {
+                    readiness::answer(now, node.as_deref(), gateway, self.versions.served())
+                }
+                ("GET", readiness::FOR_AN_AGENT_CHECK) => readiness::line(node.as_deref(), gateway),
                 ("GET", "/metrics") => Response::text(
                     page.get_or_init(|| {
                         let latencies = node.as_ref().map(|node| node.latencies(self.program)).unwrap_or_default();

@@ -76,6 +76,7 @@ impl Gateway {
             }
         });
         self.server.take_abandoned().for_each(|id| node.handle(now, Input::HungUp { id }));
+        self.server.report_backlog(node.backlog());
         node.memory().set(Holder::Sockets, self.server.buffered_bytes() + self.server.session_bytes());
         requests
     }

@@ -35,7 +35,7 @@ pub fn run(setup: &NodeSetup) -> Result<Infallible> {
         let (began, before) = (clock.now(), peers.counts().packets_forwarded);
         peers.receive(began, poll.registry(), &mut |_, _| {});
         peers.flush(began, poll.registry());
-        admin.serve(began, poll.registry(), None, &peers, 0, None);
+        admin.serve(began, poll.registry(), None, &peers, None, None);
         admin.orders.follow_peers(&mut peers, None);
         for order in std::mem::take(&mut admin.orders.queue) {
             match order {

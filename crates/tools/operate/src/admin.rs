@@ -114,6 +114,17 @@ impl<'a> Admin<'a> {
         Ok(page)
     }
 
+    /// The weight of a gateway or a front that is ready. One of an earlier release gives none, and wants its whole share.
+    pub(crate) fn weight(&self, node: &Node) -> Result<u8> {
+        #[derive(Deserialize)]
+        struct Readiness {
+            weight: Option<u8>,
+        }
+        let mut response = self.ports.send(node, "GET", "/ready", None, b"")?;
+        ensure!(response.status() == 200, "it is not ready");
+        Ok(serde_json::from_slice::<Readiness>(&response.body_mut().read_to_vec()?)?.weight.unwrap_or(100))
+    }
+
     pub fn with_each<T: Send>(&self, request: impl Fn(&Node) -> T + Sync) -> Vec<T> {
         at_once(&self.cluster.nodes, request)
     }

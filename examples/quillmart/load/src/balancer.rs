@@ -18,6 +18,8 @@ const HOT_RATE: u32 = 500;
 pub struct Balancer {
     gateways: Gateways,
     table: Arc<Table>,
+    /// The table's weights, by gateway.
+    weights: Vec<u8>,
     shop: Shop,
     random: SmallRng,
     /// By partition: a second, and how many requests it has had in that.
@@ -28,7 +30,14 @@ impl Balancer {
     pub fn new<T>(gateways: &Gateways, shop: Shop, pool: &mut Pool<T>) -> Balancer {
         let table = gateways.table();
         pool.follow(&table.addresses, &table.present);
-        Balancer { gateways: gateways.clone(), table, shop, random: SmallRng::from_os_rng(), rates: Vec::new() }
+        Balancer {
+            gateways: gateways.clone(),
+            weights: table.weights(),
+            table,
+            shop,
+            random: SmallRng::from_os_rng(),
+            rates: Vec::new(),
+        }
     }
 
     /// Takes up the latest routing map.
@@ -36,7 +45,7 @@ impl Balancer {
         let latest = self.gateways.table();
         if !Arc::ptr_eq(&latest, &self.table) {
             pool.follow(&latest.addresses, &latest.present);
-            self.table = latest;
+            (self.weights, self.table) = (latest.weights(), latest);
         }
     }
 
@@ -65,7 +74,11 @@ impl Balancer {
             let rate = &mut self.rates[partition as usize];
             *rate = (second, if rate.0 == second { rate.1 + 1 } else { 1 });
             let cell = if rate.1 > HOT_RATE { &table.present } else { table.cell_at(op, partition) };
-            let is_usable = |&gateway: &usize| Some(gateway) != last && pool.is_healthy(gateway, now);
+            let is_up = |gateway: usize| Some(gateway) != last && pool.is_healthy(gateway, now);
+            // A gateway is considered as often as its weight says, and always if none of its cell is heavier.
+            let heaviest = cell.iter().filter(|&&gateway| is_up(gateway)).map(|&gateway| self.weights[gateway]).max();
+            let least_weight = random.random_range(1..=heaviest.unwrap_or(0).max(1));
+            let is_usable = |&gateway: &usize| is_up(gateway) && self.weights[gateway] >= least_weight;
             let outside = table.present.iter().copied().filter(|gateway| !cell.contains(gateway)).filter(is_usable);
             // Of gateways that are equally busy, each is as likely as the next.
             let (before, from) = cell.split_at(random.random_range(0..cell.len().max(1)));
@@ -164,6 +177,16 @@ mod tests {
         rig.pool.suspect(0, SECOND);
         assert_eq!(rig.chosen(None), [1]);
         rig.pool.suspect(1, SECOND);
+        assert_eq!(rig.chosen(None), [2, 3]);
+    }
+
+    #[test]
+    fn a_light_gateway_gets_little_unless_it_is_the_only_one_of_its_cell() {
+        let mut rig = Rig::new(0.0);
+        rig.balancer.weights[0] = 1;
+        assert!(rig.choices(None).iter().filter(|&&gateway| gateway == 0).count() < 50);
+        assert_eq!(rig.chosen(Some(1)), [0]);
+        rig.balancer.weights[..2].fill(0);
         assert_eq!(rig.chosen(None), [2, 3]);
     }
 

@@ -54,6 +54,8 @@ pub struct Table {
     pub addresses: Vec<SocketAddr>,
     /// Those that there are now.
     pub present: Vec<usize>,
+    /// The weights of those, in the same order.
+    weights: Vec<u8>,
     seed: u64,
     partitions: u32,
     /// The cells of each of [`ROUTES`]. One that may go anywhere has none.
@@ -72,6 +74,7 @@ struct File {
 #[derive(Deserialize)]
 struct Gateway {
     address: String,
+    weight: Option<u8>,
 }
 
 #[derive(Deserialize)]
@@ -139,6 +142,7 @@ impl Table {
             let address = address_of(&gateway.address)?;
             let index = table.addresses.iter().position(|known| *known == address);
             table.present.push(index.unwrap_or(table.addresses.len()));
+            table.weights.push(gateway.weight.unwrap_or(100));
             table.addresses.extend(index.is_none().then_some(address));
         }
         ensure!(!table.present.is_empty(), "it has no gateway");
@@ -152,6 +156,13 @@ impl Table {
             }
         }
         Ok(table)
+    }
+
+    /// The weight of each gateway that there has been.
+    pub fn weights(&self) -> Vec<u8> {
+        let mut all = vec![100; self.addresses.len()];
+        self.present.iter().zip(&self.weights).for_each(|(&gateway, &weight)| all[gateway] = weight);
+        all
     }
 
     /// The gateways that best serve a request.

@@ -70,6 +70,7 @@ impl Server {
             && !std::mem::replace(&mut connection.queued, true)
         {
             let key = connection.key;
+            connection.count_waiting(&mut self.capacity.waiting);
             if let Some(http2) = &connection.http2 {
                 self.unread.push(since, http2.rank(self.last_iteration), key);
             } else if connection.socket.is_handshaking() {

@@ -4,6 +4,7 @@ use std::io;
 
 use becalm_node::{MILLISECOND, Micros, RequestId, SECOND, Time};
 
+use super::capacity::Shortage;
 use super::eviction::blame;
 use super::http2::{self, Http2, PREFACE_START, StreamId};
 use super::ids::ConnectionKey;
@@ -91,6 +92,8 @@ pub struct Connection {
     pub held: usize,
     /// What the server has counted of [`Connection::session_bytes`].
     pub charged_for_session: usize,
+    /// What the server has counted of [`Connection::waiting`].
+    pub counted_as_waiting: usize,
     /// The part of `held` that is not a stream's, and since when it has been above zero.
     buffered: usize,
     buffered_since: Time,
@@ -127,6 +130,7 @@ impl Connection {
             spared: None,
             held: 0,
             charged_for_session: 0,
+            counted_as_waiting: 0,
             buffered: 0,
             buffered_since: now,
             answered: false,
@@ -163,7 +167,7 @@ impl Connection {
 
     pub fn respond(&mut self, now: Time, output: &mut Vec<u8>, response: Response, is_spared: bool) -> io::Result<()> {
         let State::Handling(mode) = self.state else { return Ok(()) };
-        let mode = ResponseMode { close: mode.close || self.is_closing, ..mode };
+        let mode = ResponseMode { close: mode.close || self.is_closing || response.is_bare(), ..mode };
         self.answered = true;
         self.pipelined_for += now.since(self.since);
         response.write(ResponseMode { head_only: mode.head_only || is_spared, ..mode }, output);
@@ -178,8 +182,16 @@ impl Connection {
     }
 
     /// Writes what HTTP/2 has to say. If that is its last, the requests that are still `unanswered` are added there.
-    pub fn flush_streams(&mut self, now: Time, unanswered: &mut Vec<RequestId>) -> io::Result<()> {
+    pub fn flush_streams(
+        &mut self,
+        now: Time,
+        shortage: Option<Shortage>,
+        unanswered: &mut Vec<RequestId>,
+    ) -> io::Result<()> {
         let Some(http2) = &mut self.http2 else { return Ok(()) };
+        if !self.socket.has_unsent() {
+            http2.follow_capacity(now, shortage);
+        }
         if http2.flush(now, &mut self.socket)? {
             return Ok(());
         }
@@ -193,6 +205,17 @@ impl Connection {
     pub fn unanswered(&self) -> impl Iterator<Item = RequestId> {
         let streams = self.http2.iter().flat_map(|http2| http2.streams().unanswered());
         streams.chain(matches!(self.state, State::Handling(_)).then_some(self.caller.id))
+    }
+
+    /// How many of its requests wait for the server's thread.
+    pub fn waiting(&self) -> usize {
+        self.http2.as_ref().map_or(self.queued.into(), |http2| http2.streams().table.queued())
+    }
+
+    /// Brings its part of the server's `total` of those up to date.
+    pub fn count_waiting(&mut self, total: &mut usize) {
+        let waiting = self.waiting();
+        *total = *total + waiting - std::mem::replace(&mut self.counted_as_waiting, waiting);
     }
 
     pub fn has_work(&self) -> bool {

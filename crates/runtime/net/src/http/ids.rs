@@ -44,6 +44,10 @@ impl Requests {
         self.unanswered.insert(id, origin);
     }
 
+    pub fn unanswered(&self) -> usize {
+        self.unanswered.len()
+    }
+
     pub fn origin(&self, id: RequestId) -> Option<&Origin> {
         self.unanswered.get(id)
     }

@@ -47,6 +47,9 @@ enum Standing {
 impl Server {
     pub fn respond(&mut self, now: Time, id: RequestId, response: Response) {
         let Some(origin) = self.requests.take_origin(id) else { return };
+        if !matches!(response.status, 503 | 504) {
+            self.capacity.answers.count(now);
+        }
         let (length, limit) = (response.body.len(), self.limits.buffered_bytes);
         // The limit can shrink to a fifth when other work needs memory, so an answer is long well before it is reached.
         if length <= limit / 8 || length <= limit && self.spared().count() == MOST_SPARED {

@@ -8,6 +8,7 @@
 mod accepting;
 mod admission;
 mod browsers;
+mod capacity;
 mod connection;
 mod eviction;
 mod heads;
@@ -41,6 +42,7 @@ use crate::net::{self, LISTENER, Source};
 use crate::token_bucket::TokenBucket;
 pub use admission::WORK_PER_ITERATION;
 use admission::Work;
+use capacity::Capacity;
 use connection::{Buffers, Connection};
 use eviction::Eviction;
 use ids::{ConnectionKey, Origin, Requests};
@@ -109,6 +111,7 @@ pub struct Server {
     connections: Slab<Connection>,
     accepted: u64,
     requests: Requests,
+    capacity: Capacity,
     /// The connections that may have something new to do, which the next iteration will queue.
     ready: Vec<usize>,
     last_iteration: Time,
@@ -149,6 +152,7 @@ impl Server {
             connections: Slab::new(),
             accepted: 0,
             requests: Requests::default(),
+            capacity: Capacity::default(),
             ready: Vec::new(),
             last_iteration: Time::MIN,
             eviction: Eviction::default(),
@@ -311,6 +315,7 @@ impl Server {
     fn close(&mut self, connection_id: usize) {
         let connection = self.connections.remove(connection_id);
         self.buffered_bytes -= connection.held;
+        self.capacity.waiting -= connection.counted_as_waiting;
         self.session_bytes -= connection.charged_for_session;
         self.abandoned.extend(connection.unanswered());
     }
@@ -320,6 +325,7 @@ impl Server {
         let connection = &mut self.connections[connection_id];
         let (before, held) = (connection.held, connection.measure(now));
         self.buffered_bytes = self.buffered_bytes - before + held;
+        connection.count_waiting(&mut self.capacity.waiting);
         if outcome.is_err() {
             self.close(connection_id);
         } else if held > self.limits.buffered_bytes {
@@ -340,8 +346,12 @@ impl Server {
     fn sweep(&mut self, now: Time) {
         let overdue = self.connections.iter().filter(|(_, connection)| connection.is_overdue(now));
         overdue.map(|(connection_id, _)| connection_id).collect::<Vec<_>>().into_iter().for_each(|it| self.dismiss(it));
-        let reset = self.connections.iter_mut().filter_map(|(id, it)| it.reset_overdue_streams(now).then_some(id));
-        reset.collect::<Vec<_>>().into_iter().for_each(|connection_id| self.flush_later(connection_id));
+        let shortage = self.capacity.shortage;
+        let has_news = |it: &mut Connection| {
+            it.reset_overdue_streams(now) || it.http2.as_ref().is_some_and(|http2| http2.may_open_more(now, shortage))
+        };
+        let changed = self.connections.iter_mut().filter_map(|(id, it)| has_news(it).then_some(id));
+        changed.collect::<Vec<_>>().into_iter().for_each(|connection_id| self.flush_later(connection_id));
         self.eviction.forget();
         self.next_sweep = now + SECOND;
     }

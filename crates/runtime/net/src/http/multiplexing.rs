@@ -16,6 +16,7 @@ use super::{Caller, Handler, Server};
 
 /// The streams that are refused in one iteration, on top of its other work. It is as many as one iteration can read. If
 /// they took the place of other work, a few connections with thousands of streams would leave time for nothing else.
+/// The limit on streams does not prevent that, since a client may open more connections.
 pub const REFUSALS_PER_ITERATION: usize = 4 * WORK_PER_ITERATION;
 
 /// The requests that one read has completed. They share an entry of the queue, since they came together.
@@ -30,9 +31,10 @@ impl Server {
     /// Writes to each HTTP/2 connection that has been read or answered since the last time. Call it once in each
     /// iteration, after the last [`Server::respond`].
     pub fn flush(&mut self, now: Time) {
+        self.capacity.review(now, self.requests.unanswered());
         while let Some(connection_id) = self.unflushed.pop() {
             let Some(connection) = self.connections.get_mut(connection_id) else { continue };
-            let outcome = connection.flush_streams(now, &mut self.abandoned);
+            let outcome = connection.flush_streams(now, self.capacity.shortage, &mut self.abandoned);
             self.review(now, connection_id, outcome);
             self.enqueue(now, connection_id);
         }
@@ -129,6 +131,7 @@ impl Server {
             let (is_served, reported) = metered(|| serve(stream));
             done += usize::from(is_served) + reported / REPORTED_PER_UNIT;
         }
+        self.connections[connection_id].count_waiting(&mut self.capacity.waiting);
         self.flush_later(connection_id);
         if batch.requests.len() > 0 {
             self.push(since, Work::Streams(batch));

@@ -68,6 +68,15 @@ impl<'a> Response<'a> {
         }
     }
 
+    /// Text that is sent with no head, and ends its connection. It is for a probe that can send HTTP/1, and not read it.
+    pub fn bare(text: String) -> Response<'a> {
+        Response { content_type: "", ..Response::text(text) }
+    }
+
+    pub(super) fn is_bare(&self) -> bool {
+        self.content_type.is_empty()
+    }
+
     /// Makes a problem document. `detail` is not escaped, so it must hold nothing that JSON would need escaped.
     pub fn problem(status: u16, code: &str, detail: &str) -> Response<'a> {
         Response::json(status, format!(r#"{{"status":{status},"code":"{code}","detail":"{detail}"}}"#).into_bytes())
@@ -117,6 +126,9 @@ impl<'a> Response<'a> {
 
     /// Encodes the response for HTTP/1.1.
     pub(super) fn write(&self, mode: ResponseMode, out: &mut Vec<u8>) {
+        if self.is_bare() {
+            return out.extend_from_slice(&self.body);
+        }
         heads::with(|heads| match self.is_usual() {
             true => out.extend_from_slice(&heads.usual_in_http1),
             false => self.write_start(&heads.date, out),

@@ -1,6 +1,7 @@
 //! Odd and hostile clients: first against the parser alone, then against a server whose clock the test holds.
 
 mod admission;
+mod capacity;
 mod client;
 mod draining;
 mod fairness;

@@ -37,6 +37,7 @@ pub struct Window {
     /// Until when nothing is sent, if this node's share is less than one credit.
     rest_until: Option<Time>,
     pub queue: Queue<CorrelationId>,
+    pub answers: crate::flow_control::Throughput,
     /// When the newest of the answered sub-requests was sent, and when it was answered.
     newest: (Time, Time),
     /// The shortest round trip so far, which is what the network takes.
@@ -80,6 +81,10 @@ impl Windows {
 
     pub fn of(&mut self, (shard, need): Target) -> &mut Window {
         &mut self.all[shard.tier as usize][shard.index as usize][index(need)]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Window> {
+        self.all.iter().flatten().flatten()
     }
 
     pub fn enqueue(&mut self, now: Time, target: Target, class: usize, rank: Option<usize>, id: CorrelationId) {
@@ -179,6 +184,7 @@ impl Window {
     pub fn answered(&mut self, sent_at: Time, now: Time) {
         self.newest = self.newest.max((sent_at, now));
         self.end_timeouts();
+        self.answers.count(now);
         // To have half a credit is to have one for half of the time.
         let credits = f64::from(self.size) * self.share();
         if self.twins > 0 && credits < 1.0 {

@@ -9,9 +9,11 @@ mod memory;
 mod precedence;
 mod queue;
 mod room;
+mod throughput;
 
 pub(crate) use grant::{Grant, credits_for};
 pub use memory::{Holder, Memory};
 pub(crate) use precedence::Precedence;
 pub use queue::{LONGEST_WAIT, Queue, STANDING, Turn};
 pub(crate) use room::{Charge, Room};
+pub use throughput::Throughput;

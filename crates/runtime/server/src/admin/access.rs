@@ -7,6 +7,7 @@
 use becalm_cluster::Key;
 use becalm_node::Request;
 
+use super::readiness::{FOR_AN_AGENT_CHECK, READY};
 use becalm_net::http::{Privacy, Response};
 
 pub struct Access {
@@ -21,7 +22,7 @@ impl Access {
     pub fn refusal(&self, privacy: Privacy, request: &Request) -> Option<Response<'static>> {
         let token = request.authorization.and_then(|value| value.strip_prefix(b"Bearer "));
         match (privacy, request.target) {
-            (Privacy::Exposed, target) if !["/ready", "/badge"].contains(&target) => {
+            (Privacy::Exposed, target) if ![READY, FOR_AN_AGENT_CHECK, "/badge"].contains(&target) => {
                 let detail = "From another machine, all but /ready takes HTTPS. See `becalm deploy prometheus`.";
                 Some(Response::problem(400, "invalid", detail))
             }
@@ -48,6 +49,7 @@ mod tests {
     fn another_machine_gets_only_readiness_in_the_clear() {
         let token = Key("key".into()).metrics_token();
         assert_eq!(refusal(Privacy::Exposed, "/ready", ""), None);
+        assert_eq!(refusal(Privacy::Exposed, "/ready?agent", ""), None);
         for target in ["/metrics", "/challenge", "/status", "/workflows?from=0", "/resolve"] {
             assert_eq!(refusal(Privacy::Exposed, target, &token), Some(400), "{target}");
             assert_eq!(refusal(Privacy::NotNeeded, target, &token), None, "{target}");

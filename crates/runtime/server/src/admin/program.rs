@@ -25,6 +25,10 @@ impl Versions {
         }
     }
 
+    pub fn served(&self) -> Version {
+        self.build.serves
+    }
+
     /// `rest` is what follows `/program` in the request's target.
     pub fn answer(&self, rest: &str, disk: Option<&Disk>, keeper: &Keeper) -> Response<'static> {
         let reread = self.reread.lock().expect("no holder panics").clone();

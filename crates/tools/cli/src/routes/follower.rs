@@ -1,6 +1,7 @@
 //! Works out a cluster's routing map, and again whenever its machines, its shards or its program change.
 //!
-//! While nothing changes, it asks one node at a time, so its cost does not grow with the cluster.
+//! While nothing changes, it asks one node at a time, so its cost does not grow with the cluster. Only weights are asked of
+//! every gateway.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -20,6 +21,7 @@ use crate::terminal::printable;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(2);
+const TIMEOUT_FOR_A_WEIGHT: Duration = Duration::from_millis(500);
 /// HAProxy can lose a signal that comes while it is reloading. So a map that is published within this long of the one
 /// before is published again after as long.
 const LONGEST_RELOAD: Duration = Duration::from_secs(10);
@@ -37,6 +39,8 @@ pub struct Source {
 
 pub struct Follower<'a> {
     source: &'a Source,
+    /// Whether the map has the gateways' present weights. HAProxy asks for those itself.
+    pub has_weights: bool,
     /// The latest map that the agents have given.
     map: Option<Arc<Map>>,
     /// The program that most nodes serve, after its version.
@@ -48,7 +52,15 @@ pub struct Follower<'a> {
 
 impl<'a> Follower<'a> {
     pub fn new(source: &'a Source) -> Follower<'a> {
-        Follower { source, map: None, served: None, names: Names::default(), looks: 0, last_heard: Instant::now() }
+        Follower {
+            source,
+            has_weights: false,
+            map: None,
+            served: None,
+            names: Names::default(),
+            looks: 0,
+            last_heard: Instant::now(),
+        }
     }
 
     /// Gives the routing map to `publish`, which says what it has done. If this `follows`, it goes on for ever, and a failure
@@ -84,7 +96,11 @@ impl<'a> Follower<'a> {
         let cluster = self.cluster()?;
         let given = self.source.program.as_deref().map(load_leniently).transpose()?;
         let loaded = given.as_ref().map_or_else(|| self.program(&cluster), Ok)?;
-        let mut map = RoutingMap::of(&cluster, &loaded.program, &loaded.layout_in(&cluster)?)?;
+        let (version, layout) = (becalm_emit::version(loaded.to_emit()), loaded.layout_in(&cluster)?);
+        let mut map = RoutingMap::of(&cluster, &loaded.program, version, &layout)?;
+        if self.has_weights {
+            map.ask_for_weights(&Admin::new(&cluster, TIMEOUT_FOR_A_WEIGHT)?);
+        }
         self.names.resolve(&mut map.gateways);
         Ok(map)
     }

@@ -19,14 +19,16 @@ pub struct Args {
     /// The file to write, which only its owner can read
     #[arg(long, value_name = "FILE", default_value = "routes.json")]
     to: PathBuf,
-    /// Keep running, and write the file again whenever the cluster or its program changes
+    /// Keep running, and write the file again whenever the cluster, its program or a gateway's weight changes
     #[arg(long)]
     follow: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
     read_own(&args.to, "\"hash_seed\":", "a routing map")?;
-    Follower::new(&args.source).run(args.follow, |map| {
+    let mut follower = Follower::new(&args.source);
+    follower.has_weights = args.follow;
+    follower.run(args.follow, |map| {
         write_privately(&args.to, &(serde_json::to_string_pretty(map)? + "\n"))?;
         Ok(format!("Wrote {}", args.to.display()))
     })

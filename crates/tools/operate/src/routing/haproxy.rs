@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Gateway, KeyPart, Route, RoutingMap};
+use super::{Gateway, KeyPart, Route, RoutingMap, resending};
 
 pub const BEGIN: &str = "# BEGIN becalm balancer";
 const END: &str = "# END becalm balancer";
@@ -20,6 +20,13 @@ const NO_400: &str = "    errorfile 400 /dev/null";
 /// A gateway that has been given a certificate refuses clear text unread. That is no fault of the client's.
 const WANTS_TLS: &str =
     "    http-response return status 503 default-errorfiles if { status 400 } { res.hdr(upgrade) -m found }";
+/// A gateway that answers that it is not ready gets no new request, and keeps those that it has. Only silence marks it down.
+const UNREADY: &str = "    http-check expect status 200 error-status L7OKC";
+/// Requests that wait here for a gateway go newest first, since the oldest are the likeliest to be given up. HAProxy serves the
+/// least sum of a request's time and this offset, which must stay within 524 s.
+const NEWEST_FIRST: &str = "http-request set-priority-offset date(0,ms),mod(200000),mul(-2)";
+/// Takes a gateway's weight and its limit on open requests, which one server does not pass on to another that tracks it.
+const AGENT_CHECK: &str = r#"weight 100 agent-check agent-inter 100ms agent-send "GET /ready?agent HTTP/1.0\r\n\r\n""#;
 
 impl RoutingMap {
     /// A new configuration, which [`RoutingMap::haproxy`] completes.
@@ -99,6 +106,8 @@ impl RoutingMap {
                 steps.iter().map(|step| format!("http-request {step} if {{ var(req.shape) -m int {number} }}")),
             );
         }
+        rules.push(NEWEST_FIRST.into());
+        rules.extend(resending::rules(self.routes.iter().filter(|route| route.only_reads).map(condition)));
         rules.push(format!("use_backend anywhere if {{ sc2_http_req_rate(anywhere) gt {HOT_RATE} }}"));
         // After a reload, the old process finishes its clients' requests with a map that may be stale.
         rules.push("use_backend %[var(req.cell)] if { var(req.cell),nbsrv -m int gt 0 } !{ stopping }".into());
@@ -109,24 +118,21 @@ impl RoutingMap {
     fn backends(&self) -> Result<Vec<String>> {
         let retries = self.gateways.len().max(3);
         let mut lines = vec![format!("\nbackend anywhere\n    retries {retries}\n    option httpchk GET /ready")];
-        lines.extend([NO_400, WANTS_TLS].map(String::from));
+        lines.push(UNREADY.into());
+        lines.extend(resending::check(self.version));
+        lines.extend([NO_400, WANTS_TLS, resending::WHEN].map(String::from));
         let places = self.partitions * self.tiers.len().max(1);
         lines.push(format!("    stick-table type integer size {places} store http_req_rate(1s)"));
-        for gateway @ Gateway { name, address, admin, last_resolved, .. } in &self.gateways {
+        for gateway @ Gateway { name, address, admin, .. } in &self.gateways {
             for word in [name, address, admin] {
                 let is_plain = word.chars().all(|it| it.is_ascii_alphanumeric() || "-_.:[]".contains(it));
                 ensure!(is_plain, "HAProxy cannot be given {word:?} as a name or an address");
             }
-            let (host, port) = admin.rsplit_once(':').expect("an endpoint has a port");
-            let is_elsewhere = address.rsplit_once(':').is_none_or(|own| own.0 != host);
-            let host =
-                last_resolved.map_or(host.into(), |ip| if ip.is_ipv6() { format!("[{ip}]") } else { ip.to_string() });
-            let host = if is_elsewhere { format!(" addr {host}") } else { String::new() };
-            lines.push(format!("{} check{host} port {port}", server(gateway)));
+            lines.push(format!("{} check{}", server(gateway), at_admin_port(gateway, "")));
         }
         for (number, set) in self.gateway_sets().into_iter().enumerate() {
             lines.push(format!("\nbackend cell-{number}\n    retries {}", set.len().max(3)));
-            lines.extend([NO_400, WANTS_TLS].map(String::from));
+            lines.extend([NO_400, WANTS_TLS, resending::WHEN].map(String::from));
             let gateways = set.iter().map(|&index| &self.gateways[index]);
             lines.extend(gateways.map(|it| format!("{} track anywhere/{}", server(it), it.name)));
         }
@@ -135,9 +141,21 @@ impl RoutingMap {
 }
 
 /// Left to itself, HAProxy would take whichever address of a name the system gives first, and the node may be on another.
-fn server(Gateway { name, address, last_resolved, .. }: &Gateway) -> String {
+fn server(gateway @ Gateway { name, address, last_resolved, .. }: &Gateway) -> String {
     let of_name = last_resolved.filter(|_| address.parse::<std::net::SocketAddr>().is_err());
-    format!("    server {name} {address}{}", of_name.map(|ip| format!(" init-addr {ip}")).unwrap_or_default())
+    let of_name = of_name.map(|ip| format!(" init-addr {ip}")).unwrap_or_default();
+    format!("    server {name} {address}{of_name} {AGENT_CHECK}{}", at_admin_port(gateway, "agent-"))
+}
+
+/// The options that send a check to a gateway's admin port. Their names begin with `prefix`.
+fn at_admin_port(Gateway { address, admin, last_resolved, .. }: &Gateway, prefix: &str) -> String {
+    let (host, port) = admin.rsplit_once(':').expect("an endpoint has a port");
+    let is_elsewhere = address.rsplit_once(':').is_none_or(|own| own.0 != host);
+    let host = last_resolved.map_or(host.into(), |ip| if ip.is_ipv6() { format!("[{ip}]") } else { ip.to_string() });
+    // Unlike the other, the agent's option takes an IPv6 address with no brackets.
+    let host = if prefix.is_empty() { &host } else { host.trim_matches(['[', ']']) };
+    let host = if is_elsewhere { format!(" {prefix}addr {host}") } else { String::new() };
+    format!("{host} {prefix}port {port}")
 }
 
 /// Whether a request is of this route. A segment's signs are written as numbers, so none means anything to HAProxy.

@@ -4,14 +4,17 @@
 
 pub mod haproxy;
 mod origins;
+mod resending;
 
 use anyhow::Result;
 use becalm_cluster::Cluster;
 use becalm_data::{Text, Value};
-use becalm_ir::{Program, Request, Segment};
-use becalm_node::{Layout, PARTITIONS, Partition, TierId};
+use becalm_ir::{Flow, Op, Program, Request, Segment};
+use becalm_node::{Layout, PARTITIONS, Partition, TierId, Version};
 use becalm_plan::route_key;
 use serde::Serialize;
+
+use crate::admin::{Admin, at_once};
 
 #[derive(Clone, PartialEq, Serialize)]
 pub struct RoutingMap {
@@ -21,6 +24,9 @@ pub struct RoutingMap {
     pub partitions: usize,
     pub https: bool,
     pub allow_origins: Vec<becalm_cluster::WebOrigin>,
+    /// The version of the program whose routes these are.
+    #[serde(skip)]
+    pub version: Version,
     pub gateways: Vec<Gateway>,
     /// No request fits two.
     pub routes: Vec<Route>,
@@ -36,6 +42,8 @@ pub struct Gateway {
     /// Where it serves `/ready`.
     pub admin: String,
     pub zone: String,
+    /// The percentage of an equal share of the traffic that it wants. It is 100 unless the gateway has been asked.
+    pub weight: u8,
     /// What the name in `admin` last stood for, if it has one that has been looked up.
     #[serde(skip)]
     pub last_resolved: Option<std::net::IpAddr>,
@@ -50,6 +58,8 @@ pub struct Route {
     /// `None` if the route has no key, and may go anywhere.
     pub tier: Option<TierId>,
     pub key: Vec<KeyPart>,
+    /// Whether no step of the request can store anything, whatever its method is.
+    pub only_reads: bool,
 }
 
 /// Some of the bytes that are hashed. A number is an index into the route's path.
@@ -70,7 +80,7 @@ pub struct Cell {
 }
 
 impl RoutingMap {
-    pub fn of(cluster: &Cluster, program: &Program, layout: &Layout) -> Result<RoutingMap> {
+    pub fn of(cluster: &Cluster, program: &Program, version: Version, layout: &Layout) -> Result<RoutingMap> {
         let (ids, nodes): (Vec<_>, Vec<_>) = cluster.http_nodes().unzip();
         let mut tiers = vec![Vec::new(); layout.tiers.len()];
         for cell in cluster.cells(layout) {
@@ -83,6 +93,7 @@ impl RoutingMap {
             address: cluster.http_endpoint(node).expect("it serves HTTP"),
             admin: cluster.machine_of(node).endpoint(node.admin_port),
             zone: cluster.machine_of(node).zone.clone(),
+            weight: 100,
             last_resolved: None,
         });
         Ok(RoutingMap {
@@ -91,10 +102,18 @@ impl RoutingMap {
             partitions: PARTITIONS,
             https: cluster.https.is_some(),
             allow_origins: cluster.allow_origins.clone(),
+            version,
             gateways: gateways.collect(),
             routes: program.requests.iter().map(|request| Route::of(program, request, layout)).collect(),
             tiers,
         })
+    }
+
+    /// Asks each gateway for its weight. One that is not ready, or does not answer in time, has none.
+    pub fn ask_for_weights(&mut self, admin: &Admin) {
+        let nodes = Vec::from_iter(admin.cluster.http_nodes().map(|(_, node)| node));
+        let weights = at_once(&nodes, |node| admin.weight(node).unwrap_or(0));
+        self.gateways.iter_mut().zip(weights).for_each(|(gateway, weight)| gateway.weight = weight);
     }
 }
 
@@ -117,6 +136,14 @@ impl Route {
             path: request.path.iter().map(text).collect(),
             tier: key.as_ref().map(|key| layout.tier_with(key.role as becalm_node::RoleId)),
             key: parts.collect(),
+            only_reads: only_reads(&request.flow),
         }
     }
+}
+
+fn only_reads(flow: &Flow) -> bool {
+    flow.steps.iter().all(|step| {
+        matches!(step.op, Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } | Op::Read { .. })
+            && step.arms.iter().all(|arm| only_reads(&arm.flow))
+    })
 }

@@ -227,7 +227,9 @@ impl<T> Pool<T> {
             return self.send_on_link(server, bytes, request, deadline);
         }
         let idle = &mut self.servers[server].idle;
-        let Some(key) = if self.rotates { idle.pop_front() } else { idle.pop_back() }.or_else(|| self.connect(server).ok()) else {
+        let Some(key) =
+            if self.rotates { idle.pop_front() } else { idle.pop_back() }.or_else(|| self.connect(server).ok())
+        else {
             self.servers[server].avoid(self.clock.now());
             return self.failed.push((request, Reply::Unsent));
         };

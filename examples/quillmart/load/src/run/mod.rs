@@ -313,7 +313,11 @@ impl<'a> Run<'a> {
         }
         // Enough for the checkouts that are at the provider, and for a stall of twice the latency limit.
         let spare = self.schedule.rate * (self.profile.mix.checkouts() * 0.6 + 0.04);
-        worker.run(self.carts_from(first_new, thread).take(if self.options.dial_on_demand { 0 } else { spare as usize }))
+        worker.run(self.carts_from(first_new, thread).take(if self.options.dial_on_demand {
+            0
+        } else {
+            spare as usize
+        }))
     }
 
     /// Sends each write whose outcome is unknown until it is known, then reads every cart that was touched.

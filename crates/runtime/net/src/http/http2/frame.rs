@@ -127,6 +127,12 @@ impl Output {
         self.bytes[start..][..3].copy_from_slice(&length.to_be_bytes()[1..]);
     }
 
+    /// Writes settings, each of which is an id and a value.
+    pub fn settings(&mut self, settings: &[(u16, usize)]) {
+        let encode = |&(id, value): &(u16, usize)| id.to_be_bytes().into_iter().chain((value as u32).to_be_bytes());
+        self.frame(SETTINGS, 0, 0, &Vec::from_iter(settings.iter().flat_map(encode)));
+    }
+
     pub fn reset(&mut self, stream: StreamId, code: ErrorCode) {
         self.highest_reset = self.highest_reset.max(stream);
         self.frame(RST_STREAM, 0, stream, &(code as u32).to_be_bytes());

@@ -10,6 +10,7 @@ mod debt;
 mod frame;
 mod hpack;
 mod huffman;
+mod limit;
 mod protocol;
 mod request;
 mod streams;
@@ -20,13 +21,14 @@ use std::io;
 use becalm_node::{SECOND, Time};
 
 use super::admission::{FRAMES_PER_UNIT, WORK_PER_ITERATION};
+use super::capacity::Shortage;
 use super::connection::Activity;
 use super::transport::Transport;
 use debt::Debt;
 use frame::{ErrorCode, Frame};
 pub use frame::{StreamId, encode_start};
+use limit::USUAL_LIMIT;
 use protocol::Protocol;
-use streams::MAX_STREAMS;
 pub use streams::{News, Streams};
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
@@ -41,7 +43,8 @@ const FEW_STREAMS: usize = 64;
 /// Serving a request, which is one unit of work, costs about as much as each of these.
 const WIRE_BYTES_PER_UNIT: usize = 256;
 const DECODED_BYTES_PER_UNIT: usize = 1 << 10;
-/// A SETTINGS frame can make the server visit every open stream, so it counts as this many frames.
+/// A SETTINGS frame can make the server visit every open stream, so it counts as this many frames, or more if
+/// there are more than the usual limit.
 const FRAMES_PER_SETTINGS: usize = 256;
 
 pub struct Http2 {
@@ -148,15 +151,35 @@ impl Http2 {
         while !self.is_behind
             && let Some(frame) = Frame::take(input)?
         {
-            *frames += if frame.kind == frame::SETTINGS { FRAMES_PER_SETTINGS } else { 1 };
+            let has_settings = frame.kind == frame::SETTINGS && !frame.has(frame::ACK);
+            *frames += if has_settings { FRAMES_PER_SETTINGS } else { 1 };
             // No read holds this many frames, unless many are the expensive SETTINGS.
             if *frames > READ / 4 {
                 return Err(ErrorCode::EnhanceYourCalm);
             }
             self.protocol.handle(arrived, &frame, news)?;
             self.is_behind = self.protocol.decoded >= WORK_PER_ITERATION * DECODED_BYTES_PER_UNIT;
+            if has_settings && self.streams().table.len() > USUAL_LIMIT {
+                *frames += FRAMES_PER_SETTINGS * (self.streams().table.len() / USUAL_LIMIT);
+                self.is_behind = true;
+            }
         }
         Ok(())
+    }
+
+    /// Tells the client its limit on streams, if that has changed.
+    pub fn follow_capacity(&mut self, now: Time, shortage: Option<Shortage>) {
+        let Streams { limit, table, output, .. } = self.streams_mut();
+        if let Some(most) = limit.due(now, table, shortage) {
+            limit.note_told(now, most);
+            output.settings(&[(protocol::MAX_CONCURRENT_STREAMS, most)]);
+        }
+    }
+
+    /// Whether the client has yet to be told that its limit is back to the usual one. It may be sending nothing for that reason.
+    pub fn may_open_more(&self, now: Time, shortage: Option<Shortage>) -> bool {
+        let Streams { limit, table, .. } = self.streams();
+        shortage.is_none() && limit.due(now, table, None).is_some()
     }
 
     /// Writes what there is to write. Returns whether the connection goes on.
@@ -188,7 +211,8 @@ impl Http2 {
     /// How far back this connection stands: 0 if it has few streams queued, one more for each doubling, and last of all
     /// if it is in debt. So thousands of streams gain a client no more than a few dozen connections would.
     pub fn rank(&self, now: Time) -> usize {
-        let queued = if self.debt.is_overdrawn(now) { 2 * MAX_STREAMS } else { self.streams().table.queued() };
+        let queued = self.streams().table.queued().min(USUAL_LIMIT);
+        let queued = if self.debt.is_overdrawn(now) { 2 * USUAL_LIMIT } else { queued };
         (queued / FEW_STREAMS).checked_ilog2().map_or(0, |doublings| doublings as usize + 1)
     }
 

@@ -7,13 +7,14 @@ use becalm_node::Time;
 
 use super::frame::*;
 use super::hpack::Decoder;
+use super::limit::USUAL_LIMIT;
 use super::request::Fields;
-use super::streams::{MAX_STREAMS, News, Streams};
+use super::streams::{News, Streams};
 use crate::http::parse::MAX_HEAD;
 
 const HEADER_TABLE_SIZE: u16 = 1;
 const ENABLE_PUSH: u16 = 2;
-const MAX_CONCURRENT_STREAMS: u16 = 3;
+pub const MAX_CONCURRENT_STREAMS: u16 = 3;
 const INITIAL_WINDOW_SIZE: u16 = 4;
 const MAX_FRAME_SIZE: u16 = 5;
 const MAX_HEADER_LIST_SIZE: u16 = 6;
@@ -60,11 +61,9 @@ enum Phase {
 impl Protocol {
     pub fn new() -> Protocol {
         let mut streams = Streams::new();
-        let setting = |(id, value): (u16, usize)| [&id.to_be_bytes()[..], &(value as u32).to_be_bytes()].concat();
-        let settings = [(MAX_CONCURRENT_STREAMS, MAX_STREAMS), (MAX_HEADER_LIST_SIZE, MAX_HEAD)].map(setting);
-        streams.output.frame(SETTINGS, 0, 0, &settings.concat());
+        streams.output.settings(&[(MAX_CONCURRENT_STREAMS, USUAL_LIMIT), (MAX_HEADER_LIST_SIZE, MAX_HEAD)]);
         // The window is refilled as it is spent, so a wide one costs no memory.
-        streams.output.frame(WINDOW_UPDATE, 0, 0, &((MAX_STREAMS as u32) << 10).to_be_bytes());
+        streams.output.frame(WINDOW_UPDATE, 0, 0, &((USUAL_LIMIT as u32) << 10).to_be_bytes());
         let (decoder, phase) = (Decoder::new(), Phase::Open);
         Protocol {
             streams,

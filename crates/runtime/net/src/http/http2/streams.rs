@@ -7,6 +7,7 @@ use becalm_node::{RequestId, Time};
 
 use super::frame::{DATA, DEFAULT_WINDOW, END_STREAM, ErrorCode, MAX_31_BITS, MAX_PAYLOAD, Output, StreamId};
 use super::hpack;
+use super::limit::Limit;
 use super::request::{Fields, Incoming};
 use super::table::{Stage, Stream, Table};
 use crate::http::eviction::blame;
@@ -14,13 +15,12 @@ use crate::http::origins::Origins;
 use crate::http::response::UnsentBody;
 use crate::http::{Caller, Handler, Response};
 
-/// The most open streams. A balancer has only a few connections, and workflows can keep thousands of requests waiting.
-pub const MAX_STREAMS: usize = 4096;
 /// The most that is written of bodies to one connection in one iteration. The rest stays with its streams.
 const MAX_OUTPUT: usize = 256 << 10;
 
 pub struct Streams {
     pub table: Table,
+    pub limit: Limit,
     pub output: Output,
     /// How many bytes of bodies the client has room for, over all streams.
     pub window: i64,
@@ -44,14 +44,20 @@ impl Streams {
     pub fn new() -> Streams {
         let mut table = Table::default();
         table.set_initial_window(DEFAULT_WINDOW);
-        Streams { table, output: Output::default(), window: DEFAULT_WINDOW.into(), origins: Origins::default() }
+        Streams {
+            table,
+            limit: Limit::new(),
+            output: Output::default(),
+            window: DEFAULT_WINDOW.into(),
+            origins: Origins::default(),
+        }
     }
 
     /// Begins a stream whose head reached the machine at `arrived`.
     pub fn open(&mut self, arrived: Time, id: StreamId, head: Fields) {
         match head.into_head() {
             None => self.output.reset(id, ErrorCode::Protocol),
-            Some(_) if self.table.len() >= MAX_STREAMS => self.output.reset(id, ErrorCode::RefusedStream),
+            Some(_) if self.table.len() >= self.limit.highest => self.output.reset(id, ErrorCode::RefusedStream),
             Some(request) => {
                 if request.expects_continue && !request.is_too_large() {
                     self.output.headers(id, 0, |block| hpack::encode(":status", "100", block));

@@ -213,6 +213,11 @@ impl Table {
         self.queued
     }
 
+    /// How many of their requests the handler has.
+    pub fn handled(&self) -> usize {
+        self.owed.len() - self.queued
+    }
+
     /// Whether any complete request has yet to be answered.
     pub fn owes_an_answer(&self) -> bool {
         self.owed.len() > 0

@@ -40,6 +40,8 @@ pub struct Client {
     /// The last stream and the code of each GOAWAY.
     pub goodbyes: Vec<(u32, u32)>,
     pub is_closed: bool,
+    /// The limit on streams that the server last gave.
+    pub limit: usize,
 }
 
 /// Gives the server a certificate for `localhost`, and returns the store that trusts it.
@@ -89,6 +91,7 @@ impl Client {
             heads: 0,
             goodbyes,
             is_closed,
+            limit: 0,
         }
     }
 
@@ -217,7 +220,12 @@ impl Client {
             DATA => self.bodies.entry(stream).or_default().extend(payload),
             HEADERS => self.heads += 1,
             RST_STREAM => drop(self.resets.insert(stream, word(0))),
-            SETTINGS if flags != END => self.frame(SETTINGS, END, 0, &[]),
+            SETTINGS if flags != END => {
+                if let [0, 3, a, b, c, d, ..] = *payload {
+                    self.limit = u32::from_be_bytes([a, b, c, d]) as usize;
+                }
+                self.frame(SETTINGS, END, 0, &[]);
+            }
             PING if flags != END => self.frame(PING, END, 0, payload),
             GOAWAY => self.goodbyes.push((word(0), word(1))),
             _ => {}

@@ -266,7 +266,7 @@ fn a_connection_with_thousands_of_streams_does_not_go_before_the_others() {
 fn streams_beyond_the_limit_are_refused() {
     let mut rig = rig();
     let mut client = connected(&mut rig);
-    waiting(&mut rig, &mut client, 4096);
+    (0..4096).for_each(|_| _ = client.begin_post(""));
     let excess = client.get("/later");
     client.until(&mut rig, |client, _| !client.resets.is_empty());
     assert_eq!(Vec::from_iter(client.resets), [(excess, REFUSED_STREAM)]);

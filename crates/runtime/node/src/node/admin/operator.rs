@@ -44,6 +44,16 @@ impl Node {
                 .is_none_or(|gateway| gateway.ready() && !self.isolation.is_cut_off(self.time_at(now)))
     }
 
+    /// The percentage of its usual traffic that a gateway wants.
+    pub fn weight(&self) -> u8 {
+        100
+    }
+
+    /// How many of a gateway's requests wait for credits at the shards that most of them need.
+    pub fn backlog(&self) -> usize {
+        self.caller.backlog(self.env.now)
+    }
+
     /// Makes a replica find out anew which nodes it can reach. [`Status::unheard`] has those that have not answered yet.
     pub fn call_the_roll(&mut self, now: Time) {
         self.set_time(now);

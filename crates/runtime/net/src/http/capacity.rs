@@ -1,0 +1,83 @@
+//! How many requests the server can answer in time, which it tells those who can hold the rest back.
+//!
+//! A request that waits here costs a read, memory, and in the end a refusal. One that waits at its balancer costs nothing.
+//! So during a *shortage* clients are asked to keep open only the requests that have begun, and as many more as are answered
+//! in [`WAIT`]. Those that have begun include all that are parked, such as at an external service, so they take no room.
+//!
+//! Only a standing queue begins a shortage. A burst or a stall does not. See `journal/edge.md`.
+
+use becalm_node::flow_control::{STANDING, Throughput};
+use becalm_node::{Micros, SECOND, Time};
+
+use super::Server;
+
+/// The wait that is aimed at. It is well below [`STANDING`], so that the queue keeps its order and nobody is left in it.
+const WAIT: Micros = STANDING / 2;
+const LEAST_ROOM: usize = 64;
+/// More than there is room for must have waited throughout this time. By then, a shard that has stopped has no recent
+/// answers, and its requests no longer count as waiting.
+const PATIENCE: Micros = 2 * Throughput::PERIOD;
+/// A shortage lasts this long after the queue was last a quarter full. While clients hold their excess back, that is all
+/// that shows it.
+const SHORTAGE_LASTS: Micros = SECOND;
+
+#[derive(Default)]
+pub struct Capacity {
+    /// The requests that wait for the server's thread. See [`super::Connection::waiting`].
+    pub waiting: usize,
+    /// The requests that the handler has, and has not begun.
+    backlog: usize,
+    /// The answers that were neither refusals nor timeouts.
+    pub answers: Throughput,
+    crowded_since: Option<Time>,
+    short_until: Time,
+    pub shortage: Option<Shortage>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Shortage {
+    /// How many requests the handler has, how many of those it has begun, and how many more wait for the server.
+    handled: usize,
+    begun: usize,
+    waiting: usize,
+    room: usize,
+}
+
+impl Shortage {
+    /// Whether more are waiting than there is room for.
+    pub fn is_crowded(&self) -> bool {
+        self.handled - self.begun + self.waiting > self.room
+    }
+
+    /// The part of the limit for a client of which the handler has so many requests, and so many more are queued.
+    pub fn share(&self, handled: usize, queued: usize) -> usize {
+        let all = (self.handled + self.waiting).max(handled + queued).max(1);
+        handled * self.begun / self.handled.max(1) + (handled + queued) * self.room / all
+    }
+}
+
+impl Capacity {
+    /// `handled` is the number of requests that the handler has yet to answer.
+    pub fn review(&mut self, now: Time, handled: usize) {
+        let room = (self.answers.in_last_period(now) * WAIT as usize / Throughput::PERIOD as usize).max(LEAST_ROOM);
+        let load = Shortage { handled, begun: handled.saturating_sub(self.backlog), waiting: self.waiting, room };
+        self.crowded_since = load.is_crowded().then(|| self.crowded_since.unwrap_or(now));
+        let is_standing = self.crowded_since.is_some_and(|since| now >= since + PATIENCE);
+        if is_standing || now < self.short_until && self.backlog + self.waiting > room / 4 {
+            self.short_until = now + SHORTAGE_LASTS;
+        }
+        self.shortage = (now < self.short_until).then_some(load);
+    }
+}
+
+impl Server {
+    /// Tells the server how many of the handler's requests wait, unbegun, for something that most requests need.
+    pub fn report_backlog(&mut self, requests: usize) {
+        self.capacity.backlog = requests;
+    }
+
+    /// The most requests that clients should have open at this server in all, if it is short of time.
+    pub fn most_requests(&self) -> Option<usize> {
+        self.capacity.shortage.map(|shortage| shortage.begun + shortage.room)
+    }
+}
