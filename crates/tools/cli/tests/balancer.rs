@@ -5,7 +5,7 @@
 #[path = "faults/haproxy.rs"]
 mod haproxy;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -168,6 +168,108 @@ fn a_request_that_a_gateway_has_been_sent_never_gets_haproxys_own_400() {
 
 #[test]
 #[ignore = "needs HAProxy; `.ci/run` runs it"]
+fn only_a_request_that_stores_nothing_is_sent_again_and_only_while_the_routes_are_current() {
+    let site = Site::new();
+    let (haproxy, _) = site.serve();
+    let mut number = 0;
+    let mut ask = |path: &str| {
+        number += 1;
+        let target = format!("{path}?{number}&lost-once");
+        (haproxy.get(&target).status, site.reached_by(&target).len())
+    };
+    await_that(|| ask("/rows/7/widths") == (200, 2));
+    assert_eq!(["/rooms/search", "/rows/7/widen", "/no/such"].map(&mut ask), [(200, 2), (504, 1), (504, 1)]);
+    let elsewhere = site.machines().difference(&site.holders(1, &7.to_bytes())).next().unwrap().clone();
+    site.probes.lock().unwrap().edited.insert(elsewhere);
+    await_that(|| ask("/rows/7/widths") == (504, 1));
+}
+
+#[test]
+#[ignore = "needs HAProxy; `.ci/run` runs it"]
+fn a_gateway_keeps_its_requests_while_it_is_unready_and_loses_them_once_it_is_silent() {
+    let site = Site::new();
+    site.becalm("balancer", &format!("--listen {}", site.address())).unwrap();
+    site.write("haproxy.cfg", &site.read("haproxy.cfg").replace("timeout server 15s", "timeout server 1h"));
+    let (haproxy, unready) = site.serve();
+    let (target, mut text) = ("/rows/7/widen?unanswered", String::new());
+    let mut stream = begin(&haproxy, target);
+    await_that(|| site.reached_by(target).len() == 1);
+    let machine = site.reached_by(target).remove(0);
+
+    unready.lock().unwrap().insert(machine.clone());
+    let probes = || site.reached_by("/ready").iter().filter(|&reached| *reached == machine).count();
+    let before = probes();
+    await_that(|| probes() > before + 4);
+    assert!((0..30).all(|_| haproxy.get("/rows/7/widths").body != machine));
+    assert!(is_waiting(&stream));
+
+    site.probes.lock().unwrap().silent.insert(machine.clone());
+    await_that(|| !is_waiting(&stream));
+    stream.set_nonblocking(false).and_then(|()| stream.read_to_string(&mut text)).unwrap();
+    assert!(text.starts_with("HTTP/1.1 504"), "{text}");
+    assert_eq!(site.reached_by(target), [machine]);
+}
+
+#[test]
+#[ignore = "needs HAProxy; `.ci/run` runs it"]
+fn a_gateway_gets_requests_by_its_weight_and_no_more_than_it_asks_for() {
+    let site = Site::new();
+    let (haproxy, _) = site.serve();
+    let (holders, mut number) = (Vec::from_iter(site.holders(1, &7.to_bytes())), 0);
+    // Opens so many requests, and gives how many each holder is sent. The others must be refused.
+    let mut spread = |lines: [&str; 3], count: usize| {
+        site.probes.lock().unwrap().lines = holders.iter().cloned().zip(lines.map(String::from)).collect();
+        number += 1;
+        let target = format!("/rows/7/widen?{number}&unanswered");
+        let streams = Vec::from_iter((0..count).map(|_| begin(&haproxy, &target)));
+        await_that(|| site.reached_by(&target).len() + streams.iter().filter(|it| !is_waiting(it)).count() == count);
+        for mut stream in streams.iter().filter(|it| !is_waiting(it)) {
+            let mut start = [0; 12];
+            stream.read_exact(&mut start).unwrap();
+            assert_eq!(&start, b"HTTP/1.1 503");
+        }
+        Vec::from_iter(holders.iter().map(|holder| site.reached_by(&target).iter().filter(|&it| it == holder).count()))
+    };
+    await_that(|| spread(["100% maxconn:0", "1% maxconn:0", "1% maxconn:0"], 12)[0] >= 10);
+    await_that(|| spread(["100% maxconn:1", "100% maxconn:2", "1% maxconn:3"], 12) == [1, 2, 3]);
+    await_that(|| spread(["100% maxconn:0"; 3], 12) == [4, 4, 4]);
+}
+
+#[test]
+fn a_routing_map_that_is_kept_current_has_the_gateways_weights_and_marks_the_routes_that_only_read() {
+    let site = Site::new();
+    let machines = Vec::from_iter(site.machines());
+    site.stand_in().lock().unwrap().insert(machines[0].clone());
+    site.probes.lock().unwrap().lines.insert(machines[1].clone(), "1% maxconn:0".into());
+    let mut command = Command::new(env!("CARGO_BIN_EXE_becalm"));
+    command.args(["routes", ".", "--follow", "--program", PROGRAM]).current_dir(&site.dir);
+    let mut follower = command.spawn().unwrap();
+    let all = |list: &str, field: &str| {
+        let text = fs::read_to_string(site.dir.path().join("routes.json")).unwrap_or_default();
+        let map: serde_json::Value = serde_json::from_str(&text).unwrap_or_default();
+        Vec::from_iter(map[list].as_array().into_iter().flatten().map(|it| it[field].to_string()))
+    };
+    let weight_of = |machine: &String| ["0", "1", "100"][machines.iter().position(|it| it == machine).unwrap().min(2)];
+    let expected = Vec::from_iter(site.cluster.http_nodes().map(|(_, node)| weight_of(&node.machine)));
+    await_that(|| all("gateways", "weight") == expected);
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+    assert_eq!(all("routes", "only_reads"), ["true", "true", "true", "true", "true", "false"]);
+}
+
+/// Sends a request, and leaves its connection non-blocking.
+fn begin(haproxy: &Haproxy, target: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(haproxy.address).unwrap();
+    stream.write_all(format!("GET {target} HTTP/1.1\r\nhost: site\r\nconnection: close\r\n\r\n").as_bytes()).unwrap();
+    stream.set_nonblocking(true).unwrap();
+    stream
+}
+
+fn is_waiting(stream: &TcpStream) -> bool {
+    stream.peek(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+}
+
+#[test]
+#[ignore = "needs HAProxy; `.ci/run` runs it"]
 fn a_silent_connection_is_closed_without_a_page_of_haproxys() {
     let site = Site::new();
     let (haproxy, _) = site.serve();
@@ -275,12 +377,23 @@ struct Site {
     cluster: Cluster,
     /// The head of each request that a gateway has been sent, after its machine.
     requests: Requests,
+    probes: Arc<Mutex<Probes>>,
     /// No other test has the network of this address while it listens.
     claim: TcpListener,
 }
 
 /// The machines that say that they are not ready.
 type Unready = Arc<Mutex<BTreeSet<String>>>;
+
+/// The machines that answer probes in other ways than usual.
+#[derive(Default)]
+struct Probes {
+    silent: BTreeSet<String>,
+    /// These serve another version of the program.
+    edited: BTreeSet<String>,
+    /// What each tells an agent check.
+    lines: BTreeMap<String, String>,
+}
 
 type Requests = Arc<Mutex<Vec<(String, String)>>>;
 
@@ -313,6 +426,7 @@ impl Site {
             program,
             roles,
             requests: Requests::default(),
+            probes: Arc::default(),
         }
     }
 
@@ -336,6 +450,20 @@ impl Site {
         replicas.map(|&id| self.cluster.nodes[id as usize].machine.clone()).collect()
     }
 
+    fn machines(&self) -> BTreeSet<String> {
+        self.cluster.machines.iter().map(|machine| machine.name.clone()).collect()
+    }
+
+    /// The machines that have been sent a request for this target, each as often as it was.
+    fn reached_by(&self, target: &str) -> Vec<String> {
+        let (requests, line) = (self.requests.lock().unwrap(), format!("GET {target} "));
+        requests.iter().filter(|(_, head)| head.starts_with(&line)).map(|(machine, _)| machine.clone()).collect()
+    }
+
+    fn address(&self) -> SocketAddr {
+        SocketAddr::new(self.claim.local_addr().unwrap().ip(), 16680)
+    }
+
     /// Starts, for each gateway, a server that answers with its machine's name.
     fn stand_in(&self) -> Unready {
         let unready = Unready::default();
@@ -347,8 +475,9 @@ impl Site {
                     (TcpListener::bind(address).unwrap(), node.machine.clone(), unready.clone());
                 // The servers outlive the test, so they keep its claim.
                 let (claim, requests) = (self.claim.try_clone().unwrap(), self.requests.clone());
+                let (probes, text) = (self.probes.clone(), fs::read(self.program).unwrap_or_default());
                 std::thread::spawn(move || {
-                    stand_in(&listener, &machine, &unready, &requests);
+                    stand_in(&listener, &machine, xxhash_rust::xxh3::xxh3_64(&text), &unready, &probes, &requests);
                     drop(claim);
                 });
             }
@@ -357,29 +486,52 @@ impl Site {
     }
 
     fn serve(&self) -> (Haproxy, Unready) {
-        let unready = self.stand_in();
-        let address = SocketAddr::new(self.claim.local_addr().unwrap().ip(), 16680);
+        let (unready, address) = (self.stand_in(), self.address());
         self.becalm("balancer", &format!("--listen {address}")).unwrap();
         (Haproxy::start(self.dir.path(), address), unready)
     }
 }
 
-fn stand_in(listener: &TcpListener, machine: &str, unready: &Unready, requests: &Requests) {
+fn stand_in(
+    listener: &TcpListener,
+    machine: &str,
+    version: u64,
+    unready: &Unready,
+    probes: &Mutex<Probes>,
+    requests: &Requests,
+) {
     let mut unanswered = Vec::new();
     for mut stream in listener.incoming().flatten() {
         let Some(head) = read_message(&stream).filter(|head| !head.starts_with("GET /hang-up ")) else { continue };
+        let (is_silent, is_edited, line) = {
+            let Probes { silent, edited, lines } = &*probes.lock().unwrap();
+            (silent.contains(machine), edited.contains(machine), lines.get(machine).cloned())
+        };
+        let line = line.unwrap_or("100% maxconn:0".into());
+        if head.starts_with("GET /ready?agent ") {
+            _ = stream.write_all(format!("{line}\n").as_bytes());
+            continue;
+        }
         let status =
             if head.starts_with("GET /ready ") && unready.lock().unwrap().contains(machine) { 503 } else { 200 };
         let body = if head.contains(" /carts/") || head.contains(" /items/") { r#"{"lines":[]}"# } else { machine };
+        let readiness = format!(r#"{{"weight":{}}}"#, line.split('%').next().unwrap());
+        let body = if head.starts_with("GET /ready ") { &readiness } else { body };
+        let is_lost = head.contains("lost-once ") && requests.lock().unwrap().iter().all(|(_, seen)| *seen != head);
         requests.lock().unwrap().push((machine.into(), head.clone()));
-        if head.contains("?unanswered ") {
+        if is_lost {
+            continue;
+        } else if head.contains("unanswered ") || is_silent {
             unanswered.push(stream);
             continue;
         }
         let status =
             if head.starts_with("GET /wants-tls ") { "400 \r\nupgrade: TLS/1.2".into() } else { format!("{status} ") };
-        let response =
-            format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        let version = format!("program-version: {:016x}", version ^ u64::from(is_edited));
+        let response = format!(
+            "HTTP/1.1 {status}\r\nconnection: close\r\n{version}\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        );
         _ = stream.write_all(response.as_bytes());
     }
 }
