@@ -14,7 +14,7 @@ const DOUBT_LASTS: u32 = 10;
 
 /// The frontend's rules. `reads` has the condition of each route that stores nothing.
 pub fn rules(reads: impl Iterator<Item = String>) -> impl Iterator<Item = String> {
-    let is_current = format!("{{ date,neg,add(proc.other_version_at) -m int lt -{DOUBT_LASTS} }}");
+    let is_current = format!("{{ date,sub(proc.other_version_at) -m int gt {DOUBT_LASTS} }}");
     let marks = reads.map(|route| format!("http-request set-var(req.only_reads) bool(1) if {route}"));
     marks.chain([format!("http-request disable-l7-retry unless {{ var(req.only_reads) -m found }} {is_current}")])
 }
