@@ -22,11 +22,14 @@ pub fn rules(reads: impl Iterator<Item = String>) -> impl Iterator<Item = String
 /// The end of the check of `/ready`, for a configuration that has the routes of this version.
 pub fn check(version: Version) -> impl Iterator<Item = String> {
     let actions = [
-        "set-var(check.now) date".into(),
         "set-var(check.theirs) str(unknown)".into(),
         "set-var(check.theirs) res.hdr(program-version)".into(),
-        "set-var(proc.other_version_at,ifnotset) int(0)".into(),
-        format!("set-var(proc.other_version_at,iflt) str({version:016x}),strcmp(check.theirs),bool,mul(check.now)"),
+        // The time becomes the present if the versions differ, and otherwise stays. A check has no `if`.
+        "set-var(check.before) var(proc.other_version_at,0)".into(),
+        "set-var(check.since) date,sub(check.before)".into(),
+        format!(
+            "set-var(proc.other_version_at) str({version:016x}),strcmp(check.theirs),bool,mul(check.since),add(check.before)"
+        ),
     ];
     actions.into_iter().map(|action: String| format!("    http-check {action}"))
 }

@@ -1,0 +1,35 @@
+# Surges at the edge, and what a balancer may do
+
+## The problem
+Each connection of HTTP/2 could have 4,096 streams, and HAProxy any number of requests. In a surge they waited in the gateway until their clients had left. The same fixed limit also capped parked requests, which cost nothing.
+And HAProxy needed up to 5 s to find a gateway silent, and then left its requests to wait for 15 s.
+
+## The rule
+**During a shortage, clients may keep open the requests that have begun, and as many more as are answered in 25 ms.** A shortage begins when more than that have waited for 200 ms, and ends a second after the queue was last a quarter full.
+
+| Attack on paper | What the rule does |
+| --- | --- |
+| A shard is down, and its requests fill the limit. The others' then wait at the balancer | A shard's queue counts only as far as the *median answer* met one. A shard with no answers in the last 100 ms has no say, and 200 ms is longer than that takes to show |
+| One shard of several is slow, or one key is greedy | The same. Keys in debt are in other classes, which are not counted |
+| Checkouts at a slow provider, or long polls, fill the limit | They have begun, so each raises the limit by one |
+| The limit empties the queue, is lifted, and the balancer lets its whole queue go | A quarter of a queue keeps the shortage |
+| A queue of 50 ms turns to newest first, and its oldest entries then rot in it | The aim is 25 ms |
+| A flood over HTTP/1.1 starves a balancer that keeps to its limit | Nobody is told less than it has begun |
+| A stream crosses a lower limit on the wire | Only the highest limit ever given is enforced |
+| A client that is held back sends nothing, and so never hears that the shortage is over | The sweep tells it |
+| HAProxy's queue serves the oldest, whose clients are about to leave | A priority makes it newest first |
+
+**The allowance for refusals stays.** A client can ignore a lower limit, or open more connections, and its expired streams would then take the place of others' work. `a_heap_of_streams_to_refuse_…` is that case.
+
+**Each balancer is told the whole limit,** since a gateway cannot tell how many there are. With *k* of them, its queue is at least *k* times as long. Dividing by feedback was not built: clients that bypass the balancers would drive their share to nothing.
+
+## Resending
+If HAProxy resent a write, the second copy could get 413 or 503, which say that nothing was stored, while the first still landed. So it resends only routes that have no step but reads, and only when the gateway's connection ends, never because a request is slow.
+
+An edit can give such a route a write, and HAProxy goes on with its last configuration while `becalm balancer` is down. So `/ready` names the version that it serves, and a probe that finds another stops all resending for 10 s. A gateway is probed twice after a restart before it gets traffic.
+
+## A silent gateway
+`on-marked-down shutdown-sessions` ends a gateway's requests. A draining gateway fails `/ready` too, and must keep its own. So a 503 now only takes it out of the rotation, and only silence marks it down.
+
+## Wrong guesses
+- **That HAProxy 2.6 heeds conditions such as `iflt` in a check's `set-var`.** It ignores them there, and as a converter's they work the other way round from its manual. The rule uses arithmetic.
