@@ -33,7 +33,7 @@ What is left is to send fewer packets, which is HTTP/2.
 The generator already opened a connection whenever it had no idle one, but it opened spares early on, and took the last used. `--dial-on-demand` and `--rotate-connections` give it the other behaviours. They are not the default, so that results still compare.
 We logged each iteration's phases and CPU time.
 
-- **Dialling is paid once.** With no spares, 15,798 connections were opened in a run's first second, while two of four gateways had no cores of their own yet. Afterwards a pool grows only when a stall is the longest so far.
+- **Dialling is paid once.** With no spares, 15,798 connections were opened in a run's first second, in which one gateway waited for a core 63% of the time. Afterwards a pool grows only when a stall is the longest so far.
 - **A pool that rotates pays for ever.** Once it is so large that each connection rests for over 40 ms, the client acknowledges every answer by itself. That third segment runs inside our `send`, and adds 3.5 µs, or a fifth of a gateway's cost. It would cost any server as much.
 - **Slow seconds were those in which a gateway had no time to spare,** whether it was working or had lost its core. At 70% busy, iterations took 1.2 ms and the p99 was 10 to 15 ms. With nothing to spare they took 6 ms, since each reads 256 requests and writes as many answers. An add waits for four of them.
 - We found no slow second that was due to accepting, page faults or timers.

@@ -4,7 +4,7 @@
 //! So during a *shortage* clients are asked to keep open only the requests that have begun, and as many more as are answered
 //! in [`WAIT`]. Those that have begun include all that are parked, such as at an external service, so they take no room.
 //!
-//! Only a standing queue begins a shortage. A burst or a stall does not. See `journal/surges-at-the-edge.md`.
+//! Only a standing queue begins a shortage. A short burst or stall does not. See `journal/surges-at-the-edge.md`.
 
 use becalm_node::flow_control::{STANDING, Throughput};
 use becalm_node::{Micros, SECOND, Time};
