@@ -1,6 +1,7 @@
 /* Preloaded into nodes. While the folder $DISK_TROUBLE holds a file of one of these names, that process's disk is:
  *
  *   full.PID   nearly full, though writes still succeed
+ *   late.PID   taking 50 ms more for each sync
  *   slow.PID   doing 20 operations a second, where an operation is a sync or a write to the log
  */
 #define _GNU_SOURCE
@@ -28,6 +29,11 @@ static void take_turn(void) {
   pthread_mutex_unlock(&disk);
 }
 
+static void begin_sync(void) {
+  if (is("late")) usleep(50000);
+  take_turn();
+}
+
 int statvfs(const char *path, struct statvfs *system) {
   int result = REAL(statvfs)(path, system);
   if (is("full")) system->f_bavail = 100;
@@ -38,6 +44,6 @@ ssize_t pwrite64(int fd, const void *bytes, size_t size, off64_t offset) {
   return take_turn(), REAL(pwrite64)(fd, bytes, size, offset);
 }
 
-int fdatasync(int fd) { return take_turn(), REAL(fdatasync)(fd); }
+int fdatasync(int fd) { return begin_sync(), REAL(fdatasync)(fd); }
 
-int fsync(int fd) { return take_turn(), REAL(fsync)(fd); }
+int fsync(int fd) { return begin_sync(), REAL(fsync)(fd); }
