@@ -33,6 +33,9 @@ pub struct Timers {
     doubted: Option<u64>,
     /// How long the last round of copying took.
     last_round: Duration,
+    /// The open recut, and how many of its rounds have been too slow since its last attempt. A replica that lags for a moment does
+    /// not undo them, or a disk that stalls now and then would put the vote off for ever.
+    slow_rounds: (u64, i32),
     /// Whether some machine could not have run its heirs, when that was last checked.
     has_unfit_heirs: bool,
 }
@@ -123,16 +126,45 @@ fn pace_recut(map: &Map, open: &mut OpenRecut, survey: &Survey, timers: &mut Tim
     let sources = Vec::from_iter(estates.iter().flat_map(|estate| estate.sources.clone()));
     let jobs = estates.iter().map(|estate| survey.job(map, estate.sources[0], estate.job()));
     let has_rested = timers.attempt.is_none_or(|(attempt, at)| attempt < open.since || now - at > BETWEEN_ATTEMPTS);
+    if !has_rested || timers.slow_rounds.0 != open.since {
+        timers.slow_rounds = (open.since, 0);
+    }
     if !has_rested || survey.obstacle_at(map, &sources).is_some() {
         open.rounds = 0;
     } else if jobs.clone().all(|job| job.is_some_and(|job| job.copied_at == Some(map.version))) {
         let age = jobs.flatten().map(|job| job.age).max().unwrap_or_default();
         let has_levelled_off = 4 * age >= 3 * std::mem::replace(&mut timers.last_round, age);
         match age <= QUICK_ROUND
-            || has_levelled_off && age <= SLOW_ROUND.mul_f64(1.2f64.powi(open.rounds.min(99) as i32))
+            || has_levelled_off && age <= SLOW_ROUND.mul_f64(1.2f64.powi(timers.slow_rounds.1.min(99)))
         {
             true => (open.is_closing, open.recut.attempt) = (true, map.version + 1),
-            false => open.rounds += 1,
+            false => (open.rounds, timers.slow_rounds.1) = (open.rounds + 1, timers.slow_rounds.1 + 1),
         }
     }
+}
+
+#[test]
+fn a_slow_disk_that_also_stalls_now_and_then_does_not_put_the_vote_off_for_ever() {
+    use crate::messages::{Progress, Report};
+    use becalm_cluster::Standing;
+
+    let wish = super::Wish { shards: vec![(None, 2)], ..Default::default() };
+    let mut map = wish.apply(&super::tests::founded(3, 3, 1)).unwrap();
+    next_steps(&map).unwrap()[0].begin(&mut map).unwrap();
+    let (mut open, mut timers) = (map.recut.clone().unwrap(), Timers::default());
+    let estates = Estate::all(&map, &open.recut);
+    let first_vote = (1..100).find(|turn| {
+        let lagging = Vec::from_iter((turn % 3 == 0).then_some(estates[0].sources[0]));
+        let standing = Standing { is_ready: true, lagging, ..Standing::default() };
+        let round = Progress { copied_at: Some(map.version), age: 2 * SLOW_ROUND, ..Progress::default() };
+        let report = || Report {
+            nodes: (0..map.nodes.len() as NodeId).map(|id| (id, standing.clone())).collect(),
+            jobs: estates.iter().map(|estate| (estate.job(), round.clone())).collect(),
+            ..Report::default()
+        };
+        let survey = Survey(super::hosts(&map).into_iter().map(|host| (host.name, Ok(report()))).collect());
+        pace_recut(&map, &mut open, &survey, &mut timers, Instant::now());
+        open.is_closing
+    });
+    assert_eq!(first_vote, Some(7), "four rounds allow twice as long, and two turns meet a stall");
 }
