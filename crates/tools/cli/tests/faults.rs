@@ -16,6 +16,9 @@ mod fitness;
 #[path = "faults/haproxy.rs"]
 mod haproxy;
 #[cfg(target_os = "linux")]
+#[path = "examples/health.rs"]
+mod health;
+#[cfg(target_os = "linux")]
 #[path = "faults/inheriting.rs"]
 mod inheriting;
 #[cfg(target_os = "linux")]

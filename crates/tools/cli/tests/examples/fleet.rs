@@ -237,7 +237,9 @@ impl Fleet {
 
     #[track_caller]
     pub fn await_health(&self) {
-        self.ok("status . --wait 60");
+        let mut becalm = Command::new(env!("CARGO_BIN_EXE_becalm"));
+        becalm.env("KEY", MAIL_KEY);
+        crate::health::await_health(becalm, self.dir.path());
     }
 
     /// Waits until nothing is in flight, and every replica has its shard's whole log, and knows that it is committed.

@@ -32,6 +32,7 @@ mod fronts;
 mod guards;
 #[cfg(target_os = "linux")]
 mod half_done;
+mod health;
 mod http_rules;
 mod https;
 mod installing;

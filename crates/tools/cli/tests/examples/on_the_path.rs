@@ -57,7 +57,12 @@ fn swapping_two_keys_in_a_list_does_not_resolve_the_other_call() {
     assert!(!fleet.becalm(&resolve).status.success());
     // The operator reads the numbers for `cancel` from this list.
     assert!(!fleet.becalm("workflows diverted.toml").status.success());
-    assert_eq!(fleet.status()["stuck_calls"].as_array().unwrap().len(), 2);
+    // Only a leader lists calls, and a disk that stalls leaves the group without one. A call that was resolved would not come back.
+    wait_for(|| {
+        let status = fleet.status();
+        assert_eq!(status["healthy"], false, "{status}");
+        (status["stuck_calls"].as_array().unwrap().len() == 2).then_some(())
+    });
 
     divert(&fleet, |_, response| response);
     fleet.resolves(&resolve);

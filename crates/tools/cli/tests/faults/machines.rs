@@ -306,7 +306,7 @@ impl Fleet {
         fleet.succeeds(&format!("start . --machine {} --bin bin --dir m2", fleet.address(2)));
         machines.iter().for_each(|&machine| fleet.start(machine, ""));
         fleet.succeeds("init .");
-        fleet.succeeds("status . --wait 60");
+        crate::health::await_health(becalm(fleet.dir.path(), ""), fleet.dir.path());
         fleet
     }
 
