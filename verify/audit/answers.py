@@ -7,8 +7,15 @@ from client import NEVER_SENT, NO_ANSWER
 from history import Finding, fact_of, facts_in, facts_told, missing_from, tells_sealed
 
 CODES = {400: "invalid", 401: "unauthorized", 404: "not_found", 409: "cart_sealed", 413: "too_large",
-         503: "refused", 504: "unknown"}
+         500: "lost", 503: "refused", 504: "unknown"}
 STATUSES = {"add": (409, 413), "remove": (409, 413), "checkout": (409,), "item": (404,)}
+
+
+def may_be_lost(history, a):
+    """Whether this is of a checkout that was in flight when its role was forced to recover. The survivor may have logged its rejection
+    and not the commit of that. The rules `final` and `reason` still hold, so no answer that was told may be lost, and none after a call."""
+    checkout = a["op"] == "checkout" and "expect" not in a and history.carts[a["key"]].checkouts[a["body"]["id"]]
+    return bool(checkout) and history.world.recovered("checkout", checkout.start, checkout.end)
 
 
 def form(history):
@@ -18,7 +25,8 @@ def form(history):
             continue
         if a.get("may_be_cached") and history.world.judges_caching:
             yield Finding("no-store", a["key"], "an answer lacks `Cache-Control: no-store`", a)
-        if status not in (503, 504, *([a["expect"]] if "expect" in a else [200, *STATUSES.get(a["op"], ())])):
+        fitting = (503, 504, *([a["expect"]] if "expect" in a else [200, *STATUSES.get(a["op"], ())]))
+        if status not in fitting and not (status == 500 and may_be_lost(history, a)):
             yield Finding("form", a["key"], f"the status {status} does not fit the request", a)
         elif status != 200 and not (
                 reply.get("status") == status and reply.get("code") == CODES[status] and reply.get("detail")
@@ -89,7 +97,7 @@ def fullness(cart):
                 yield Finding("room", cart.key, "full, with no more than 500 lines and 500 removals", a)
 
 
-def money(checkout):
+def money(history, checkout):
     key, reply, calls = checkout.cart.key, checkout.reply, checkout.calls
     answers = [(a["status"], a["reply"] if a["status"] == 200 else None) for a in checkout.finals]
     if any(answer != answers[0] for answer in answers) or reply.get("id", checkout.id) != checkout.id:
@@ -108,7 +116,9 @@ def money(checkout):
     if order and checkout.finals and reply != order:
         yield Finding("final", key, f"{checkout.id} is the order, but was answered otherwise", reply)
     declined = any(call["event"] == "declined" and call["t"] < checkout.end for call in calls)
-    if checkout.finals and not order and (not declined if reply.get("reason") == "payment_declined" else calls):
+    # A workflow from before a forced recovery sends no call, so its operator declines one that the provider has never had.
+    declined |= not calls and any(t < checkout.end and history.world.recovered("checkout", checkout.start, t) for t in checkout.refusals)
+    if checkout.finals and not order and (not declined if reply.get("reason") == "payment_declined" else calls or checkout.refusals):
         yield Finding("reason", key, f"{checkout.id}: the answer does not fit the provider's ledger", [reply, calls])
 
 
@@ -200,7 +210,7 @@ def check(history):
             yield from rule(cart)
         yield from confirmed(history, cart)
         for checkout in cart.checkouts.values():
-            yield from money(checkout)
+            yield from money(history, checkout)
             yield from rejection(history, checkout)
     for sku, item in list(history.items.items()):
         yield from stock(sku, item)

@@ -98,7 +98,7 @@ class Cluster:
         self.status_options = []
         self.wanted = ["cards that needed authentication"]  # What the record must show, or a fault had no effect.
         self.editions, self.versions = {}, {}  # For each edition: the folder of its binaries, and its name in `serve`.
-        self.mounts, self.polls, self.former_roles = [], [], {}
+        self.mounts, self.polls, self.former_roles, self.recoveries = [], [], {}, []
 
     def launch(self, program, port, provider_url, options):
         self.start(program, ROLES, ["--listen", f"127.0.0.1:{port}", "--set-env", "admin_token=ADMIN_TOKEN", "--set",
@@ -159,7 +159,7 @@ class Cluster:
     def timeline(self):
         return {"roles": self.former_roles | {name: node.role for name, node in self.nodes.items()}, "shards": self.shards,
                 "states": self.states, "troubles": self.troubles, "notes": self.notes, "wanted": self.wanted,
-                "polls": self.polls}
+                "polls": self.polls, "recoveries": self.recoveries}
 
     def pause(self, names):
         for name in names:
@@ -290,7 +290,10 @@ class Cluster:
         self.mounts.remove(folder)
 
     def force_recover(self, name):
-        return self.command("force-recover", name, "--accept-loss")
+        start = time.monotonic()
+        if done := self.command("force-recover", name, "--accept-loss"):
+            self.recoveries.append({"t": start, "node": name})
+        return done
 
     def budget(self):
         memory = tomllib.loads((self.folder / "cluster.toml").read_text())["memory"]

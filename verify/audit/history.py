@@ -61,7 +61,10 @@ def facts_told(attempt):
 
 class Checkout:
     def __init__(self, cart, id, attempts, calls):
-        self.cart, self.id, self.attempts, self.calls = cart, id, attempts, calls
+        self.cart, self.id, self.attempts = cart, id, attempts
+        self.calls = [call for call in calls if call["event"] != "never_came"]
+        # When an operator was told to decline it, because the provider had had no call of it.
+        self.refusals = [call["t"] for call in calls if call["event"] == "never_came"]
         self.live = [a for a in attempts if a["status"] not in STORED_NOTHING]
         self.finals = sorted((a for a in self.live if a["status"] not in NOT_FINAL), key=lambda a: a["t1"])
         self.start = min((a["t0"] for a in self.live), default=inf)
@@ -148,6 +151,7 @@ class World:
         self.roles, self.shards, self.states = timeline["roles"], timeline["shards"], timeline["states"]
         self.starts = [state["from"] for state in self.states]
         self.retry_for, self.polls = timeline.get("retry_for"), timeline.get("polls", [])
+        self.recoveries = timeline.get("recoveries", [])
         self.judges_full_carts = timeline.get("judges_full_carts")
         self.judges_caching = timeline.get("judges_caching")  # Not where the first release has given some of the answers.
         self.majority = len(self.shards["cart"][0]) // 2 + 1 if self.shards.get("cart") else 2
@@ -207,6 +211,10 @@ class World:
         """Whether this is a write to a cart that may be full, just after a replica may have gone silent. See the known issues."""
         return (a["op"] in ("add", "remove") and a["status"] in (413, 504) and len(cart.possible) >= FULL
                 and not self.steady(a["t0"] - 1.2, a["t1"]) and not self.judges_full_carts)
+
+    def recovered(self, role, start, end):
+        """Whether some shard of the role was forced to recover in this time."""
+        return any(start < it["t"] < end and role in self.roles[it["node"]].split("+") for it in self.recoveries)
 
     def serves_first(self, start, end):
         """Whether every gateway had been told to serve the first edition, at all of these times."""

@@ -365,14 +365,14 @@ class Operations(Faults):
         self.provider.withhold(0)
         self.settle_what_is_stuck()
 
-    def look_up(self, key):
-        with build_opener(ProxyHandler({})).open(f"{self.provider.urls[0]}/books/{key}", timeout=10) as page:
+    def look_up(self, key, body=""):
+        with build_opener(ProxyHandler({})).open(f"{self.provider.urls[0]}/books/{key}?{body}", timeout=10) as page:
             return json.load(page)
 
     def resolve_if_expired(self, workflow):
         if (call := workflow["stuck_call"]) and call["expired"]:
             key = call["idempotency_key"]
-            if not self.cluster.resolve(key, lambda: self.look_up(key)):
+            if not self.cluster.resolve(key, lambda: self.look_up(key, call.get("body", ""))):
                 self.cluster.troubles.append(f"the call {key} could not be settled")
 
     def settle_what_is_stuck(self):

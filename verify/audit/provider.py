@@ -76,9 +76,12 @@ class Provider:
             self.by_key[door, key], self.books[key] = outcome, (form, outcome)
         return self.by_key[door, key]
 
-    def look_up(self, key):
-        """What an operator is told. A payment that never went through is given as declined."""
+    def look_up(self, key, listed):
+        """What an operator is told. A payment that never went through is given as declined. One that never came is noted with the
+        fields that the cluster has `listed` for it, if the operator gives those."""
         if key not in self.books:
+            if listed:
+                self.note("never_came", key, listed)
             return 200, (402, {"error": {"type": "card_error"}})
         form, outcome = self.books[key]
         if not outcome:
@@ -100,7 +103,8 @@ class Provider:
     async def answer(self, door, line, headers, form):
         """A status, a body and any further header lines, or None to hang up."""
         if line.startswith("GET /books/"):
-            return self.look_up(line.split()[1].removeprefix("/books/"))
+            key, _, listed = line.split()[1].removeprefix("/books/").partition("?")
+            return self.look_up(key, dict(parse_qsl(listed)))
         if form.get("payment_method") == UNRECORDED:
             return 402, {"error": {"type": "card_error"}}, REPLAYED  # Nothing is kept, so any attempt may be a repeat.
         key, secret = headers.get("idempotency-key"), headers.get("authorization")

@@ -75,6 +75,42 @@ def unavailable_after_a_call(history, ledger):
     return reword(history, "unavailable", plain)
 
 
+def declined(history, across_a_recovery):
+    return (checkout for cart in history.carts.values() for checkout in cart.checkouts.values()
+            if checkout.calls and checkout.reply.get("reason") == "payment_declined"
+            and history.world.recovered("checkout", checkout.start, checkout.end) == across_a_recovery)
+
+
+def lose(checkout):
+    for a in checkout.finals:
+        a.update(status=500, reply={"status": 500, "code": "lost", "detail": "-"}, headers={"content-type": "application/problem+json"})
+    return True
+
+
+@violation("reason")
+def unsent_with_no_recovery(history, ledger):
+    for call in next(declined(history, False)).calls:
+        call["event"] = "never_came"
+    return True
+
+
+@violation("reason")
+def declined_by_nobody(history, ledger):
+    checkout = next(it for cart in history.carts.values() for it in cart.checkouts.values() if it.refusals and it.finals and not it.calls)
+    ledger[:] = [call for call in ledger if call["t"] not in checkout.refusals]
+    return True
+
+
+@violation("form")
+def lost_with_no_recovery(history, ledger):
+    return lose(next(declined(history, False)))
+
+
+@violation("reason")
+def lost_after_a_call(history, ledger):
+    return lose(next(declined(history, True)))
+
+
 @violation("saved")
 def lost_add(history, ledger):
     return any(drop_old_line(cart, a, 0) for cart, a in open_views(history) if not a["token"])
