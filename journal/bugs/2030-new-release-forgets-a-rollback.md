@@ -16,3 +16,24 @@
 **Tests.** `what_release_0_5_had_rolled_back_is_listed_…` and `a_build_takes_over_the_rollbacks_…`.
 
 **Left.** Releases before 0.5.0 left no trace of a rollback in the data. So the manual says to build the edit that was rolled back: from 0.4.0 that gave 503, and the other order still gave 205. A version that 0.5.0 rolled back before a later rollback is known only from `--history` or a backup.
+
+## Where the data has no trace
+The order of `--carry` was still a guess, and it was the unsafe one. Now the nodes take the safe one, and ask.
+
+1. A build with `--carry` notes each pair of versions whose order matters. The carried one must be able to follow the served one, must understand some request that the served one does not, and the step back must have a hazard for that request. An ordinary edit adds fields, so it has no such pair.
+2. The first node to list a version lists the other of such a pair after it, as if it had been rolled back, unless the guards of 0.5.0 go one way and say otherwise. It marks that place as a guess. So gateways refuse its requests, and later edits are judged against it, by the code that does so for any rollback.
+3. `status` fails while such a guess is after the served version. `--rolled-back` confirms it, and `--replaced` moves the version to the place 0. Each is a guard, so one node's build is enough. If both are given, the safer counts. Neither moves a version whose place was known.
+4. If the guards of 0.5.0 show a rollback from a version that the build does not carry, nothing is served, since its routes are not known. A version from which some chain of edits leads back to the served text does not count.
+
+A gateway that has no guards yet refuses by rule 2 as well. Before, one whose newest version was served took such a repeat in the moment before it heard from a replica.
+
+| Option | Why not |
+| --- | --- |
+| `build` refuses such a pair | It cannot see the guards, so it would stop every upgrade after an edit with `--accept-repeats`, even from 0.5.0 |
+| Every carried version counts as later | A route that an ordinary edit had removed would get 503, and not 404 |
+| Keep the doubt in the build, and not in the guards | The next build would forget it |
+
+**Tests.** `a_carried_version_that_the_data_does_not_place_…` on real processes, `the_place_of_a_carried_version_…`, and two in `serving.rs`.
+
+**The limit.** If 0.4.0 or earlier rolled an edit back, and the new build is not given its text at all, the nodes have the same data and the same binaries as those of a cluster that never had that edit. They could only refuse every first start.
+The edit declared nothing, or the data would refuse the build. The manual says to carry what the nodes carry, and each replica warns as it upgrades such data.

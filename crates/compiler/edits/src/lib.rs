@@ -38,7 +38,7 @@ pub use clauses::{Bound, Clause};
 pub use identities::reused as reused_identities;
 pub use lending::{WayDigester, lent_answers};
 pub use refusals::lowered_budget;
-pub use repeats::hazards_since as repeats;
+pub use repeats::{hazards_since as repeats, order_matters};
 pub use takeovers::takeovers;
 pub use tokens::opened_routes;
 

@@ -176,6 +176,35 @@ impl<'a> Pair<'a> {
         })
     }
 
+    /// Whether the old request takes some value from its bytes that the new one refuses or ignores.
+    pub fn understands_less(self) -> bool {
+        let Pair { old, new, overlaps } = self;
+        let is_dropped = |&id: &VarId| {
+            let place = old.place_of(id, overlaps);
+            match new.request.params.iter().find(|&&it| new.place_of(it, overlaps) == place) {
+                Some(&it) => self.drops_a_field(old.type_of(id), new.type_of(it)),
+                None => !matches!(place, Place::Segment(_)),
+            }
+        };
+        overlaps && (self.stricter_param().is_some() || old.request.params.iter().any(is_dropped))
+    }
+
+    fn drops_a_field(self, old: &Type, new: &Type) -> bool {
+        let drops = |old: &Type, new: Option<&Type>| new.is_none_or(|new| self.drops_a_field(old, new));
+        match (old, new) {
+            (Type::Option(old), _) => drops(old, Some(new)),
+            (_, Type::Option(new)) => drops(old, Some(new)),
+            (Type::List(old) | Type::Set(old), Type::List(new) | Type::Set(new)) => drops(old, Some(new)),
+            (Type::Map(old_key, old), Type::Map(key, new)) => drops(old_key, Some(key)) || drops(old, Some(new)),
+            (Type::Record(old), Type::Record(new)) => old.iter().any(|(name, ty)| drops(ty, named(new, name))),
+            (Type::Enum(old), Type::Enum(new)) => self.old.program.variants_in_use(*old).iter().any(|(name, old)| {
+                let new = named(self.new.program.variants_in_use(*new), name).and_then(Option::as_ref);
+                old.as_ref().is_some_and(|old| drops(old, new))
+            }),
+            _ => false,
+        }
+    }
+
     /// Whether a new type accepts all the JSON that an old one did, or else the absence of a value.
     fn accepts(self, old: Option<&Type>, new: &Type) -> bool {
         let Some(old) = old else { return matches!(new, Type::Option(_)) };

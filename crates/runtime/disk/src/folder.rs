@@ -73,6 +73,11 @@ impl Folder {
             }
             // Every format since the oldest has only added to it, so this one rename is the whole upgrade.
             tracing::info!(from = label.format(), to = DISK, "upgrading the disk format of the data folder");
+            if label.format() < 22 {
+                tracing::warn!(
+                    "this data does not show a rollback: if an edit is rolled back, the build must carry its text"
+                );
+            }
         }
         folder
             .replace_identity(&folder.locked_label())

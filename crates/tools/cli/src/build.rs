@@ -67,6 +67,10 @@ impl Args {
         }
         earlier.history.retain(|it| !order.contains(&versions::version_of(it)));
         earlier.judgement.rolled_back_unlisted.extend(versions::rolled_back_in(&order));
+        if !order.is_empty() {
+            earlier.judgement.unordered =
+                versions::unordered(&Vec::from_iter(earlier.carried.iter().chain([loaded])), &order);
+        }
         Ok(earlier)
     }
 }
@@ -133,4 +137,30 @@ fn a_restore_knows_which_versions_an_earlier_release_had_rolled_back() {
     let earlier = args.earlier(&load_leniently(&args.path).unwrap(), Terms::default()).unwrap();
     assert_eq!(Vec::from_iter(earlier.carried.iter().map(|it| it.source.text.chars().last().unwrap())), ['1', '2']);
     assert_eq!(earlier.judgement.rolled_back_unlisted, [versions::version_of(&earlier.carried[1])]);
+}
+
+#[test]
+fn the_place_of_a_carried_version_is_in_doubt_only_if_a_repeat_could_be_mistaken() {
+    const FUND: &str = include_str!("../tests/examples/gifts.calm");
+    let is_in_doubt = |built: &str, carried: &str| {
+        let folder = tempfile::tempdir().unwrap();
+        let [built, carried] = [("built", built), ("carried", carried)].map(|(name, text)| {
+            let path = folder.path().join(format!("{name}.calm"));
+            std::fs::write(&path, text).unwrap();
+            path.display().to_string()
+        });
+        let command = <Args as clap::Args>::augment_args(clap::Command::new("build"));
+        let words = ["build", &built, "--carry", &carried];
+        let args: Args = clap::FromArgMatches::from_arg_matches(&command.get_matches_from(words)).unwrap();
+        let earlier = args.earlier(&load_leniently(&args.path).unwrap(), Terms::default()).unwrap();
+        !earlier.judgement.unordered.is_empty()
+    };
+    let unused = FUND.replace("9999))", "9999), rounded: Option<Int(1..9999)>)");
+    let rounding = unused.replace("merge cents", "merge rounded ?? cents");
+    assert!(is_in_doubt(FUND, &rounding), "a field that counts");
+    assert!(is_in_doubt(FUND, &FUND.replace("9999", "99999")), "a wider range");
+    assert!(!is_in_doubt(&rounding, FUND), "an ordinary edit");
+    assert!(!is_in_doubt(FUND, &unused), "a field that changes nothing");
+    assert!(!is_in_doubt(FUND, &FUND.replace("by id", "by \"{id}/\"")), "the same bytes, counted in another way");
+    assert!(!is_in_doubt(&format!("{FUND}state more at Fund: Flag"), &rounding), "it lacks a state, so it came first");
 }

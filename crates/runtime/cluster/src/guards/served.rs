@@ -12,6 +12,10 @@ use super::Guards;
 
 const SERVED: &str = "served version ";
 const FORGOTTEN: &str = "forgotten version ";
+/// Such a version is listed as if it had been rolled back, since nothing showed that it had not.
+const UNORDERED: &str = "unordered version ";
+const REPLACED: &str = "replaced version ";
+const ROLLED_BACK: &str = "rolled back version ";
 
 /// What the newest version of a build was judged against.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,6 +28,14 @@ pub struct Judgement {
     pub forgotten: Vec<Version>,
     /// Those that a release before 0.6.0, which kept no list, had rolled back.
     pub rolled_back_unlisted: Vec<Version>,
+    /// Pairs of carried versions. The second may have been rolled back to the first, which would then mistake its repeats.
+    #[serde(default)]
+    pub unordered: Vec<(Version, Version)>,
+    /// What the operator says of such a second version: that it served before the first, or after it.
+    #[serde(default)]
+    pub replaced: Vec<Version>,
+    #[serde(default)]
+    pub rolled_back: Vec<Version>,
 }
 
 impl Judgement {
@@ -41,7 +53,34 @@ impl Guards {
         };
         let mut entries = Vec::from_iter(self.names_after(SERVED).filter_map(entry));
         entries.sort();
-        entries.into_iter().collect()
+        let is_replaced = |it| self.says(UNORDERED, it) && self.says(REPLACED, it) && !self.says(ROLLED_BACK, it);
+        entries.into_iter().map(|(version, place)| (version, if is_replaced(version) { 0 } else { place })).collect()
+    }
+
+    fn says(&self, what: &str, version: Version) -> bool {
+        self.0.contains_key(&format!("{what}{version:016x}"))
+    }
+
+    pub(super) fn has_forgotten(&self, version: Version) -> bool {
+        self.says(FORGOTTEN, version)
+    }
+
+    /// Adds a version to the end of the list, where it stays unless an operator says that it was replaced.
+    pub(super) fn list_unordered(&mut self, version: Version) {
+        self.list(version);
+        self.mark(format!("{UNORDERED}{version:016x}"));
+    }
+
+    pub(super) fn take_statements(&mut self, judgement: &Judgement) {
+        for (what, versions) in [(REPLACED, &judgement.replaced), (ROLLED_BACK, &judgement.rolled_back)] {
+            versions.iter().for_each(|version| self.mark(format!("{what}{version:016x}")));
+        }
+    }
+
+    /// Those that are only taken to have served later than this one.
+    pub(super) fn unordered_after(&self, version: Version) -> Vec<Version> {
+        let later = self.served_after(version).into_iter();
+        later.filter(|&it| self.says(UNORDERED, it) && !self.says(ROLLED_BACK, it)).collect()
     }
 
     /// The listed versions, the oldest first.
@@ -90,7 +129,7 @@ impl Guards {
         let of_late = [vec![*replaced], self.served_after(*replaced)].concat();
         let is_settled = |&version: &Version| {
             judgement.forgotten.contains(&version)
-                || self.0.contains_key(&format!("{FORGOTTEN}{version:016x}"))
+                || self.has_forgotten(version)
                 || if of_late.contains(&version) {
                     judgement.follows.contains(&version)
                 } else {

@@ -25,6 +25,8 @@ pub struct Verdict {
     pub closed_requests: Vec<String>,
     /// The versions that have served later than the node's own.
     pub later: Vec<Version>,
+    /// Those of them that are only taken to have, until an operator says.
+    pub unordered: Vec<Version>,
 }
 
 impl BuildTerms {
@@ -75,6 +77,7 @@ impl Serving {
         verdict.closed_requests.sort();
         verdict.closed_requests.dedup();
         verdict.later = guards.served_after(self.terms.version);
+        verdict.unordered = guards.unordered_after(self.terms.version);
         verdict.objection = refusal.or_else(|| self.objection_to_the_next_pass(&guards));
         verdict
     }
@@ -87,9 +90,21 @@ impl Serving {
             guards.objection(own, &self.judgement).map_or(Ok(()), Err)?;
             self.judgement.forgotten.iter().for_each(|&it| guards.forget(it));
         }
+        if listed.is_empty()
+            && let Some(missing) = self.uncarried_rollback(guards)
+        {
+            return Err(format!(
+                "version {missing:016x} was rolled back, and a repeat that only it understands could take effect twice. Give its \
+                 text with `--carry`; or, if that is lost and no client will repeat its requests, give `--forget {missing:016x}`"
+            ));
+        }
+        guards.take_statements(&self.judgement);
         if listed.is_empty() && !is_an_edit {
             guards.list(own);
-            self.rolled_back_before_the_list(guards).into_iter().for_each(|it| guards.list(it));
+            let rolled_back = self.rolled_back_before_the_list(guards);
+            let unordered = self.unordered(guards).into_iter().filter(|it| !rolled_back.contains(it) && *it != newest);
+            unordered.for_each(|it| guards.list_unordered(it));
+            rolled_back.into_iter().for_each(|it| guards.list(it));
         } else if own != newest && !listed.is_empty() && !listed.contains(&own) {
             // It is older than the list, or a restore has forgotten it. Or it is a draft, which nothing has judged.
             let is_older = self.carried.iter().take_while(|&&it| it != own).any(|it| listed.contains(it));
@@ -111,6 +126,27 @@ impl Serving {
         let last = self.carried.iter().filter(|&&it| guards.has_followed(it, own) && !guards.has_followed(own, it));
         let all = recorded.chain(last).chain([&newest]).copied();
         all.filter(|&it| it != own && !guards.had_undone_its_edit(it, own)).collect()
+    }
+
+    /// The versions that may have been rolled back to the one that the node serves, for all that the guards of 0.5.0 say.
+    fn unordered(&self, guards: &Guards) -> Vec<Version> {
+        let own = self.terms.version;
+        let is_earlier =
+            |it| guards.has_followed(own, it) && !guards.has_followed(it, own) || guards.had_undone_its_edit(it, own);
+        self.judgement
+            .unordered
+            .iter()
+            .filter(|&&(served, it)| served == own && !is_earlier(it))
+            .map(|it| it.1)
+            .collect()
+    }
+
+    /// A version that 0.5.0 had rolled back, and whose requests this build cannot tell from others.
+    fn uncarried_rollback(&self, guards: &Guards) -> Option<Version> {
+        let is_settled = |it: &Version| {
+            self.carried.contains(it) || self.judgement.forgotten.contains(it) || guards.has_forgotten(*it)
+        };
+        guards.rolled_back_to(self.terms.version).into_iter().find(|it| !is_settled(it))
     }
 
     /// A node that goes on serving a listed version does no harm, but the rollout of its newest must stop.
@@ -151,4 +187,58 @@ fn what_release_0_5_had_rolled_back_is_listed_whichever_carried_version_is_built
     assert!(later(&[1, 2], &[(2, 1)], &[]).is_empty(), "an edit");
     assert!(later(&[1, 2], &[(1, 2), (2, 1)], &[]).is_empty(), "an edit that was undone");
     assert_eq!(later(&[4, 1, 2, 3], &[(3, 2), (3, 1), (2, 1), (1, 4)], &[2]), [4], "a rollback to an earlier version");
+}
+
+#[cfg(test)]
+fn with_successions(successions: &[(Version, Version)]) -> Memory {
+    let mut memory = Memory::default();
+    successions.iter().for_each(|(old, new)| memory.guards.mark(format!("successor of {old:016x}: {new:016x}")));
+    memory
+}
+
+/// Starts a node that serves the first version.
+#[cfg(test)]
+fn start(memory: &mut Memory, carried: &[Version], judgement: Judgement) -> Verdict {
+    let terms = Terms { version: 1, ..Terms::default() };
+    let serving = Serving { terms, carried: carried.into(), judgement, changes: Vec::new() };
+    serving.state(memory, &Consents::default(), None);
+    serving.verdict(&memory.guards, &Consents::default())
+}
+
+#[test]
+fn a_version_whose_place_no_guard_shows_counts_as_rolled_back_until_an_operator_says() {
+    let said = |replaced: &[Version], rolled_back: &[Version]| Judgement {
+        unordered: vec![(1, 2)],
+        replaced: replaced.into(),
+        rolled_back: rolled_back.into(),
+        ..Judgement::default()
+    };
+    let after = |memory: &mut Memory, judgement| {
+        let verdict = start(memory, &[1, 2], judgement);
+        (verdict.later, verdict.unordered)
+    };
+    // Releases before 0.5.0 left no guards, and after two rollbacks its guards go both ways.
+    for successions in [&[][..], &[(1, 2), (2, 1)]] {
+        let memory = &mut with_successions(successions);
+        assert_eq!(after(memory, said(&[], &[])), (vec![2], vec![2]));
+        assert_eq!(after(memory, Judgement::default()), (vec![2], vec![2]), "the next build");
+        assert_eq!(after(memory, said(&[2], &[])), (vec![], vec![]));
+        assert_eq!(after(memory, said(&[], &[])), (vec![], vec![]), "it is said once");
+        assert_eq!(after(memory, said(&[], &[2])), (vec![2], vec![]), "the safer word counts");
+        assert_eq!(after(&mut with_successions(successions), said(&[2], &[])), (vec![], vec![]));
+    }
+    assert_eq!(after(&mut with_successions(&[(2, 1)]), said(&[], &[])), (vec![], vec![]), "an edit under 0.5.0");
+    assert_eq!(after(&mut with_successions(&[(1, 2)]), said(&[2], &[])), (vec![2], vec![]), "a known rollback");
+}
+
+#[test]
+fn a_build_that_lacks_what_release_0_5_had_rolled_back_is_not_served() {
+    let objection = |successions, forgotten: &[Version]| {
+        let judgement = Judgement { forgotten: forgotten.into(), ..Judgement::default() };
+        start(&mut with_successions(successions), &[1], judgement).objection
+    };
+    assert!(objection(&[(1, 2)], &[]).is_some_and(|it| it.contains("--carry")));
+    assert_eq!(objection(&[(1, 2)], &[2]), None);
+    assert_eq!(objection(&[(2, 1)], &[]), None, "an edit");
+    assert_eq!(objection(&[(1, 2), (2, 3), (3, 1)], &[]), None, "a text that came back");
 }

@@ -87,6 +87,9 @@ pub struct Status {
     /// Why the node's build may not go out, given the versions that the cluster has served. The host fills it in.
     #[serde(default)]
     pub unjudged_build: Option<String>,
+    /// The versions that may have been rolled back before the cluster kept a list, in words. The host fills it in.
+    #[serde(default)]
+    pub unordered_versions: Vec<String>,
     /// How many files of tokens' keys this gateway or front cannot read, or finds no key in.
     #[serde(default)]
     pub unusable_key_sets: u64,
@@ -186,6 +189,7 @@ impl Status {
             ("unpaired_secrets", self.unpaired_secrets.len() as u64),
             ("shortfalls", self.shortfalls.len() as u64),
             ("unjudged_build", self.unjudged_build.is_some().into()),
+            ("unordered_versions", self.unordered_versions.len() as u64),
             ("unusable_key_sets", self.unusable_key_sets),
             ("rules_stopped", self.rules_stopped.into()),
             ("workflows_unexamined", self.workflows_unexamined.into()),

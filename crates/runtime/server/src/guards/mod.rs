@@ -50,6 +50,7 @@ struct State {
     save_at: Option<Time>,
     shortfalls: Vec<Shortfall>,
     objection: Option<String>,
+    unordered: Vec<Version>,
 }
 
 impl State {
@@ -162,7 +163,7 @@ impl Keeper {
         }
         state.save_at = error.map(|_| now + SAVE_AGAIN_AFTER);
 
-        let Verdict { shortfalls, objection, closed_requests, later } =
+        let Verdict { shortfalls, objection, closed_requests, mut later, unordered } =
             self.serving.verdict(&state.memory.guards, &self.consents);
         if let Some(objection) = objection.as_ref().filter(|_| objection != state.objection) {
             tracing::error!("this build cannot go out: {objection}");
@@ -170,17 +171,24 @@ impl Keeper {
         for line in Shortfall::lines(shortfalls.iter().filter(|it| !state.shortfalls.contains(it))) {
             tracing::warn!("keeps to what the cluster has promised: {line}");
         }
+        for line in
+            unordered.iter().filter(|it| state.is_informed && !state.unordered.contains(it)).map(describe_unordered)
+        {
+            tracing::warn!("{line}");
+        }
+        later.extend(self.maybe_later.iter().filter(|_| state.memory.is_empty()));
         let restraints = Restraints {
             durations: state.memory.guards.durations().collect(),
             keeps_everything: !state.is_informed,
             closed_requests,
-            later_versions: if state.memory.is_empty() { self.maybe_later.clone() } else { later },
+            later_versions: later,
         };
         node.restrain(now, restraints);
         if let Some((disk, within)) = disk.zip(node.erased_within()) {
             disk.purge_within(Duration::from_micros(within));
         }
         (state.shortfalls, state.objection) = (shortfalls, objection);
+        state.unordered = if state.is_informed { unordered } else { Vec::new() };
     }
 
     /// A rollback may go back to a shorter lifetime, so that is no fault.
@@ -190,5 +198,13 @@ impl Keeper {
         let (expected, others): (Vec<_>, Vec<_>) = state.shortfalls.iter().partition(is_expected);
         (status.kept_durations, status.shortfalls) = (Shortfall::lines(expected), Shortfall::lines(others));
         status.unjudged_build = state.objection.clone();
+        status.unordered_versions = state.unordered.iter().map(describe_unordered).collect();
     }
+}
+
+fn describe_unordered(version: &Version) -> String {
+    format!(
+        "version {version:016x} may have been rolled back, so requests that only it understands get 503. If it was, build again with \
+         `--rolled-back {version:016x}`. If the served version replaced it, build again with `--replaced {version:016x}`"
+    )
 }

@@ -76,9 +76,22 @@ pub struct Unknown {
     // if no folder, binary or backup has the text. There is no gain to measure. See `journal/served-once.md`.
     #[arg(long, value_name = "VERSION", value_parser = |text: &str| Version::from_str_radix(text, 16))]
     forget: Vec<Version>,
+    /// Say that the served version replaced this one, where `status` asks. No client may repeat a request that only it understands
+    // This ends the refusal of such requests. It is off because they would take effect twice if the version had been rolled back.
+    // Turn it on when `status` asks, and your records agree. There is no gain to measure. See `journal/served-once.md`.
+    #[arg(long, value_name = "VERSION", value_parser = |text: &str| Version::from_str_radix(text, 16))]
+    replaced: Vec<Version>,
+    /// Say that this version was rolled back to the served one, where `status` asks
+    #[arg(long, value_name = "VERSION", value_parser = |text: &str| Version::from_str_radix(text, 16))]
+    rolled_back: Vec<Version>,
 }
 
 impl Unknown {
+    fn add_to(&self, judgement: &mut Judgement) {
+        judgement.forgotten = self.forget.clone();
+        (judgement.replaced, judgement.rolled_back) = (self.replaced.clone(), self.rolled_back.clone());
+    }
+
     fn sources(&self) -> Result<Vec<Source>> {
         let mut paths = Vec::new();
         for path in &self.history {
@@ -111,7 +124,7 @@ impl Earlier {
 
     /// Fails if nodes with these guards would not serve the `present` version.
     pub fn satisfy(&mut self, guards: &Guards, present: &Loaded, unknown: &Unknown) -> Result<()> {
-        self.judgement.forgotten = unknown.forget.clone();
+        unknown.add_to(&mut self.judgement);
         match guards.objection(version_of(present), &self.judgement) {
             Some(objection) => bail!("nothing was changed, because {objection}"),
             None => Ok(()),
@@ -123,6 +136,17 @@ impl Earlier {
 pub fn rolled_back_in(order: &[Version]) -> Vec<Version> {
     let between = |(first, version)| &order[first..order.iter().rposition(|it| it == version).unwrap_or(first)];
     order.iter().enumerate().flat_map(|it| between(it).iter().skip(1)).copied().collect()
+}
+
+/// See [`Judgement::unordered`]. Only the versions with these numbers have no known place.
+pub fn unordered(all: &[&Loaded], unplaced: &[Version]) -> Vec<(Version, Version)> {
+    let all = Vec::from_iter(all.iter().map(|it| (version_of(it), it.to_emit().edition().with_former_versions())));
+    let pairs = all.iter().flat_map(|served| all.iter().map(move |other| (served, other)));
+    let pairs = pairs.filter(|(served, other)| served.0 != other.0 && unplaced.contains(&other.0));
+    pairs
+        .filter(|(served, other)| becalm_edits::order_matters(&served.1, &other.1))
+        .map(|it| (it.0.0, it.1.0))
+        .collect()
 }
 
 /// For a version of which only workflows are left. The guards have its lifetimes and tokens, and [`choose`] judges its repeats.
@@ -218,8 +242,9 @@ pub fn earlier(present: &Loaded, named: &[PathBuf], unknown: &Unknown, dir: &Pat
         earlier.judgement.rolled_back_unlisted.extend(noted_as_rolled_back(folder)?);
     }
     // A restore may carry a version that stays unserved.
-    if !terms.is_bygone {
-        earlier.satisfy(&guards, present, unknown)?;
+    match terms.is_bygone {
+        true => unknown.add_to(&mut earlier.judgement),
+        false => earlier.satisfy(&guards, present, unknown)?,
     }
     if is_assumed {
         sources.save_served()?;

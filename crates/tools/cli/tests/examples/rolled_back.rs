@@ -6,7 +6,7 @@ use std::process::Command;
 use crate::cluster::Cluster;
 use crate::fleet::{Fleet, MACHINES, printed};
 use crate::live_edits::{edited, roll};
-use crate::operations::wait_for;
+use crate::operations::{send, wait_for};
 
 #[test]
 fn the_next_build_still_refuses_what_only_a_rolled_back_version_understood() {
@@ -68,6 +68,30 @@ fn a_build_by_hand_that_forgets_a_rolled_back_version_counts_no_repeat_and_stops
     succeeds(fleet, "upgrade . third --dir another");
     fleet.client(1).ok(&GIFT.replace("/gifts", "/donations"));
     assert_eq!(fleet.client(1).ok("GET /funds/roof"), 105);
+}
+
+#[test]
+fn a_carried_version_that_the_data_does_not_place_has_its_requests_refused_until_the_operator_does() {
+    // A new cluster has no more trace of its versions than one of release 0.4.0.
+    let fleet = &Fleet::plan_named("gifts");
+    fs::write(fleet.path("second"), edited(include_str!("gifts.calm"), &ROUNDING)).unwrap();
+    let said = fleet.ok("build program.calm --carry second --dir built");
+    let second = &said.split("It also carries version ").nth(1).unwrap()[..16];
+    fs::remove_file(fleet.path("bin")).unwrap();
+    std::os::unix::fs::symlink("built/bin", fleet.path("bin")).unwrap();
+    MACHINES.into_iter().for_each(|machine| fleet.start_prepared(machine));
+    fleet.ok("init .");
+    fleet.ok("status . --ready --wait 60");
+    assert_eq!(MACHINES.map(|machine| fleet.client(machine).attempt(GIFT).0), [503; 3]);
+    send(fleet, r#"POST /funds/roof/gifts {"id": "b", "cents": 1}"#);
+    assert!(fleet.fails("status .").contains(&format!("--replaced {second}")));
+
+    fleet.ok(&format!("build program.calm --carry second --replaced {second} --dir stated"));
+    fleet.stop(1);
+    fleet.ok(&format!("start . --machine {} --bin stated/bin --dir m1", fleet.address(1)));
+    fleet.await_health();
+    wait_for(|| (fleet.client(2).attempt(GIFT).0 == 200).then_some(()));
+    assert_eq!(send(fleet, "GET /funds/roof"), 101);
 }
 
 #[test]

@@ -183,7 +183,8 @@ impl Report {
         let mut overdue_copies = Vec::new();
         for (node, status) in answered() {
             overdue_copies.extend(status.overdue_copies.iter().map(|copy| (node.name.clone(), copy.clone())));
-            for words in status.shortfalls.iter().chain(&status.kept_durations).chain(&status.unjudged_build) {
+            let of_versions = status.unjudged_build.iter().chain(&status.unordered_versions);
+            for words in status.shortfalls.iter().chain(&status.kept_durations).chain(of_versions) {
                 kept_promises.entry(words.clone()).or_default().push(node.name.clone());
             }
             for (state, hex, takes_per_s) in status.hot_keys.iter().cloned() {

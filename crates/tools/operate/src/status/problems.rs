@@ -141,6 +141,11 @@ fn describe(name: &str) -> (&'static str, &'static str) {
             "Restart no others, and leave `serve` as it was: gateways give 503 in place of serving it. Run `becalm upgrade`, or \
              build again as the list of promises says.",
         ),
+        "unordered_versions" => (
+            "The data does not show whether an earlier release had rolled a version back",
+            "Requests that only that version understands get 503, since a repeat could take effect twice. Say which it was, as \
+             the list of promises tells you, and restart the nodes with that build.",
+        ),
         "unusable_key_sets" => (
             "The file of a token's keys cannot be read, or has no key",
             "Mend that file; the node's log names the cause. While it is no JSON Web Key Set, the keys from before still work.",
@@ -203,6 +208,7 @@ pub(super) mod tests {
             (Status { unpaired_secrets: vec!["key".into()], ..well() }, "replaces=OLD_KEY"),
             (Status { shortfalls: vec!["less".into()], ..well() }, "promises less"),
             (Status { unjudged_build: Some("why".into()), ..well() }, "Restart no others"),
+            (Status { unordered_versions: vec!["which".into()], ..well() }, "Say which it was"),
             (Status { unusable_key_sets: 1, ..well() }, "Mend that file"),
             (Status { rules_stopped: true, ..well() }, "tries those keys again"),
             (Status { awaiting_version: vec![1, 2], ..well() }, "store-1: 2"),
