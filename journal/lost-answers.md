@@ -26,3 +26,37 @@ A deposed leader and one peer from a snapshot passed for that majority, as `a_de
 ## Cost
 A true answer is lost if it follows from a read, a merge, a fold or a refusal, and the founder had not heard of its commit, or had not stored that before a restart.
 That holds even if only anchors were lost, so the simulator's oracle accepts `lost` from a workflow that a forced recovery has passed over.
+
+## What the replicas know between them
+The rule gave up two kinds of answer that could be known.
+
+| Case | Before | Now |
+| --- | --- | --- |
+| Only anchors were lost, or one disk and two anchors | The last answers were lost, though a majority of the logs had them | Kept |
+| Two disks were lost, and the third replica had restarted | The last answer was lost, however old | Kept, if it was a second old |
+
+**A majority of logs.** The wrong guess above asked whether a majority *had logs*. The right question is whether a majority *has the entry*. An entry that a majority has had during its own term is committed, whether or not its leader heard of that, and it stays so if those disks are later put back from snapshots.
+Heartbeats already carry each log's end and each member's term, so every replica works this out as they come, and no message changes. It must be as they come, because a replica to which a group is delegated has dropped its peers' heartbeats when it founds the group.
+
+| Attack on paper | Outcome |
+| --- | --- |
+| A deposed leader, and a peer from an old snapshot | The peer lacks the entry, or it is truly committed |
+| A later leader copies an old term's entry to a majority, and is overwritten (figure 8 of the Raft paper) | A replica counts only while its own term is the entry's. A member with a former log reports that log's term too |
+| A reverted peer takes the entry from a deposed leader, having voted for another | An unconfirmed member runs no Raft until it has its peers' terms |
+| A peer of another history has the same term and index | Only heartbeats of the same founding count |
+
+What is left is a crash during an election, within the 100 ms in which followers have yet to hear of the last commit.
+
+**The commit index is logged** when no entry has taken it along for a second. Under load that never happens, and an idle group pays one sync.
+At first a slow disk did that too, and `a_checkout_ends_within_ten_seconds_on_slow_disks` failed: with syncs of 0.6 s a second passes between two entries of one checkout, and the extra sync held up the next.
+
+## The audit's two checkouts
+`recovery` had two checkouts with 500 `lost` that had never been answered. The scene kills the other roles, waits 2 s, and kills two replicas. A checkout gives up after 3 s. So when the kills are slow, or the survivor leads and goes on for 0.7 s with no followers, it logs `unavailable` and never hears of the commit.
+
+No system could give that answer. The survivor has the same log, and has had the same messages, as a leader that was cut off while its successor told `out_of_stock`, or paid. The scene's comment, that the third replica lacks nothing, is true, and only the audit can know it.
+So the check was wrong, and [was replaced](test-changes-wrong.md).
+
+| Option | Why not |
+| --- | --- |
+| Keep the answer if the key is still frozen for this workflow | An answer can overtake its release, and the key's shard may have forgotten too |
+| Tell followers of each commit at once | It adds messages to every quiet commit, and only narrows a window that stays open |

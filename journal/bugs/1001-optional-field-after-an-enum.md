@@ -70,3 +70,23 @@ That step would need its own retries, and its own handling of sealed and expired
 
 **Identities** keep the old tags, so two can have the same bytes if the payload and the outer record both declare a `?` field. Such an identity is now an error, of a `once` and of a `by`.
 A text that has served is [spared, and fails `status`](../judging-old-edits.md#texts-with-errors). Its mend is a new request, or a new counter. The test is `no_identity_has_two_fields_that_are_stored_alike`.
+
+## Rules read their targets
+This closes the `Max`. The step turned out to be small, since a rule's target can be neither sealed, limited, expired nor erased, and a read has the same retries as a merge.
+A rule whose value may have other bytes gives, with each key's write, a function from the key's facts to those that are to be sent. That is the code which requests use.
+The node reads the key, applies the function, and merges. A silent shard is passed over during the read just as during the merge. No other rule's code or messages change.
+
+| Option | Why not |
+| --- | --- |
+| Replicas compare the two forms | They know no types, and the bytes do not say which form they have |
+| A rule always sends the former bytes | Those lose to a lesser value that has the high tag |
+| Such a rule waits while its target has old tags | Those are never rewritten, so it would wait for ever |
+
+Two more faults of the kind went with it.
+
+- A rule that ran again, as after a restart, put the present form of an element beside the former one. A further rule that counted the set then counted it twice.
+- A workflow that an earlier release had admitted merged with no read, since its journal might have had none. Now every flow reads. Where a journal has the merge and no read before it, the replay gives that read no facts.
+
+**Tests.** `former_tags.rs` in `emit-tests` has the three cases of rules, and `old_tags.rs` in `protocols` the node's read and the replay.
+
+**What the read cannot see.** An old value that only a minority has, so that it was never acknowledged, may spread after the read, and is then compared by its tag. That needs a merge that the upgrade's stop cut short, and its replica to be away until an equal value with another field is merged. Requests have had the same gap since their read was added.

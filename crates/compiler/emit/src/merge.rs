@@ -85,6 +85,8 @@ impl Emitter<'_> {
         let (watched, target) =
             (self.globals.states[rule.state].clone(), self.globals.states[rule.merge.state].clone());
         let function = self.types.names.claim(&format!("{watched} to {target}"), Case::Snake);
+        let is_retagged = self.program.may_meet_former_tags(&rule.merge);
+        let derive = if is_retagged { quote!(derive_retagged) } else { quote!(derive) };
         let item = self.function_scope(Some(quote!(settings)), |this| {
             let (key, value) = (this.parameter(Input::Variable(rule.key)), this.bind(rule.name, Kind::Place));
             let (bytes, facts, writes) = (this.temporary("key"), this.temporary("facts"), this.temporary("writes"));
@@ -92,7 +94,7 @@ impl Emitter<'_> {
                 (this.temporary("slice"), this.temporary("rounds"), this.temporary("progress"));
             let size = Expr::size_of(rule.merge.expressions());
             let loops = this.clauses(&rule.merge.clauses, size, Some(&rounds), &mut |this| {
-                let write = this.write(&rule.merge, false);
+                let write = this.write(&rule.merge, is_retagged);
                 quote!(#writes.push(#write);)
             });
             quote! {
@@ -109,7 +111,7 @@ impl Emitter<'_> {
                     let #key = Value::from_bytes(#bytes);
                     let #value = #watched.value(#facts);
                     let #progress = becalm_data::Rounds::run(#slice, |#rounds| { #loops Ok(()) });
-                    (#target.derive(#writes), #progress)
+                    (#target.#derive(#writes), #progress)
                 }
             }
         });

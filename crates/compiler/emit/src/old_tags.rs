@@ -10,13 +10,10 @@ use quote::quote;
 use crate::{Emitter, Source};
 
 impl Source<'_> {
-    /// The states whose old values a rule or a request would read without such a field, or beside which a rule would store other bytes.
+    /// The states whose old values a rule or a request would read without such a field.
     pub fn states_misread_with_old_tags(self) -> BTreeSet<StateId> {
-        let (program, mut states) = (self.program, BTreeSet::new());
-        for rule in &program.rules {
-            states.insert(rule.state);
-            states.extend(program.has_had_other_tags(&rule.merge.value.ty).then_some(rule.merge.state));
-        }
+        let program = self.program;
+        let mut states = BTreeSet::from_iter(program.rules.iter().map(|rule| rule.state));
         for step in program.requests.iter().filter(|it| self.must_hide_fields(it)).flat_map(|it| it.flow.all_steps()) {
             if let Op::Read { state, .. } | Op::Close { state, .. } = step.op {
                 states.insert(state);

@@ -3,12 +3,13 @@
 //!
 //! A read shows a field that those formats skipped, unless something may have been stored that follows from its absence. See [`Reader`].
 //!
-//! Replicas know a fact by its bytes. So a merge first reads the key, and sends the former bytes where the present ones
+//! Replicas know a fact by its bytes. So a merge, of a flow or of a rule, first reads the key, and sends the former bytes where the present ones
 //! would pass for a new fact, or sort wrongly against a `Max`. Only a value whose bytes have changed pays for that read.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
-use becalm_node::{Bytes, Cx, Facts, Op, Outcome, StepId, TableId};
+use becalm_node::{Bytes, Cx, Derived, Facts, Op, Outcome, Retag, StepId, TableId};
 
 use crate::flow::perform;
 use crate::optional::Tags;
@@ -73,6 +74,13 @@ struct Found {
     is_sealed: bool,
 }
 
+impl Found {
+    fn among(facts: &Facts, wanted: &BTreeSet<&[u8]>, is_sealed: bool) -> Found {
+        let values = facts.iter().filter(|fact| wanted.contains(fact.0));
+        Found { values: values.map(|(path, value)| (path.to_vec(), value.to_vec())).collect(), is_sealed }
+    }
+}
+
 fn encoded(value: &impl Value, tags: Tags) -> Vec<u8> {
     let mut bytes = Vec::new();
     value.write(tags, &mut bytes);
@@ -126,19 +134,32 @@ impl Retagged {
     }
 }
 
-/// Gives each write in the form that its key needs. The journal of a workflow from before format 26 has no read for that.
+/// Gives what a rule merges into each key, and the way to put that in the form which the key needs.
+pub(crate) fn derive(table: TableId, writes: Vec<Retagged>) -> Vec<Derived> {
+    let mut by_key = BTreeMap::<Bytes, Vec<Retagged>>::new();
+    writes.into_iter().for_each(|it| by_key.entry(it.write.key.clone()).or_default().push(it));
+    let derive = |(key, writes): (Bytes, Vec<Retagged>)| {
+        let facts = Facts::of(writes.iter().map(|it| fact_of(&it.write)));
+        let matters = writes.iter().any(|it| it.former.is_some());
+        let retag = move |stored: &Facts| {
+            let found = Found::among(stored, &writes.iter().filter_map(Retagged::deciding_path).collect(), false);
+            let chosen = |it: &Retagged| it.former_fact(&found).unwrap_or_else(|| it.write.facts.clone());
+            Facts::of(Vec::from_iter(writes.iter().map(chosen)).iter().flat_map(Facts::iter))
+        };
+        Derived { table, key, facts, retag: matters.then(|| Rc::new(retag) as Retag) }
+    };
+    by_key.into_iter().map(derive).collect()
+}
+
+/// Gives each write in the form that its key needs. A read gives no facts at all if the merge is in a journal that lacks it.
 pub(crate) async fn choose(cx: &Cx, step: StepId, table: TableId, writes: Vec<Retagged>) -> Vec<Write> {
     let mut wanted = BTreeMap::<&Bytes, BTreeSet<&[u8]>>::new();
-    for (key, path) in
-        writes.iter().filter(|_| cx.reads_old_tags()).filter_map(|it| Some((&it.write.key, it.deciding_path()?)))
-    {
+    for (key, path) in writes.iter().filter_map(|it| Some((&it.write.key, it.deciding_path()?))) {
         wanted.entry(key).or_default().insert(path);
     }
     let mut found = BTreeMap::new();
     let mut note = |key: &Bytes, facts: &Facts, is_sealed| {
-        let values = facts.iter().filter(|fact| wanted[key].contains(fact.0));
-        let values = values.map(|(path, value)| (path.to_vec(), value.to_vec())).collect();
-        found.insert(key.clone(), Found { values, is_sealed });
+        found.insert(key.clone(), Found::among(facts, &wanted[key], is_sealed));
     };
     let keys = Vec::from_iter(wanted.keys().map(|&key| key.clone()));
     let mut unread = Vec::from_iter((!keys.is_empty()).then_some(&keys[..]));

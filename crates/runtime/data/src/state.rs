@@ -99,7 +99,12 @@ impl<K: Value, V: Value> Lattice<K, V> {
 
     /// What a rule merges into this state.
     pub fn derive(&self, writes: Vec<Write>) -> Vec<Derived> {
-        by_key(writes).into_iter().map(|(key, facts)| Derived { table: self.table, key, facts }).collect()
+        by_key(writes).into_iter().map(|(key, facts)| Derived { table: self.table, key, facts, retag: None }).collect()
+    }
+
+    /// The same, for values that formats 20 and 21 may have stored as other bytes.
+    pub fn derive_retagged(&self, writes: Vec<Retagged>) -> Vec<Derived> {
+        former_tags::derive(self.table, writes)
     }
 
     pub async fn read(&self, cx: &Cx, step: StepId, key: &K, may_give_up: bool) -> Read<V> {

@@ -132,5 +132,5 @@ fn only_a_rule_or_a_request_that_stores_what_it_reads_misreads_old_tags() {
     assert_eq!(misread("|> merge it.note into notes[shop] for it in all |> reply {}"), "paid");
     assert_eq!(misread("|> reply {}  watch paid[shop] as all |> merge it.note into notes[shop] for it in all"), "paid");
     let into_a_max = "watch notes[shop] as all |> merge { method: cash, note } into best[shop] for note in all";
-    assert_eq!(misread(&format!("|> reply {{}}  {into_a_max}")), "best");
+    assert_eq!(misread(&format!("|> reply {{}}  {into_a_max}")), "");
 }

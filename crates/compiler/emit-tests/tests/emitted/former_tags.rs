@@ -2,7 +2,7 @@
 
 use becalm_data::Value;
 use becalm_interpret::HttpRequest;
-use becalm_node::{Bytes, Facts, Op, Part};
+use becalm_node::{Bytes, Facts, Part, RULE_BUDGET, RuleSlice};
 use serde_json::{Value as Json, json};
 
 use crate::twins;
@@ -89,14 +89,58 @@ fn a_field_with_the_former_tag_is_shown() {
 }
 
 #[test]
-fn a_workflow_of_an_earlier_release_reads_and_merges_as_it_did() {
+fn a_workflow_of_an_earlier_release_reads_as_it_did_and_its_greater_value_wins() {
     let mut twins = with_an_old_basket();
     twins.emitted.workflows_read_old_tags = false;
     assert_eq!(send(&mut twins, "POST", "/list-once", json!({})), json!([{ "method": { "card": { "last4": 1 } } }]));
-    twins.emitted.performed.clear();
+    let stored = Facts::one(&[], &[&with_short_tag(1)[..], &5.to_bytes()].concat());
+    twins.emitted.facts.insert(place(&twins, "latest", 0), stored);
     let payment = json!({ "method": { "card": { "last4": 1 } }, "note": "n" });
     send(&mut twins, "POST", "/put-once", json!({ "payment": payment, "version": 7 }));
-    assert!(matches!(twins.emitted.performed[..], [(_, Op::Once { .. }), (_, Op::Merge { .. })]));
+    assert_eq!(send(&mut twins, "GET", "/get", json!({})), json!([7]), "the lesser value stays");
+}
+
+/// Merges what the rules derive from these notes, as a node would.
+fn run_rules(twins: &mut Twins, notes: &[&str]) {
+    let Part::Role { rules, .. } = becalm_emit_tests::former_tags::ROLES[0].part else { unreachable!() };
+    let (table, key) = place(twins, "notes", 0);
+    let elements = Vec::from_iter(notes.iter().map(|&note| becalm_data::Text::from(note).to_bytes()));
+    let facts = Facts::of(elements.iter().map(|it| (&it[..], &[][..])));
+    let slice = RuleSlice { from: &[], work: RULE_BUDGET, budget: RULE_BUDGET };
+    for write in rules.iter().filter(|it| it.table == table).flat_map(|it| (it.derive)(&[], &key, &facts, slice).0) {
+        let stored = twins.emitted.facts.entry((write.table, write.key)).or_default();
+        stored.merge(&write.retag.map_or(write.facts, |retag| retag(stored)));
+    }
+}
+
+#[test]
+fn a_rules_value_beats_a_maximum_with_the_former_tag_only_if_it_is_greater() {
+    let mut twins = twins!(former_tags);
+    twins.emitted.facts.insert(place(&twins, "last_gift", 0), Facts::one(&[], &with_short_tag(0)));
+    for (notes, best) in [(&["a"][..], "n"), (&["a", "x", "o"], "x"), (&["p"], "x")] {
+        run_rules(&mut twins, notes);
+        assert_eq!(send(&mut twins, "GET", "/gift", json!({}))[0]["note"], best);
+    }
+}
+
+#[test]
+fn a_rules_greater_value_does_not_lose_to_the_former_tag() {
+    let mut twins = twins!(former_tags);
+    let stored = Facts::one(&[], &[&with_short_tag(1)[..], &5.to_bytes()].concat());
+    twins.emitted.facts.insert(place(&twins, "latest", 0), stored);
+    for (note, best) in [("a", 5), ("n", 7)] {
+        run_rules(&mut twins, &[note]);
+        assert_eq!(send(&mut twins, "GET", "/get", json!({})), json!([best]));
+    }
+}
+
+#[test]
+fn a_rule_does_not_derive_an_element_again_that_has_the_former_tag() {
+    let mut twins = twins!(former_tags);
+    let key = place(&twins, "gifts", 0);
+    twins.emitted.facts.insert(key.clone(), Facts::one(&with_short_tag(0), &[]));
+    run_rules(&mut twins, &["n", "x"]);
+    assert_eq!(twins.emitted.facts[&key].len(), 2);
 }
 
 #[test]

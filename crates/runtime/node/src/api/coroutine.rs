@@ -115,7 +115,7 @@ impl Cx {
         self.0.budget.get()
     }
 
-    /// This is false for a workflow that was admitted before format 26, which must read and merge as it did then.
+    /// This is false for a workflow that was admitted before format 26, which must read as it did then.
     pub fn reads_old_tags(&self) -> bool {
         self.0.reads_old_tags.get()
     }

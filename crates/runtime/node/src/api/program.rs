@@ -284,12 +284,17 @@ pub struct Routed {
     pub durable: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Derived {
     pub table: TableId,
     pub key: Bytes,
     pub facts: Facts,
+    /// This is set if formats 20 and 21 stored some of the facts as other bytes. The key is then read first.
+    pub retag: Option<Retag>,
 }
+
+/// Given the facts that a key has, gives those that are to be merged into it.
+pub type Retag = std::rc::Rc<dyn Fn(&Facts) -> Facts>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Request<'a> {

@@ -9,7 +9,7 @@ use crate::env::Env;
 use crate::incarnation::Lifecycle;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::{Disk, GroupRecord, Record};
-use crate::wire::{RaftEntry, RaftHardState, SnapshotMeta};
+use crate::wire::{LogEnd, RaftEntry, RaftHardState, SnapshotMeta};
 use crate::{FoundingKind, Term};
 
 /// How many terms a founder skips. Operation ids and fencing tokens follow from the term, and a lost leader's last
@@ -20,8 +20,16 @@ const TERMS_SKIPPED: u64 = 1 << 10;
 impl Group {
     /// Commits all of this member's log, if it has one, and then entries that leave it as the only voter. Its peers are
     /// added as they begin their new incarnations, and get the state as a snapshot. Unless the shard is new, the group
-    /// records that it may have forgotten something, even if no log is left to show that.
-    pub fn found(env: &mut Env, disk: &mut Disk, lifecycle: &Lifecycle, index: u8, mut saved: Saved) -> Group {
+    /// records that it may have forgotten something, even if no log is left to show that. The shard's heartbeats have shown
+    /// the entry `committed` to be so.
+    pub fn found(
+        env: &mut Env,
+        disk: &mut Disk,
+        lifecycle: &Lifecycle,
+        index: u8,
+        mut saved: Saved,
+        committed: LogEnd,
+    ) -> Group {
         let former_term = saved.former.as_ref().map_or(0, |former| former.log.hard_state.term);
         let term = saved.log.hard_state.term.max(former_term).max(lifecycle.identity.highest_term.0) + TERMS_SKIPPED;
         let had_a_log = saved.has_log();
@@ -31,7 +39,7 @@ impl Group {
         // A restore promises every answer that was told before its backup.
         let lost_answers = match lifecycle.identity.founding.kind == FoundingKind::Restore {
             true => Vec::new(),
-            false => super::lost_answers::replacements(disk, saved.former.as_deref().unwrap_or(&saved)),
+            false => super::lost_answers::replacements(disk, saved.former.as_deref().unwrap_or(&saved), committed),
         };
         let mut log = |saved: &mut Saved, record: GroupRecord| {
             disk.log(&Record::Group(index, record.clone()));

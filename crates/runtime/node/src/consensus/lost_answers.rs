@@ -1,6 +1,6 @@
 //! The answers that a forced recovery replaces with 500 `lost`.
 //!
-//! The founder commits all of its log. Past its commit index, that may be a deposed leader's, whose successor has told the client
+//! The founder commits all of its log. Past what it knows to be committed, that may be a deposed leader's, whose successor has told the client
 //! something else. So an answer there is kept only if any leader would have given it: all that it follows from is known to be
 //! committed, or comes out the same each time.
 
@@ -12,8 +12,8 @@ use crate::bytes::{decode, decode_all, encode, put};
 use crate::sim_hooks::covered;
 use crate::storage::Disk;
 use crate::storage::key::Key;
-use crate::wire::RaftEntry;
-use crate::{Op, Outcome, Reply, Verdict, WorkflowId};
+use crate::wire::{LogEnd, RaftEntry};
+use crate::{Op, Outcome, Reply, Term, Verdict, WorkflowId};
 
 /// What another leader may have seen otherwise.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,11 +92,13 @@ impl Course {
     }
 }
 
-/// The encoded changes that replace each such answer.
-pub(super) fn replacements(disk: &Disk, saved: &Saved) -> Vec<u8> {
+/// The encoded changes that replace each such answer. The entry `committed` is so, if the log has it.
+pub(super) fn replacements(disk: &Disk, saved: &Saved, committed: LogEnd) -> Vec<u8> {
+    let is_in_the_log = saved.log.unapplied().any(|it| (Term(it.term), it.index) == committed);
+    let commit = saved.log.hard_state.commit.max(if is_in_the_log { committed.1 } else { 0 });
     let (mut courses, mut written) = (BTreeMap::<WorkflowId, Course>::new(), BTreeMap::new());
     for entry in saved.log.unapplied().map(RaftEntry::of).filter(|it| !it.membership) {
-        let is_committed = entry.index <= saved.log.hard_state.commit;
+        let is_committed = entry.index <= commit;
         for change in decode_all(entry.data) {
             match change {
                 Change::Journal(id, entries) => {

@@ -90,6 +90,11 @@ impl Group {
         (Term(term), index)
     }
 
+    /// The latest term that this member has been in, with its present log or its former one.
+    pub fn highest_term(&self) -> Term {
+        self.term().max(Term(self.former.as_ref().map_or(0, |former| former.log.hard_state.term)))
+    }
+
     /// How this member ranks as the group's founder. That is [`Group::furthest_log_end`], unless it has no log. It is then
     /// the length of its kept copy of a snapshot, in term 0, which is less than any log and more than a blank disk.
     pub fn rank_as_founder(&self) -> LogEnd {

@@ -12,6 +12,7 @@
 //!
 //! `journal/starting.md` has the rules in full.
 
+mod committed;
 mod confirmation;
 mod exposure;
 mod founding;
@@ -34,7 +35,7 @@ use crate::last_seen::{LastSeen, LogProgress};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::{Disk, Identity, Record, Stage};
 use crate::stored::record::Rollback;
-use crate::wire::{Founding, Header, MAX_REPLICAS};
+use crate::wire::{Founding, Header, LogEnd, MAX_REPLICAS, PerGroup};
 use crate::{Anchor, FoundingKind, Incarnation, NodeId, Position, SECOND, Shard, Term, Time};
 
 pub struct Lifecycle {
@@ -67,6 +68,8 @@ pub struct Lifecycle {
     /// Each peer's last heartbeat, by replica index.
     heard: [Heard; MAX_REPLICAS],
     heartbeat_at: Time,
+    /// See [`committed`].
+    committed: PerGroup<LogEnd>,
     /// The nonce under which this replica asks its peers to stop, while it is about to found the shard.
     intent: Option<u64>,
     /// The nonce of the last request to stop that this replica has obeyed.
@@ -119,6 +122,7 @@ impl Lifecycle {
             witnesses: Witnesses::new(env, boot.0),
             heard: Default::default(),
             heartbeat_at: env.now,
+            committed: Default::default(),
             intent: None,
             last_obeyed: None,
             intended_kind: FoundingKind::Forced,

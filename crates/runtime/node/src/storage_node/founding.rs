@@ -59,6 +59,7 @@ impl StorageNode {
         }
         self.lifecycle.resume_if_a_peer_has(env, &mut self.disk, heartbeat);
         let progress = self.group_progress();
+        self.lifecycle.note_committed(&progress);
         self.lifecycle.review_intent(env.now, || progress);
         if self.lifecycle.stop_if_asked(env, &mut self.disk, peer, &progress) {
             covered("stopped for a founding");
@@ -87,10 +88,10 @@ impl StorageNode {
         self.catch_up = None;
         self.replica.frozen.mute_all();
         self.replica.reservations.cancel_promotions(env, caller);
-        let delegated = self.lifecycle.identity.delegated;
+        let (delegated, committed) = (self.lifecycle.identity.delegated, self.lifecycle.take_committed());
         self.restart_members(env, |this, env, index, saved| match delegated[usize::from(index)] {
             Some(_) => Group::start(env, &this.lifecycle, index, saved),
-            None => Group::found(env, &mut this.disk, &this.lifecycle, index, saved),
+            None => Group::found(env, &mut this.disk, &this.lifecycle, index, saved, committed[usize::from(index)]),
         });
         for member in &self.members {
             caller.cancel_for_leader(env, &member.group.partitions);
@@ -106,8 +107,9 @@ impl StorageNode {
         }
         self.lifecycle.begin(env, &mut self.disk, founding);
         self.catch_up = Some(CatchUp::default());
+        let committed = self.lifecycle.take_committed();
         self.restart_members(env, |this, env, index, saved| match delegated[usize::from(index)] {
-            Some(_) => Group::found(env, &mut this.disk, &this.lifecycle, index, saved),
+            Some(_) => Group::found(env, &mut this.disk, &this.lifecycle, index, saved, committed[usize::from(index)]),
             None => this.empty_member(env, index, saved),
         });
     }

@@ -46,7 +46,7 @@ pub enum JournalEntry {
     /// How many times the ordinary budget the workflow has, whichever program runs it. This comes with its admission or, if
     /// that was before format 26, with the next entry that it logs.
     Budget(u8),
-    /// The workflow sees the `?` fields that formats 20 and 21 hid, and reads a key that may have some before it merges into it.
+    /// The workflow sees the `?` fields that formats 20 and 21 hid.
     /// This comes with every admission from format 26 on.
     ReadsOldTags,
     /// A forced recovery has committed the pending early answer, in whose place another leader may have told another.

@@ -50,7 +50,12 @@ fn join(_: &Settings, _: &[u8], facts: &Facts, _: RuleSlice) -> (Vec<Derived>, R
     let starting = |letter| facts.iter().map(|fact| fact.0).filter(move |path| path[0] == letter);
     let pairs = starting(b'a').map(|a| {
         let marked = Vec::from_iter(starting(b'b').map(|b| [b"x", b].concat()));
-        Derived { table: 0, key: a.into(), facts: Facts::of(marked.iter().map(|path| (&path[..], &b""[..]))) }
+        Derived {
+            table: 0,
+            key: a.into(),
+            facts: Facts::of(marked.iter().map(|path| (&path[..], &b""[..]))),
+            retag: None,
+        }
     });
     (pairs.filter(|derived| !derived.facts.is_empty()).collect(), RuleProgress::default())
 }

@@ -84,7 +84,7 @@ fn an_answer_that_is_known_to_be_committed_is_kept() {
 }
 
 #[test]
-fn a_shard_that_has_lost_only_its_anchors_gives_no_second_answer() {
+fn a_shard_that_has_lost_only_its_anchors_keeps_every_answer() {
     let mut cluster = running(&AT_THE_END);
     assert_eq!(["buy k 1", "add k b", "buy k 2"].map(|it| cluster.ask(it)), ["open a", "Done", "open ab"]);
     assert_eq!(cluster.ask("add k c"), "Done");
@@ -92,5 +92,34 @@ fn a_shard_that_has_lost_only_its_anchors_gives_no_second_answer() {
     FLOWS.into_iter().for_each(|node| cluster.start(node));
     cluster.wait(5 * SECOND);
     cluster.found(FLOWS[0]);
-    assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["open a", "500"]);
+    assert_eq!(["buy k 1", "buy k 2"].map(|it| cluster.ask(it)), ["open a", "open ab"]);
+}
+
+#[test]
+fn the_last_answer_is_kept_if_any_two_replicas_still_have_it() {
+    for (program, blank) in [&AT_THE_END, &EARLY].into_iter().flat_map(|it| FLOWS.map(|node| (it, node))) {
+        let mut cluster = running(program);
+        assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["open a", "Done"]);
+        FLOWS.into_iter().for_each(|node| _ = cluster.anchors.remove(&node));
+        cluster.put_data(blank, Data::default());
+        FLOWS.into_iter().for_each(|node| cluster.start(node));
+        cluster.wait(5 * SECOND);
+        let founder = FLOWS.into_iter().find(|&node| cluster.status(node).needs_founding).unwrap();
+        cluster.found(founder);
+        assert_eq!(cluster.ask("buy k 1"), "open a");
+    }
+}
+
+#[test]
+fn a_lone_survivor_that_has_restarted_keeps_an_answer_that_no_entry_has_followed() {
+    for survivor in FLOWS {
+        let mut cluster = running(&AT_THE_END);
+        assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["open a", "Done"]);
+        cluster.wait(2 * SECOND);
+        FLOWS.into_iter().for_each(|node| cluster.kill(node));
+        FLOWS.into_iter().filter(|&node| node != survivor).for_each(|node| cluster.restart_with(node, Data::default()));
+        cluster.start(survivor);
+        cluster.found(survivor);
+        assert_eq!(cluster.ask("buy k 1"), "open a");
+    }
 }

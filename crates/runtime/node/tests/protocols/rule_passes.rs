@@ -49,7 +49,12 @@ fn pair(_: &Settings, _: &[u8], facts: &Facts, slice: RuleSlice) -> (Vec<Derived
     let write = |pairs: &[[&[u8]; 2]]| {
         let marked = Vec::from_iter(pairs.iter().map(|pair| [b"x", pair[1]].concat()));
         let key = if HAS_ONE_TARGET.get() { b"b" } else { pairs[0][0] };
-        Derived { table: 0, key: key.into(), facts: Facts::of(marked.iter().map(|path| (&path[..], &b""[..]))) }
+        Derived {
+            table: 0,
+            key: key.into(),
+            facts: Facts::of(marked.iter().map(|path| (&path[..], &b""[..]))),
+            retag: None,
+        }
     };
     let errors = run.extract_if(.., |pair| *pair == [b"azero"; 2]).count() as u64;
     let cost = run.len() * 1024 + skipped.len() * slice.budget;

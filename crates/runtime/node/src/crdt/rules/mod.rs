@@ -33,7 +33,7 @@ use crate::flow_control::Holder;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::{Space, split};
 use crate::storage::{Disk, Meta};
-use crate::{Bytes, Derived, Facts, FactsRef, Rule, RuleInput, Time};
+use crate::{Bytes, Derived, Facts, FactsRef, Outcome, Rule, RuleInput, Time};
 use delta::{Delta, ENTRY_BYTES};
 use run::{Effort, Run, write_bytes};
 use spilled::SpilledKeys;
@@ -323,7 +323,7 @@ impl RuleEvaluator {
             return work;
         }
         covered("rule fired");
-        let cause = Derived { table, key: name.into(), facts: job.only_new_facts.take().unwrap_or(cause) };
+        let cause = Derived { table, key: name.into(), facts: job.only_new_facts.take().unwrap_or(cause), retag: None };
         let consequences = by_target(consequences);
         let bytes = consequences.iter().chain([&cause]).map(write_bytes).sum();
         let number = self.targets.next_number();
@@ -366,12 +366,12 @@ impl RuleEvaluator {
     }
 
     /// Notes that a pass's cause has been saved, or that a target has answered.
-    pub fn saved(&mut self, env: &mut Env, disk: &Disk, number: Number) {
+    pub fn answered(&mut self, env: &mut Env, disk: &Disk, caller: &mut Caller, number: Number, outcome: Outcome) {
         if let Some(pass) = self.in_flight.get_mut(&number) {
             pass.rpc = None;
             return self.ready.push_back(number);
         }
-        match self.targets.answered(env.now, number) {
+        match self.targets.answered(env, caller, number, outcome) {
             Some(News::Saved(pass)) => self.end_write(pass),
             Some(News::Revived) => self.owing.begin_lap(disk.keys),
             None => {}
@@ -458,11 +458,12 @@ fn listing_bytes(key: &[u8]) -> usize {
     2 * key.len() + ENTRY_BYTES
 }
 
-/// Makes one write of all that goes to the same key.
-fn by_target(consequences: Vec<Derived>) -> Vec<Derived> {
+/// Makes one write of all that goes to the same key, but for those that must read it first.
+fn by_target(mut consequences: Vec<Derived>) -> Vec<Derived> {
     let mut targets = BTreeMap::<_, Facts>::new();
-    for Derived { table, key, facts } in consequences {
+    for Derived { table, key, facts, .. } in consequences.extract_if(.., |it| it.retag.is_none()) {
         targets.entry((table, key)).or_default().merge(&facts);
     }
-    targets.into_iter().map(|((table, key), facts)| Derived { table, key, facts }).collect()
+    consequences.extend(targets.into_iter().map(|((table, key), facts)| Derived { table, key, facts, retag: None }));
+    consequences
 }

@@ -176,7 +176,9 @@ fn report_errors(env: &mut Env, rule: &Rule, errors: u64) {
 }
 
 pub fn write_bytes(write: &Derived) -> usize {
-    write.key.len() + write.facts.view().bytes().len() + WRITE_BYTES
+    // A write that is to be retagged also has each fact in both of its forms.
+    let copies = if write.retag.is_some() { 3 } else { 1 };
+    write.key.len() + copies * write.facts.view().bytes().len() + WRITE_BYTES
 }
 
 fn union(all: impl Iterator<Item = Facts>) -> Facts {

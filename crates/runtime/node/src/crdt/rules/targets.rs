@@ -2,13 +2,15 @@
 //!
 //! A shard that completes no write is sent a *probe*, which is an empty merge. If that is not answered either, the shard
 //! is *silent* until it is. Writes to it are then given up, and the evaluator notes which keys owe it something.
+//!
+//! A write whose bytes depend on what its key has goes by itself, and begins with a read. See [`Derived::retag`].
 
 use std::collections::BTreeMap;
 
 use crate::caller::{Caller, Owner, RpcId, Work};
 use crate::env::Env;
 use crate::sim_hooks::covered;
-use crate::{Bytes, Derived, Facts, MILLISECOND, Micros, SECOND, Shard, TableId, Time};
+use crate::{Bytes, Derived, Facts, MILLISECOND, Micros, Op, Outcome, SECOND, Shard, TableId, Time};
 
 const PROBE_AFTER: Micros = SECOND;
 const LEAST_PATIENCE: Micros = 2 * SECOND;
@@ -29,8 +31,8 @@ pub struct Targets {
 
 #[derive(Default)]
 struct Target {
-    /// The writes in flight, each with its pass.
-    writes: BTreeMap<Number, (Number, RpcId)>,
+    /// The writes in flight.
+    writes: BTreeMap<Number, Write>,
     /// When it last answered or was probed, or was sent a write with nothing else in flight.
     since: Time,
     /// How long its last answer took. A shard that is only slow must not be given up on each time that a job starts again.
@@ -39,6 +41,13 @@ struct Target {
     key: (TableId, Bytes),
     has_probe: bool,
     is_silent: bool,
+}
+
+struct Write {
+    pass: Number,
+    rpc: RpcId,
+    /// What is to be merged, while its key is being read.
+    unread: Option<Derived>,
 }
 
 pub enum News {
@@ -54,33 +63,56 @@ impl Targets {
         self.last_number
     }
 
-    /// Begins one write to each shard that is not silent. Returns how many it began, and whether it left any out.
+    /// Begins the writes to each shard that is not silent. Returns how many it began, and whether it left any out.
     pub fn send(&mut self, env: &mut Env, caller: &mut Caller, pass: Number, all: Vec<Derived>) -> (usize, bool) {
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         all.into_iter().for_each(|it| by_shard.entry(env.shard_of(it.table, &it.key)).or_default().push(it));
         let shards = by_shard.len();
         by_shard.retain(|shard, _| !self.shards.get(shard).is_some_and(|target| target.is_silent));
-        let begun = by_shard.len();
-        for (shard, writes) in by_shard {
-            let number = self.next_number();
+        let (left_some_out, before) = (by_shard.len() < shards, self.in_flight.len());
+        for (shard, mut writes) in by_shard {
             let target = self.shards.entry(shard).or_default();
             if target.writes.is_empty() && !target.has_probe {
                 (target.since, target.key) = (env.now, (writes[0].table, writes[0].key.clone()));
             }
-            let rpc = caller.begin(env, Owner::Rule(number), Work::merge(env, writes, false));
-            target.writes.insert(number, (pass, rpc));
-            self.in_flight.insert(number, (shard, env.now));
+            for write in writes.extract_if(.., |it| it.retag.is_some()) {
+                let read = Op::Read { table: write.table, keys: vec![write.key.clone()], may_give_up: false };
+                self.begin(env, caller, (shard, pass), Work::of(env, 0, read, None), Some(write));
+            }
+            if !writes.is_empty() {
+                self.begin(env, caller, (shard, pass), Work::merge(env, writes, false), None);
+            }
         }
-        (begun, begun < shards)
+        (self.in_flight.len() - before, left_some_out)
     }
 
-    /// Notes that a write or a probe has been answered.
-    pub fn answered(&mut self, now: Time, number: Number) -> Option<News> {
+    fn begin(
+        &mut self,
+        env: &mut Env,
+        caller: &mut Caller,
+        (shard, pass): (Shard, Number),
+        work: Work,
+        unread: Option<Derived>,
+    ) {
+        let number = self.next_number();
+        let rpc = caller.begin(env, Owner::Rule(number), work);
+        self.shards.entry(shard).or_default().writes.insert(number, Write { pass, rpc, unread });
+        self.in_flight.insert(number, (shard, env.now));
+    }
+
+    /// Notes that a write, the read before it, or a probe has been answered.
+    pub fn answered(&mut self, env: &mut Env, caller: &mut Caller, number: Number, outcome: Outcome) -> Option<News> {
         let (shard, began) = self.in_flight.remove(&number)?;
         let target = self.shards.get_mut(&shard).expect("it was sent something");
-        (target.since, target.took) = (now, now - began);
-        if let Some((pass, _)) = target.writes.remove(&number) {
-            return Some(News::Saved(pass));
+        (target.since, target.took) = (env.now, env.now - began);
+        if let Some(Write { pass, unread, .. }) = target.writes.remove(&number) {
+            let Some(mut write) = unread else { return Some(News::Saved(pass)) };
+            // Any other outcome says that the key takes no facts, which the merge will find too.
+            if let (Some(retag), Outcome::Facts(stored)) = (write.retag.take(), outcome) {
+                write.facts = retag(&stored[0]);
+            }
+            self.begin(env, caller, (shard, pass), Work::merge(env, [write], false), None);
+            return None;
         }
         target.has_probe = false;
         std::mem::take(&mut target.is_silent).then_some(News::Revived)
@@ -116,7 +148,7 @@ impl Targets {
 
 impl Target {
     fn probe(&mut self, env: &mut Env, caller: &mut Caller, number: Number) {
-        let nothing = Derived { table: self.key.0, key: self.key.1.clone(), facts: Facts::default() };
+        let nothing = Derived { table: self.key.0, key: self.key.1.clone(), facts: Facts::default(), retag: None };
         caller.begin(env, Owner::Rule(number), Work::merge(env, [nothing], false));
         (self.has_probe, self.since) = (true, env.now);
     }
@@ -128,7 +160,7 @@ impl Target {
         caller: &mut Caller,
         in_flight: &mut BTreeMap<Number, (Shard, Time)>,
     ) -> Vec<Number> {
-        let cancel = |(number, (pass, rpc))| {
+        let cancel = |(number, Write { pass, rpc, .. })| {
             caller.cancel(env, rpc);
             in_flight.remove(&number);
             pass
