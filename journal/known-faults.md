@@ -293,7 +293,7 @@ A wrong answer is a limit only if no system could do better, and the product say
 | [1600](bugs/1600-recovery-reopens-an-expired-key.md) | Yes | What is left needs the deciding group to be lost too, or an expiry of format 25. No remaining disk knows of it, and the shard is held. |
 | [1001](bugs/1001-optional-field-after-an-enum.md), a field that reads as the payload's | Yes | Two values have the same bytes. No key can be named, though the type could be. |
 | 1001, rules, and requests that merge what they read | The argument does, **but it is not loud** | They still drop the field, and a repeat cannot be told from a new request. On machines nothing says so until somebody runs `old-tags`. Have `status` fail, as it does for 1211. [**Done.**](old-data.md#status-and-old-tags) |
-| 1001, a rule's value in a `Max` | **No** | That a rule does not read its target is a choice. Requests and workflows now read it first, and a rule could. It is still open, though `status` now fails. |
+| 1001, a rule's value in a `Max` | **No** | That a rule does not read its target is a choice. Requests and workflows now read it first, and a rule could. It is still open, though `status` now fails. [**Done.**](bugs/1001-optional-field-after-an-enum.md#rules-read-their-targets) |
 | [1902](bugs/1902-old-recovery-is-not-held.md) | The argument does, **but it is not loud** | Both notices are lines at the level `info` in a replica's log, and one is given only once. Have `status` fail until the operator holds the shard, or says that it was reconciled. **Done.** |
 | [433](bugs/433-new-disk-forgets-a-bare-secrets-address.md), in a new cluster | Yes | A wrong pair looks like a right one. The notice is at the level `info`, and should be a warning. **Done.** |
 | 433, in a recovered shard of which nothing is left | **No** | It is not like a new one: its founding says that it was forced, and it is held. `resume` could refuse a bare key that the shard has taken on trust. **Done.** |
