@@ -498,4 +498,5 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 2030 | [A change of release forgot a rollback, and a repeat counted twice](2030-new-release-forgets-a-rollback.md) | Fixed, but for one limit |
 | 2040 | [A running transfer is confirmed although its credit was forgotten](2040-running-transfer-loses-its-credit.md) | Fixed |
 | 2100 | [A disk that stalled now and then put a split off for minutes](2100-stalls-put-off-a-split.md) | Fixed |
+| 2101 | [One slow sync failed a forced recovery, or the first start of a restore](2101-slow-sync-fails-a-recovery.md) | Fixed |
 | | [A reconciliation took any well-formed key on trust](reconcile-takes-any-key.md) | Fixed |

@@ -170,8 +170,12 @@ impl Recovery<'_> {
                 has_told || !shard.iter().any(|&id| survey.says(id, |it| it.disk_unconfirmed)),
                 "the shard of `{name}` may have lost nothing, and need only `becalm trust-disk`. `becalm status` says more"
             );
+            // Replicas name a founder only while they hear each other, and their heartbeats wait for their disks.
+            let lack_data = shard.iter().filter(|&&id| survey.says(id, |it| it.data_missing)).count();
+            let is_about_to =
+                2 * lack_data > shard.len() && shard.iter().all(|&id| survey.says(id, |it| !it.another_history));
             ensure!(
-                has_told,
+                has_told || is_about_to,
                 "`{name}` is not in a shard that has stalled. Every replica of that shard must be running, and no \
                  majority of them may have its data"
             );

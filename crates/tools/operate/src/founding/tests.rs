@@ -56,3 +56,16 @@ fn a_forced_recovery_overwrites_only_the_partial_copies_that_are_named() {
     }
     assert_eq!(next_step(&mut of_the_first(&[1, 2]), statuses()).unwrap(), Step::Tell(0));
 }
+
+#[test]
+fn a_forced_recovery_waits_while_replicas_that_lack_their_data_do_not_hear_each_other() {
+    let (recovery, serving) = (&mut of_the_first(&[]), || Status { data_missing: false, ..with_data() });
+    assert!(matches!(next_step(recovery, [serving(), waiting(), waiting()]), Ok(Step::Await(_))));
+    let refusal = next_step(recovery, [with_data(), founder(with_data()), waiting()]).unwrap_err();
+    assert!(refusal.to_string().contains("recover from `store-2`"), "{refusal}");
+    for others in [[serving(), waiting()], [Status { another_history: true, ..with_data() }, waiting()]] {
+        let [second, third] = others;
+        let refusal = next_step(recovery, [serving(), second, third]).unwrap_err();
+        assert!(refusal.to_string().contains("is not in a shard that has stalled"), "{refusal}");
+    }
+}
