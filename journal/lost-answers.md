@@ -33,7 +33,7 @@ The rule gave up two kinds of answer that could be known.
 | Case | Before | Now |
 | --- | --- | --- |
 | Only anchors were lost, or one disk and two anchors | The last answers were lost, though a majority of the logs had them | Kept |
-| Two disks were lost, and the third replica had restarted | The last answer was lost, however old | Kept, if it was a second old |
+| Two disks were lost, and the third replica had restarted | The last answer was lost, however old | Kept, if it was a minute old |
 
 **A majority of logs.** The wrong guess above asked whether a majority *had logs*. The right question is whether a majority *has the entry*. An entry that a majority has had during its own term is committed, whether or not its leader heard of that, and it stays so if those disks are later put back from snapshots.
 Heartbeats already carry each log's end and each member's term, so every replica works this out as they come, and no message changes. It must be as they come, because a replica to which a group is delegated has dropped its peers' heartbeats when it founds the group.
@@ -47,8 +47,8 @@ Heartbeats already carry each log's end and each member's term, so every replica
 
 What is left is a crash during an election, within the 100 ms in which followers have yet to hear of the last commit.
 
-**The commit index is logged** when no entry has taken it along for a second. Under load that never happens, and an idle group pays one sync.
-At first a slow disk did that too, and `a_checkout_ends_within_ten_seconds_on_slow_disks` failed: with syncs of 0.6 s a second passes between two entries of one checkout, and the extra sync held up the next.
+**The commit index is logged** with the replica's clock, which is saved each second while there are workflows, and otherwise each minute. So it costs no sync.
+At first it had a sync of its own after a second with no entry. `a_checkout_ends_within_ten_seconds_on_slow_disks` then failed, since that sync held up the next request's. It still failed when a disk that was known to be slow was spared.
 
 ## The audit's two checkouts
 `recovery` had two checkouts with 500 `lost` that had never been answered. The scene kills the other roles, waits 2 s, and kills two replicas. A checkout gives up after 3 s. So when the kills are slow, or the survivor leads and goes on for 0.7 s with no followers, it logs `unavailable` and never hears of the commit.

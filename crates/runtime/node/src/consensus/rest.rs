@@ -12,7 +12,7 @@ impl Group {
         self.applied() == self.raft.raft.raft_log.last_index() && self.transfer.is_none() && !self.undo.is_pending
     }
 
-    /// Logs the commit index, which no peer will repeat once it has retired.
+    /// Logs the commit index, which no peer will repeat once it has retired, or has lost its disk.
     pub fn log_commit(&self, disk: &mut Disk) {
         disk.log(&Record::Group(self.id.index, GroupRecord::HardState(self.raft.store().hard_state)));
     }

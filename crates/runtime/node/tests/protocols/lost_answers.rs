@@ -115,7 +115,7 @@ fn a_lone_survivor_that_has_restarted_keeps_an_answer_that_no_entry_has_followed
     for survivor in FLOWS {
         let mut cluster = running(&AT_THE_END);
         assert_eq!(["buy k 1", "add k b"].map(|it| cluster.ask(it)), ["open a", "Done"]);
-        cluster.wait(2 * SECOND);
+        cluster.wait(61 * SECOND);
         FLOWS.into_iter().for_each(|node| cluster.kill(node));
         FLOWS.into_iter().filter(|&node| node != survivor).for_each(|node| cluster.restart_with(node, Data::default()));
         cluster.start(survivor);
