@@ -2,6 +2,44 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The last wrong answers of 0.6.0
+These shared 32 cores and one disk with builds, at loads of 40 to 200. *Before* is 0b99bd8d. *With batches* is 10754dec and the fixes of bugs 1001, 2030 and 2100 and of lost answers.
+
+**Recoveries.**
+
+| Run | Build | Outcome |
+| --- | --- | --- |
+| `recovery`, 90026, and `recovery-groups`, 90027 | Before | Held, and **broken**: nine checkouts were declined with no call. All had begun in the last 0.8 s before the kills, and the operator had declined their unsent calls. [The check was wrong](test-changes-wrong.md) |
+| The same two, with the new check | With batches | Held, and timed: `status` twice said that disks were slow, beside syncs of 0.47 s |
+| `force_recover` with its wait at 2.6 s; and at 2.75 s, with twice the load | Before; with batches | Both held, and neither had a `lost`, since few checkouts were waiting |
+| `force_recover`, with stock paused for 1.5 s first | With batches | Held, with [two `lost`](lost-answers.md#the-audits-two-checkouts) and unsent calls. All four new seeded violations were found |
+| Every node killed under 24 clients, and then all anchors lost (three times), those and a disk (twice), or two disks after 2.5 s of rest | With batches, when the commit index had a sync of its own | Each client's last three answers were the same, 432 in all |
+
+**Data of 0.4.0,** from a build of 901701b5.
+
+| Run | Outcome |
+| --- | --- |
+| The script of bug 2030 | The repeat was refused, and the fund stayed at 105 |
+| Two rules into a `Max` with old tags, on 60 keys, half with a replica down | All 120 values were right |
+
+**Fixes that nobody had tried,** with batches.
+
+| Attack | Outcome |
+| --- | --- |
+| A role added after a split, and then 2, 4, 3 and 1 shards under load, with `up` killed between | 9,302 bookings, exact counts, and 1,500 repeats with the same answers |
+| `_recounts.py ledger 2 --recover` with two shards, for bug 2040 | Exact |
+| A recount of `ledger` while eight clients went on | Exact. Their 268 transfers all went through after `resume` |
+
+**Four tests that had failed beside a saturated disk** were run with slow syncs. None broke a promise, and no cause is new since 0.5.0.
+
+| Test | Syncs | Outcome |
+| --- | --- | --- |
+| `swapping_two_keys_…`, `a_shard_that_lost_two_machines_…` | Unchanged; and 18 runs with stalls of 0.8 to 6 s | One failure, at line 60 as in CI, with stalls of 6 s. The test looked once, and only a leader lists calls |
+| The same | 20 ms with stalls of 1.5 s in 4; 100 ms with 3 s in 7; 300 ms | Five of six failed, since `status` said for a whole minute that the disks were slow. So did the start of `three_machines_…` |
+| `one_shard_grows_…`, `three_machines_grow_…` | 15 ms, with 1.5 s in 12 | Passed |
+| The same | 40 ms with 2.5 s in 9; 60 ms with 4 s in 15 | `scale` was at its last step after four minutes. That showed [bug 2100](bugs/2100-stalls-put-off-a-split.md) |
+| 41 tests of recoveries, restores and rollbacks, and the fixtures | Unchanged | One failed, by [bug 2101](bugs/2101-slow-sync-fails-a-recovery.md), which `a_shard_that_lost_two_machines_…` can meet too |
+
 ## 0.6.0
 These ran on 32 cores. Other work shared them, unless a row says otherwise.
 
