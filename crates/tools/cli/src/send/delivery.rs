@@ -2,8 +2,8 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
@@ -15,6 +15,7 @@ use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -29,12 +30,16 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// The rows that have no answer yet take no more than this, and those that have been read ahead far less.
 const MOST_BYTES_IN_FLIGHT: usize = 64 << 20;
 const BYTES_OF_A_BATCH: usize = 32 << 10;
+/// One thread sends rows more slowly than a small cluster takes them. See `journal/send.md`.
+const MOST_WORKERS: usize = 4;
+/// A worker gets this many rows in a row, so that it is woken once for them all.
+const ROWS_OF_A_TURN: usize = 32;
 const LONGEST_ERROR: usize = 64 << 10;
 
 pub struct Destination {
     /// The URL of each gateway, with no slash at its end.
     pub bases: Vec<String>,
-    /// A gateway serves a busy connection of HTTP/2 after others, so an import yields to the service's own clients.
+    /// A gateway serves a busy connection of HTTP/2 after others, so there an import yields to the service's own clients.
     pub speaks_http2: bool,
     pub method: Method,
     pub authorization: Option<HeaderValue>,
@@ -44,10 +49,16 @@ pub struct Destination {
 
 struct Sender {
     to: Destination,
-    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    workers: Vec<Worker>,
     /// How many rows each gateway has, with those that are resting after it has failed them.
     loads: Vec<AtomicUsize>,
     last_failure: Mutex<String>,
+}
+
+/// A thread with connections of its own. It lasts as long as the process.
+struct Worker {
+    runtime: Handle,
+    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
 }
 
 /// The rows that have no answer yet.
@@ -58,6 +69,7 @@ struct Window {
     queues: HashMap<u64, VecDeque<Row>>,
     /// How many rows there are of each line.
     lines: BTreeMap<u64, usize>,
+    started: usize,
     rows: usize,
     bytes: usize,
 }
@@ -66,10 +78,13 @@ impl Destination {
     pub fn deliver(self, rows: Rows<'static>, report: &mut Report) -> Result<()> {
         let (batches, received) = mpsc::channel(16);
         std::thread::spawn(move || read_ahead(rows, &batches));
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let outcome = runtime.block_on(Arc::new(Sender::new(self)).send_all(received, report));
-        runtime.shutdown_background();
-        outcome
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let count = if self.speaks_http2 { (cores / 2).clamp(1, MOST_WORKERS) } else { 1 };
+        let workers = (0..count).map(|_| Worker::start(self.speaks_http2)).collect::<Result<_>>()?;
+        let loads = self.bases.iter().map(|_| AtomicUsize::new(0)).collect();
+        let sender =
+            Box::leak(Box::new(Sender { to: self, workers, loads, last_failure: Mutex::new("no answer".into()) }));
+        Builder::new_current_thread().enable_time().build()?.block_on(sender.send_all(received, report))
     }
 }
 
@@ -94,26 +109,26 @@ fn size_of_row(row: &Row) -> usize {
     size_of::<Row>() + row.fields.len() + row.call.as_ref().map_or(0, |call| call.target.len() + call.body.len())
 }
 
-impl Sender {
-    fn new(to: Destination) -> Sender {
+impl Worker {
+    fn start(speaks_http2: bool) -> Result<Worker> {
         let mut direct = HttpConnector::new();
         direct.enforce_http(false);
         direct.set_nodelay(true);
         let tls = HttpsConnectorBuilder::new().with_tls_config(becalm_server::tls_for_calls().0);
         let mut client = Client::builder(TokioExecutor::new());
         // Pings show that a connection is dead, which would otherwise be used for as long as TCP tries.
-        client.http2_only(to.speaks_http2).timer(TokioTimer::new()).http2_keep_alive_interval(ATTEMPT_LIMIT / 4);
+        client.http2_only(speaks_http2).timer(TokioTimer::new()).http2_keep_alive_interval(ATTEMPT_LIMIT / 4);
         client.http2_keep_alive_timeout(ATTEMPT_LIMIT / 2);
         let client = client.build(tls.https_or_http().enable_http1().wrap_connector(direct));
-        let loads = to.bases.iter().map(|_| AtomicUsize::new(0)).collect();
-        Sender { to, client, loads, last_failure: Mutex::new("no answer".into()) }
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let worker = Worker { runtime: runtime.handle().clone(), client };
+        std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
+        Ok(worker)
     }
+}
 
-    async fn send_all(
-        self: Arc<Self>,
-        mut batches: mpsc::Receiver<Vec<Result<Row>>>,
-        report: &mut Report,
-    ) -> Result<()> {
+impl Sender {
+    async fn send_all(&'static self, mut batches: mpsc::Receiver<Vec<Result<Row>>>, report: &mut Report) -> Result<()> {
         let (mut window, mut ready, mut is_all_read) = (Window::default(), Vec::new().into_iter(), false);
         let (mut ticks, mut answered_at) = (tokio::time::interval(Duration::from_millis(250)), Instant::now());
         loop {
@@ -123,7 +138,7 @@ impl Sender {
             {
                 if let Some(row) = report.admit(row?)? {
                     answered_at = if window.rows == 0 { Instant::now() } else { answered_at };
-                    window.add(row, &self);
+                    window.add(row, self);
                 }
             }
             if is_all_read && window.rows == 0 {
@@ -150,7 +165,7 @@ impl Sender {
                 }
                 Some(ended) = window.tasks.join_next() => {
                     let (row, fate) = ended?;
-                    window.remove(&row, &self);
+                    window.remove(&row, self);
                     answered_at = Instant::now();
                     report.ended(&row, fate)?;
                 }
@@ -158,14 +173,14 @@ impl Sender {
         }
     }
 
-    async fn send(self: Arc<Self>, row: Row) -> (Row, Fate) {
+    async fn send(&self, worker: &Worker, row: Row) -> (Row, Fate) {
         let call = row.call.as_ref().expect("only a valid row is sent");
         let (mut pause, mut failed_at, mut is_in_doubt) = (FIRST_PAUSE, None, false);
         loop {
             let load = |&index: &usize| (failed_at == Some(index), self.loads[index].load(Relaxed));
             let gateway = (0..self.loads.len()).min_by_key(load).expect("a cluster has a gateway or a front");
             self.loads[gateway].fetch_add(1, Relaxed);
-            let answer = timeout(ATTEMPT_LIMIT, self.attempt(gateway, call)).await;
+            let answer = timeout(ATTEMPT_LIMIT, self.attempt(worker, gateway, call)).await;
             let (failure, may_have_run) = match answer.unwrap_or_else(|_| Err(anyhow!("no answer"))) {
                 Ok((status @ (408 | 429 | 502..=504), said)) => (said, matches!(status, 502 | 504)),
                 Ok((status, said)) => {
@@ -188,11 +203,11 @@ impl Sender {
     }
 
     /// The status, and unless that is a success, what the answer says.
-    async fn attempt(&self, gateway: usize, call: &Call) -> Result<(u16, String)> {
+    async fn attempt(&self, worker: &Worker, gateway: usize, call: &Call) -> Result<(u16, String)> {
         let request = Request::builder().method(&self.to.method).uri([&*self.to.bases[gateway], &call.target].concat());
         let request = request.header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         let request = self.to.authorization.iter().fold(request, |request, it| request.header(AUTHORIZATION, it));
-        let (head, mut body) = self.client.request(request.body(Full::new(call.body.clone()))?).await?.into_parts();
+        let (head, mut body) = worker.client.request(request.body(Full::new(call.body.clone()))?).await?.into_parts();
         let status = head.status.as_u16();
         if head.status.is_success() {
             while let Some(Ok(_)) = body.frame().await {}
@@ -208,7 +223,7 @@ impl Sender {
 }
 
 impl Window {
-    fn add(&mut self, row: Row, sender: &Arc<Sender>) {
+    fn add(&mut self, row: Row, sender: &'static Sender) {
         (self.rows, self.bytes) = (self.rows + 1, self.bytes + size_of_row(&row));
         *self.lines.entry(row.line).or_default() += 1;
         match turn_of(&row).map(|turn| self.queues.entry(turn)) {
@@ -216,10 +231,16 @@ impl Window {
             Some(Entry::Vacant(place)) => _ = place.insert(VecDeque::new()),
             None => {}
         }
-        self.tasks.spawn(sender.clone().send(row));
+        self.start(row, sender);
     }
 
-    fn remove(&mut self, row: &Row, sender: &Arc<Sender>) {
+    fn start(&mut self, row: Row, sender: &'static Sender) {
+        let worker = &sender.workers[self.started / ROWS_OF_A_TURN % sender.workers.len()];
+        self.started += 1;
+        self.tasks.spawn_on(sender.send(worker, row), &worker.runtime);
+    }
+
+    fn remove(&mut self, row: &Row, sender: &'static Sender) {
         (self.rows, self.bytes) = (self.rows - 1, self.bytes - size_of_row(row));
         match self.lines.get_mut(&row.line).expect("it was added") {
             1 => _ = self.lines.remove(&row.line),
@@ -227,7 +248,7 @@ impl Window {
         }
         if let Some(Entry::Occupied(mut queue)) = turn_of(row).map(|turn| self.queues.entry(turn)) {
             match queue.get_mut().pop_front() {
-                Some(next) => _ = self.tasks.spawn(sender.clone().send(next)),
+                Some(next) => self.start(next, sender),
                 None => _ = queue.remove(),
             }
         }

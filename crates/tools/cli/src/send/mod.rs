@@ -1,7 +1,7 @@
 //! `becalm send`: makes a request of each row of a file.
 //!
 //! It remembers nothing from one run to the next. A repeat of any request is harmless, so a second run just sends all
-//! again, and that stays right after a restore too. One thread reads and checks the rows, and another sends them.
+//! again, and that stays right after a restore too. One thread reads and checks the rows, and a few others send them.
 
 mod backfill;
 mod columns;
