@@ -164,10 +164,17 @@ impl Sender {
                     is_all_read = ready.len() == 0;
                 }
                 Some(ended) = window.tasks.join_next() => {
-                    let (row, fate) = ended?;
-                    window.remove(&row, self);
+                    // Answers gather meanwhile. To wake the threads for each one would cost half as much as to send it.
+                    if window.tasks.len() > ROWS_OF_A_TURN * MOST_WORKERS {
+                        std::thread::sleep(Duration::from_millis(1));
+                    }
+                    let mut next = Some(ended);
+                    while let Some((row, fate)) = next.transpose()? {
+                        window.remove(&row, self);
+                        report.ended(&row, fate)?;
+                        next = window.tasks.try_join_next();
+                    }
                     answered_at = Instant::now();
-                    report.ended(&row, fate)?;
                 }
             }
         }
