@@ -120,7 +120,8 @@ impl Worker {
         client.http2_only(speaks_http2).timer(TokioTimer::new()).http2_keep_alive_interval(ATTEMPT_LIMIT / 4);
         client.http2_keep_alive_timeout(ATTEMPT_LIMIT / 2);
         let client = client.build(tls.https_or_http().enable_http1().wrap_connector(direct));
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        // New rows go before the connections' tasks, which would otherwise make a write for each.
+        let runtime = Builder::new_current_thread().global_queue_interval(1).enable_all().build()?;
         let worker = Worker { runtime: runtime.handle().clone(), client };
         std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
         Ok(worker)
@@ -164,7 +165,7 @@ impl Sender {
                     is_all_read = ready.len() == 0;
                 }
                 Some(ended) = window.tasks.join_next() => {
-                    // Answers gather meanwhile. To wake the threads for each one would cost half as much as to send it.
+                    // Answers gather meanwhile, so that the threads are not woken for each.
                     if window.tasks.len() > ROWS_OF_A_TURN * MOST_WORKERS {
                         std::thread::sleep(Duration::from_millis(1));
                     }

@@ -9,6 +9,7 @@ use std::process::{Command, Stdio};
 use serde_json::{Value, json};
 
 use crate::client::{Client, TOKEN};
+use crate::cluster::Cluster;
 use crate::fleet::Fleet;
 use crate::operations::wait_for;
 use crate::restored_folders::Desk;
@@ -92,6 +93,27 @@ fn the_rows_of_one_key_keep_their_order_and_an_erased_key_is_no_reject() {
             assert_eq!(fleet.client(1).ok(&format!("GET /pads/p{}/title", row % 6)), format!("title {row}"));
         }
     }
+}
+
+#[test]
+fn an_import_that_a_restore_has_forgotten_is_sent_again_but_for_an_erased_key() {
+    let desk = Desk(tempfile::tempdir().unwrap());
+    fs::write(desk.path("pads.calm"), crate::showing::PROGRAM).unwrap();
+    fs::write(desk.path("notes.csv"), "pad,text\nada,flu\nbob,cold\n").unwrap();
+    let options = ["--quiet-seconds=1", "--allow-origin=https://app.example"];
+    let original = Cluster::up_with(&desk.path("pads.calm"), &desk.path("old"), &[], &options);
+    desk.ok("backup old --to place");
+    desk.ok("send old write notes.csv");
+    Client(original.address).ok("DELETE /pads/ada");
+    drop(original);
+
+    desk.ok("restore folder --from place --dir new");
+    let restored = Cluster::up_with(&desk.path("pads.calm"), &desk.path("new"), &[], &options[..1]);
+    assert!(restored.announcement.contains("https://app.example"), "a restore keeps the listed origins");
+    assert!(desk.fails("send new write notes.csv --wait 2").contains("Done: 0. Rejected: 0. Unknown: 0."));
+    crate::showing::erase_ada_and_resume(&desk);
+    assert!(desk.fails("send new write notes.csv").contains("Done: 1. Rejected: 0. Unknown: 1."));
+    assert_eq!(lines_of(&desk.ok("export new notes")), [json!({ "key": "bob", "value": [{ "text": "cold" }] })]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::operations::wait_for;
 use crate::restored_folders::Desk;
 
-const PROGRAM: &str = r#"
+pub const PROGRAM: &str = r#"
 role Pad by pad: Text, replicas 3
 role Shelf by shelf: Int, replicas 3
 state notes at Pad: Set<{ text: Text }> expires after 100 years at Pad ordered "a late note gets 410"
@@ -44,6 +44,18 @@ fn rows(printed: &str) -> Vec<Value> {
     }
     rows.sort_by_key(|row| (row["state"].to_string(), row["request"].to_string(), row["identity"].to_string()));
     rows
+}
+
+/// Reconciles the restore in the folder `new`.
+pub fn erase_ada_and_resume(desk: &Desk) {
+    fs::write(desk.path("erased.csv"), "pad\nada\n").unwrap();
+    desk.ok("reconcile erase new Pad erased.csv");
+    let resume = desk.ok("reconcile list new").split_once("run: becalm ").unwrap().1.trim().to_owned();
+    let said = desk.says(&resume);
+    desk.ok(&said
+        .split('`')
+        .filter(|it| it.starts_with("--waive "))
+        .fold(resume, |all, waiver| format!("{all} {waiver}")));
 }
 
 #[test]
@@ -99,14 +111,7 @@ fn a_key_is_shown_as_its_clients_would_find_it_through_an_edit_an_erasure_and_a_
     let _restored = up("new");
     let held = desk.fails("show new ada");
     assert!(held.matches("its shard is held").count() == 3 && !held.contains("flu"), "{held}");
-    fs::write(desk.path("erased.csv"), "pad\nada\n").unwrap();
-    desk.ok("reconcile erase new Pad erased.csv");
-    let resume = desk.ok("reconcile list new").split_once("run: becalm ").unwrap().1.trim().to_owned();
-    let said = desk.says(&resume);
-    desk.ok(&said
-        .split('`')
-        .filter(|it| it.starts_with("--waive "))
-        .fold(resume, |all, waiver| format!("{all} {waiver}")));
+    erase_ada_and_resume(&desk);
     let after = wait_for(|| Some(desk.says("show new ada --json")).filter(|it| !it.contains("unknown")));
     assert!(erased.iter().all(|row| rows(&after).contains(row)) && !after.contains("flu"), "{after}");
     assert_eq!(show("new bob")[..3], whole("rename")[..3]);
