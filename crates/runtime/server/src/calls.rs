@@ -5,6 +5,7 @@ mod budget;
 pub mod certificates;
 mod client;
 pub mod content;
+mod http2;
 mod inbox;
 #[cfg(test)]
 mod pool_tests;

@@ -6,6 +6,9 @@
 #[cfg(all(test, target_os = "linux"))]
 mod backlog_tests;
 mod pool;
+mod sharing;
+#[cfg(test)]
+mod sharing_tests;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +23,7 @@ use rustls::ClientConfig;
 use slab::Slab;
 
 use super::budget::Budget;
+use super::http2::{Exchange, Woken};
 use super::inbox::Inbox;
 use super::request::{Origin, Request};
 use super::response::Reader;
@@ -51,6 +55,9 @@ pub struct Client {
     pools: Vec<Pool>,
     /// The connections that may have something to read or write.
     ready: Vec<usize>,
+    /// The shared connections that may have something to write at the end of this turn.
+    unflushed: BTreeSet<usize>,
+    woken: Woken,
     /// The long responses that wait for the node to have room, by their calls' deadlines.
     line: BTreeSet<(Instant, CallId)>,
     budget: Budget,
@@ -71,7 +78,11 @@ struct Attempt {
     awaits_receipt: Option<(Instant, usize)>,
     /// The connection that is being made for it. It takes another, if that is free sooner.
     dialed: Option<usize>,
+    /// Once it is sent, it has either a connection of its own, or a stream.
     carrier: Option<usize>,
+    exchange: Option<Exchange>,
+    /// The connection that has that stream, for as long as it lasts, and when the call was given to it.
+    shared: Option<(usize, Instant)>,
     reader: Reader,
     has_had_turn: bool,
     /// Its bytes in the budget.
@@ -109,6 +120,8 @@ impl Client {
             connections: Slab::new(),
             pools: Vec::new(),
             ready: Vec::new(),
+            unflushed: BTreeSet::new(),
+            woken: Woken::default(),
             line: BTreeSet::new(),
             read_buffer: vec![0; LONG_READ],
             write_buffer: Vec::new(),
@@ -128,7 +141,11 @@ impl Client {
     }
 
     fn has_work(&self) -> bool {
-        self.has_backlog || !self.ready.is_empty() || self.line_can_move()
+        self.has_backlog
+            || self.pools.iter().any(|pool| pool.has_news)
+            || !self.ready.is_empty()
+            || !self.woken.lock().is_empty()
+            || self.line_can_move()
     }
 
     fn line_can_move(&self) -> bool {
@@ -158,15 +175,20 @@ impl Client {
             let attempt = self.attempts.get_mut(&id).expect("a call leaves the line when it ends");
             attempt.has_had_turn = true;
             self.ready.extend(attempt.carrier);
+            self.woken.lock().extend(attempt.exchange.as_ref().map(|_| id));
         }
         let mut ready = std::mem::take(&mut self.ready);
         ready.sort_unstable();
         ready.dedup();
         ready.into_iter().for_each(|index| self.serve(index));
+        self.receive_from_streams();
         if self.next_sweep.is_some_and(|at| at <= self.now) {
             self.sweep(self.now);
         }
         self.has_backlog = (0..BEGUN_IN_A_TURN).all(|_| self.begin_next());
+        self.share_out();
+        self.receive_from_streams();
+        self.flush_shared();
     }
 
     /// Returns whether there was a call to begin.
@@ -176,7 +198,7 @@ impl Client {
             Ok(attempt) => {
                 self.sweep_by(attempt.deadline);
                 assert!(self.attempts.insert(id, attempt).is_none(), "two calls have one id");
-                self.find_connection(id).unwrap_or_else(|failure| self.fail(id, failure));
+                self.find_connection(id);
             }
             Err(failure) => self.report(id, Err(NoResponse { has_not_left: true, ..no_response(failure, 0) })),
         }
@@ -195,6 +217,8 @@ impl Client {
             awaits_receipt: None,
             dialed: None,
             carrier: None,
+            exchange: None,
+            shared: None,
             has_had_turn: false,
             counted: 0,
         }))
@@ -204,24 +228,38 @@ impl Client {
         let (attempt, connection) = (self.attempts.get_mut(&id).expect("it is waiting"), &mut self.connections[index]);
         let (request, uri) = attempt.unsent.take().expect("a call is sent only once");
         assert_eq!(attempt.pool, connection.pool, "a call goes only to its own origin");
-        (attempt.carrier, connection.usage) = (Some(index), Usage::Carrying(id));
+        if !matches!(connection.usage, Usage::Shared(_)) {
+            (attempt.carrier, connection.usage) = (Some(index), Usage::Carrying(id));
+        }
         // The process may have been paused since time limits were last checked.
         if attempt.deadline <= Instant::now() {
             return self.fail(id, TOO_LATE.into());
         }
         request.encode(&uri, &mut self.write_buffer);
-        let sent = connection.stream.send(&self.write_buffer);
-        attempt.awaits_receipt = Some((self.now + CONNECT_LIMIT, self.write_buffer.len()));
-        self.sweep_by(self.now + CONNECT_LIMIT);
+        let sent = if let Usage::Shared(link) = &mut connection.usage {
+            link.send(id, &self.write_buffer, request.call.bearer.is_some(), &self.woken).map(|exchange| {
+                // A stream wakes its call only once it has been read.
+                self.woken.lock().push(id);
+                (attempt.exchange, attempt.shared) = (Some(exchange), Some((index, self.now)));
+                link.must_write_by = link.must_write_by.into_iter().chain([attempt.deadline]).min();
+                self.unflushed.insert(index);
+            })
+        } else {
+            attempt.awaits_receipt = Some((self.now + CONNECT_LIMIT, self.write_buffer.len()));
+            let sent = connection.stream.send(&self.write_buffer);
+            self.sweep_by(self.now + CONNECT_LIMIT);
+            sent.map_err(Failure::from)
+        };
         self.write_buffer.clear();
         self.write_buffer.shrink_to(LONG_READ);
-        sent.unwrap_or_else(|error| self.fail(id, error.into()));
+        sent.unwrap_or_else(|failure| self.fail_on_connection(id, failure));
     }
 
     fn serve(&mut self, index: usize) {
         match self.connections.get(index).map(|connection| &connection.usage) {
             None => {}
             Some(&Usage::Carrying(id)) => self.receive(id, index).unwrap_or_else(|failure| self.fail(id, failure)),
+            Some(Usage::Shared(_)) => self.serve_shared(index),
             Some(_) => self.serve_unused(index),
         }
     }
@@ -236,7 +274,17 @@ impl Client {
             }
         }
         // A service may answer without reading all of the request. If it has gone without answering, a read will say so.
-        let is_sent = stream.socket.flush().unwrap_or(false);
+        let (is_sent, is_readable) = (stream.socket.flush().unwrap_or(false), stream.socket.is_readable());
+        if self.review(id, is_sent)? && is_readable {
+            self.ready.push(index);
+        }
+        Ok(())
+    }
+
+    /// Acts on what has been read of a response, and returns whether to read on. A connection of the call's own is used
+    /// again only if all of the request `is_sent`.
+    fn review(&mut self, id: CallId, is_sent: bool) -> Result<bool, Failure> {
+        let attempt = self.attempts.get_mut(&id).expect("it is in flight");
         if attempt.is_in_line() {
             // Its start does not count while it waits, or those in line would use up the budget.
             self.budget.hold(attempt.service, &mut attempt.counted, 0);
@@ -247,10 +295,10 @@ impl Client {
             reusable.into_iter().for_each(|index| self.release(index));
         } else if !self.budget.hold(attempt.service, &mut attempt.counted, attempt.reader.bytes_held()) {
             return Err("too many long responses are coming at once".into());
-        } else if stream.socket.is_readable() {
-            self.ready.push(index);
+        } else {
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 
     fn finish(&mut self, id: CallId) {
@@ -299,6 +347,9 @@ impl Client {
         self.pools[attempt.pool].forget(attempt.deadline, id);
         attempt.dialed.filter(|_| attempt.unsent.is_some()).into_iter().for_each(|index| self.demote_address(index));
         attempt.dialed.into_iter().chain(attempt.carrier).for_each(|index| _ = self.close(index));
+        if let Some((index, sent_at)) = attempt.shared {
+            self.leave(id, index, sent_at, attempt.reader.is_whole());
+        }
         Some(attempt.reader)
     }
 

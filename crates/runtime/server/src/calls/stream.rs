@@ -81,14 +81,23 @@ impl Stream {
         Ok(false)
     }
 
-    /// Reads once from a stream that carries no call, and answers TLS. Fails if the service has closed it or spoken unasked.
-    pub fn expect_silence(&mut self, buffer: &mut [u8]) -> Result<(), Failure> {
-        if self.receive(buffer, |_| Err("the service spoke before it was asked".into()))? {
+    /// Reads once from a stream that carries no call, and answers TLS. Fails if the service has closed it or spoken unasked,
+    /// as only one of HTTP/2 may. Returns what that has said.
+    pub fn expect_silence(&mut self, buffer: &mut [u8]) -> Result<Vec<u8>, Failure> {
+        let mut said = Vec::new();
+        let has_closed = self.receive(buffer, |bytes| Ok(said.write_all(bytes)?))?;
+        if !said.is_empty() && !self.speaks_http2() {
+            return Err("the service spoke before it was asked".into());
+        } else if has_closed {
             return Err("the service closed the connection".into());
         }
         if self.socket.flush()? {
             self.send(&[])?;
         }
-        Ok(())
+        Ok(said)
+    }
+
+    pub fn speaks_http2(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.alpn_protocol() == Some(b"h2"))
     }
 }

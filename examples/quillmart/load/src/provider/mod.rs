@@ -5,10 +5,12 @@
 
 mod ledger;
 mod remote;
+mod tls;
 
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
 
@@ -16,16 +18,17 @@ use anyhow::{Context, Result};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::{Bytes, Incoming};
 use hyper::header::HeaderValue;
-use hyper::server::conn::http1;
+use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper::{Request, Response};
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use rand::Rng;
 use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
+use tokio_rustls::TlsAcceptor;
 
 use crate::http::reserve_files;
 use crate::target::cores;
@@ -73,6 +76,12 @@ pub struct Options {
     /// Charge a card without `payment_method_types`, as Stripe's API did before its version 2023-08-16.
     #[arg(long)]
     pub old_api: bool,
+    /// Also take calls over HTTPS, on the same port, with this PEM file of certificates and their key. It offers HTTP/2.
+    #[arg(long, value_name = "FILE")]
+    pub certificate: Option<PathBuf>,
+    /// Offer only HTTP/1.1 over HTTPS.
+    #[arg(long, requires = "certificate")]
+    pub no_http2: bool,
     /// [default: the cores that this process may use, at most 4]
     #[arg(long)]
     pub threads: Option<usize>,
@@ -152,7 +161,8 @@ impl Provider {
         let listener = runtime.block_on(async { listen(options.listen) });
         let listener = listener.with_context(|| format!("cannot listen on {}", options.listen))?;
         let address = listener.local_addr()?;
-        runtime.spawn(accept(listener, Arc::new(state)));
+        let tls = options.certificate.as_deref().map(|file| tls::acceptor(file, !options.no_http2)).transpose()?;
+        runtime.spawn(accept(listener, tls, Arc::new(state)));
         Ok(Provider { address, _runtime: runtime })
     }
 
@@ -168,7 +178,7 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(8192)
 }
 
-async fn accept(listener: TcpListener, state: Arc<State>) -> Infallible {
+async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, state: Arc<State>) -> Infallible {
     let warning = std::sync::Once::new();
     let warn = |error: &io::Error| warning.call_once(|| eprintln!("calls wait, since none can be accepted: {error}"));
     loop {
@@ -177,13 +187,25 @@ async fn accept(listener: TcpListener, state: Arc<State>) -> Infallible {
             continue;
         };
         let _ = stream.set_nodelay(true);
-        let state = state.clone();
-        let service = service_fn(move |request| state.clone().serve(request));
-        tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+        tokio::spawn(converse(stream, tls.clone(), state.clone()));
     }
 }
 
-/// An error drops the connection.
+async fn converse(stream: TcpStream, tls: Option<TlsAcceptor>, state: Arc<State>) -> Result<()> {
+    let service = service_fn(move |request| state.clone().serve(request));
+    if let Some(tls) = tls
+        && tls::is_asked_for(&stream).await?
+    {
+        let stream = TokioIo::new(tls.accept(stream).await?);
+        if stream.inner().get_ref().1.alpn_protocol() == Some(b"h2") {
+            return Ok(http2::Builder::new(TokioExecutor::new()).serve_connection(stream, service).await?);
+        }
+        return Ok(http1::Builder::new().serve_connection(stream, service).await?);
+    }
+    Ok(http1::Builder::new().serve_connection(TokioIo::new(stream), service).await?)
+}
+
+/// An error drops the connection, or over HTTP/2 resets the stream.
 type Reply = io::Result<Response<Full<Bytes>>>;
 
 impl State {

@@ -1,6 +1,7 @@
 //! Makes connections, lends them to calls, and keeps them between calls.
 //!
-//! Every call that waits has a lookup or a connection of its own under way, so none depends on another's ending.
+//! Every call that waits has a lookup or a connection of its own under way, so none depends on another's ending. Only while
+//! an origin's connections are being shared (`sharing`), and none has failed to open, are fewer made.
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
@@ -11,6 +12,7 @@ use mio::Token;
 use rustls::ClientConnection;
 
 use super::Client;
+use crate::calls::http2::Link;
 use crate::calls::proxy::{self, Proxy};
 use crate::calls::request::Origin;
 use crate::calls::resolver::{self, Lookup};
@@ -21,7 +23,7 @@ use crate::calls::{Failure, TIME_LIMIT};
 pub const CONNECT_LIMIT: Duration = Duration::from_micros(becalm_node::CONNECT_LIMIT);
 /// A call that has waited this long for a connection is *stuck*.
 const STUCK_AFTER: Duration = Duration::from_millis(500);
-const IDLE_LIMIT: Duration = Duration::from_secs(30);
+pub const IDLE_LIMIT: Duration = Duration::from_secs(30);
 
 /// The connections to one origin, and the calls that want one.
 pub struct Pool {
@@ -30,7 +32,17 @@ pub struct Pool {
     /// By when they became idle. The newest is used first, so that those which are not needed reach their limit.
     idle: BTreeSet<(Instant, usize)>,
     /// By their deadlines, so that a connection goes to the call that has waited longest.
-    waiting: BTreeSet<(Instant, CallId)>,
+    pub waiting: BTreeSet<(Instant, CallId)>,
+    /// The connections of HTTP/2, oldest first.
+    pub shared: Vec<usize>,
+    /// How many calls a new connection is expected to carry, if the last one chose HTTP/2.
+    pub calls_per_connection: Option<usize>,
+    /// Whether some waiting call may have no connection of its own under way.
+    pub may_lack_dials: bool,
+    /// Whether the waiting calls must be looked at again, although no socket may stir.
+    pub has_news: bool,
+    /// Set for good once HTTP/2 has failed in a way that HTTP/1.1 may not.
+    pub refuses_http2: bool,
     /// When a stuck call was last chosen.
     chosen_at: Option<Instant>,
     is_looking_up: bool,
@@ -59,6 +71,7 @@ pub enum Usage {
     },
     Handshaking(Dial),
     Carrying(CallId),
+    Shared(Box<Link>),
     Idle {
         since: Instant,
     },
@@ -121,6 +134,8 @@ impl Connection {
         match self.usage {
             Usage::Connecting { deadline, .. } => Some(deadline),
             Usage::Idle { since } => Some(since + IDLE_LIMIT),
+            Usage::Shared(ref link) if link.heard_at.is_none() => Some(link.used_at + CONNECT_LIMIT),
+            Usage::Shared(ref link) => link.calls.is_empty().then(|| link.used_at + IDLE_LIMIT),
             Usage::Tunnelling { .. } | Usage::Handshaking(_) | Usage::Carrying(_) => None,
         }
     }
@@ -137,6 +152,11 @@ impl Client {
                 proxy: Proxy::for_service(has_tls, host, port, self.settings.environment)?,
                 idle,
                 waiting,
+                shared: Vec::new(),
+                calls_per_connection: None,
+                may_lack_dials: false,
+                has_news: false,
+                refuses_http2: false,
                 chosen_at: None,
                 is_looking_up: false,
                 was_ipv6: None,
@@ -146,25 +166,34 @@ impl Client {
         })
     }
 
-    /// Sends a call on an idle connection, or else begins to make one.
-    pub(super) fn find_connection(&mut self, id: CallId) -> Result<(), Failure> {
+    /// Sends a call on an idle connection, or else begins to make one. If connections are shared, it waits for the turn's end.
+    pub(super) fn find_connection(&mut self, id: CallId) {
         let number = self.attempts[&id].pool;
         while let Some((_, index)) = self.pools[number].idle.pop_last() {
             if self.keep_if_open(index) {
-                self.send(id, index);
-                return Ok(());
+                return self.send(id, index);
             }
         }
         let pool = &mut self.pools[number];
         pool.waiting.insert((self.attempts[&id].deadline, id));
+        match pool.calls_per_connection.is_some() || !pool.shared.is_empty() {
+            true => pool.may_lack_dials = true,
+            false => self.dial_for(number, vec![id]),
+        }
+    }
+
+    /// Begins to make a connection for each of these waiting calls, after a lookup if that is needed.
+    pub(super) fn dial_for(&mut self, number: usize, calls: Vec<CallId>) {
+        let pool = &mut self.pools[number];
         if let Ok(ip) = pool.first_hop().0.parse() {
             let address = SocketAddr::new(ip, pool.first_hop().1);
-            self.dial(Dial::new(id, vec![address]), None);
-        } else if !pool.is_looking_up {
-            resolver::begin(self.settings.resolver, number, pool.first_hop(), self.inbox.clone())?;
-            pool.is_looking_up = true;
+            calls.into_iter().for_each(|id| self.dial(Dial::new(id, vec![address]), None));
+        } else if !pool.is_looking_up && !calls.is_empty() {
+            match resolver::begin(self.settings.resolver, number, pool.first_hop(), self.inbox.clone()) {
+                Ok(()) => pool.is_looking_up = true,
+                Err(error) => calls.into_iter().for_each(|id| self.fail(id, error.to_string().into())),
+            }
         }
-        Ok(())
     }
 
     /// Asks the system whether the service has just closed a connection. A call that was written to it would be in doubt.
@@ -178,11 +207,12 @@ impl Client {
         is_open
     }
 
-    pub(super) fn handle_lookup(&mut self, Lookup { pool, addresses }: Lookup) {
-        let pool = &mut self.pools[pool];
+    pub(super) fn handle_lookup(&mut self, Lookup { pool: number, addresses }: Lookup) {
+        let pool = &mut self.pools[number];
+        pool.calls_per_connection.take_if(|_| addresses.is_err());
         pool.is_looking_up = false;
         let addresses = addresses.map(|addresses| pool.order(addresses));
-        for id in Vec::from_iter(pool.waiting.iter().map(|it| it.1).filter(|id| self.attempts[id].dialed.is_none())) {
+        for id in self.calls_that_need_a_dial(number) {
             match &addresses {
                 Ok(addresses) => self.dial(Dial::new(id, addresses.clone()), None),
                 Err(error) => self.fail(id, self.of_first_hop(id, error.to_string().into())),
@@ -210,6 +240,8 @@ impl Client {
                 Err(error) => failure = Some(error.into()),
             }
         }
+        let pool = &mut self.pools[attempt.pool];
+        pool.has_news |= pool.calls_per_connection.take().is_some();
         let failure = failure.unwrap_or_else(|| "the host has no address".into());
         let failure = dial.handshake_failure.unwrap_or_else(|| self.of_first_hop(dial.call, failure));
         if dial.has_timed_out { self.give_up(dial.call, failure) } else { self.fail(dial.call, failure) }
@@ -225,8 +257,12 @@ impl Client {
     /// service are of no use to another.
     fn make_room(&mut self) {
         while self.connections.len() >= self.settings.max_calls {
-            let Some(&(_, oldest)) = self.pools.iter().filter_map(|pool| pool.idle.first()).min() else { return };
-            self.close(oldest);
+            let oldest = self.pools.iter().filter_map(|pool| pool.idle.first()).min().map(|&(_, index)| index);
+            let is_unused =
+                |&index: &usize| matches!(&self.connections[index].usage, Usage::Shared(link) if link.calls.is_empty());
+            let mut shared = self.pools.iter().flat_map(|pool| pool.shared.iter().rev().copied());
+            let Some(index) = oldest.or_else(|| shared.find(is_unused)) else { return };
+            self.close(index);
         }
     }
 
@@ -259,20 +295,31 @@ impl Client {
             }
             *usage = Usage::Handshaking(std::mem::take(dial));
             if pool.origin.has_tls {
-                stream.tls =
-                    Some(ClientConnection::new(self.tls.clone(), pool.origin.host.clone().try_into()?)?.into());
+                let offer = if pool.refuses_http2 { Vec::new() } else { vec![b"h2".into(), b"http/1.1".into()] };
+                let name = pool.origin.host.clone().try_into()?;
+                stream.tls = Some(ClientConnection::new_with_alpn(self.tls.clone(), name, offer)?.into());
             }
         }
-        stream.expect_silence(&mut self.read_buffer)?;
+        let early = stream.expect_silence(&mut self.read_buffer)?;
         if stream.socket.is_readable() {
             self.ready.push(index);
         }
         if let (&mut Usage::Handshaking(Dial { call: id, .. }), false) = (usage, stream.is_handshaking()) {
             pool.was_ipv6 = Some(address.is_ipv6());
             pool.failed.retain(|failed| failed != address);
+            let is_shared = stream.speaks_http2();
+            if is_shared {
+                self.begin_sharing(index, early)?;
+            } else {
+                pool.calls_per_connection = None;
+            }
             let attempt = self.attempts.get_mut(&id).expect("a handshake ends with its call");
             attempt.dialed = None;
-            if pool.waiting.remove(&(attempt.deadline, id)) { self.send(id, index) } else { self.release(index) }
+            if self.pools[attempt.pool].waiting.remove(&(attempt.deadline, id)) {
+                self.send(id, index);
+            } else if !is_shared {
+                self.release(index);
+            }
         }
         Ok(())
     }
@@ -307,7 +354,7 @@ impl Client {
             Usage::Tunnelling { dial, .. } | Usage::Handshaking(dial) => {
                 (Dial { handshake_failure: Some(failure), ..dial }, None)
             }
-            Usage::Idle { .. } => return,
+            Usage::Idle { .. } | Usage::Shared(_) => return,
             Usage::Carrying(_) => unreachable!("such a connection is closed by ending its call"),
         };
         let attempt = self.attempts.get_mut(&dial.call).expect("a connection that is being made ends with its call");
@@ -328,8 +375,10 @@ impl Client {
 
     pub(super) fn close(&mut self, index: usize) -> Usage {
         let Connection { pool, usage, .. } = self.connections.remove(index);
-        if let Usage::Idle { since } = usage {
-            self.pools[pool].idle.remove(&(since, index));
+        match &usage {
+            &Usage::Idle { since } => _ = self.pools[pool].idle.remove(&(since, index)),
+            Usage::Shared(link) => self.end_sharing(pool, index, link),
+            _ => {}
         }
         usage
     }
