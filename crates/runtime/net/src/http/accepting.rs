@@ -88,9 +88,11 @@ impl Server {
         if let Some(since) = self.refusing_since {
             return self.resume_listening(now, since);
         } else if self.next_accept == Time::MAX {
+            self.capacity.unaccepted = 0;
             return;
         }
         let ((length, most), has_time) = (tcp::backlog(&self.listener), !self.has_queued_work());
+        self.capacity.unaccepted = length;
         if length == 0 {
             self.backlog_since = Time::MAX;
         }

@@ -25,6 +25,9 @@ const SHORTAGE_LASTS: Micros = SECOND;
 pub struct Capacity {
     /// The requests that wait for the server's thread. See [`super::Connection::waiting`].
     pub waiting: usize,
+    /// The connections in the listener's backlog, where a balancer's excess waits if it opens one for each request. While the
+    /// server refuses more, this stays as it was.
+    pub unaccepted: usize,
     /// The requests that the handler has, and has not begun.
     backlog: usize,
     /// The answers that were neither refusals nor timeouts.
@@ -60,10 +63,11 @@ impl Capacity {
     /// `handled` is the number of requests that the handler has yet to answer.
     pub fn review(&mut self, now: Time, handled: usize) {
         let room = (self.answers.in_last_period(now) * WAIT as usize / Throughput::PERIOD as usize).max(LEAST_ROOM);
-        let load = Shortage { handled, begun: handled.saturating_sub(self.backlog), waiting: self.waiting, room };
+        let (begun, waiting) = (handled.saturating_sub(self.backlog), self.waiting + self.unaccepted);
+        let load = Shortage { handled, begun, waiting, room };
         self.crowded_since = load.is_crowded().then(|| self.crowded_since.unwrap_or(now));
         let is_standing = self.crowded_since.is_some_and(|since| now >= since + PATIENCE);
-        if is_standing || now < self.short_until && self.backlog + self.waiting > room / 4 {
+        if is_standing || now < self.short_until && self.backlog + waiting > room / 4 {
             self.short_until = now + SHORTAGE_LASTS;
         }
         self.shortage = (now < self.short_until).then_some(load);

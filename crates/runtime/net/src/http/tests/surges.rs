@@ -161,3 +161,18 @@ fn a_drain_serves_a_backlog_that_was_waiting_for_tokens() {
     newcomers.iter().for_each(|client| assert!(rig.read(client, "GET /new ").starts_with("HTTP/1.1 200")));
     assert!(is_refusing(&rig));
 }
+
+#[test]
+fn connections_that_wait_to_be_accepted_begin_a_shortage() {
+    let mut rig = rig();
+    rig.server.limits.connections = 1;
+    let _served = rig.client("GET /later HTTP/1.1\r\n\r\n");
+    rig.run_until(|rig| !rig.later.is_empty());
+    let _waiting = [(); 100].map(|()| rig.client("GET /later HTTP/1.1\r\n\r\n"));
+    await_backlog(&rig, 100);
+    rig.iterate();
+    assert_eq!(rig.server.most_requests(), None);
+    rig.now += 200 * MILLISECOND;
+    rig.iterate();
+    assert_eq!(rig.server.most_requests(), Some(1 + 64));
+}
