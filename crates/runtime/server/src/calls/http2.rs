@@ -37,7 +37,7 @@ pub struct Link {
     pub heard_at: Option<Instant>,
     /// When it was made, or last had a call.
     pub used_at: Instant,
-    /// The earliest deadline of the calls that it has been given since it last wrote.
+    /// The earliest deadline of the calls that it has been given since it last wrote. After that it must be closed instead.
     pub must_write_by: Option<Instant>,
 }
 

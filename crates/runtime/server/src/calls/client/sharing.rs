@@ -90,7 +90,12 @@ impl Client {
 
     /// Takes a call that has ended off its connection, on which it was `sent_at`.
     pub(super) fn leave(&mut self, id: CallId, index: usize, sent_at: std::time::Instant, is_answered: bool) {
+        let is_blocked = self.connections[index].stream.socket.held() > 0;
         let (now, link) = (self.now, self.link(index));
+        // The rest of its request may be among the bytes that wait, and must not be sent once the call has ended.
+        if is_blocked && !is_answered {
+            link.must_write_by = Some(now);
+        }
         link.calls.remove(&id);
         link.used_at = now;
         // A service may hang on one connection, and answer on a new one.
@@ -105,10 +110,12 @@ impl Client {
     pub(super) fn share_out(&mut self) {
         for number in 0..self.pools.len() {
             self.pools[number].has_news = false;
-            if self.pools[number].refuses_http2 && self.pools[number].calls_per_connection.take().is_some() {
-                let shared = self.pools[number].shared.clone();
-                shared.iter().for_each(|&index| self.link(index).is_retired = true);
-                self.unflushed.extend(shared);
+            if self.pools[number].refuses_http2 {
+                self.pools[number].calls_per_connection = None;
+                for index in self.pools[number].shared.clone() {
+                    let was_retired = std::mem::replace(&mut self.link(index).is_retired, true);
+                    self.unflushed.extend((!was_retired).then_some(index));
+                }
             }
             while let Some(&(_, id)) = self.pools[number].waiting.first()
                 && let Some(index) = self.with_room(number)

@@ -244,6 +244,22 @@ fn an_abandoned_call_resets_only_its_stream_unless_the_connection_has_been_silen
 }
 
 #[test]
+fn a_body_that_waits_for_a_window_is_never_sent_once_its_call_has_ended() {
+    let mut rig = Rig::new();
+    let mut service = rig.connect(9);
+    service.frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0]);
+    service.catch_up();
+    rig.start(1);
+    service.next(HEADERS);
+    service.catch_up();
+    rig.calls.abandon(1);
+    rig.assert_in_doubt(1);
+    service.frame(SETTINGS, 0, 0, &[0, 4, 0, 1, 0, 0]);
+    rig.start(2);
+    assert_eq!(service.request().1, 2);
+}
+
+#[test]
 fn a_long_response_waits_for_room_and_holds_up_no_short_one() {
     let mut rig = Rig::new();
     let mut service = rig.connect(9);
