@@ -14,6 +14,8 @@ And HAProxy needed up to 5 s to find a gateway silent, and then left its request
 | Checkouts at a slow provider, or long polls, fill the limit | They have begun, so each raises the limit by one |
 | The limit empties the queue, is lifted, and the balancer lets its whole queue go | A quarter of a queue keeps the shortage |
 | A queue of 50 ms turns to newest first, and its oldest entries then rot in it | The aim is 25 ms |
+| The excess waits in the listener's backlog, since HAProxy opens a connection for each request | That counts as waiting. At first it did not, and HAProxy kept 6,232 requests open at one gateway |
+| Requests and answers on the network use up a client's limit, which leaves the gateway idle | While the queue is under three quarters full, the limit gains 25 ms' worth in every 200 ms |
 | A flood over HTTP/1.1 starves a balancer that keeps to its limit | Nobody is told less than it has begun |
 | A stream crosses a lower limit on the wire | Only the highest limit ever given is enforced |
 | A client that is held back sends nothing, and so never hears that the shortage is over | The sweep tells it |
@@ -30,6 +32,21 @@ An edit can give such a route a write, and HAProxy goes on with its last configu
 
 ## A silent gateway
 `on-marked-down shutdown-sessions` ends a gateway's requests. A draining gateway fails `/ready` too, and must keep its own. So a 503 now only takes it out of the rotation, and only silence marks it down.
+
+At 4,000 requests a second through HAProxy 2.6, with the timing that it is now given, one of two gateways was stopped for 2 s. **The slowest request of any kind took 285 ms,** and the history was clean.
+The price is that a gateway which is merely starved for 200 ms loses its requests too. That happened once in each of two surges in which eight nodes shared one core.
+
+## A surge
+These are single runs of impatient clients, on a host that other work kept at a load of 70 to 470. None broke a promise. They are not the scorecard's row 8, which needs a quiet host.
+
+| Over 16 connections of HTTP/2 | Answered in each second of the surge | Requests begun and then abandoned |
+| --- | --- | --- |
+| 250,000/s on 3 cores, with the fixed limit | 123,000 to 212,000 | 14% |
+| The same, with the new limit | 124,000 to 166,000 | **0.8%** |
+| 280,000/s on 2 cores, with the new limit and batches | 108,000 to 141,000 | 0.14% |
+
+So the limit ends the waste. **It has not been shown to raise the rate that is answered,** which the host's other work moved by more than that.
+In the last run, about 3% of attempts still timed out in the gateway's own queue, and the p99 was 101 ms in the fourth second after the surge, while clients were still retrying ([153](bugs/153-latency-after-a-surge.md)).
 
 ## Wrong guesses
 - **That HAProxy 2.6 heeds conditions such as `iflt` in a check's `set-var`.** It ignores them there, and as a converter's they work the other way round from its manual. The rule uses arithmetic.

@@ -33,6 +33,8 @@ pub struct Capacity {
     /// The answers that were neither refusals nor timeouts.
     pub answers: Throughput,
     crowded_since: Option<Time>,
+    /// When the queue was last at least three quarters full.
+    full_at: Time,
     short_until: Time,
     pub shortage: Option<Shortage>,
 }
@@ -44,6 +46,9 @@ pub struct Shortage {
     begun: usize,
     waiting: usize,
     room: usize,
+    /// The room, and more for the requests and answers that are on their way, which clients count and the server cannot.
+    /// It grows for as long as the queue stays short.
+    offer: usize,
 }
 
 impl Shortage {
@@ -55,7 +60,7 @@ impl Shortage {
     /// The part of the limit for a client of which the handler has so many requests, and so many more are queued.
     pub fn share(&self, handled: usize, queued: usize) -> usize {
         let all = (self.handled + self.waiting).max(handled + queued).max(1);
-        handled * self.begun / self.handled.max(1) + (handled + queued) * self.room / all
+        handled * self.begun / self.handled.max(1) + (handled + queued) * self.offer / all
     }
 }
 
@@ -64,7 +69,11 @@ impl Capacity {
     pub fn review(&mut self, now: Time, handled: usize) {
         let room = (self.answers.in_last_period(now) * WAIT as usize / Throughput::PERIOD as usize).max(LEAST_ROOM);
         let (begun, waiting) = (handled.saturating_sub(self.backlog), self.waiting + self.unaccepted);
-        let load = Shortage { handled, begun, waiting, room };
+        if self.backlog + waiting >= room - room / 4 {
+            self.full_at = now;
+        }
+        let offer = room + room * now.since(self.full_at).min(SHORTAGE_LASTS) as usize / PATIENCE as usize;
+        let load = Shortage { handled, begun, waiting, room, offer };
         self.crowded_since = load.is_crowded().then(|| self.crowded_since.unwrap_or(now));
         let is_standing = self.crowded_since.is_some_and(|since| now >= since + PATIENCE);
         if is_standing || now < self.short_until && self.backlog + waiting > room / 4 {
@@ -82,6 +91,6 @@ impl Server {
 
     /// The most requests that clients should have open at this server in all, if it is short of time.
     pub fn most_requests(&self) -> Option<usize> {
-        self.capacity.shortage.map(|shortage| shortage.begun + shortage.room)
+        self.capacity.shortage.map(|shortage| shortage.begun + shortage.offer)
     }
 }

@@ -70,6 +70,17 @@ fn in_a_surge_a_client_may_keep_open_what_is_parked_and_what_can_be_answered_in_
     }
 }
 
+/// A distant client has much of its limit on the network.
+#[test]
+fn the_limit_rises_for_as_long_as_it_leaves_the_queue_short() {
+    let mut surge = Surge::new(0);
+    surge.run(700, 30, 10);
+    surge.run(15, 0, 10);
+    surge.run(400, 10, 10);
+    assert!(surge.rig.server.most_requests().is_some_and(|most| most >= 3 * 25 * 10));
+    assert!(surge.client.limit > 2 * 25 * 10);
+}
+
 #[test]
 fn a_burst_that_is_soon_served_lowers_no_limit() {
     let mut surge = Surge::new(0);
