@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use becalm_emit::{Passes, Source};
 
-const PROGRAMS: [(&str, &str); 11] = [
+const PROGRAMS: [(&str, &str); 12] = [
     ("ends", "programs/ends.calm"),
     ("settings", "programs/settings.calm"),
     ("costs", "programs/costs.calm"),
@@ -17,6 +17,7 @@ const PROGRAMS: [(&str, &str); 11] = [
     ("provisos", "programs/provisos.calm"),
     ("echo", "programs/echo.calm"),
     ("former_tags", "programs/former_tags.calm"),
+    ("library", "programs/library.calm"),
     ("wide", "programs/wide.calm"),
     ("poll", "../../../examples/poll/poll.calm"),
     ("quillmart", "../../../examples/quillmart/quillmart.calm"),

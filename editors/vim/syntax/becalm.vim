@@ -14,7 +14,7 @@ syntax match becalmKeyword /\.\@1<!\<\(as\|at\|by\|into\|from\|to\|until\|within
 syntax match becalmKeyword /\<sealed\ze\s\+with\>/
 syntax match becalmKeyword /\<\(was\|later\|retired\)\ze\s\+\w/
 syntax match becalmKeyword /\<expires\s\+after\>/
-syntax match becalmStep /\([|=]>\_s*\)\@40<=\<\(merge\|read\|close\|once\|seal\|take\|fold\|first\|last\|call\|commit\|release\|erase\|early\|done\|reply\|error\|each\|filter\)\>\ze\(\s*[[:alnum:]_"{[]\|\s\+-\w\|\s\+(\|\s*$\)/
+syntax match becalmStep /\([|=]>\_s*\)\@40<=\<\(merge\|read\|close\|once\|seal\|take\|fold\|first\|last\|call\|commit\|release\|erase\|wait\|early\|done\|reply\|error\|each\|filter\)\>\ze\(\s*[[:alnum:]_"{[]\|\s\+-\w\|\s\+(\|\s*$\)/
 syntax match becalmItem /^\(test\|setup\|set\)\ze\s/
 syntax match becalmStep /^\s*\zs\(expect\|together\|with faults\|pass\)\ze\s/
 syntax match becalmMark /\<\(ordered\|global\)\ze\s*"/

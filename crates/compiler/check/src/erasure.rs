@@ -7,6 +7,24 @@ use crate::flow::Path;
 use crate::{Checker, Duplication, Location};
 
 impl Checker<'_> {
+    /// A workflow keeps its variables while it waits, which may be for years.
+    pub(crate) fn ends_at_an_erasure(&mut self, step: &Step, path: &Path) {
+        let (Op::Read { state, key, within: Some(deadline), .. }, &Location::Role { role, key: home }) =
+            (&step.op, &path.stream.location)
+        else {
+            return;
+        };
+        let Some((_, erasure)) = self.program.erasures().find(|it| deadline.is_wait && it.0 == role) else { return };
+        if self.program.erased_states(role).all(|it| it != *state) || home.number != self.values.number(&key.value) {
+            let name = &self.program.roles[role].name;
+            let error = Diagnostic::new("this wait would outlast an erasure", step.span, "its flag is not erased")
+                .also(erasure.span, format!("a key of `{name}` can be erased"))
+                .explain("The workflow would keep its data, and act on it later.")
+                .hint(format!("use the key of the `once`, and declare the flag `expires after 100 years at {name}`"));
+            self.errors.push(error);
+        }
+    }
+
     pub(crate) fn erase(&mut self, step: &Step, role: RoleId, key: &Key, path: &Path) {
         self.coordination_key(key);
         let name = &self.program.roles[role].name;

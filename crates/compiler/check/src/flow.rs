@@ -87,8 +87,10 @@ impl<'a> Checker<'a> {
         for (position, step) in flow.steps.iter().enumerate() {
             self.mark(step, &path.stream);
             self.may_wait(step, &path);
-            if step.op.deadline().is_some() {
+            if let Some(deadline) = step.op.deadline() {
                 self.after_once(step, &path.stream);
+                self.require_fixed(&deadline.count, Need::Duration);
+                self.ends_at_an_erasure(step, &path);
             }
             let inputs = self.step(step, &mut path);
             self.values.end_step();
@@ -128,6 +130,10 @@ impl<'a> Checker<'a> {
     /// Checks the step's operands and binds its names. Gives what its outcome was computed from.
     fn step(&mut self, step: &'a Step, path: &mut Path) -> Inputs {
         match &step.op {
+            Op::Let { name, .. } if step.op.reads_the_clock() => {
+                self.values.bind(*name, Shape::FIXED, &Inputs::EVENT);
+                Inputs::default()
+            }
             Op::Let { name, value } => {
                 self.values.define(*name, value);
                 Inputs::default()

@@ -69,6 +69,10 @@ impl Checker<'_> {
             _ if op.deadline().is_some() => {
                 Some(("a deadline", "Data that comes after the deadline may or may not end the wait first."))
             }
+            _ if op.reads_the_clock() => Some((
+                "`from now`",
+                "Clocks differ, so a later request can get an earlier time, and a fast clock can win a `Max`.",
+            )),
             Op::Once { .. } => Some(("`once`", "Of different events with one identity, only the first goes on.")),
             Op::Seal { .. } => Some(("`seal`", "A merge that races with the seal lands either inside it or outside.")),
             Op::Close { .. } => Some((

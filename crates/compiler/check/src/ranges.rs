@@ -1,6 +1,6 @@
 //! Bounds on numbers, from literals, declared ranges and the tests that an event has passed. They only spare warnings.
 
-use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, Type, VarId};
+use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, Library, Type, VarId};
 
 use crate::growth::{Place, Root, nonzero_if, place_of};
 
@@ -89,6 +89,12 @@ impl Known {
         match &expr.kind {
             &ExprKind::Int(value) => Range(value.into(), value.into()),
             ExprKind::Builtin(Builtin::Count, _) => Range::LENGTH,
+            // A node's clock has 64 bits of microseconds.
+            ExprKind::Builtin(Builtin::Now, _) => Range(0, 1 << 55),
+            ExprKind::Builtin(
+                Builtin::Library(Library::Year | Library::Month | Library::Day | Library::Weekday),
+                _,
+            ) => Range(i32::MIN.into(), i32::MAX.into()),
             ExprKind::If(_, then, otherwise) => self.value(then).or(self.value(otherwise)),
             ExprKind::Negate(inner) => {
                 let Range(low, high) = self.value(inner);

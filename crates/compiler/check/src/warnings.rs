@@ -21,7 +21,8 @@ pub fn warnings(program: &Program) -> Vec<Diagnostic> {
         walk.warnings =
             earlier.into_iter().chain(walk.warnings.drain(..).map(|it| it.in_flows(&request.uses))).collect();
     }
-    walk.warnings.extend(crate::shared_calls::warnings(program));
+    walk.warnings.extend(crate::repeated_calls::through_two_requests(program));
+    walk.warnings.extend(program.requests.iter().flat_map(crate::repeated_calls::with_another_time));
     walk.warnings.sort_by_key(|warning| warning.primary.span);
     // A flow is walked once for each use.
     walk.warnings.dedup_by_key(|warning| warning.primary.span);

@@ -36,11 +36,17 @@ impl Emitter<'_> {
 
     /// The statement that follows a read which has fallen short.
     fn pause(&mut self, operation: &Operation, step: TokenStream) -> TokenStream {
-        let Some(Deadline { count, unit }) = operation.step.op.deadline() else {
+        let Some(Deadline { count, unit, is_wait }) = operation.step.op.deadline() else {
             return quote!(flow::again(&cx, #step).await;);
         };
         let (count, unit) = (self.owned(count), Literal::i64_unsuffixed(unit.seconds()));
-        quote!(flow::again_within(&cx, #step, (#count) * #unit).await;)
+        let most = Literal::i64_unsuffixed(becalm_ir::Duration::MAX_SECONDS);
+        let seconds = if *is_wait {
+            quote!(i64::saturating_mul(#count, #unit).clamp(1, #most))
+        } else {
+            quote!((#count) * #unit)
+        };
+        quote!(flow::again_within(&cx, #step, #seconds).await;)
     }
 
     fn late(&mut self, operation: &Operation) -> Option<TokenStream> {

@@ -241,6 +241,17 @@ impl<'a> Emitter<'a> {
     fn builtin(&mut self, builtin: Builtin, args: &[Expr], ty: &Type) -> TokenStream {
         let call = match builtin {
             Builtin::Empty => return self.empty(ty),
+            Builtin::Now => return quote!(::becalm_data::library::now(&cx)),
+            Builtin::Random => {
+                let parts = Vec::from_iter(args.iter().map(|arg| self.kept(arg)));
+                return quote!(::becalm_data::library::random(&cx, Encoder::of_identity()#(.put(&#parts))*));
+            }
+            Builtin::Library(function) => {
+                let name = quote::format_ident!("{}", function.name());
+                let args =
+                    args.iter().map(|it| if let Type::Int(_) = it.ty { self.owned(it) } else { self.borrowed(it) });
+                return quote!(::becalm_data::library::#name(#(#args),*)?);
+            }
             Builtin::Count => quote!(count()),
             Builtin::Sum => quote!(sum()),
             Builtin::Max => quote!(greatest()),

@@ -36,6 +36,7 @@ pub(crate) fn builtin_cost(which: Builtin, args: &[Value]) -> usize {
     match which {
         Builtin::Count => 0,
         Builtin::Get => args[1].size(),
+        Builtin::Library(function) => total_size(args) + crate::library::extra_cost(function, args),
         _ => total_size(args),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, Pattern, Type, VarId};
+use becalm_ir::{BinaryOp, Builtin, Clause, Expr, ExprKind, Pattern, Request, Type, VarId};
 
 use crate::budget::{builtin_cost, comparison_cost, total_size};
 use crate::{Context, EVENT_BUDGET, Value};
@@ -19,11 +19,31 @@ pub enum Fault {
     Expired,
 }
 
+/// What a request's parameters `from now` and `from random` are given.
+#[derive(Clone, Debug, Default)]
+pub struct Arrival {
+    /// In milliseconds since 1970.
+    pub now: i64,
+    /// One for each such parameter, in their order.
+    pub ids: Vec<String>,
+}
+
+impl Arrival {
+    /// With as many new ids as this request needs.
+    pub fn new(request: &Request, now: i64, id: impl FnMut() -> String) -> Arrival {
+        let steps = request.flow.all_steps().into_iter().flat_map(|step| step.op.expressions());
+        let wanted = steps.filter(|it| matches!(it.kind, ExprKind::Builtin(Builtin::Random, _))).count();
+        Arrival { now, ids: std::iter::repeat_with(id).take(wanted).collect() }
+    }
+}
+
 /// The values of variables. Every binding in a program has a name of its own and no function is recursive, so one
 /// flat table serves for blocks and calls alike.
 #[derive(Clone, Debug)]
 pub struct Scope<'p> {
     pub context: Context<'p>,
+    /// What is left of it.
+    pub(crate) arrival: Arrival,
     /// What is left of it.
     pub budget: usize,
     /// Whether every expression also costs the size of its value.
@@ -36,7 +56,13 @@ type Visitor<'v, 'p> = dyn FnMut(&mut Scope<'p>) -> Result<(), Fault> + 'v;
 
 impl<'p> Scope<'p> {
     pub fn new(context: Context<'p>) -> Scope<'p> {
-        Scope { context, budget: EVENT_BUDGET, is_strict: false, variables: BTreeMap::new() }
+        Scope {
+            context,
+            arrival: Arrival::default(),
+            budget: EVENT_BUDGET,
+            is_strict: false,
+            variables: BTreeMap::new(),
+        }
     }
 
     /// One in which nothing is free, so that the budget bounds the time that this interpreter takes, copies and all.
@@ -103,7 +129,11 @@ impl<'p> Scope<'p> {
             ExprKind::Builtin(which, args) => {
                 let args = self.eval_all(args)?;
                 self.spend(builtin_cost(*which, &args))?;
-                builtin(*which, &args, &expr.ty)?
+                match (which, &mut self.arrival) {
+                    (Builtin::Now, arrival) => Value::Int(arrival.now),
+                    (Builtin::Random, Arrival { ids, .. }) => Value::Text(ids.drain(..ids.len().min(1)).collect()),
+                    _ => builtin(*which, &args, &expr.ty)?,
+                }
             }
             ExprKind::ListOf(item, clauses) => {
                 Value::List(self.collect(clauses, Clause::size_of_loop(clauses, &[item]), |scope| scope.keep(item))?)
@@ -273,6 +303,7 @@ fn builtin(which: Builtin, args: &[Value], result: &Type) -> Result<Value, Fault
                 |byte| if is_plain(byte) && !only_dots { char::from(byte).into() } else { format!("%{byte:02X}") };
             Value::Text(text.bytes().map(spell).collect())
         }
+        (Builtin::Library(function), _) => crate::library::apply(function, args),
         (Builtin::Empty, []) => match result {
             Type::Map(..) => Value::Map(BTreeMap::new()),
             _ => Value::Set([].into()),

@@ -17,7 +17,9 @@ use becalm_ir::{self as ir, End, Flow, Op, Step, StepId, VarId};
 use crate::budget::gathered;
 use crate::eval::tally;
 use crate::facts::by_key;
-use crate::{Action, Answer, Context, EVENT_BUDGET, ExternalCall, Fault, Held, Outcome, Place, Routed, Scope, Value};
+use crate::{
+    Action, Answer, Arrival, Context, EVENT_BUDGET, ExternalCall, Fault, Held, Outcome, Place, Routed, Scope, Value,
+};
 
 #[derive(Clone, Debug)]
 pub struct Event<'p> {
@@ -83,10 +85,14 @@ enum Turn {
 
 impl<'p> Event<'p> {
     pub fn start(context: Context<'p>, routed: Routed) -> Event<'p> {
+        Event::start_with(context, routed, Arrival::default())
+    }
+
+    pub fn start_with(context: Context<'p>, routed: Routed, arrival: Arrival) -> Event<'p> {
         let request = &context.program.requests[routed.request];
         let budget = context.program.budget_factor() * EVENT_BUDGET;
         let mut scope = Scope::new(context);
-        scope.budget = budget;
+        (scope.budget, scope.arrival) = (budget, arrival);
         for (param, arg) in request.params.iter().zip(routed.args) {
             scope.bind(*param, arg);
         }
@@ -124,9 +130,12 @@ impl<'p> Event<'p> {
 
     /// How long the event may wait at its step, if that has a deadline.
     pub fn longest_wait(&self) -> Option<Duration> {
-        let ir::Deadline { count, unit } = self.step()?.op.deadline()?;
-        let count = Scope::new(self.scope.context).eval(count).expect("it is a literal or a setting").int();
-        Some(Duration::from_secs((count * unit.seconds()).try_into().expect("a duration is positive")))
+        let ir::Deadline { count, unit, .. } = self.step()?.op.deadline()?;
+        let count = match count.kind {
+            ir::ExprKind::Var(name) => self.scope.get(name)?.int(),
+            _ => Scope::new(self.scope.context).eval(count).expect("it is a literal or a setting").int(),
+        };
+        Some(Duration::from_secs(count.saturating_mul(unit.seconds()).clamp(1, ir::Duration::MAX_SECONDS) as u64))
     }
 
     /// The end of the flow that the event is in. Once it has an answer, this tells which path it took.

@@ -3,7 +3,7 @@
 //! Every expression ends. The only way not to give a value is a *fault*: overflow, division by zero, or going over
 //! the budget that `docs/language.md` defines.
 
-use crate::{FunctionId, SettingId, Span, Type, VarId};
+use crate::{FunctionId, Library, SettingId, Span, Type, VarId};
 
 #[derive(Clone, Debug)]
 pub struct Expr {
@@ -122,4 +122,9 @@ pub enum Builtin {
     /// A text, percent-encoded but for letters, digits and `-._~`; and its dots too, if it has nothing else. It cannot
     /// be written: `resolve` puts it around the texts in a service's address.
     Escaped,
+    Library(Library),
+    /// No arguments: when the request came, in milliseconds since 1970. It is only the whole value of a `let` before a `once`.
+    Now,
+    /// An id that follows from its arguments and from a secret of the cluster. It stands only where `Now` may.
+    Random,
 }

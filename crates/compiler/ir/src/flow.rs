@@ -167,9 +167,11 @@ pub enum Op {
 /// later, and never sooner.
 #[derive(Clone, Debug)]
 pub struct Deadline {
-    /// A literal or a setting, within the range of a [`Duration`].
+    /// A literal or a setting, within the range of a [`Duration`]; or, for a `wait`, a variable, which is brought into that range.
     pub count: Expr,
     pub unit: Unit,
+    /// Whether the step was written as `wait`, with the arm `late` for its main line.
+    pub is_wait: bool,
 }
 
 /// A use of the name that a `seal` or `take` bound. `check` reports one that is not a hold.

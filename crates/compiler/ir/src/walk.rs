@@ -64,6 +64,11 @@ impl Op {
         matches!(self, Op::Read { until: Some(_), .. } | Op::Close { .. })
     }
 
+    /// Whether this is the `let` of a parameter `from now`.
+    pub fn reads_the_clock(&self) -> bool {
+        matches!(self, Op::Let { value: Expr { kind: ExprKind::Builtin(crate::Builtin::Now, _), .. }, .. })
+    }
+
     pub fn deadline(&self) -> Option<&Deadline> {
         if let Op::Read { within, .. } | Op::Close { within, .. } = self { within.as_ref() } else { None }
     }

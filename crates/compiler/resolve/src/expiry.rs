@@ -46,7 +46,7 @@ impl Resolver {
             Count::Literal(count) => ExprKind::Int(count),
             Count::Setting(id) => ExprKind::Setting(id),
         };
-        Ok(Some(Deadline { count: self.finish((kind, Type::Int(None)), span)?, unit }))
+        Ok(Some(Deadline { count: self.finish((kind, Type::Int(None)), span)?, unit, is_wait: false }))
     }
 
     /// A setting's range is checked when the setting is given, so no value of it can make a duration of zero.

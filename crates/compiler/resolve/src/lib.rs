@@ -114,6 +114,7 @@ struct Resolver {
     shared: Vec<flow::Shared>,
     /// Those of the request that is being resolved.
     flow_uses: Vec<FlowUse>,
+    arrival: flow::Arrival,
     /// See [`Suite::absences`].
     absences: Vec<VarId>,
 }

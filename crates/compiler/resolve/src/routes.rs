@@ -24,7 +24,11 @@ impl Resolver {
         let mut routes = Vec::new();
         for (ast::Request { endpoint, bearer, span }, line) in items.into_iter().zip(lines) {
             let request = self.scoped(|resolver| {
+                let distinct = resolver.distinct("parameter", endpoint.params.iter().map(|param| &param.name));
+                let (arrival, endpoint) = &mut crate::flow::Arrival::of(endpoint);
+                resolver.arrival = std::mem::take(arrival);
                 let params = resolver.params(&endpoint.params);
+                let params = distinct.and(params);
                 resolver.distinct_members("parameter", &endpoint.params)?;
                 let first_names = params.iter().flatten().zip(&endpoint.params);
                 let first_names = first_names.filter_map(|(&id, param)| Some((id, param.was.as_ref()?.text.clone())));
@@ -53,6 +57,7 @@ impl Resolver {
                 })
             });
             self.program.requests.extend(request);
+            self.arrival = Default::default();
         }
     }
 

@@ -43,8 +43,17 @@ pub struct Number {
 
 #[derive(Clone, Debug)]
 pub struct Claim {
+    pub source: Source,
     pub name: Name,
     pub ordered: Option<Mark>,
+}
+
+/// Where a request's parameter comes from. A client sends a token too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    Client,
+    Now,
+    Random,
 }
 
 /// `name[?] [was first]: Type [from "claim" [mark]]`: a parameter, or a field of a record type.
@@ -344,6 +353,11 @@ pub enum Op {
     Erase {
         place: Place,
         within: Duration,
+    },
+    Wait {
+        count: Expr,
+        unit: Unit,
+        flag: Place,
     },
     Commit(Vec<(Name, Option<Expr>)>),
     Release(Vec<Name>),

@@ -14,6 +14,7 @@ mod gist;
 pub mod int;
 mod json;
 pub mod lattice;
+pub mod library;
 mod macros;
 pub mod optional;
 mod parse;

@@ -18,6 +18,7 @@ mod lifetimes;
 mod names;
 mod ordered;
 mod shared;
+mod time;
 mod tokens;
 mod types;
 
@@ -31,6 +32,7 @@ pub use early::with_early_answers;
 pub use edit::{Edit, edit};
 pub use lifetimes::{with_an_erasure, with_lifetimes};
 pub use shared::with_flows;
+pub use time::with_time;
 pub use tokens::with_tokens;
 
 /// The same seed always gives the same program. Every setting but a secret has a default.

@@ -54,6 +54,7 @@ fn describe(under_test: &ProgramUnderTest, entry: &Entry) -> String {
                     (run, format!("line {}: -> {outcome:?}", under_test.line_of(*step)))
                 }
                 Trace::Admitted { run, key, identity, .. } => (run, format!("admitted for {key:?} {identity:?}")),
+                Trace::Supplied { run, supplied } => (run, format!("{supplied:?}")),
                 Trace::Errored { run } => (run, "has errored after a lasting effect".to_owned()),
                 Trace::MergeIntended { run, step } => (run, format!("has logged its merge at step {step}")),
                 Trace::DeadlineSet { run, step } => {

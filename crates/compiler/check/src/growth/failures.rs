@@ -207,6 +207,7 @@ impl<'a> Failures<'a> {
             ExprKind::Var(variable) => Ok(self.magnitudes[*variable]),
             ExprKind::Setting(_) => Ok(unknown),
             ExprKind::Builtin(Builtin::Count, args) => self.greatest(args, gate).map(|_| count),
+            ExprKind::Builtin(Builtin::Library(_) | Builtin::Now, args) => self.greatest(args, gate).map(|_| unknown),
             ExprKind::Builtin(Builtin::Sum, args) => {
                 let magnitude = self.greatest(args, gate)?;
                 self.operation(expr, gate, count * magnitude)

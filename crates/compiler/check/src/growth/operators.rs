@@ -60,8 +60,11 @@ fn differ(left: &Operand, right: &Operand, at: Span) -> Monotonicity {
 }
 
 pub fn builtin(builtin: Builtin, args: &[Operand], at: Span) -> Shape {
-    let Some((first, ty)) = args.first() else { return Shape::Least };
     let opaque = |why| Shape::opaque(args.iter().map(|(shape, _)| shape), at, why);
+    if matches!(builtin, Builtin::Library(_) | Builtin::Now | Builtin::Random) {
+        return opaque("this is replaced when its arguments change");
+    }
+    let Some((first, ty)) = args.first() else { return Shape::Least };
     if builtin == Builtin::Count && matches!(ty, Type::Text(_)) {
         return Shape::Whole { monotonicity: opaque("a later text can be shorter").worst(), non_negative: true };
     }
@@ -101,6 +104,7 @@ pub fn builtin(builtin: Builtin, args: &[Operand], at: Span) -> Shape {
         Builtin::Tail if selector_is_fixed && keeps_positions => Shape::collection(members, item),
         Builtin::Tail => opaque("later items push earlier ones out"),
         Builtin::Escaped => opaque("a text is replaced when its parts change"),
+        Builtin::Library(_) | Builtin::Now | Builtin::Random => unreachable!("these are opaque"),
     }
 }
 

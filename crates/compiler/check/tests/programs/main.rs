@@ -14,6 +14,7 @@ mod services;
 mod settings;
 mod shared_flows;
 mod stream_types;
+mod time;
 mod tokens;
 mod warnings;
 

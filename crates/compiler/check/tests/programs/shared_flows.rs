@@ -8,9 +8,8 @@ const ITEMS: &str = r#"role Bank by account: Text, replicas 3
     request b(k: Text, id: Text) = POST "/b" "#;
 
 /// The title of each error and warning, and the text at its last label.
-fn said(text: &str) -> Vec<(String, String)> {
-    let source = format!("{ITEMS}\n{text}");
-    let found = match becalm_resolve::resolve(&source) {
+fn said(source: &str) -> Vec<(String, String)> {
+    let found = match becalm_resolve::resolve(source) {
         Ok(program) => becalm_check::check(&program).map_or_else(|errors| errors, |_| becalm_check::warnings(&program)),
         Err(errors) => errors,
     };
@@ -18,17 +17,21 @@ fn said(text: &str) -> Vec<(String, String)> {
     found.iter().map(|it| (it.title.clone(), source[at(it).start..at(it).end].to_owned())).collect()
 }
 
+pub fn titles_of(source: &str) -> Vec<String> {
+    said(source).into_iter().map(|it| it.0).collect()
+}
+
 fn titles(text: &str) -> Vec<String> {
-    said(text).into_iter().map(|it| it.0).collect()
+    titles_of(&format!("{ITEMS}\n{text}"))
 }
 
 #[test]
 fn an_error_names_the_use_that_has_it() {
-    let found = said(
-        "flow pay(n: Int) |> call charge(n) as c |> reply c
+    let found = said(&format!(
+        "{ITEMS} flow pay(n: Int) |> call charge(n) as c |> reply c
         a |> once id at Bank[k] |> pay(1)
         b |> pay(2)",
-    );
+    ));
     assert_eq!(Vec::from_iter(found.iter().map(|it| it.1.as_str())), ["pay(2)"], "{found:?}");
 }
 

@@ -8,6 +8,7 @@ mod format_21_reader;
 mod former_tags;
 mod ids;
 mod largest_carts;
+mod library;
 mod requests;
 mod responses;
 mod round_trips;

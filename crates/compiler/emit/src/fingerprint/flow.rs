@@ -128,7 +128,7 @@ impl Digester<'_> {
     }
 
     fn deadline(&mut self, within: &Option<Deadline>) -> Option<u64> {
-        let Deadline { count, unit } = within.as_ref()?;
+        let Deadline { count, unit, is_wait: _ } = within.as_ref()?;
         Some(self.editable(|this| node(unit.name(), [this.expr(count)])))
     }
 

@@ -93,6 +93,9 @@ impl<'a> Describer<'a> {
         });
         operation.messages.iter().for_each(|message| self.message(message, operation, line, role, flow));
         self.coordination(&flow.name, operation);
+        if step.op.reads_the_clock() {
+            self.race(step.span, format!("{} from now", operator.trim_start_matches("let ")), &step.ordered);
+        }
         self.rewrites(&flow.name, operation);
         if let Action::Early(answer) = operation.action {
             self.answer(answer, flow);

@@ -4,7 +4,7 @@ use super::collection::element;
 use super::{INT, Typed};
 use crate::names::Kind;
 use crate::{Resolved, Resolver, listed};
-use becalm_ir::{Builtin, Expr, ExprKind, Span, Type, VarId};
+use becalm_ir::{Builtin, Expr, ExprKind, Library, Span, Type, VarId};
 use becalm_syntax::Diagnostic;
 use becalm_syntax::ast::{self, Name};
 
@@ -32,10 +32,9 @@ pub(crate) fn is_builtin(name: &str) -> bool {
 fn instead_of(name: &str) -> Option<&'static str> {
     Some(match name {
         "len" | "length" | "size" => "write `count(xs)`",
-        "contains" => "write `x in xs`",
         "drop" | "skip" => "write `tail(xs, count(xs) - n)`",
         "filter" | "map" | "remove" => "use a comprehension, such as `[k => v for k, v in map if k != key]`",
-        "now" | "random" | "uuid" => "there is no clock and no chance: take the value as a parameter, or `call` for it",
+        "now" | "random" | "uuid" => "give the request a parameter `at: Int from now`, or `id: Text from random`",
         _ => return None,
     })
 }
@@ -67,11 +66,19 @@ impl Resolver {
         if self.is_variant(name) {
             return self.variant(None, name, args, expected);
         }
-        let error = self.unknown("function", name, self.names.of_kind(Kind::Function).chain(BUILTINS.map(|row| row.0)));
+        // These came later than the others, so a program's own names go first.
+        if let Some(function) = Library::ALL.into_iter().find(|it| it.name() == name.text) {
+            let (_, params, ty) = function.signature();
+            self.arity(name, &Vec::from_iter(params.iter().map(|it| it.0)), args, span)?;
+            let args = self.all(args.iter().zip(&params), |resolver, (arg, (_, ty))| resolver.check(arg, ty))?;
+            return Ok((ExprKind::Builtin(Builtin::Library(function), args), ty));
+        }
+        let built_in = [&BUILTINS.map(|row| row.0)[..], &Library::ALL.map(Library::name)].concat();
+        let error = self.unknown("function", name, self.names.of_kind(Kind::Function).chain(built_in.iter().copied()));
         if let Some(hint) = instead_of(&name.text) {
             return self.fail(error.hint(hint));
         }
-        let builtins = || format!("the built-in functions are {}", listed(BUILTINS.map(|row| row.0)));
+        let builtins = || format!("the built-in functions are {}", listed(&built_in));
         self.fail(if error.hint.is_none() && error.secondary.is_empty() { error.hint(builtins()) } else { error })
     }
 

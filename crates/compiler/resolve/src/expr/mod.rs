@@ -161,7 +161,8 @@ impl Resolver {
 
     pub(crate) fn named_variable(&mut self, noun: &str, name: &Name) -> Resolved<VarId> {
         let Some(id) = self.names.variable(&name.text) else {
-            return self.fail(self.unknown(noun, name, self.names.in_scope()));
+            let unknown = || self.unknown(noun, name, self.names.in_scope());
+            return self.fail(self.arrival.too_early(name).unwrap_or_else(unknown));
         };
         self.link(name, self.program.variables[id?].span);
         id

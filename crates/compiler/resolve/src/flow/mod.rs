@@ -1,12 +1,15 @@
 //! Flows: a line of steps, the arms that leave it, and the answer at the end of each path.
 
+mod arrival;
 mod outcome;
 mod place;
 mod rule;
 mod shared;
 mod splice;
 mod step;
+mod wait;
 
+pub(crate) use arrival::Arrival;
 pub(crate) use shared::Shared;
 
 use crate::names::Kind;
@@ -24,28 +27,36 @@ type Line<'a> = Vec<(&'a ast::Step, Option<&'a Name>)>;
 impl Resolver {
     pub(crate) fn flow(&mut self, line: &Line) -> Resolved<(Flow, Vec<FlowUse>)> {
         let (flow, uses) = (self.path_from(line, false), std::mem::take(&mut self.flow_uses));
-        Ok((flow?, uses))
+        let flow = flow?;
+        self.arrival_was_used().map(|()| (flow, uses))
     }
 
     fn path_from(&mut self, line: &Line, mut after_once: bool) -> Resolved<Flow> {
-        let length = line.iter().position(|(step, _)| step.op.answers()).unwrap_or(line.len());
+        let is_last = |step: &ast::Step| step.op.answers() || matches!(step.op, Op::Wait { .. });
+        let length = line.iter().position(|(step, _)| is_last(step)).unwrap_or(line.len());
         let (before, rest) = line.split_at(length);
         let steps = self.all(before, |resolver, (step, stream)| {
             after_once |= matches!(step.op, Op::Once { .. });
-            resolver.step(step, *stream, after_once)
+            let own = resolver.step(step, *stream, after_once);
+            let is_once = matches!(step.op, Op::Once { .. });
+            let op = own.as_ref().map(|it| &it.op).map_err(|error| *error);
+            let mut steps = if is_once { resolver.arrival_at(op)? } else { Vec::new() };
+            steps.push(own?);
+            Ok(steps)
         });
-        let end = match rest {
+        let ending = |end| Flow { steps: Vec::new(), end };
+        let rest = match rest {
             [] => self.fail(unanswered(before[length - 1].0)),
-            [(ast::Step { op: Op::Flow { name, args }, span, .. }, _)] => {
-                let rest = self.use_flow(*span, name, args, after_once)?;
-                return Ok(Flow { steps: steps?.into_iter().chain(rest.steps).collect(), end: rest.end });
+            [(step @ ast::Step { op: Op::Wait { .. }, .. }, _), after @ ..] => {
+                self.wait(step, &after.to_vec(), after_once)
             }
+            [(ast::Step { op: Op::Flow { name, args }, span, .. }, _)] => self.use_flow(*span, name, args, after_once),
             [(ast::Step { op: Op::Flow { name, .. }, span, .. }, _), (late, _), ..] => {
                 self.lookup(Kind::Flow, name)?;
                 let error = Diagnostic::new("a step comes after a flow", late.span, "this is never reached");
                 self.fail(error.also(*span, "the path ends in this flow").hint("move the step into the flow"))
             }
-            [(answer, _)] => self.end(answer, after_once),
+            [(answer, _)] => self.end(answer, after_once).map(ending),
             [(answer, _), (late, _), ..] => self.fail(
                 Diagnostic::new("a step comes after the answer", late.span, "this has yet to happen")
                     .also(answer.span, "when the client is answered here")
@@ -56,8 +67,8 @@ impl Resolver {
                         "answer last; or, after `once`, write `early` before the answer and end the path with `done`",
                     ),
             ),
-        };
-        Ok(Flow { steps: steps?, end: end? })
+        }?;
+        Ok(Flow { steps: steps?.into_iter().flatten().chain(rest.steps).collect(), end: rest.end })
     }
 
     /// Leaves the step's name in scope for those that follow. Steps get their ids when all are known.

@@ -127,6 +127,9 @@ impl Resolver {
         let expired = self.program.expiring_state(op).filter(|_| after_once);
         let expired =
             expired.map(|_| Possible { required: false, ..Possible::new(Outcome::Expired, "the key is gone") });
+        if op.deadline().is_some_and(|deadline| deadline.is_wait) {
+            return [Possible::new(Outcome::Diverted, "the flag is set")].into_iter().chain(expired).collect();
+        }
         let late = op.deadline().map(|_| Possible::new(Outcome::Late, "the data has not come by the deadline"));
         self.outcomes_of_live_keys(op, after_once).into_iter().chain(expired).chain(late).collect()
     }
@@ -186,6 +189,10 @@ impl Resolver {
 fn missing_arms(step: &ast::Step, missing: &[&Possible]) -> Diagnostic {
     let words: Vec<_> = missing.iter().filter_map(|outcome| outcome.word()).collect();
     let Some(first) = words.first() else {
+        if let ast::Op::Wait { .. } = step.op {
+            let error = Diagnostic::new("this wait may be called off", step.span, "the flag could be set first");
+            return error.hint("say what happens then: `else => done`");
+        }
         let error = Diagnostic::new("this pattern may not fit", step.span, "the value could be another variant");
         return error.hint("say what happens then: `else => error 404 \"not_found\" \"…\"`");
     };

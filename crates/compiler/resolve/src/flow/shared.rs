@@ -72,10 +72,13 @@ impl Resolver {
     /// An arm counts once for each of its outcomes. It fails if it uses a flow that is in error, or part of a cycle.
     fn written_out<'a>(&self, steps: impl IntoIterator<Item = &'a ast::Step>) -> Resolved<Size> {
         let mut all = Size::default();
+        // What follows a `wait` becomes its arm.
+        let mut waits = 0;
         for step in steps {
+            waits += usize::from(matches!(step.op, ast::Op::Wait { .. }));
             let mut add = |inner: Size, copies: usize| {
                 all.steps = (all.steps + inner.steps * copies).min(MAX_STEPS + 1);
-                all.depth = all.depth.max(inner.depth + 1);
+                all.depth = all.depth.max(waits + inner.depth + 1);
             };
             for arm in &step.arms {
                 add(self.written_out(&arm.steps)?, arm.outcomes.len().max(1));

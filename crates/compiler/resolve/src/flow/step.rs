@@ -17,7 +17,7 @@ pub(super) fn names(step: &ast::Step) -> Vec<&Name> {
         Read { name, .. } | Close { name, .. } | Seal { name, .. } | Take { name, .. } => vec![name],
         Keep { name, .. } | Call { name, .. } | Clause(ast::Clause::Each(name, _)) => vec![name],
         Fold { before, after, .. } | Clause(ast::Clause::EachEntry(before, after, _)) => vec![after, before],
-        If(_) | Clause(_) | Merge(_) | Once { .. } | Commit(_) | Release(_) | Erase { .. } => vec![],
+        If(_) | Clause(_) | Merge(_) | Once { .. } | Commit(_) | Release(_) | Erase { .. } | Wait { .. } => vec![],
         Reply { .. } | Error { .. } | Early(_) | Done | Flow { .. } => vec![],
     }
 }
@@ -95,6 +95,7 @@ impl Resolver {
                 let role = self.lookup(Kind::Role, &place.name)?;
                 Ok(Op::Erase { key: self.key(role, place)?, role, within: within? })
             }
+            ast::Op::Wait { .. } => unreachable!("a `wait` is resolved with all that follows it"),
             ast::Op::Early(answer) => self.end(answer, true).map(Op::Early),
             ast::Op::Reply { .. } | ast::Op::Error { .. } | ast::Op::Done | ast::Op::Flow { .. } => {
                 unreachable!("an answer ends its flow")

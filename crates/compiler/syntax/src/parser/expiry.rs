@@ -1,4 +1,4 @@
-//! Durations, the clause by which a state's idle keys expire, and `erase`.
+//! Durations, the clause by which a state's idle keys expire, `erase` and `wait`.
 
 use super::{Parsed, Parser};
 use crate::Diagnostic;
@@ -40,12 +40,27 @@ impl Parser<'_> {
         Ok(Op::Erase { place, within: self.duration()? })
     }
 
+    pub(super) fn wait(&mut self) -> Parsed<Op> {
+        let (count, unit) = (self.expr()?, self.unit()?);
+        if !self.eat("unless") {
+            let error =
+                self.unexpected("`unless`").explain("A wait keeps its data and its version, so it needs a way out.");
+            return self
+                .fail(error.hint("name a `Flag` that calls it off: `wait 3 days unless cancelled[id] else => done`"));
+        }
+        Ok(Op::Wait { count, unit, flag: self.place()? })
+    }
+
     pub(super) fn duration(&mut self) -> Parsed<Duration> {
         let start = self.start();
         let count = match self.peek().kind {
             Kind::Word => Count::Setting(self.name()?),
             _ => Count::Literal(self.number("a duration, such as `30 days`")?),
         };
+        Ok(Duration { count, unit: self.unit()?, span: self.since(start) })
+    }
+
+    fn unit(&mut self) -> Parsed<Unit> {
         let word = self.peek().text;
         let Some(unit) = Unit::ALL.into_iter().find(|unit| unit.name() == word.strip_suffix('s').unwrap_or(word))
         else {
@@ -53,6 +68,6 @@ impl Parser<'_> {
             return self.fail(error.hint("a duration is a whole number or the name of a setting, and then its unit"));
         };
         self.advance();
-        Ok(Duration { count, unit, span: self.since(start) })
+        Ok(unit)
     }
 }

@@ -132,7 +132,12 @@ impl Parser<'_> {
     }
 
     fn claim(&mut self) -> Parsed<Claim> {
-        Ok(Claim { name: self.plain_text("a claim in quotes")?, ordered: self.mark("ordered")? })
+        let (source, name) = match self.peek().text {
+            "now" => (Source::Now, self.name()?),
+            "random" => (Source::Random, self.name()?),
+            _ => (Source::Client, self.plain_text("a claim in quotes, `now` or `random`")?),
+        };
+        Ok(Claim { source, name, ordered: self.mark("ordered")? })
     }
 
     /// `claim` parses what may follow the type of a parameter.

@@ -7,7 +7,7 @@ use crate::lexer::Kind;
 use becalm_ir::Span;
 
 const STEPS: &str = "the steps are let, if, merge, read, close, once, seal, take, fold, first, last, call, commit, \
-                     release, erase, reply, error, early and done; after `watch` they are each, filter, let and merge";
+                     release, erase, wait, reply, error, early and done; after `watch` they are each, filter, let and merge";
 
 impl Parser<'_> {
     /// `|> step |> step …`: the main line of a pipeline. A broken step does not hide errors in those after it.
@@ -119,6 +119,7 @@ impl Parser<'_> {
             },
             "release" => |parser| parser.separated(Self::name).map(Op::Release),
             "erase" => Self::erase,
+            "wait" => Self::wait,
             "reply" => Self::reply,
             "error" => Self::error,
             "early" => Self::early,

@@ -56,6 +56,8 @@ pub struct Cx(Rc<Mailbox>);
 struct Mailbox {
     settings: Rc<Settings>,
     arrived: Time,
+    seed: Cell<u64>,
+    supplied: RefCell<Option<Box<super::Supplied>>>,
     budget: Cell<Budget>,
     reads_old_tags: Cell<bool>,
     op: Cell<Option<(StepId, Op)>>,
@@ -87,6 +89,8 @@ impl Cx {
         Cx(Rc::new(Mailbox {
             settings,
             arrived,
+            seed: Cell::new(0),
+            supplied: RefCell::new(None),
             budget: Cell::new(Budget::OfProgram),
             reads_old_tags: Cell::new(true),
             op,
@@ -109,6 +113,28 @@ impl Cx {
     /// When the flow's request came, by its gateway's clock. It is only for judging a signed token, before the flow begins.
     pub fn arrived(&self) -> Time {
         self.0.arrived
+    }
+
+    /// Gives it the secret from which its ids follow.
+    pub fn with_seed(self, seed: u64) -> Cx {
+        self.0.seed.set(seed);
+        self
+    }
+
+    pub fn milliseconds_at_arrival(&self) -> i64 {
+        let now = (self.0.arrived.0 / crate::MILLISECOND) as i64;
+        *self.0.supplied.borrow_mut().get_or_insert_default().now.insert(now)
+    }
+
+    pub fn id_for(&self, event: &[u8]) -> String {
+        let id = super::arrival::id(self.0.seed.get(), event);
+        self.0.supplied.borrow_mut().get_or_insert_default().ids.push(id.clone());
+        id
+    }
+
+    /// What those two have given, if anything.
+    pub fn supplied(&self) -> Option<super::Supplied> {
+        self.0.supplied.borrow().as_deref().cloned()
     }
 
     pub fn budget(&self) -> Budget {
@@ -240,6 +266,10 @@ impl Coroutine {
     /// What the flow has said of the call that it is waiting for.
     pub fn other_calls(&self) -> OtherCalls {
         self.cx.0.other_calls.get()
+    }
+
+    pub fn supplied(&self) -> Option<super::Supplied> {
+        self.cx.supplied()
     }
 
     /// The reducer of the operation that the flow is waiting for.

@@ -1,5 +1,6 @@
 //! What the runtime shows to emitted code on one side, and to the server and the simulator on the other.
 
+mod arrival;
 mod coroutine;
 mod edition;
 mod ends;
@@ -19,6 +20,7 @@ mod restraints;
 mod status;
 mod work;
 
+pub use arrival::{Supplied, uuid};
 pub use coroutine::*;
 pub use edition::*;
 pub use ends::*;

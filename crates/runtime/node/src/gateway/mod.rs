@@ -4,6 +4,7 @@
 //! The gateway's one promise is the difference between *refused* and *unknown*. A write goes out only if a majority has
 //! answered recently, and a request that has sent a write is never refused, since a late copy may still land.
 
+mod clock;
 mod code;
 mod isolation;
 mod reopenings;
@@ -81,6 +82,8 @@ struct Task {
     waited: bool,
     /// Whether the step's state can be erased. A held shard may have forgotten an erasure, so it serves no such step.
     is_erasable: bool,
+    /// The time that its `once` would log for a parameter `from now`.
+    time: Option<Micros>,
     waits: TaskWait,
 }
 
@@ -166,7 +169,7 @@ impl Gateway {
             let admitted = Admitted { ends, parameters: parameters[..].into(), settings, arrived };
             return Ok((ends.name, TIME_LIMIT, Code::Ends(admitted)));
         }
-        let cx = Cx::of_request(settings, arrived);
+        let cx = Cx::of_request(settings, arrived).with_seed(env.config.layout.seed);
         let Routed { name, flow, durable } = (self.route)(cx.clone(), request)?;
         Ok((name, if durable { DURABLE_TIME_LIMIT } else { TIME_LIMIT }, Code::Flow(Coroutine::new(cx, flow))))
     }
@@ -207,6 +210,7 @@ impl Gateway {
             has_stored: false,
             waited: false,
             is_erasable: false,
+            time: None,
             waits: TaskWait::Nothing,
         };
         self.resume(env, caller, id, Box::new(task), None);
@@ -307,6 +311,7 @@ impl Gateway {
         };
         let memory = TASK_BYTES + task.code.memory_estimate();
         env.memory.update(Holder::Requests, std::mem::replace(&mut task.memory, memory), memory);
+        task.note_what_was_supplied(env, id);
         env.trace(|| Trace::Began { run: Run::Request(id), step, op: op.clone() });
         task.step = step;
         task.keys_merged = match &op {
@@ -348,8 +353,11 @@ impl Gateway {
     ) {
         work.reduce_with(task.code.flow().and_then(Coroutine::reducer));
         task.account = task.account.or(work.account());
-        let reachability =
-            if writes && !task.wrote { task.reachability(env, caller, work.targets()) } else { Reachability::Yes };
+        let reachability = if writes && (!task.wrote || task.time.is_some()) {
+            task.reachability(env, caller, work.targets())
+        } else {
+            Reachability::Yes
+        };
         task.waits = match reachability {
             Reachability::Yes if writes => begin_write(env, caller, id, work),
             Reachability::Yes => TaskWait::Read(caller.begin(env, Owner::Request(id), work)),
@@ -432,6 +440,7 @@ impl Gateway {
                 reachability => {
                     let refusal = match reachability {
                         _ if task.hold_in_the_way(env, caller, work.targets()).is_some() => held,
+                        _ if task.has_a_doubtful_time(env, caller) => clock::wrong_clock,
                         Reachability::Overloaded => overloaded,
                         _ => no_majority,
                     };
@@ -499,6 +508,8 @@ impl Task {
         if let Some(shard) = self.hold_in_the_way(env, caller, targets.clone()) {
             // It may have been resumed since its last packet.
             caller.peers.ping(env, shard);
+            return Reachability::Unknown;
+        } else if self.has_a_doubtful_time(env, caller) {
             return Reachability::Unknown;
         }
         targets

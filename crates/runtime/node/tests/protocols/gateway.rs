@@ -108,3 +108,25 @@ fn a_gateway_is_ready_at_once_with_a_majority_of_each_shard_and_a_leader_where_o
     cluster.wait(4 * SECOND / 10);
     assert!(!cluster.status(GATE).ready, "every replica answers, and none knows of a leader");
 }
+
+#[test]
+fn a_gateway_whose_clock_leaps_gives_no_time_to_a_workflow() {
+    let mut cluster = Cluster::new();
+    assert_ne!(cluster.ask("say a from_now"), "503");
+    cluster.fast.insert(GATE, 3600 * SECOND);
+    assert_eq!(cluster.ask("say b from_now"), "503");
+    assert_ne!(cluster.ask("say b untimed"), "503");
+    cluster.fast.insert(GATE, 30 * SECOND);
+    cluster.start(GATE);
+    assert_ne!(cluster.ask("say c from_now"), "503");
+}
+
+#[test]
+fn one_replica_with_a_wrong_clock_keeps_no_time_from_a_workflow() {
+    for wrong in FLOWS {
+        let mut cluster = Cluster::new();
+        cluster.fast.insert(wrong, 3600 * SECOND);
+        cluster.wait(70 * SECOND);
+        assert_ne!(cluster.ask("say a from_now"), "503");
+    }
+}

@@ -3,7 +3,9 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
-use becalm_interpret::{Action, Anomaly, Answer, Context, Event, HttpRequest, Next, Resumed, Routed, Schedule, World};
+use becalm_interpret::{
+    Action, Anomaly, Answer, Arrival, Context, Event, HttpRequest, Next, Resumed, Routed, Schedule, World,
+};
 use becalm_token::{Keys, Verifier};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
@@ -56,7 +58,10 @@ impl Events {
         let mut client = Some(client);
         let mut tell = |answer: &Answer| _ = client.take().map(|client| client.send(answer.clone()));
         let id = self.started.fetch_add(1, Ordering::Relaxed);
-        let mut event = Event::start(self.context, routed);
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+        let new_id = || becalm_node::uuid(fastrand::u128(..));
+        let arrival = Arrival::new(&self.context.program.requests[routed.request], now, new_id);
+        let mut event = Event::start_with(self.context, routed, arrival);
         loop {
             let changed = self.changed.notified();
             if self.world().advance(id, &mut event, &mut Chance) {

@@ -65,6 +65,9 @@ enum Delivery {
     AgainLater,
 }
 
+/// Every test begins at midnight on Monday, 1 January 2024.
+const START: i64 = 1_704_067_200_000;
+
 const DELIVERIES: [Delivery; 7] = [
     Delivery::Plain,
     Delivery::TimesOutAfter(usize::MAX),
@@ -201,7 +204,11 @@ impl<'p> Run<'p> {
     }
 
     fn attempt(&mut self, sent: &Rc<Sent>, client: Option<usize>) -> &mut Attempt<'p> {
-        let (id, event, sent) = (self.attempts_made, Event::start(self.context, sent.routed.clone()), sent.clone());
+        let (id, sent) = (self.attempts_made, sent.clone());
+        let mut ids = (0..).map(|index| becalm_node::uuid(u128::from(id) << 96 | index));
+        let (request, now) = (&self.context.program.requests[sent.routed.request], START + self.now.as_millis() as i64);
+        let arrival = becalm_interpret::Arrival::new(request, now, || ids.next().expect("they do not end"));
+        let event = Event::start_with(self.context, sent.routed.clone(), arrival);
         self.attempts_made += 1;
         self.attempts.push_mut(Attempt { id, event, sent, client, patience: None, is_delayed: false, call: None })
     }

@@ -64,13 +64,14 @@ impl Races {
     }
 }
 
-/// The reason of each mark that a test can try. No test changes a setting or a claim between two attempts.
+/// The reason of each mark that a test can try. No test changes a setting or a claim between two attempts, or has two clocks.
 pub fn marks(program: &Program) -> BTreeMap<Span, &str> {
     let of_states = program.states.iter().flat_map(|state| {
         let limit = if let StateKind::Lattice { limit, .. } = &state.kind { limit.as_ref() } else { None };
         limit.map(|limit| &limit.ordered).into_iter().chain(state.expiry.idle.as_ref().map(|idle| &idle.ordered))
     });
-    let marks = steps(program).map(|step| &step.ordered).chain(of_states).flatten();
+    let marks =
+        steps(program).filter(|step| !step.op.reads_the_clock()).map(|step| &step.ordered).chain(of_states).flatten();
     marks.map(|mark| (mark.span, mark.reason.as_str())).collect()
 }
 

@@ -65,3 +65,19 @@ fn moving_steps_into_flows_keeps_every_id_and_version() {
     }
     assert!(uses > 400, "only {uses} requests were cut");
 }
+
+#[test]
+fn a_generated_program_may_gain_times_ids_and_waits() {
+    let mut waits = 0;
+    for seed in 0..100 {
+        let text = program(seed);
+        let timed = random::with_time(&text, &becalm_resolve::resolve(&text).unwrap(), seed, compiles);
+        assert!(compiles(&becalm_syntax::format(&timed).unwrap()));
+        assert_eq!(refusals(&timed, &timed, Terms::default()), "", "seed {seed}:\n{timed}");
+        // A new state that is erased takes two edits, whether or not a wait reads it.
+        let refused = refusals(&text, &timed, Terms::default());
+        assert!(refused.lines().all(|it| it.starts_with("an `erase` of the old")), "seed {seed}: {refused}");
+        waits += timed.matches("|> wait came_at").count();
+    }
+    assert!(waits > 50, "only {waits} waits were added");
+}

@@ -43,6 +43,7 @@ mod late_fault;
 mod launcher;
 #[cfg(target_os = "linux")]
 mod live_edits;
+mod loans;
 mod monitoring;
 mod on_the_path;
 #[cfg(target_os = "linux")]

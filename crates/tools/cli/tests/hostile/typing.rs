@@ -272,7 +272,11 @@ fn builtin(function: Builtin, args: &[Type], result: &Type) -> bool {
     match (function, args, result) {
         (Builtin::Count, [List(_) | Set(_) | Map(..) | Type::Text(_)], &INT)
         | (Builtin::Empty, [], Set(_) | Map(..)) => true,
-        (Builtin::Escaped, [TEXT], &TEXT) => true,
+        (Builtin::Escaped, [TEXT], &TEXT) | (Builtin::Now, [], &INT) | (Builtin::Random, [TEXT, ..], &TEXT) => true,
+        (Builtin::Library(function), ..) => {
+            let (_, params, gives) = function.signature();
+            params.iter().map(|it| &it.1).eq(args) && gives == *result
+        }
         (Builtin::Sum, [List(item) | Set(item)], &INT) => **item == INT,
         (Builtin::Max | Builtin::Min, [List(from) | Set(from)], Type::Option(to))
         | (Builtin::Set, [List(from) | Set(from)], Set(to))

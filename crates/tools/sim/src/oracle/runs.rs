@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use becalm_interpret::Arrival;
 use becalm_node::{Bytes, CLEANUP_STEP, Op, Outcome, Reply, RequestId, Run, StepId, TableId, Trace, Version};
 
 use super::ledger::NEVER;
@@ -34,6 +35,7 @@ pub struct Attempt<'h> {
     pub release: Release,
     pub steps: Vec<Performed<'h>>,
     pub reply: Option<&'h Reply>,
+    pub arrival: Arrival,
 }
 
 pub struct Workflow<'h> {
@@ -171,10 +173,24 @@ impl<'h> Runs<'h> {
         for (moment, (_, entry)) in history.iter().enumerate() {
             match entry {
                 Entry::Asked { attempt, http, release, .. } => {
-                    runs.attempts.insert(*attempt, Attempt { http, release: *release, steps: Vec::new(), reply: None });
+                    runs.attempts.insert(
+                        *attempt,
+                        Attempt {
+                            http,
+                            release: *release,
+                            steps: Vec::new(),
+                            reply: None,
+                            arrival: Arrival::default(),
+                        },
+                    );
                 }
                 Entry::Replied { attempt, reply } => {
                     _ = runs.attempts.entry(*attempt).and_modify(|it| it.reply = Some(reply))
+                }
+                Entry::Traced(_, Trace::Supplied { run, supplied }) => {
+                    let Run::Request(attempt) = run else { unreachable!("only a gateway supplies values") };
+                    let arrival = Arrival { now: supplied.now.unwrap_or(0), ids: supplied.ids.clone() };
+                    runs.attempts.entry(*attempt).and_modify(|it| it.arrival = arrival);
                 }
                 Entry::Traced(process, Trace::Began { run, step, op }) => {
                     let begun = Performed::begin(*step, op, moment);

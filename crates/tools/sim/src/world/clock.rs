@@ -1,12 +1,12 @@
 //! Machines' clocks, and the ways in which they go wrong. A process's time never goes back.
 
-use becalm_node::{MILLISECOND, Micros, Node, NodeId, Op, Run, SECOND, Trace};
+use becalm_node::{MILLISECOND, Micros, Node, NodeId, Op, Run, SECOND, Trace, Tuning};
 
 use super::World;
 use super::machine::Machine;
 use crate::history::Entry;
 use crate::random::Random;
-use crate::scenario::ClockError;
+use crate::scenario::{ClockError, FaultKind, FaultPhase, Scenario};
 
 /// What a clock that is right shows when the run begins.
 const EPOCH: Micros = 1_700_000_000 * SECOND;
@@ -52,6 +52,16 @@ impl Clock {
     fn at_rate(self, now: Micros, per_mille: u64) -> Clock {
         Clock { since: now, reading: self.read(now), per_mille }
     }
+}
+
+/// A gateway rightly refuses a parameter `from now` for as long as clocks disagree, and nobody sets simulated ones right.
+/// So gateways judge their clocks only in a world where all are true, and must then never refuse.
+pub(super) fn tuning_for(scenario: &Scenario) -> Tuning {
+    let upsets = |phase: &FaultPhase| phase.faults.iter().any(|it| matches!(it.kind, FaultKind::WrongClock(..)));
+    let are_true =
+        scenario.targeted.iter().chain([&scenario.fault_phase]).all(|it| it.profile.skew == 0 && !upsets(it));
+    let clock_tolerance = if are_true { scenario.tuning.clock_tolerance } else { Micros::MAX };
+    Tuning { clock_tolerance, ..scenario.tuning.clone() }
 }
 
 impl Machine {

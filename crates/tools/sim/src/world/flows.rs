@@ -57,7 +57,7 @@ impl Flows {
         }
         match trace {
             Trace::Began { run, step, op } => self.began(now, *run, *step, op),
-            Trace::Ended { .. } | Trace::Errored { .. } | Trace::Finished { .. } => {}
+            Trace::Supplied { .. } | Trace::Ended { .. } | Trace::Errored { .. } | Trace::Finished { .. } => {}
             Trace::MergeGranted { .. } | Trace::CommittedByOperator { .. } => {}
             Trace::MergeIntended { .. } | Trace::FencedToExpire(_) => return false,
             Trace::DeadlineSet { run, step } => return self.deadlines.insert((*run, *step)),

@@ -75,7 +75,7 @@ impl Limits {
             }
             Trace::MergeIntended { run, step } => _ = self.intended.insert((*run, *step)),
             Trace::Logged { run, .. } | Trace::Cancelled { run, .. } => _ = self.decided.remove(run),
-            Trace::Errored { .. } | Trace::Finished { .. } | Trace::FencedToExpire(_) => {}
+            Trace::Supplied { .. } | Trace::Errored { .. } | Trace::Finished { .. } | Trace::FencedToExpire(_) => {}
             Trace::DeadlineSet { .. } | Trace::MergeGranted { .. } | Trace::CommittedByOperator { .. } => {}
         }
     }

@@ -198,7 +198,7 @@ impl World<'_> {
             settings: with_bound_secrets(program, release, |it| scenario.variant.settings_of_build(it)),
             version: Some(scenario.variant.served(release).schema.version),
             seed: random.seed(),
-            tuning: scenario.tuning.clone(),
+            tuning: super::clock::tuning_for(scenario),
             bare_addresses: Default::default(),
             trace: true,
         };

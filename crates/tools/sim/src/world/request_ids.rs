@@ -41,9 +41,11 @@ impl RequestIds {
     pub fn translate_effect(&mut self, effect: &mut Effect) {
         match effect {
             Effect::Respond { id, .. } => *id = self.attempts.remove(id).expect("a request is answered once"),
-            Effect::Trace(Trace::Began { run: Run::Request(id), .. } | Trace::Ended { run: Run::Request(id), .. }) => {
-                *id = self.attempts[id]
-            }
+            Effect::Trace(
+                Trace::Supplied { run: Run::Request(id), .. }
+                | Trace::Began { run: Run::Request(id), .. }
+                | Trace::Ended { run: Run::Request(id), .. },
+            ) => *id = self.attempts[id],
             _ => {}
         }
     }

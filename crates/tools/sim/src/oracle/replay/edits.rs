@@ -80,7 +80,7 @@ impl Replay<'_, '_, '_> {
 
     /// Whether an attempt was rightly turned away, by a gateway that carries a version which reads more of it than the served one.
     pub(super) fn is_for_a_newer_version(&mut self, attempt: &Attempt) -> Result<bool, Violation> {
-        let Attempt { http, release, steps, reply } = attempt;
+        let Attempt { http, release, steps, reply, .. } = attempt;
         if release.build != Build::Both || release.serves_edited {
             return Ok(false);
         }

@@ -137,7 +137,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
 
         let stored = attempt.steps.iter().find(|it| refused && it.wrote());
         require!(stored.is_none(), "a refused attempt leaves nothing", "it had done {stored:?}");
-        let mut event = Event::start(context, routed);
+        let mut event = Event::start_with(context, routed, attempt.arrival.clone());
         self.follow(Run::Request(id), &mut event, &attempt.steps, refused)?;
         self.enter(Run::Request(id), &attempt.steps, refused, NEVER);
         match reply {

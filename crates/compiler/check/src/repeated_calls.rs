@@ -1,6 +1,6 @@
-//! Warns of a call in a shared flow that one id can reach twice, through the `once`s of two requests.
+//! Warns of calls that an idempotency key does not protect.
 
-use becalm_ir::{Flow, Op, Program, Span, Step};
+use becalm_ir::{Flow, Op, Pattern, Program, Request, Span, Step};
 use becalm_syntax::Diagnostic;
 use std::collections::BTreeMap;
 
@@ -11,7 +11,33 @@ struct Way<'a> {
     is_guarded: bool,
 }
 
-pub fn warnings(program: &Program) -> Vec<Diagnostic> {
+/// After a restore, a forgotten request runs again, with the same idempotency keys and a later time.
+pub fn with_another_time(request: &Request) -> Vec<Diagnostic> {
+    let (mut times, mut warnings) = (BTreeMap::new(), Vec::new());
+    for step in request.flow.all_steps() {
+        let mut used = step.op.expressions().into_iter().flat_map(|it| it.variables());
+        let time = used.find_map(|it| times.get(&it).copied()).or(step.op.reads_the_clock().then_some(step.span));
+        match (&step.op, time) {
+            (
+                Op::Let { name, .. }
+                | Op::Fold { after: name, .. }
+                | Op::Narrow { pattern: Pattern::Variant(_, Some(name)), .. },
+                Some(time),
+            ) => _ = times.insert(*name, time),
+            (Op::Call { .. }, Some(time)) => warnings.push(
+                Diagnostic::new("this call sends the time", step.span, "after a restore, it may send another")
+                    .also(time, "a request that was forgotten reads the clock again")
+                    .explain("The idempotency key would be the same, and a service may refuse it with other fields.")
+                    .hint("leave the time out, or have the client send it"),
+            ),
+            _ => {}
+        }
+    }
+    warnings
+}
+
+/// One id can reach a call in a shared flow twice, through the `once`s of two requests.
+pub fn through_two_requests(program: &Program) -> Vec<Diagnostic> {
     let mut calls = BTreeMap::new();
     program.requests.iter().for_each(|request| walk(&request.flow, None, &mut calls));
     let warning = |(call, ways): (Span, Vec<Way>)| {

@@ -1,0 +1,96 @@
+//! Times, fresh ids and waits, through an edit, an erasure and a restore.
+
+use std::fs;
+use std::time::UNIX_EPOCH;
+
+use serde_json::{Value, json};
+
+use crate::client::Client;
+use crate::cluster::Cluster;
+use crate::operations::wait_for;
+use crate::restored_folders::Desk;
+use crate::service::Service;
+
+const LOANS: &str = include_str!("loans.calm");
+
+fn desk() -> Desk {
+    let desk = Desk(tempfile::tempdir().unwrap());
+    fs::write(desk.path("loans.calm"), LOANS).unwrap();
+    desk
+}
+
+fn lend(client: &Client, loan: &str, seconds: i64) -> Value {
+    client.ok(&format!("PUT /{loan}/out {}", json!({ "seconds": seconds, "at": 7, "ticket": "mine" })))
+}
+
+fn expect_a_fine(client: &Client, loan: &str, lent: &Value) {
+    let fine = format!("FINED {}", lent["ticket"].as_str().unwrap()[..8].to_uppercase());
+    client.eventually(&format!("GET /{loan}/history"), json!([fine]));
+}
+
+/// Gives the answer for the loan `short`.
+fn play(client: &Client) -> Value {
+    let now = || UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let (before, short, after) = (now(), lend(client, "short", -5), now());
+    assert!((before - 1000..after + 1000).contains(&short["at"].as_u64().unwrap()), "{short} at {before}");
+    assert_eq!(lend(client, "short", -5), short);
+    assert_ne!(lend(client, "back", i64::MAX)["ticket"], short["ticket"]);
+    lend(client, "erased", 3600);
+    client.ok("PUT /back/back");
+    client.ok("DELETE /erased/all");
+    client.eventually("GET /back/history", json!(["RETURNED"]));
+    expect_a_fine(client, "short", &short);
+    assert_eq!(client.send(r#"PUT /erased/out {"seconds": 1}"#).0, 410);
+    short
+}
+
+#[test]
+fn the_reference_gives_times_and_ids_and_waits() {
+    let desk = desk();
+    fs::write(desk.path("loans.calmtest"), include_str!("loans.calmtest")).unwrap();
+    assert!(desk.ok("test").contains("tests passed"));
+    let service = Service::run(desk.0.path().to_str().unwrap(), &[]);
+    play(&Client(service.address));
+}
+
+#[test]
+fn a_cluster_keeps_them_through_an_edit_an_erasure_and_a_restore() {
+    let desk = desk();
+    let up = |dir: &str| Cluster::up_with(&desk.path("loans.calm"), &desk.path(dir), &[], &["--quiet-seconds", "1"]);
+    let cluster = up("old");
+    let client = Client(cluster.address);
+    let long = lend(&client, "long", 3600);
+    desk.ok("backup old --to place");
+    let short = play(&client);
+    wait_for(|| (desk.ok("workflows old").lines().count() == 2).then_some(()));
+    assert!(
+        desk.ok("workflows old --program loans.calm").contains("\t\"long\"\t\"long\"\t"),
+        "its identity and its key are shown as values"
+    );
+    let crossing = lend(&client, "crossing", 10);
+    drop(cluster);
+
+    fs::write(
+        desk.path("loans.calm"),
+        LOANS.replace("wait seconds seconds", "wait seconds days").replace("fined {", "late {"),
+    )
+    .unwrap();
+    let cluster = up("old");
+    let client = Client(cluster.address);
+    assert_eq!([lend(&client, "short", 1), lend(&client, "long", 1)], [short.clone(), long.clone()]);
+    expect_a_fine(&client, "crossing", &crossing);
+    drop(cluster);
+
+    fs::write(desk.path("loans.calm"), LOANS).unwrap();
+    desk.ok("restore folder --from place --dir new");
+    let cluster = up("new");
+    let client = Client(cluster.address);
+    desk.says("reconcile calls new");
+    let listed = desk.ok("reconcile list new");
+    desk.ok(&format!("{} --waive erase:Desk", listed.split_once("run: becalm ").unwrap().1.trim()));
+    let again = lend(&client, "short", -5);
+    assert!(again["ticket"] == short["ticket"] && again["at"].as_u64() > short["at"].as_u64(), "{again} after {short}");
+    assert_eq!(lend(&client, "long", 1), long);
+    client.ok("PUT /long/back");
+    client.eventually("GET /long/history", json!(["RETURNED"]));
+}
