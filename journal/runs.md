@@ -39,6 +39,20 @@ These shared 32 cores and one disk with builds, at loads of 40 to 200. *Before* 
 | `one_shard_grows_…`, `three_machines_grow_…` | 15 ms, with 1.5 s in 12 | Passed |
 | The same | 40 ms with 2.5 s in 9; 60 ms with 4 s in 15 | `scale` was at its last step after four minutes. That showed [bug 2100](bugs/2100-stalls-put-off-a-split.md) |
 | 41 tests of recoveries, restores and rollbacks, and the fixtures | Unchanged | One failed, by [bug 2101](bugs/2101-slow-sync-fails-a-recovery.md), which `a_shard_that_lost_two_machines_…` can meet too |
+| The two tests of scaling, with those slowest syncs again, after the fix of bug 2100 | The same, at a load of 400 | Splits took 5 to 16 rounds. `one_shard_grows_…` got through its first `scale`, and was stopped to free the machine. `three_machines_grow_…` still ran out of its four minutes, at 6 of 9 steps. No promise was broken |
+
+**`verify/check 91000`** ran in part on 1ce045d8, which has batches, two tiers and the gateway's limit in a surge, at loads of 300 to 460. Thirteen runs had no wrong answer.
+
+| Runs | Verdict |
+| --- | --- |
+| `two-tiers-machines`, `reordered-merge`, `reconciled`, `just-filled`, `diaries`, `reach` | Held |
+| `two-tiers-recuts`, `overload` | No finding. They were stopped while their seeded violations were being planted, as the next three were |
+| `two-tiers`, `tls` | Timed: 7 and 169 slow adds. The recorder was itself up to 3.6 s late |
+| `stale-checkouts-groups` | **Broken:** the workflows from before the recovery did not end in 90 s. The audit's operator gives one command at a time, and needed 111 s for 34 calls and the cancellations. `status` was healthy 2 s later. It was not run again |
+| `lifetimes`, `stale-survivors` | Timed: slow disks in `status`, and one slow add while the recorder was 4.5 s late |
+| `large-carts` | Not begun |
+
+Of the simulator's tests only `latency`, `allocations`, `auction`, `rules` and the five of single seeds ran, and passed. Bug 1240's stopped clocks were not tried on real processes.
 
 ## 0.6.0
 These ran on 32 cores. Other work shared them, unless a row says otherwise.

@@ -8,4 +8,4 @@
 
 **Fix.** The planner counts the slow rounds of a recut by itself, and begins again only after an attempt.
 
-**Test.** `a_slow_disk_that_also_stalls_now_and_then_…`. Before the fix its sources never voted.
+**Test.** `a_slow_disk_that_also_stalls_now_and_then_…`. With the old count its allowance never passes 1.2 times the first, so they would never vote. On such disks a step still takes about 40 s, nearly all of it in syncs that follow one another.
