@@ -34,4 +34,7 @@ Three leaders called the stand-in provider over HTTPS, from a standing start, fo
 
 Over HTTP/1.1 the handshakes never caught up, and the provider ran out of files. Most of HTTP/2's connections were begun before the first handshake had shown what the service speaks, and they close after 30 idle seconds.
 
+At 1,070 calls a second, where HTTP/1.1 does catch up, there was one run of each. It took HTTP/1.1 three seconds to bring the p99 within 100 ms, and HTTP/2 one.
+**After that HTTP/2 was dearer,** at 234 µs a call against 184. Few calls share a write at that rate, and the library's work comes on top. It is kept for the start and for the files.
+
 **It does not change the benchmarks' rates,** whose provider speaks clear text.

@@ -81,6 +81,10 @@ Two old gateways and two new ones served one cluster side by side, and then chan
 
 **Not built:** serving a request straight from its read. That is a second path, which must also notice resets and the queue, and all that it would still save is one allocation and a slot of a ring.
 
+## HTTP/2 for the Redis peer
+So that rates over HTTP/2 compare, `bench/redis` speaks it too, in the manner of its HTTP/1.1: frames by hand, a library for HPACK, and one write for all the answers of a batch. Each gateway has a port of its own, since the kernel would spread a few connections unevenly.
+At 200,000 requests a second over 24 connections, its three gateways took 5.0 µs a request and Redis's main threads 6.7, with a clean history. Its latency on that host said nothing, and its numbers of gateways and shards have not been tuned for HTTP/2.
+
 ## Wrong guesses
 - **That a gateway made needless system calls.** It makes two for a request.
 - **That BBR costs something, or paces links between nodes.** Reno was no cheaper, and those links' pacing rates were over 200 Gbit/s.

@@ -48,5 +48,16 @@ These are single runs of impatient clients, on a host that other work kept at a 
 So the limit ends the waste. **It has not been shown to raise the rate that is answered,** which the host's other work moved by more than that.
 In the last run, about 3% of attempts still timed out in the gateway's own queue, and the p99 was 101 ms in the fourth second after the surge, while clients were still retrying ([153](bugs/153-latency-after-a-surge.md)).
 
+Through HAProxy, the same configuration ran with its agent checks and without, alternately. The service had 2 cores, and 75,000 requests a second were offered over at most 9,000 connections. These are the means of the seconds of overload.
+
+| Answered each second | With `maxconn` | Without |
+| --- | --- | --- |
+| While the limit was only 25 ms' worth | 25,000 | 32,000 |
+| **Since it rises while the queue is short** | 36,000 and 33,000 | 27,000 and 35,000 |
+
+So the first limit was too tight, and **the second shows neither a gain nor a loss.** Gateways shed none, against about 1,000 without it, and under 0.3% of begun requests were abandoned either way.
+HAProxy took over four cores meanwhile, much of it presumably for clients that hung up and dialled again.
+
 ## Wrong guesses
+- **That what a gateway has open is what its balancer has.** The balancer also counts what is on the network, and in its own loop.
 - **That HAProxy 2.6 heeds conditions such as `iflt` in a check's `set-var`.** It ignores them there, and as a converter's they work the other way round from its manual. The rule uses arithmetic.
