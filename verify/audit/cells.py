@@ -64,12 +64,12 @@ class Cells(Lifetimes):
         def leaders() -> set[str]:
             return {name for shard in c.status()["shards"] for name in shard["leaders"] if name}
 
-        def waited(name: str) -> float:
-            """A node that gets no core cannot answer, so it has one for just the scrape. The gauge is of the second before."""
+        def lags(name: str) -> float:
+            """A node that gets no core cannot answer, so it has one for just the scrape."""
             time.sleep(1)
             os.sched_setaffinity(thread := main_thread_of(c.nodes[name]), cores - {core})
             with suppress(OSError):
-                scraped[name].append(c.nodes[name].metric("becalm_core_wait_percent "))
+                scraped[name].append(c.nodes[name].metric("becalm_lags "))
             os.sched_setaffinity(thread, {core})
             return max(scraped[name], default=0)
 
@@ -82,7 +82,7 @@ class Cells(Lifetimes):
                 for thread in threads:
                     os.sched_setaffinity(thread, {core})
             began, queued = time.monotonic(), sum(map(seconds_queued, threads))
-            self.soon(lambda: min(map(waited, starved)) >= 45, "every starved replica says so")
+            self.soon(lambda: min(map(lags, starved)) == 1, "every starved replica says so")
             share = (sum(map(seconds_queued, threads)) - queued) / len(threads) / (time.monotonic() - began)
             print(f"they waited for a core {share:.0%} of the time, and said {dict(scraped)}", flush=True)
             self.soon(lambda: (now := leaders()) and not now & starved, "leaders leave a starved machine", 30)

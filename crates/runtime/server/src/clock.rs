@@ -28,6 +28,15 @@ impl Clock {
     }
 }
 
+/// The CPU time that this thread has used.
+pub fn thread_cpu_time() -> Micros {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call writes only to `time`.
+    let failed = unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) } != 0;
+    assert!(!failed, "every supported system has this clock");
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32).as_micros() as Micros
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -14,7 +14,6 @@ mod batch_interval;
 mod calls;
 mod check;
 mod clock;
-mod core_wait;
 mod drain;
 mod driver;
 mod gateway;

@@ -60,7 +60,7 @@ impl Sending {
     #[inline]
     pub fn stop(&mut self, window: &mut Window, now: Time) {
         if let Some(sent_at) = self.sent_at.filter(|_| self.credits > 0) {
-            window.give_back(self.credits);
+            window.deliver(self.credits, now);
             window.answered(sent_at, now);
             if self.tries == 1 {
                 window.measured(now - sent_at, now);
@@ -235,6 +235,7 @@ impl Caller {
             return self.end_gathering_after_a_lull(env, id);
         }
         let sent_at = sending.sent_at.filter(|_| sending.credits > 0);
+        let resend_at = sent_at.filter(|_| matches!(exchange, Exchange::Quorum(_))).map(|at| at + RESEND_DELAY);
         let late_until = sent_at.map_or(Time::MIN, |sent_at| self.windows.of(target).is_merely_late_until(sent_at));
         // A receiver that is silent cannot shrink its grant, and would come back to a full window for each timeout. So it
         // is sent the least, until its next packet says otherwise.
@@ -253,6 +254,15 @@ impl Caller {
             Some(Owner::Coordinator(..)) if sent_at.is_none() || sending.backoff == LONGEST_BACKOFF => {
                 self.cancel(env, id.rpc);
                 self.end_cancelled(env, id);
+            }
+            // A hedge that is over its budget waits to be a resend. Settlements have no budget, nor has going round an absent replica.
+            Some(Owner::Request(_) | Owner::Step(_) | Owner::Rule(_))
+                if let Some(resend_at) = resend_at.filter(|&at| env.now < at)
+                    && !self.peers.has_an_absent_replica(env, target.0)
+                    && !self.windows.of(target).may_hedge() =>
+            {
+                covered("hedge over its budget");
+                self.rpcs.schedule(id, resend_at)
             }
             // A standing queue is served newest first. If a resend were the newest, it would take back the very credits
             // that it gives up, and those that are never answered would keep the window for ever.

@@ -3,13 +3,20 @@
 //! The node handles all of its input in each iteration, so an iteration's length is how long a message waits for it. The
 //! grant shrinks while that is over a target, and otherwise grows back, as in Breakwater (Cho et al., OSDI 2020). The
 //! excess then waits at the callers, where it can still be put in order, or refused for nothing.
+//!
+//! Only a queue that stands shrinks the grant, as in CoDel. A long iteration in a loop that has time to rest is a stall or
+//! its backlog, and fewer credits would only keep the node idle afterwards. See `journal/lag.md`.
 
 use std::ops::RangeInclusive;
 
 use crate::sim_hooks::{Bug, planted};
 use crate::{Credits, MILLISECOND, Micros, Time};
 
-const TARGET_DELAY: Micros = 8 * MILLISECOND;
+pub const TARGET_DELAY: Micros = 8 * MILLISECOND;
+/// A queue stands once the loop has been busy for this long. Each rest makes up for nine times as much of that, so a loop
+/// that rests for a tenth of the time has none.
+const STANDS_AFTER: Micros = 200 * MILLISECOND;
+const WORK_FOR_A_REST: Micros = 9;
 
 /// What handling this many bytes costs, beyond the request that they belong to.
 pub fn credits_for(bytes: usize) -> Credits {
@@ -20,12 +27,14 @@ pub struct Grant {
     pub credits: Credits,
     range: RangeInclusive<Credits>,
     changed_at: Time,
+    /// The time for which the loop has been busy, less what its rests make up for.
+    unrested: Micros,
 }
 
 impl Grant {
     /// A node begins with its greatest grant, so that a burst after a quiet time is not held back.
     pub fn new(range: RangeInclusive<Credits>) -> Grant {
-        Grant { credits: *range.end(), range, changed_at: Time::MIN }
+        Grant { credits: *range.end(), range, changed_at: Time::MIN, unrested: 0 }
     }
 
     /// Whether long iterations have shrunk the grant, as no single stall does, and the last, which took `delay`, was long too.
@@ -33,9 +42,14 @@ impl Grant {
         self.credits <= self.range.end() / 4 && delay > TARGET_DELAY / 2
     }
 
+    pub fn report_rest(&mut self, rest: Micros) {
+        self.unrested = self.unrested.saturating_sub(rest.saturating_mul(WORK_FOR_A_REST));
+    }
+
     pub fn report_delay(&mut self, now: Time, delay: Micros) {
+        self.unrested = STANDS_AFTER.min(self.unrested + delay);
         let credits = Micros::from(self.credits);
-        let wanted = match delay > TARGET_DELAY && !planted(Bug::GrantIgnoresDelay) {
+        let wanted = match delay > TARGET_DELAY && self.unrested == STANDS_AFTER && !planted(Bug::GrantIgnoresDelay) {
             // One long stall says little about the load, so it takes away at most half.
             true => (credits * TARGET_DELAY / delay).max(credits / 2),
             false if now >= self.changed_at + TARGET_DELAY => credits + credits.div_ceil(8),
@@ -60,5 +74,19 @@ mod tests {
         }
         (0..500).for_each(|turn| grant.report_delay(now + turn * MILLISECOND, 100));
         assert_eq!(grant.credits, 4096);
+    }
+
+    #[test]
+    fn long_iterations_shrink_the_grant_only_if_the_loop_rests_for_under_a_tenth_of_the_time() {
+        let grant_with_rests_of = |rest: Micros| {
+            let (mut grant, mut now) = (Grant::new(16..=4096), Time::MIN);
+            for _ in 0..200 {
+                now += (45 + rest) * MILLISECOND;
+                grant.report_rest(rest * MILLISECOND);
+                grant.report_delay(now, 45 * MILLISECOND);
+            }
+            grant.credits
+        };
+        assert_eq!([45, 5, 4, 0].map(grant_with_rests_of), [4096, 4096, 16, 16]);
     }
 }

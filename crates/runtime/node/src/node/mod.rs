@@ -1,6 +1,7 @@
 //! The node: hands each input to the part that it is for, and turns what they have to say into effects.
 
 mod admin;
+mod echoes;
 #[cfg(feature = "sim")]
 mod inspect;
 mod key_sets;
@@ -216,6 +217,7 @@ impl Node {
         }
         self.isolation.fire_timers(&mut self.env, &mut self.caller);
         self.env.outbox.fire_timers(self.env.now);
+        self.send_echoes();
         self.exports.forget_unwanted(&mut self.env, &mut self.caller);
         self.lookups.forget_unwanted(&mut self.env, &mut self.caller);
         loop {
@@ -249,24 +251,24 @@ impl Node {
 
     /// Tells the node how long the host's last iteration took, which is how long an input waits before it is handled.
     pub fn report_delay(&mut self, delay: Micros) {
-        self.report_iteration(delay, 0);
+        self.report_iteration(delay, delay);
     }
 
-    /// The same, for an iteration of which the host `lost` a part for want of a core. Fewer credits would not shorten that
-    /// part, so it counts against the grant only once the node gets less than a quarter of a core.
-    pub fn report_iteration(&mut self, delay: Micros, lost: Micros) {
+    /// The same, for an iteration in which the node's thread `worked` for only this much of that time.
+    pub fn report_iteration(&mut self, delay: Micros, worked: Micros) {
         self.env.host_delay = delay;
-        self.env.grant.report_delay(self.env.now + delay, (delay - lost).max(delay / 4));
+        self.env.grant.report_delay(self.env.now + delay, delay);
+        self.env.verdict.report_work(worked);
+    }
+
+    /// Tells the node for how long the host had nothing to do between two iterations.
+    pub fn report_rest(&mut self, rest: Micros) {
+        self.env.grant.report_rest(rest);
     }
 
     /// Tells the node how far the wall clock is behind the times that it is given, which never go back.
     pub fn report_clock_set_back(&mut self, by: Micros) {
         self.env.clocks.set_back = by;
-    }
-
-    /// Tells the node, once a second, for what percentage of that second it was ready to run and had no core.
-    pub fn report_core_wait(&mut self, percent: u8) {
-        self.env.starvation.report_second(percent);
     }
 
     /// The node's account of memory, to which the host adds what its clients' connections hold.

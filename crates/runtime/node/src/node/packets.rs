@@ -49,7 +49,8 @@ impl Node {
         if header.serving && node != self.env.config.node {
             self.isolation.heard();
         }
-        if header.last_resort {
+        self.count_packet(node, &header, packet.len());
+        if header.last_resort || header.lags {
             self.caller.peers.lagged(&self.env, node);
         }
         self.caller.handle_header(&mut self.env, node, &header);
@@ -120,6 +121,11 @@ impl Node {
                 self.handle_message(node, header, Message::ToReplica(correlation_id, key, reopen))
             }
             (Message::Cost(key, cost), ..) => caller.handle_cost(env, node, key, cost),
+            (Message::Echo(sent_at, excess), ..) => self.handle_echo(node, sent_at, excess),
+            (Message::Echoed(sent_at), ..) => {
+                let place = env.shard_and_index(node);
+                place.into_iter().for_each(|(shard, index)| env.witnesses.handle_echoed(env.now, shard, index, sent_at))
+            }
             (Message::Pong, ..) => caller.peers.end_relays_to(node),
             (Message::RelayedGrant(index, credits), Some(from), _) => {
                 let group = env.shard_and_index(node).map(|(shard, _)| GroupId { shard, index });

@@ -90,6 +90,10 @@ impl Lanes {
         self.busy.contains_key(&(to, lane))
     }
 
+    pub fn has_any_for(&self, to: NodeId) -> bool {
+        self.busy.keys().any(|lane| lane.0 == to)
+    }
+
     /// The long requests in the lanes whose receivers are taking what they are sent.
     pub fn moving_requests(&self) -> impl Iterator<Item = CorrelationId> {
         let moving = self.busy.values().filter(|traffic| traffic.attempts == 0);

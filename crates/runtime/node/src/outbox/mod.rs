@@ -236,6 +236,11 @@ impl Outbox {
         }
     }
 
+    /// Whether a long message is crossing the link to this node.
+    pub fn is_filling_link_to(&self, node: NodeId) -> bool {
+        self.lanes.has_any_for(node)
+    }
+
     /// Whether a long copy of stored data has yet to reach this peer. Until it has, the peer will ask for the same again.
     pub fn is_copying_to(&self, peer: NodeId) -> bool {
         let mut parcels = self.waiting.iter().flat_map(|batch| &batch.2).chain(&self.held_parcels);

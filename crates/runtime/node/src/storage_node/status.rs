@@ -20,10 +20,8 @@ impl StorageNode {
             serving: self.lifecycle.is_serving() && !self.recut.is_retired(),
             is_held: env.held.is_some(),
             absent_peers,
-            last_resort: self.lifecycle.is_draining
-                || !self.has_rejoined
-                || self.disk.is_slow()
-                || self.lifecycle.is_starved_alone(env),
+            last_resort: self.lifecycle.is_draining || !self.has_rejoined || self.disk.is_slow(),
+            lags: env.verdict.is_spared,
             credits: env.grant.credits,
             overloaded: self.disk.is_overloaded() || self.lifecycle.most_are_low_on_space(&self.disk),
             offer: self.lifecycle.offer(),

@@ -29,6 +29,8 @@ pub struct Header {
     /// Whether the sender should be passed over where another replica will do, as a reader or a coordinator. It is
     /// draining, has only just come back, or has a slow disk.
     pub last_resort: bool,
+    /// Whether the sender is [spared for its lag](crate::lag). It is then passed over too.
+    pub lags: bool,
     /// How many credits the receiver may have in use at the sender, in each of its windows.
     pub credits: Credits,
     /// Whether the sender has no room for new writes.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Founding, Incarnations, LogEnd, PerGroup};
 use crate::clocks::ClockReadings;
-use crate::{Incarnation, Micros, Term};
+use crate::{Incarnation, Term};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -32,9 +32,8 @@ pub struct Heartbeat {
     /// The nonce of the receiver's request, if the sender has obeyed it. Its logs then grow no more.
     pub stopped_for: Option<u64>,
     pub fitness: Fitness,
-    pub cpu: Cpu,
-    /// How long the sender last waited for a sync, which tells slow disks apart.
-    pub sync_wait: Micros,
+    /// See [`crate::lag::Verdict`].
+    pub is_behind: bool,
     /// The highest Raft term that the sender has heard of, in any shard.
     pub highest_term: Term,
     /// The last reading that the sender has had from each replica's clock.
@@ -44,16 +43,6 @@ pub struct Heartbeat {
     pub is_unreadable: bool,
 }
 
-/// Whether a replica gets a core when it wants one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Cpu {
-    #[default]
-    Ample,
-    /// It keeps the groups that it has, and relieves nobody of theirs.
-    Tight,
-    Starved,
-}
-
 /// How good a leader a replica would make, from worst to best.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fitness {
@@ -61,6 +50,9 @@ pub enum Fitness {
     #[default]
     Unable,
     LowOnSpace,
+    /// Its witnesses find it well behind another replica.
+    Lagging,
+    /// Its disk is slow, as the others' may be too.
     Slow,
     Fit,
 }

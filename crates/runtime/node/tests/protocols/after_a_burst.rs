@@ -54,7 +54,7 @@ fn so_is_one_whose_shard_is_far_away() {
 }
 
 /// Moves the clock by exactly this much, where `wait` goes on to the next timer.
-fn step(cluster: &mut Cluster, time: Micros) {
+pub fn step(cluster: &mut Cluster, time: Micros) {
     cluster.drain();
     cluster.now += time;
     (0..=GATE).for_each(|node| cluster.flush(node));

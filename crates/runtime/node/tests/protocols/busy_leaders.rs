@@ -47,8 +47,10 @@ fn call_out(cx: Cx, event: &[u8]) -> Flow {
 
 /// One iteration of 5 ms, at the end of which the node takes in all that has come meanwhile, as a real one does.
 fn iterate(cluster: &mut Cluster, id: NodeId) {
-    let mut node = cluster.swap(id, None).unwrap();
+    let (mut node, began) = (cluster.swap(id, None).unwrap(), cluster.now);
     cluster.wait(5 * MILLISECOND);
+    // The time is the node's own work. It is not told of the delay, so that its grant lets the whole flood in.
+    node.report_iteration(0, cluster.now - began);
     for (from, _, bytes) in std::mem::take(&mut cluster.lost) {
         node.handle(Time(cluster.now), Input::Packet { from, bytes: &bytes });
     }

@@ -1,4 +1,4 @@
-//! Machines that differ: in how far they are from a caller, and in how much CPU they give their nodes.
+//! Machines that differ: in how far they are from a caller, and in how much time their nodes have.
 
 use std::collections::BTreeMap;
 
@@ -10,72 +10,6 @@ pub fn tell(cluster: &mut Cluster, id: NodeId, news: impl FnOnce(&mut Node)) {
     let mut node = cluster.swap(id, None).unwrap();
     news(&mut node);
     cluster.swap(id, Some(node));
-}
-
-/// Lets time pass while each replica of `FLOWS` waits for a core for this percentage of it. Returns how many groups each leads.
-fn after_waiting(cluster: &mut Cluster, seconds: usize, percentages: [u8; 3]) -> [usize; 3] {
-    for _ in 0..seconds {
-        for (id, percent) in FLOWS.into_iter().zip(percentages) {
-            tell(cluster, id, |node| node.report_core_wait(percent));
-        }
-        cluster.wait(SECOND);
-    }
-    FLOWS.map(|node| cluster.status(node).leads.len())
-}
-
-fn spread() -> Cluster {
-    let mut cluster = Cluster::with_groups(3);
-    assert_eq!(after_waiting(&mut cluster, 3, [0; 3]), [1; 3]);
-    cluster
-}
-
-#[test]
-fn a_starved_replica_gives_up_its_group_and_gets_it_back_only_after_a_long_time_with_enough_cpu() {
-    let mut cluster = spread();
-    assert_eq!(after_waiting(&mut cluster, 2, [5, 80, 5]), [1; 3]);
-    assert_eq!(after_waiting(&mut cluster, 4, [5, 80, 5])[1], 0);
-    assert_eq!(after_waiting(&mut cluster, 40, [5, 30, 5])[1], 0);
-    assert_eq!(after_waiting(&mut cluster, 25, [5; 3])[1], 0);
-    assert_eq!(after_waiting(&mut cluster, 10, [5; 3]), [1; 3]);
-}
-
-#[test]
-fn no_leader_moves_while_every_replica_is_short_of_cpu() {
-    let mut cluster = spread();
-    cluster.notices.clear();
-    for percentages in [[80, 40, 40], [80, 80, 40], [80; 3]] {
-        assert_eq!(after_waiting(&mut cluster, 6, percentages), [1; 3]);
-    }
-    assert_eq!(cluster.notices, []);
-}
-
-#[test]
-fn a_peer_that_is_only_busy_relieves_a_starved_replica() {
-    for percentages in [[80, 30, 30], [80, 39, 39]] {
-        assert_eq!(after_waiting(&mut spread(), 6, percentages)[0], 0, "{percentages:?}");
-    }
-}
-
-#[test]
-fn one_replica_is_not_left_with_the_groups_of_two_that_are_starved() {
-    let mut cluster = spread();
-    assert_eq!(after_waiting(&mut cluster, 6, [5, 80, 5])[1], 0);
-    assert_eq!(after_waiting(&mut cluster, 6, [80, 80, 5]), [1; 3]);
-}
-
-#[test]
-fn a_starved_replica_gives_up_its_groups_although_a_peer_that_is_cut_off_was_starved_too() {
-    let mut cluster = spread();
-    assert_eq!(after_waiting(&mut cluster, 6, [80, 80, 5]), [1; 3]);
-    cluster.cut_off.insert(FLOWS[0]);
-    assert_eq!(after_waiting(&mut cluster, 8, [5, 80, 5]), [0, 0, 3]);
-}
-
-#[test]
-fn a_surge_that_starved_one_replica_moves_no_leader_once_it_is_over() {
-    let mut cluster = spread();
-    after_waiting(&mut cluster, 6, [80, 40, 40]);
-    assert_eq!(after_waiting(&mut cluster, 6, [5; 3]), [1; 3]);
 }
 
 /// How many of 300 reads the gateway sends to each replica of `SETS`, when `local` is at this distance and the others are far.
@@ -109,42 +43,40 @@ fn the_coordinator_is_in_the_callers_zone_until_that_fails_and_its_own_cell_has_
 }
 
 #[test]
-fn iterations_that_are_long_only_for_want_of_a_core_do_not_shrink_the_grant_until_little_is_left() {
-    let grant_after = |took: u64, lost: u64| {
+fn long_iterations_shrink_the_grant_only_if_they_leave_no_rest() {
+    let grant_after = |rest: u64| {
         let mut cluster = Cluster::new();
-        tell(&mut cluster, SETS[0], |node| (0..3).for_each(|_| node.report_iteration(took * 1000, lost * 1000)));
+        for _ in 0..12 {
+            tell(&mut cluster, SETS[0], |node| {
+                node.report_rest(rest * MILLISECOND);
+                node.report_iteration(20 * MILLISECOND, 5 * MILLISECOND);
+            });
+        }
         cluster.figure(SETS[0], "credits_granted")
     };
-    assert_eq!([grant_after(20, 0), grant_after(20, 15), grant_after(80, 79)], [512, 4096, 512]);
-}
-
-/// Shrinks a replica's grant to the least.
-fn stall(cluster: &mut Cluster, id: NodeId) {
-    tell(cluster, id, |node| (0..12).for_each(|_| node.report_delay(100 * MILLISECOND)));
+    assert_eq!([grant_after(0), grant_after(5)], [512, 4096]);
 }
 
 #[test]
-fn the_replica_on_the_callers_machine_is_spared_reads_while_it_is_short_of_time() {
-    let mut cluster = Cluster::new();
-    stall(&mut cluster, SETS[1]);
-    assert_eq!(reads_sent(&mut cluster, SETS[1], Distance::SameMachine), [300, 0, 300]);
-}
-
-#[test]
-fn one_of_three_leaders_holds_back_its_shards_merges_only_once_it_has_been_short_for_a_second() {
-    let mut cluster = crate::shared_nodes::shared_by_groups(3);
-    cluster.wait(3 * SECOND);
-    stall(&mut cluster, SETS[1]);
-    let mut queued_in_a_burst = |after| {
-        cluster.wait(after);
-        assert_eq!(cluster.ask("add first a"), "Done");
-        cluster.drain();
-        let burst = Vec::from_iter((0..100).map(|key| cluster.send(&format!("add k{key} a"))));
-        burst.into_iter().for_each(|add| assert_eq!(cluster.answer(add), "Done"));
-        cluster.figure(GATE, "queued")
-    };
-    assert_eq!(queued_in_a_burst(0), 0);
-    assert!(queued_in_a_burst(SECOND) > 50);
+fn merges_are_held_back_by_a_majority_that_is_short_of_time_and_never_by_one_leader() {
+    for groups in [1, 3] {
+        let mut cluster = crate::shared_nodes::shared_by_groups(groups);
+        cluster.wait(3 * SECOND);
+        let leader = cluster.leader(SETS);
+        let mut queued_in_a_burst = |short_of_time| {
+            tell(&mut cluster, short_of_time, |node| (0..12).for_each(|_| node.report_delay(100 * MILLISECOND)));
+            for _ in 0..2 {
+                cluster.wait(SECOND);
+                assert_eq!(cluster.ask("add first a"), "Done");
+                cluster.drain();
+            }
+            let burst = Vec::from_iter((0..100).map(|key| cluster.send(&format!("add k{key} a"))));
+            burst.into_iter().for_each(|add| assert_eq!(cluster.answer(add), "Done"));
+            cluster.figure(GATE, "queued")
+        };
+        assert_eq!(queued_in_a_burst(leader), 0);
+        assert!(queued_in_a_burst(SETS.into_iter().find(|&node| node != leader).unwrap()) > 50);
+    }
 }
 
 #[test]

@@ -212,9 +212,9 @@ impl Cluster {
         let (store, anchor) = (Box::new(disk), self.anchors.get(&node).copied());
         let continuity = self.next_starts.remove(&node).unwrap_or(Continuity::Proven);
         let found = Recovered { store, checkpoint, batches: Box::new(log.into_values()), anchor, continuity };
-        let started = match node {
-            GATE => Node::start(self.clock(node), program, config, None),
-            _ => Node::start(Time(self.clock(node).0 - self.start_takes), program, config, Some(found)),
+        let started = match role == ROLES.len() {
+            true => Node::start(self.clock(node), program, config, None),
+            false => Node::start(Time(self.clock(node).0 - self.start_takes), program, config, Some(found)),
         };
         self.nodes.insert(node, started);
     }

@@ -110,7 +110,7 @@ fn an_export_slows_down_while_its_shard_cannot_keep_up_and_still_ends() {
     let idle = timed(&mut cluster);
     for replica in SETS {
         let mut node = cluster.swap(replica, None).unwrap();
-        (0..3).for_each(|_| node.report_delay(20 * MILLISECOND));
+        (0..12).for_each(|_| node.report_delay(20 * MILLISECOND));
         cluster.swap(replica, Some(node));
     }
     assert!(idle < SECOND / 2 && timed(&mut cluster) > 4 * SECOND);

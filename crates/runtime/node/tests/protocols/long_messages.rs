@@ -69,7 +69,7 @@ fn over_slow_links(cluster: &mut Cluster, rate: u64, span: Micros, mut meanwhile
             }
         }
         meanwhile(cluster);
-        cluster.wait(MILLISECOND);
+        crate::after_a_burst::step(cluster, MILLISECOND);
     }
     carried
 }

@@ -39,6 +39,7 @@ pub struct Cpu {
     /// When the iteration that is under way will end.
     busy_until: Option<Micros>,
     pub last_iteration: Micros,
+    ended_at: Micros,
     /// The length of all iterations so far.
     pub worked: Micros,
     /// The most that the node's account of memory has held at the end of one.
@@ -87,6 +88,8 @@ impl World<'_> {
         work += self.take_requests(id);
         let delay = self.cpu(id).last_iteration;
         self.flush_after(id, delay);
+        let rest = self.now - self.cpu(id).ended_at;
+        self.machines[id as usize].node.iter_mut().for_each(|node| node.report_rest(rest));
         let memory = self.machines[id as usize].node.as_mut().map_or(0, |node| node.memory().total());
         let cpu = self.cpu(id);
         for effect in &cpu.effects {
@@ -140,6 +143,7 @@ impl World<'_> {
         }
         self.machines[id as usize].wakes = Micros::MAX;
         let cpu = self.cpu(id);
+        cpu.ended_at = now;
         let (effects, has_input) =
             (std::mem::take(&mut cpu.effects), !cpu.inbox.is_empty() || !cpu.requests.is_empty());
         self.perform_held(id, effects);

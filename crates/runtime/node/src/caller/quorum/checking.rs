@@ -8,7 +8,6 @@
 //! is needed. Otherwise the key is [read](super::rereading), and its [overlap](crate::caller::overlaps) tightens the bound
 //! for later checks. `verify/models/limit.rs` has this rule.
 
-use super::judging::HEDGE;
 use super::{Quorum, Stage};
 use crate::caller::overlaps::{Overlap, Overlaps};
 use crate::caller::{Merger, Peers, SubRequestStatus};
@@ -67,7 +66,9 @@ impl Quorum {
             _ if self.merger.is_none() => u8::MAX,
             // To ask only a majority saves messages where they are many. Where they are few, it could only cost time.
             0 => Some(peers.readers(env, self.shard, correlation_id.rpc as usize))
-                .filter(|&readers| peers.are_heard_within(env, self.shard, readers, HEDGE))
+                .filter(|&readers| {
+                    peers.are_heard_within(env, self.shard, readers, env.witnesses.hedge_delay(self.shard))
+                })
                 .unwrap_or(u8::MAX),
             awaited => awaited,
         }

@@ -7,10 +7,7 @@ use crate::caller::{Merger, Probe, Purpose, RESEND_DELAY, SubRequestStatus};
 use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{CorrelationId, Phase, SealPayload, ToReplica};
-use crate::{Bytes, FactsRef, FencingToken, MILLISECOND, Micros, Outcome};
-
-/// How long a read or a check waits for the rest of its majority, once one has answered, before it asks the other replicas.
-pub(super) const HEDGE: Micros = 4 * MILLISECOND;
+use crate::{Bytes, FactsRef, FencingToken, Outcome};
 
 impl Quorum {
     /// Ends the exchange if a majority has voted. Otherwise it begins a repair if one is needed, or goes on waiting.
@@ -135,11 +132,11 @@ impl Quorum {
             // No majority can be had until some replica thaws, and says so.
             _ if replicas - self.frozen.count_ones() <= replicas / 2 => SubRequestStatus::Parked,
             Stage::Read | Stage::Sealed { .. } if self.asked.trailing_ones() < replicas => {
-                SubRequestStatus::RetryIn(HEDGE)
+                SubRequestStatus::RetryIn(env.witnesses.hedge_delay(self.shard))
             }
             // A check that has a majority is waiting for the replicas of its overlap, which only spare it a read.
             Stage::Check { .. } if self.asked.trailing_ones() < replicas || self.has_majority_with(env, 0) => {
-                SubRequestStatus::RetryIn(HEDGE)
+                SubRequestStatus::RetryIn(env.witnesses.hedge_delay(self.shard))
             }
             _ => SubRequestStatus::Waiting,
         }

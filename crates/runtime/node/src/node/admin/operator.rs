@@ -44,11 +44,6 @@ impl Node {
                 .is_none_or(|gateway| gateway.ready() && !self.isolation.is_cut_off(self.time_at(now)))
     }
 
-    /// The percentage of its usual traffic that a gateway wants.
-    pub fn weight(&self) -> u8 {
-        100
-    }
-
     /// How many of a gateway's requests wait for credits at the shards that most of them need.
     pub fn backlog(&self) -> usize {
         self.caller.backlog(self.env.now)
@@ -86,7 +81,7 @@ impl Node {
         status.gauges.push(("rpcs_in_flight".into(), self.caller.rpcs() as u64));
         status.gauges.push(("flow_bytes".into(), self.env.memory.total() as u64));
         status.gauges.push(("buffered_bytes".into(), self.env.memory.held(Holder::Reads) as u64));
-        status.gauges.push(("core_wait_percent".into(), self.env.starvation.percent_waited.into()));
+        status.gauges.push(("lags".into(), self.env.verdict.is_spared.into()));
         status.gauges.push(("credits_granted".into(), self.env.grant.credits.into()));
         status.remembers = self.rollback_detector.remembered().collect();
         status.counters.push(("statuses".into(), self.statuses.replace(self.statuses.get() + 1)));

@@ -1,0 +1,16 @@
+//! Lag: how long a replica keeps other nodes waiting, whatever the cause. That may be a stalled machine, a slow disk or a slow link.
+//!
+//! A node cannot see most of its own stalls. But they delay all of its peers alike, so it is a fair *witness* of which of
+//! those is slower. Each replica reaches a [`Verdict`] on itself from what its [`Witnesses`] tell it. None of this decides
+//! an answer, so a wrong verdict costs only time. See `journal/lag.md`.
+
+mod verdict;
+mod witness;
+
+pub use verdict::Verdict;
+pub use witness::Witnesses;
+
+use crate::{MILLISECOND, Micros};
+
+/// Witnesses average their waits over this time, and a replica counts what they say of it as often.
+const SPAN: Micros = 250 * MILLISECOND;

@@ -1,0 +1,117 @@
+//! What a replica concludes from its witnesses: whether it is *behind*, and whether it is *spared* for that.
+//!
+//! A replica that is spared gives up its groups, and is not read from. It still gets every write. Only a minority of a shard
+//! can be spared, or the rest would have too much to do.
+
+use super::SPAN;
+use crate::{Micros, SECOND, Time};
+
+/// A replica is behind once so many more spans have accused it than have not. So no stall of under a second is enough.
+const ENOUGH: u8 = 5;
+/// Evidence that no accusation has renewed for this long is dropped.
+const EVIDENCE_LASTS: Micros = 3 * SECOND;
+/// A replica stays spared for this long after it was last behind, since being spared eases it. That doubles whenever it
+/// falls behind again soon afterwards.
+const SHORTEST_HOLD: Micros = 25 * SECOND;
+const LONGEST_HOLD: Micros = 16 * SHORTEST_HOLD;
+
+#[derive(Default)]
+pub struct Verdict {
+    pub is_behind: bool,
+    pub is_spared: bool,
+    spared_until: Time,
+    hold: Micros,
+    evidence: u8,
+    accused_at: Time,
+    span_began: Time,
+    /// This span's accusations, less its other testimonies.
+    votes: i64,
+    /// The sum of the squares of the CPU times of this span's iterations, and the wait that those of the last one explain.
+    squares: u64,
+    explained: Micros,
+}
+
+impl Verdict {
+    /// Notes the CPU time of an iteration. A replica that is slow only for its own work is not accused, since that work
+    /// would go wherever its groups went, and a hot key would chase its leader round the shard.
+    pub fn report_work(&mut self, worked: Micros) {
+        self.squares = self.squares.saturating_add(worked.saturating_mul(worked));
+    }
+
+    /// A message waits for half of the iteration in which it arrives, and for all of the next.
+    fn explained_by_work(&self, now: Time) -> Micros {
+        self.squares / now.since(self.span_began).max(SPAN) * 3 / 2
+    }
+
+    pub fn hear(&mut self, now: Time, excess: Micros) {
+        self.votes += if excess > self.explained.max(self.explained_by_work(now)) { 1 } else { -1 };
+    }
+
+    /// Counts the votes, if their span is over. `has_room` is whether the shard could spare this replica, beside those of
+    /// its peers that are behind.
+    pub fn judge(&mut self, now: Time, has_room: bool) {
+        if now < self.span_began + SPAN {
+            return;
+        }
+        (self.explained, self.squares, self.span_began) = (self.explained_by_work(now), 0, now);
+        let votes = std::mem::take(&mut self.votes);
+        match votes {
+            1.. => (self.evidence, self.accused_at) = (ENOUGH.min(self.evidence + 1), now),
+            _ if now >= self.accused_at + EVIDENCE_LASTS => self.evidence = 0,
+            0 => {}
+            _ => self.evidence = self.evidence.saturating_sub(1),
+        }
+        self.is_behind = self.evidence == ENOUGH || self.is_behind && self.evidence > 0;
+        if !has_room {
+            self.spared_until = Time::MIN;
+        } else if votes > 0 && self.evidence == ENOUGH {
+            if !self.is_spared {
+                let has_relapsed = now < self.spared_until + self.hold;
+                self.hold = if has_relapsed { LONGEST_HOLD.min(2 * self.hold) } else { SHORTEST_HOLD };
+            }
+            self.spared_until = now + self.hold;
+        }
+        self.is_spared = now < self.spared_until;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MILLISECOND;
+
+    /// Whether a replica is spared after each run of spans. A run is their number, the milliseconds by which the replica is
+    /// behind, and the milliseconds of CPU time of the iterations that fill them.
+    fn verdicts<const N: usize>(runs: [(u32, Micros, Micros); N]) -> [bool; N] {
+        let (mut verdict, mut now) = (Verdict::default(), Time(1000 * SECOND));
+        runs.map(|(spans, excess, worked)| {
+            for _ in 0..spans {
+                now += SPAN;
+                (0..SPAN.checked_div(worked * MILLISECOND).unwrap_or(0))
+                    .for_each(|_| verdict.report_work(worked * MILLISECOND));
+                verdict.hear(now, excess * MILLISECOND);
+                verdict.judge(now, true);
+            }
+            verdict.is_spared
+        })
+    }
+
+    #[test]
+    fn stalls_of_a_second_do_not_add_up_unless_they_take_most_of_the_time() {
+        assert_eq!(
+            verdicts([(4, 400, 0), (4, 0, 0), (4, 400, 0), (1, 0, 0), (2, 400, 0)]),
+            [false, false, false, false, true]
+        );
+    }
+
+    #[test]
+    fn a_replica_that_relapses_is_spared_twice_as_long() {
+        let runs = [(5, 5, 0), (99, 0, 0), (1, 0, 0), (5, 5, 0), (199, 0, 0), (1, 0, 0)];
+        assert_eq!(verdicts(runs), [true, true, false, true, true, false]);
+    }
+
+    #[test]
+    fn a_lag_that_its_own_work_explains_spares_no_replica() {
+        assert_eq!(verdicts([(40, 12, 10), (5, 20, 10)]), [false, true]);
+    }
+}

@@ -1,0 +1,62 @@
+# Lag, and grants that survive a stall
+
+## The problem
+With one of three machines stopped for half of the time, in stalls of 10 ms, an add's p99 went from 9 ms to over 1.9 s in six runs of six, while two healthy replicas stood half idle.
+On [30 real machines](where-the-time-goes.md), cells refused requests for a minute while they were 36% idle. The causes were our own defences:
+
+- Any iteration over 8 ms cut the grant by up to half, even one that only cleared a stall's backlog. One fell to 32 of 4,096.
+- A leader's grant bound its whole shard's merges.
+- A node judged itself, by its wait for a core. It could not see a stall that looked like blocking, nor a slow link.
+- A read was hedged after 4 ms, however long a round trip took.
+
+## The rules
+None decides an answer. A wrong verdict or a wrong window costs only time.
+
+**Windows**
+1. A grant shrinks only while the loop has rested for under a tenth of the last 200 ms or more. This is a leaky bucket, so the shrinking stops at the first rest, and cannot overshoot by a whole span.
+2. A shard's window is the median grant. A leader's grant binds only its own group.
+3. Ordinary work keeps its recent rate times its shortest round trip plus 8 ms, whatever the grant. The present round trip would not do: by Little's law that floor is what is in flight, and would never fall.
+4. A hedge waits for one and a half times the lag of the shard's median replica, from 4 to 100 ms. Hedges have a budget of a tenth of what is answered, and 256 saved up. Settlements have none, nor has a shard with an absent replica.
+
+**Lag**
+1. A node is a witness of its own shard, and of each that it talks to with no coordinator. It sends their replicas echoes, which are answered after the log's next sync.
+   A round costs 128 packets of other traffic, and there are at most 100 a second. There is no timer, so an idle cluster sends almost none.
+2. Every 250 ms it tells each replica by how much its mean wait exceeds another's plus 3 ms, or 2.25 times another's if that is more.
+3. It says nothing of the replica on its own machine, which stalls when it does. Between replicas at different distances, it compares only what the waits add to their least.
+4. A replica counts an accusation only if the excess is more than its own work explains, which is 1.5 × Σw² ÷ T for iterations with CPU times w. Nor does it count one from a node to which it is sending a long message.
+5. It is *behind* once five more spans have a majority of accusers than have not. So no single stall of under a second moves anything.
+6. It is *spared* if it is behind and the replicas that are behind are a minority. It then gives up its groups and is not read from. That lasts 25 s past the last accusation, doubling at each relapse, and ends at once when a peer is behind.
+7. A member that gives way for its lag again within ten minutes first waits 2 s, then 4, and up to 64.
+8. A gateway's weight is 1% while most of its machine's replicas are spared, and 50% if one of their peers is absent.
+
+## Attacked on paper
+| Schedule | What stops it |
+| --- | --- |
+| A hot key makes every leader slow in turn | Rule 4, and rule 7 where the leader also lacks a core |
+| In three regions, each gateway finds both distant replicas slow | Rule 3 |
+| A zone is lost, so each survivor's peer has nobody to compare it with | The peer abstains, and the gateways on the other machine decide |
+| Two machines are slow, and the third gets all of the work | Rule 6 |
+| Of two that were behind, the last to recover is alone behind for a moment, and is spared for 25 s | Only a fresh accusation at full evidence begins that time |
+| A machine is spared wrongly at peak load, and overloads the other two | They fall behind it, which ends its time |
+| A gateway with no weight hears nothing, and so never gets it back | A header that says `lags` makes the next round of echoes due |
+
+## What it deleted
+`core_wait.rs`, `starvation.rs`, the heartbeat's `Cpu` and `sync_wait`, `is_far_quicker`, `is_spared`, the excused time of an iteration, `SHORTAGE_LASTS` with the leader's hold on merges, and the fixed hedge.
+That is eight detectors and special cases, against three new ones: lag, the floor and the hedges' budget. A replica's iteration makes one system call for this, where it made three.
+
+These stay, although the design listed them:
+
+| What | Why |
+| --- | --- |
+| The late syncs of `storage/slowness.rs` | `becalm status` reports a slow disk, even when all are slow. Lag is only a comparison |
+| `lagged_at` | It steers reads within one hedge of a crash, where a verdict takes over a second |
+| The least window after a timeout | Any packet undoes it, and a seed of the simulator collapsed without it |
+| The 100 ms before a resend | `is_merely_late_until` already stretches that to twice the newest round trip, and resends take credits |
+
+## Wrong guesses
+- The prototype sent echoes every 5 ms, and averaged them with a memory of half a second. One stall of 300 ms then stayed above the margin for 1.35 s, and moved leaders. Spans that vote have no such tail.
+- We first compared a replica with the best of the others in the same span. In a scripted cell whose machines all stalled alike, one was then spared. The others' lag is now the greater of this span's and the last few.
+  That test's stalls were periodic, and its only gateway was on one of the machines. We changed both at the same time, so the gain of each is not known.
+- A leader that was sending a 3 MiB entry over slow links lost its place, since its echoes queued behind that. Hence the second half of rule 4.
+
+## Results
