@@ -12,7 +12,7 @@
 | `cells`: six tests of starved replicas | They gave the node its wait for a core, which it no longer measures. The file `lag.rs` replaces them, with real stalls and slow links | It has each case: giving up and getting back, all equally slow, busy peers, two that lag, a peer cut off, and the end of a surge. A replica now leaves within 3 s and not 6, and returns after 24 to 30 s |
 | `cells::iterations_that_are_long_only_for_want_of_a_core_…` | It asserted the excused time, which is deleted. `long_iterations_shrink_the_grant_only_if_they_leave_no_rest` replaces it | It asserts the exact grant of the new rule, both ways |
 | `cells::the_replica_on_the_callers_machine_is_spared_reads_…` | A small grant no longer diverts reads. Lag does: `lag::a_replica_that_lags_gets_every_write_and_no_read_…` | No read at all reaches it, as before. **A replica that is only busy is now read from** |
-| `cells::one_of_three_leaders_holds_back_its_shards_merges_…` | It asserted that a leader's grant binds merges, which is the rule that was removed | Its replacement has the same burst and limits, with one group and three, and a majority still binds |
+| `cells::one_of_three_leaders_holds_back_its_shards_merges_…` | It asserted that the grant of one of three leaders binds merges after a second, which is the rule that was removed | Its replacement has the same burst and limits, and shows that a majority and a lone leader still bind |
 | `exports`: the test of a busy shard's export | It reports 12 long iterations and not 3, since a queue must now stand for 200 ms | The grant ends at the same 512, and the assertion is unchanged |
 | `long_messages::over_slow_links` | It steps by exactly 1 ms. It used to wait for the next timer, which held each of the leader's packets for up to 100 ms. That is a slow link, for which a leader now rightly gives way | The links' rate, the spans and the assertions are unchanged, and the links are now as the test describes them |
 | `busy_leaders::iterate` | It tells the node that an iteration was its own work, as the server does. The leader would otherwise seem stalled | The flood, the grant and the assertions are unchanged |

@@ -60,7 +60,7 @@ impl Sending {
     #[inline]
     pub fn stop(&mut self, window: &mut Window, now: Time) {
         if let Some(sent_at) = self.sent_at.filter(|_| self.credits > 0) {
-            window.deliver(self.credits, now);
+            window.give_back(self.credits);
             window.answered(sent_at, now);
             if self.tries == 1 {
                 window.measured(now - sent_at, now);

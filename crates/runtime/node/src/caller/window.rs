@@ -10,16 +10,14 @@ use super::debts::{is_cheap, steps_back};
 use super::peers::Need;
 use super::{ENOUGH_TRIES, RESEND_DELAY, Target, WAIT_LEASE};
 use crate::env::Env;
-use crate::flow_control::{LONGEST_WAIT, Queue, TARGET_DELAY};
+use crate::flow_control::{LONGEST_WAIT, Queue};
 use crate::sim_hooks::{Bug, planted};
 use crate::wire::CorrelationId;
-use crate::{Credits, MAX_GROUPS, MILLISECOND, Micros, SECOND, Shard, Time};
+use crate::{Credits, MAX_GROUPS, Micros, SECOND, Shard, Time};
 
 /// The class of settlements and overdue steps. They come before all other work, which may be waiting for what they hold.
 pub const URGENT: usize = 0;
 
-/// The time over which a window's rate is measured.
-const RATE_OVER: Micros = 200 * MILLISECOND;
 /// Each hedge takes so many answers to earn, and so many hedges may be saved up.
 const ANSWERS_FOR_A_HEDGE: u32 = 10;
 const SAVED_HEDGES: u32 = 256;
@@ -48,10 +46,6 @@ pub struct Window {
     newest: (Time, Time),
     /// The shortest round trip so far, which is what the network takes.
     quickest: Option<Micros>,
-    /// The credits that have been answered since the rate was last measured, and when that was.
-    delivered: (u64, Time),
-    /// The credits that it takes to keep up that rate over a round trip. Ordinary work has these, whatever the grant.
-    floor: Credits,
     /// The answers that it will take to earn the hedges that have been sent.
     hedge_debt: u32,
     /// The longest of the recent round trips, and until when it counts as recent.
@@ -158,9 +152,7 @@ impl Window {
     fn has_room(&self, class: usize) -> bool {
         let (steps, size) = (steps_back(class).min(3), f64::from(self.size));
         let mut room = size / f64::from(1 << steps);
-        if steps == 0 && self.twins == 0 {
-            room = room.max(self.floor.into());
-        } else if steps > 0 && is_cheap(class) {
+        if steps > 0 && is_cheap(class) {
             let eased = size * std::iter::repeat_n(self.ease(), steps).product::<f64>();
             room = room.max(eased.min(size - size / 16.0 - f64::from(self.lacked.0)));
         }
@@ -195,19 +187,6 @@ impl Window {
         self.used -= credits;
     }
 
-    /// Gives back the credits of a sub-request that has been answered. The floor allows for the network and for the queue
-    /// that a receiver aims at. So it falls while that queue is longer, and yields to a grant that stays small.
-    pub fn deliver(&mut self, credits: Credits, now: Time) {
-        self.give_back(credits);
-        self.hedge_debt = self.hedge_debt.saturating_sub(1);
-        self.delivered.0 += u64::from(credits);
-        if now >= self.delivered.1 + RATE_OVER {
-            let (credits, since) = std::mem::replace(&mut self.delivered, (0, now));
-            let floor = credits * (self.quickest.unwrap_or(0) + TARGET_DELAY) / (now - since);
-            self.floor = floor.min(self.greatest.into()) as Credits;
-        }
-    }
-
     /// Takes a hedge out of the budget, if that has one left.
     pub fn may_hedge(&mut self) -> bool {
         let has_one = self.hedge_debt + ANSWERS_FOR_A_HEDGE <= SAVED_HEDGES * ANSWERS_FOR_A_HEDGE;
@@ -217,6 +196,7 @@ impl Window {
 
     pub fn answered(&mut self, sent_at: Time, now: Time) {
         self.newest = self.newest.max((sent_at, now));
+        self.hedge_debt = self.hedge_debt.saturating_sub(1);
         self.end_timeouts();
         self.answers.count(now);
         // To have half a credit is to have one for half of the time.
@@ -248,7 +228,7 @@ impl Window {
         if !self.is_failing(now) {
             self.failing_since = now;
         }
-        (self.slowest, self.floor) = ((LONGEST_WAIT, now + LONGEST_WAIT), 0);
+        self.slowest = (LONGEST_WAIT, now + LONGEST_WAIT);
         if now >= self.timeouts.1 + RESEND_DELAY {
             self.timeouts = (self.timeouts.0.saturating_add(1), now);
         }
@@ -279,6 +259,7 @@ impl Window {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::MILLISECOND;
     use crate::caller::debts::class_of;
 
     const ORDINARY: usize = 1;
@@ -351,29 +332,11 @@ mod tests {
     }
 
     #[test]
-    fn ordinary_work_keeps_the_credits_that_its_rate_needs_over_a_round_trip_until_a_timeout() {
-        let at_500_a_second = || {
-            let mut window = Window { size: 4, greatest: 64, ..Window::default() };
-            window.measured(72 * MILLISECOND, Time(0));
-            for now in (1..=100).map(|turn| Time(turn * 2 * MILLISECOND)) {
-                let credits = window.take(1);
-                window.deliver(credits, now);
-            }
-            window
-        };
-        assert_eq!([ORDINARY, class_of(1000, 0)].map(|class| room(at_500_a_second(), class)), [40, 1]);
-        let mut window = at_500_a_second();
-        window.timed_out(Time(SECOND));
-        assert_eq!(room(window, ORDINARY), 4);
-    }
-
-    #[test]
     fn hedges_beyond_a_burst_are_a_tenth_of_what_is_answered() {
         let mut window = Window::default();
         assert_eq!((0..1000).filter(|_| window.may_hedge()).count(), 256);
         let mut send_and_hedge = || {
-            let credits = window.take(1);
-            window.deliver(credits, Time(0));
+            window.answered(Time(0), Time(0));
             window.may_hedge()
         };
         assert_eq!((0..1000).filter(|_| send_and_hedge()).count(), 100);

@@ -12,11 +12,13 @@ use std::ops::RangeInclusive;
 use crate::sim_hooks::{Bug, planted};
 use crate::{Credits, MILLISECOND, Micros, Time};
 
-pub const TARGET_DELAY: Micros = 8 * MILLISECOND;
+const TARGET_DELAY: Micros = 8 * MILLISECOND;
 /// A queue stands once the loop has been busy for this long. Each rest makes up for nine times as much of that, so a loop
 /// that rests for a tenth of the time has none.
 const STANDS_AFTER: Micros = 200 * MILLISECOND;
 const WORK_FOR_A_REST: Micros = 9;
+/// An iteration with this much CPU time is a queue by itself. The loop may then rest only because its callers are waiting for it.
+const LONG_WORK: Micros = 4 * TARGET_DELAY;
 
 /// What handling this many bytes costs, beyond the request that they belong to.
 pub fn credits_for(bytes: usize) -> Credits {
@@ -46,10 +48,11 @@ impl Grant {
         self.unrested = self.unrested.saturating_sub(rest.saturating_mul(WORK_FOR_A_REST));
     }
 
-    pub fn report_delay(&mut self, now: Time, delay: Micros) {
+    /// Notes an iteration that has just taken `delay`, of which it `worked` for some.
+    pub fn report_delay(&mut self, now: Time, delay: Micros, worked: Micros) {
         self.unrested = STANDS_AFTER.min(self.unrested + delay);
-        let credits = Micros::from(self.credits);
-        let wanted = match delay > TARGET_DELAY && self.unrested == STANDS_AFTER && !planted(Bug::GrantIgnoresDelay) {
+        let (credits, stands) = (Micros::from(self.credits), self.unrested == STANDS_AFTER || worked > LONG_WORK);
+        let wanted = match delay > TARGET_DELAY && stands && !planted(Bug::GrantIgnoresDelay) {
             // One long stall says little about the load, so it takes away at most half.
             true => (credits * TARGET_DELAY / delay).max(credits / 2),
             false if now >= self.changed_at + TARGET_DELAY => credits + credits.div_ceil(8),
@@ -69,24 +72,25 @@ mod tests {
         for turn in 0..200 {
             let delay = 50 * Micros::from(grant.credits);
             now += delay;
-            grant.report_delay(now, delay);
+            grant.report_delay(now, delay, delay);
             assert!(turn < 10 || (TARGET_DELAY / 2..2 * TARGET_DELAY).contains(&delay));
         }
-        (0..500).for_each(|turn| grant.report_delay(now + turn * MILLISECOND, 100));
+        (0..500).for_each(|turn| grant.report_delay(now + turn * MILLISECOND, 100, 100));
         assert_eq!(grant.credits, 4096);
     }
 
     #[test]
-    fn long_iterations_shrink_the_grant_only_if_the_loop_rests_for_under_a_tenth_of_the_time() {
-        let grant_with_rests_of = |rest: Micros| {
+    fn long_iterations_shrink_the_grant_only_if_the_loop_hardly_rests_or_they_are_all_work() {
+        let grant_after = |rest: Micros, worked: Micros| {
             let (mut grant, mut now) = (Grant::new(16..=4096), Time::MIN);
             for _ in 0..200 {
                 now += (45 + rest) * MILLISECOND;
                 grant.report_rest(rest * MILLISECOND);
-                grant.report_delay(now, 45 * MILLISECOND);
+                grant.report_delay(now, 45 * MILLISECOND, worked * MILLISECOND);
             }
             grant.credits
         };
-        assert_eq!([45, 5, 4, 0].map(grant_with_rests_of), [4096, 4096, 16, 16]);
+        assert_eq!([45, 5, 4, 0].map(|rest| grant_after(rest, 20)), [4096, 4096, 16, 16]);
+        assert_eq!(grant_after(45, 45), 16);
     }
 }

@@ -11,7 +11,7 @@ mod queue;
 mod room;
 mod throughput;
 
-pub(crate) use grant::{Grant, TARGET_DELAY, credits_for};
+pub(crate) use grant::{Grant, credits_for};
 pub use memory::{Holder, Memory};
 pub(crate) use precedence::Precedence;
 pub use queue::{LONGEST_WAIT, Queue, STANDING, Turn};

@@ -26,8 +26,10 @@ pub struct Verdict {
     span_began: Time,
     /// This span's accusations, less its other testimonies.
     votes: i64,
-    /// The sum of the squares of the CPU times of this span's iterations, and the wait that those of the last one explain.
+    /// The sums of the CPU times of this span's iterations, and of their squares.
+    worked: Micros,
     squares: u64,
+    /// The wait that the work of the last span explains.
     explained: Micros,
 }
 
@@ -35,12 +37,15 @@ impl Verdict {
     /// Notes the CPU time of an iteration. A replica that is slow only for its own work is not accused, since that work
     /// would go wherever its groups went, and a hot key would chase its leader round the shard.
     pub fn report_work(&mut self, worked: Micros) {
+        self.worked += worked;
         self.squares = self.squares.saturating_add(worked.saturating_mul(worked));
     }
 
-    /// A message waits for half of the iteration in which it arrives, and for all of the next.
+    /// An echo waits for the iteration in which it arrives. The busier the loop is, the more it waits for up to four more: its
+    /// own, and those until its sync has been noticed.
     fn explained_by_work(&self, now: Time) -> Micros {
-        self.squares / now.since(self.span_began).max(SPAN) * 3 / 2
+        let span = now.since(self.span_began).max(SPAN);
+        (self.squares / span).saturating_mul(span + 4 * self.worked.min(span)) / span
     }
 
     pub fn hear(&mut self, now: Time, excess: Micros) {
@@ -53,7 +58,7 @@ impl Verdict {
         if now < self.span_began + SPAN {
             return;
         }
-        (self.explained, self.squares, self.span_began) = (self.explained_by_work(now), 0, now);
+        (self.explained, self.worked, self.squares, self.span_began) = (self.explained_by_work(now), 0, 0, now);
         let votes = std::mem::take(&mut self.votes);
         match votes {
             1.. => (self.evidence, self.accused_at) = (ENOUGH.min(self.evidence + 1), now),
@@ -112,6 +117,6 @@ mod tests {
 
     #[test]
     fn a_lag_that_its_own_work_explains_spares_no_replica() {
-        assert_eq!(verdicts([(40, 12, 10), (5, 20, 10)]), [false, true]);
+        assert_eq!(verdicts([(40, 45, 10), (5, 60, 10)]), [false, true]);
     }
 }

@@ -257,7 +257,7 @@ impl Node {
     /// The same, for an iteration in which the node's thread `worked` for only this much of that time.
     pub fn report_iteration(&mut self, delay: Micros, worked: Micros) {
         self.env.host_delay = delay;
-        self.env.grant.report_delay(self.env.now + delay, delay);
+        self.env.grant.report_delay(self.env.now + delay, delay, worked);
         self.env.verdict.report_work(worked);
     }
 

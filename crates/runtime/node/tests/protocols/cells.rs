@@ -58,24 +58,23 @@ fn long_iterations_shrink_the_grant_only_if_they_leave_no_rest() {
 }
 
 #[test]
-fn merges_are_held_back_by_a_majority_that_is_short_of_time_and_never_by_one_leader() {
-    for groups in [1, 3] {
+fn one_of_three_leaders_holds_back_no_merge_but_a_majority_or_a_lone_leader_does() {
+    for (groups, short_of_time, is_held_back) in [(3, 1, false), (3, 2, true), (1, 1, true)] {
         let mut cluster = crate::shared_nodes::shared_by_groups(groups);
         cluster.wait(3 * SECOND);
         let leader = cluster.leader(SETS);
-        let mut queued_in_a_burst = |short_of_time| {
-            tell(&mut cluster, short_of_time, |node| (0..12).for_each(|_| node.report_delay(100 * MILLISECOND)));
-            for _ in 0..2 {
-                cluster.wait(SECOND);
-                assert_eq!(cluster.ask("add first a"), "Done");
-                cluster.drain();
-            }
-            let burst = Vec::from_iter((0..100).map(|key| cluster.send(&format!("add k{key} a"))));
-            burst.into_iter().for_each(|add| assert_eq!(cluster.answer(add), "Done"));
-            cluster.figure(GATE, "queued")
-        };
-        assert_eq!(queued_in_a_burst(leader), 0);
-        assert!(queued_in_a_burst(SETS.into_iter().find(|&node| node != leader).unwrap()) > 50);
+        for node in [leader, (leader + 1) % 3].into_iter().take(short_of_time) {
+            tell(&mut cluster, node, |node| (0..12).for_each(|_| node.report_delay(100 * MILLISECOND)));
+        }
+        for _ in 0..2 {
+            cluster.wait(SECOND);
+            assert_eq!(cluster.ask("add first a"), "Done");
+            cluster.drain();
+        }
+        let burst = Vec::from_iter((0..100).map(|key| cluster.send(&format!("add k{key} a"))));
+        burst.into_iter().for_each(|add| assert_eq!(cluster.answer(add), "Done"));
+        let queued = cluster.figure(GATE, "queued");
+        assert!(if is_held_back { queued > 50 } else { queued == 0 }, "{queued}, with {groups} groups");
     }
 }
 
