@@ -80,3 +80,19 @@ The first version did well on real processes, and failed six of the 25 tests in 
 - A leader that was sending a 3 MiB entry over slow links lost its place, since its echoes queued behind that. Hence the second half of rule 4.
 
 ## Results
+These are single runs of `bench/scorecard.py`, of 12 s, on three machines of two cores with two tiers. The computer was shared and busy, and C was given and not searched for. They are of the first version in the table above,
+and the generator did not yet follow weights. No history broke a promise. Figures are p99s in ms, of views, adds, stock reads and checkouts.
+
+| Fault, and rate | Healthy | With the fault | Failed |
+| --- | --- | --- | --- |
+| One machine stutters, 50,000/s | 10, 13, 16, 44 | 46, 58, 64, 92 | None |
+| Two stutter, 35,000/s | | 68, 72, 92, 214 | None |
+| One has syncs of 50 ms, 50,000/s | 8, 11, 14, 36 | 8, 12, 20, 68 | None |
+| One has 20 ms more on its links, 30,000/s | 8, 11, 13, 30 | 47, 70, 73, 72 | None |
+
+With no weights, a third of the requests still enter at the slow machine, so the first and the last cannot be within 1.5 times the healthy figures.
+
+## What is left
+- A gateway learns that it is slow only from the replicas on its machine. One that has none keeps its weight.
+- If two of three machines are slow, neither is relieved, not even the worse.
+- `verify/overloads` has not compared this with the build before it, on fresh seeds.

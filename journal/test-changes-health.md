@@ -17,3 +17,5 @@
 | `long_messages::over_slow_links` | It steps by exactly 1 ms. It used to wait for the next timer, which held each of the leader's packets for up to 100 ms. That is a slow link, for which a leader now rightly gives way | The links' rate, the spans and the assertions are unchanged, and the links are now as the test describes them |
 | `busy_leaders::iterate` | It tells the node that an iteration was its own work, as the server does. The leader would otherwise seem stalled | The flood, the grant and the assertions are unchanged |
 | `verify/audit/cells.py`, `starved_machine` | It reads `becalm_lags`, since `becalm_core_wait_percent` is gone | The same starvation, and leaders must still leave within 30 s |
+| `overload`: `requests_that_wait_do_not_keep_…`, `requests_keep_their_share_of_a_shard_that_workflows_…`, `a_surge_of_chat_…` | Their seeds now keep their targets, so they are no longer expected to fail. Bugs 91 and 92 stay open, since any change of timing moves these seeds | The same seeds and targets, which must now be kept |
+| `allocations`: a checkout | Its limit rose from 277 to 278. It measured 277.7 once nodes sent echoes, which take packets | **It is weaker by one allocation** |
