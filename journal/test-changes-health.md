@@ -14,7 +14,7 @@
 | `cells::the_replica_on_the_callers_machine_is_spared_reads_…` | A small grant no longer diverts reads. Lag does: `lag::a_replica_that_lags_gets_every_write_and_no_read_…` | No read at all reaches it, as before. **A replica that is only busy is now read from** |
 | `cells::one_of_three_leaders_holds_back_its_shards_merges_…` | It asserted that the grant of one of three leaders binds merges after a second, which is the rule that was removed | Its replacement has the same burst and limits, and shows that a majority and a lone leader still bind |
 | `exports`: the test of a busy shard's export | It reports 12 long iterations and not 3, since a queue must now stand for 200 ms | The grant ends at the same 512, and the assertion is unchanged |
-| `long_messages::over_slow_links` | It steps by exactly 1 ms. It used to wait for the next timer, which held each of the leader's packets for up to 100 ms. That is a slow link, for which a leader now rightly gives way | The links' rate, the spans and the assertions are unchanged, and the links are now as the test describes them |
+| `long_messages::a_long_entry_crosses_a_slow_link_once_…` | It steps by exactly 1 ms. It used to wait for the next timer, which held each of the leader's packets for up to 100 ms. That is a slow link, for which a leader now rightly gives way | The links' rate, the spans and the assertions are unchanged, and the links are now as the test describes them |
 | `busy_leaders::iterate` | It tells the node that an iteration was its own work, as the server does. The leader would otherwise seem stalled | The flood, the grant and the assertions are unchanged |
 | `verify/audit/cells.py`, `starved_machine` | It reads `becalm_lags`, since `becalm_core_wait_percent` is gone | The same starvation, and leaders must still leave within 30 s |
 | `overload`: `requests_that_wait_do_not_keep_…`, `requests_keep_their_share_of_a_shard_that_workflows_…`, `a_surge_of_chat_…` | Their seeds now keep their targets, so they are no longer expected to fail. Bugs 91 and 92 stay open, since any change of timing moves these seeds | The same seeds and targets, which must now be kept |

@@ -53,7 +53,18 @@ fn a_leader_keeps_its_place_while_a_long_entry_crosses_a_slow_link() {
 }
 
 /// Links on which each packet takes its turn, at so many bytes in a millisecond. Gives the bytes that they have carried.
-fn over_slow_links(cluster: &mut Cluster, rate: u64, span: Micros, mut meanwhile: impl FnMut(&mut Cluster)) -> usize {
+/// A packet may also wait for the next timer of some node.
+fn over_slow_links(cluster: &mut Cluster, rate: u64, span: Micros, meanwhile: impl FnMut(&mut Cluster)) -> usize {
+    over_links_in_steps(cluster, rate, span, Cluster::wait, meanwhile)
+}
+
+fn over_links_in_steps(
+    cluster: &mut Cluster,
+    rate: u64,
+    span: Micros,
+    step: fn(&mut Cluster, Micros),
+    mut meanwhile: impl FnMut(&mut Cluster),
+) -> usize {
     let (end, mut carried) = (cluster.now + span, 0);
     let mut links = BTreeMap::<_, (Micros, VecDeque<(Micros, Vec<u8>)>)>::new();
     while cluster.now < end {
@@ -69,7 +80,7 @@ fn over_slow_links(cluster: &mut Cluster, rate: u64, span: Micros, mut meanwhile
             }
         }
         meanwhile(cluster);
-        crate::after_a_burst::step(cluster, MILLISECOND);
+        step(cluster, MILLISECOND);
     }
     carried
 }
@@ -81,7 +92,7 @@ fn a_long_entry_crosses_a_slow_link_once_while_its_leader_goes_on_answering_read
     cluster.disconnect(&[leader], &followers);
     cluster.send(&format!("increment v {}", "x".repeat(4 << 20)));
     let (mut reads, mut read_at) = (Vec::new(), cluster.now);
-    let carried = over_slow_links(&mut cluster, 1000, 12 * SECOND, |cluster| {
+    let carried = over_links_in_steps(&mut cluster, 1000, 12 * SECOND, crate::after_a_burst::step, |cluster| {
         assert!(cluster.status(leader).leader, "a long entry has deposed its leader");
         if cluster.now >= read_at && reads.len() < 20 {
             read_at = cluster.now + 300 * MILLISECOND;
