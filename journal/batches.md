@@ -24,7 +24,6 @@ A second reading found ten more ways in which it could give a wrong answer. They
 | A replica answers `Unusual` | The real reply is no dearer, and spares the second round. It also leaves one deciding function, with nothing split off it |
 | `Sent` lists what a quorum must remember | Such a list was found too short three times on paper. A whole quorum cannot be, whatever a later change adds to it |
 | A compiled request has no task | Closing, hang-ups, drains, eviction and deadlines would each be written twice. The task costs one small allocation and one entry of a table |
-| Digests for the second reader | They gained nothing for small values in the prototype |
 
 ## Attacks
 `verify/models/batches.rs` explores 718,040 states in 2 s, and finds six planted mistakes: B1 to B4, A1 and A2. The scripted tests are in `crates/runtime/node/tests/protocols`.
@@ -50,3 +49,51 @@ All of those run with rows, and CI runs them again with `WITHOUT_BATCHES=1`. The
 | A6 | A request is dropped for memory, or times out, while its row is in flight | A row has been sent from its first moment, so `was_sent` is true of it | `compiled_ends.rs`, `batches.rs` |
 | A7 | A later row shares a `Sent` from before news of an era, an incarnation or an absence | It is as if it had been sent a moment sooner. Older eras and incarnations only void votes and refusals, and older clocks only overstate an age | On paper |
 | A8 | Batches leave after the other messages of their iteration | The network may reorder anything | The simulator |
+
+## What each step gained
+The host was shared, at a load of 50 to 130 on 32 cores, so no passing rate is claimed. A scratch build switched the steps every half second within one run, on 8 cores with two tiers, before the second tier's and the store's own changes.
+Each figure is the median of about 15 half seconds, in µs of CPU for a request, on the nodes' main threads. The second tier's moved by up to 0.3 with nothing changed for it, so that is the noise.
+
+| Standard traffic, 130,000/s over HTTP/2, each step on top of the last | Gateways | Carts |
+| --- | --- | --- |
+| Messages, quorums and flows | 11.90 | 6.45 |
+| Batches on the wire | 11.75 | 6.14 |
+| Rows | 11.39 | 6.20 |
+| Compiled ends | 10.32 | 5.97 |
+
+So the three steps take about 2 µs of 35, and the ends are half of that.
+An add allocates 11.7 times over all nodes and a view 7.9, where the limits had been 15 and 17.5.
+Leaders' reads of prices travel in batches, but are not rows. They gained nothing that showed above the noise.
+
+**What is left.** In a profile of a gateway at 150,000/s over HTTP/2, the kernel has 42%, and the functions of tasks, rows and batches about 8%, or 0.8 µs. No function of the runtime has over 2%.
+On a cart's thread the kernel has 44%, of which 17 points are sleeping and waking, and the largest of ours is the cache's prefetch, with 6%. So a further redesign of this layer could gain at most about 1 µs.
+
+## Digests of long values, which are not merged
+The branch `long-value-digests` has one replica send facts of 2 to 64 KiB in the first round of a read, and the others their digest. A digest counts only once facts have come that match it, and replicas that differ cost one more round trip.
+It is written once, in the quorum, so a row that gets a digest is handed over.
+
+| `big`, 14,000/s over HTTP/1.1 | Gateways | Carts |
+| --- | --- | --- |
+| The three steps above | 66.8 | 54.3 |
+| Digests of long values | 66.4 | 50.1 |
+
+That is 2% of such a request's CPU over loopback. It also halves the bytes that the read takes between machines, which was not measured there.
+It passed the scripted tests and 20,000 seeds of Quillmart, and the simulator finds its planted bug. It has not run together with the measuring of lag, or with replicas that say they are fetching a key.
+The branch also uses the timers' lists again, which saves 0.3 allocations of an add.
+
+## Under faults and overload
+These are single short runs on real processes, each with a checked history and no violation.
+
+| Run | Attempts | What happened |
+| --- | --- | --- |
+| 60,000/s on 4 cores, and five times that for 6 s, from impatient clients | 3,968,288 | 48,000 refusals and 566,000 unknowns. One gateway handed over 12% of its rows |
+| `shared` at 60,000/s, in the build that has digests, with one cart replica killed and another paused | 1,242,133 | One gateway handed over 15% of its rows |
+
+The simulator finds `RowShowsFirstFacts`, `HandOverForgetsRecipients` and `HandOverChecksAgain` within 1,000 seeds of `limits.calm`.
+
+Batches moved the simulator's schedules, and overload seed 246669 of `reach` showed [bug 152](bugs/152-revived-shard-stays-slow.md) again: 195 of 233 clients were prompt. Its test was not changed, and the bug was not mended.
+
+## Wrong guesses
+- We expected a hand-over to be rare outside overload. On this host it took 10 to 15% of rows in every run, about as many as there were resends. So the cost of a hand-over matters, and one that asked again would have been felt.
+- The first test of B4 planted its bug around an existing schedule, and passed with it. That schedule plants another bug while it sends, and only one can be planted at a time.
+- We expected digests to save the prototype's 20 µs of a `big` request. They saved under 5.
