@@ -91,7 +91,7 @@ These are single short runs on real processes, each with a checked history and n
 
 The simulator finds `RowShowsFirstFacts`, `HandOverForgetsRecipients` and `HandOverChecksAgain` within 1,000 seeds of `limits.calm`.
 
-Batches moved the simulator's schedules, and overload seed 246669 of `reach` showed [bug 152](bugs/152-revived-shard-stays-slow.md) again: 195 of 233 clients were prompt. Its test was not changed, and the bug was not mended.
+Batches moved the simulator's schedules, and overload seed 246669 of `reach` showed [bug 152](bugs/152-revived-shard-stays-slow.md) again: 195 of 233 clients were prompt. The measuring of lag then moved them once more, and the test passed again. It was not changed, and the bug was not mended.
 
 ## Wrong guesses
 - We expected a hand-over to be rare outside overload. On this host it took 10 to 15% of rows in every run, about as many as there were resends. So the cost of a hand-over matters, and one that asked again would have been felt.
