@@ -21,3 +21,5 @@ The tests run in the reference interpreter, which gained only a way to observe o
 - A mark also counts as tried if its step only sees the result of another race in the same `together`.
 - A limit overshoots by at most two facts, and may do so on a key that was full before the race, which a cluster never allows.
 - No test edits the program, changes a setting or a claim between attempts, or sends HTTP.
+
+In a debug build on a busy machine, the examples' tests take from 0.11 s of CPU (`poll`) to 0.86 s (Quillmart) and 1.04 s (`chat`).
