@@ -92,6 +92,11 @@ and the generator did not yet follow weights. No history broke a promise. Figure
 
 With no weights, a third of the requests still enter at the slow machine, so the first and the last cannot be within 1.5 times the healthy figures.
 
+**With the final rules and with weights,** one stuttering machine at 50,000/s gave **9, 12, 19 and 46 ms** from the third second on, against 7, 10, 12 and 33 when healthy. Nothing failed. The stock read misses the limit of 1.5 times by a millisecond.
+The p99 was 32 to 37 ms for the first three seconds. That too is one run, and the healthy figures are lower than above since the generator and the runtime had changed.
+
+With a zone cut off and the generator routing for itself, at 3,600/s, requests that the cut caught took 1 s, and checkouts 5 s. Those are the clients' own timeouts.
+
 ## What is left
 - A gateway learns that it is slow only from the replicas on its machine. One that has none keeps its weight.
 - If two of three machines are slow, neither is relieved, not even the worse.
