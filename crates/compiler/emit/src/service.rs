@@ -113,8 +113,8 @@ impl<'a> Emitter<'a> {
         let (name, variants) = (self.globals.answers[service].clone(), self.answer_variants(service));
         let tests = self.program.services[service].answers.iter().map(|answer| {
             let (_, variant) = variants.iter().find(|(first, _)| first.name == answer.name).expect("it is among them");
-            let comment = self.comment(answer.span);
-            let test = self.if_it_fits(service, answer, |_, it| quote!(return Some(Self::#variant(#it));));
+            let (comment, is_later) = (self.comment(answer.span), answer.is_later);
+            let test = self.if_it_fits(service, answer, |_, it| quote!(return Some((Self::#variant(#it), #is_later));));
             quote!(#comment #test)
         });
         let (tests, gap): (Vec<_>, _) = (tests.collect(), self.printer.gap());
@@ -124,7 +124,7 @@ impl<'a> Emitter<'a> {
         // Namesakes may differ in their ranges, and a translation does not say which of them it has fitted.
         let types = variants.iter().map(|(it, _)| self.program.variables[it.body].ty.erased());
         let shapes = Vec::from_iter(types.map(|ty| self.types.shape(&ty)));
-        let (newer, later) = (self.newer_answers(service), self.later_answers(service));
+        let newer = self.newer_answers(service);
         let bodies = variants.iter().map(|(answer, _)| self.types.rust(&self.program.variables[answer.body].ty));
         let variants = Vec::from_iter(variants.iter().map(|(_, variant)| variant));
         quote! {
@@ -133,7 +133,7 @@ impl<'a> Emitter<'a> {
             pub enum #name { #(#variants(#bodies)),* }
             #gap
             impl Answer for #name {
-                fn of(response: (u16, &[u8])) -> Option<Self> { #(#tests)* None }
+                fn first_fit(response: (u16, &[u8])) -> Option<(Self, bool)> { #(#tests)* None }
                 #gap
                 fn write_json(&self, out: &mut Vec<u8>) {
                     match self { #(Self::#variants(it) => becalm_data::Value::write_json(it, out)),* }
@@ -145,7 +145,6 @@ impl<'a> Emitter<'a> {
                     match name { #(#spelt => becalm_data::parse_json(&const { #shapes }, body).map(Self::#variants),)* _ => None }
                 }
                 #newer
-                #later
                 #exclusions
                 #evidence
             }
@@ -170,12 +169,6 @@ impl<'a> Emitter<'a> {
             const NEWER: Option<&'static becalm_data::NewerAnswers> =
                 Some(&becalm_data::NewerAnswers::of::<crate::#answers>(&[#(#names),*], &[#(#headers),*]));
         })
-    }
-
-    fn later_answers(&mut self, service: ServiceId) -> Option<TokenStream> {
-        let tests = self.provisos(service, |answer| answer.is_later, |_, Answer { is_later, .. }| quote!(#is_later))?;
-        let gap = self.printer.gap();
-        Some(quote!(#gap fn is_later(response: (u16, &[u8])) -> bool { #tests false }))
     }
 
     /// The part of a service's `impl Answer` that comes from `unless`, if it has any.

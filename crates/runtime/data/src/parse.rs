@@ -18,7 +18,7 @@ use crate::{Shape, Value};
 
 /// The value that `json` stands for, if it has this shape, which must be the shape of `T`.
 pub fn parse_json<T: Value>(shape: &Shape, json: &[u8]) -> Option<T> {
-    let mut out = Vec::new();
+    let mut out = Vec::with_capacity(json.len().min(1024));
     transcode(shape, json, &mut out).ok()?;
     Some(crate::Decoder::of_transcoded(&out).take())
 }
@@ -27,7 +27,7 @@ pub fn parse_json<T: Value>(shape: &Shape, json: &[u8]) -> Option<T> {
 pub(crate) fn transcode(shape: &Shape, json: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
     let json = str::from_utf8(json).map_err(|_| "The body is not UTF-8.")?;
     let mut parser = serde_json::Deserializer::from_str(json);
-    let mut state = State { out, problem: None, path: String::new() };
+    let mut state = State { out, problem: None, path: String::new(), has_escapes: json.contains('\\') };
     Expect { shape, state: &mut state }.deserialize(&mut parser).and_then(|()| parser.end()).map_err(
         |error| match state.problem {
             Some(problem) if error.is_data() && state.path.is_empty() => format!("The body {problem}."),
@@ -42,6 +42,7 @@ struct State<'a> {
     /// Set by the innermost value that failed, to whose path the outer ones add as the error passes them.
     problem: Option<String>,
     path: String,
+    has_escapes: bool,
 }
 
 impl State<'_> {
@@ -169,7 +170,7 @@ impl<'de> Visitor<'de> for Expect<'_, '_> {
 fn record<'de, A: MapAccess<'de>>(fields: Fields, state: &mut State, mut object: A) -> Result<(), A::Error> {
     let start = state.out.len();
     let mut found: SmallVec<[Option<Range<usize>>; 8]> = smallvec![None; fields.len()];
-    while let Some(index) = object.next_key_seed(Name(fields))? {
+    while let Some(index) = object.next_key_seed(Name { names: fields, has_escapes: state.has_escapes })? {
         let Some(index) = index else {
             object.next_value::<IgnoredAny>()?;
             continue;
@@ -203,7 +204,7 @@ fn variant<'de, A: MapAccess<'de>>(
     state: &mut State,
     mut object: A,
 ) -> Result<(), A::Error> {
-    let index = object.next_key_seed(Name(variants))?.flatten().ok_or_else(misfit)?;
+    let index = object.next_key_seed(Name { names: variants, has_escapes: state.has_escapes })?.flatten().ok_or_else(misfit)?;
     let (name, Some(shape)) = &variants[index] else { return Err(misfit()) };
     (index as i64).encode(state.out);
     object.next_value_seed(Expect { shape, state }).map_err(|error| state.within(format_args!(".{name}"), error))?;
@@ -256,15 +257,22 @@ fn text_map<'de, A: MapAccess<'de>>(
 }
 
 /// Finds a key of an object among these names.
-struct Name<T: 'static>(&'static [(&'static str, T)]);
+struct Name<T: 'static> {
+    names: &'static [(&'static str, T)],
+    /// Whether the JSON has an escape anywhere.
+    has_escapes: bool,
+}
 
 impl<'de, T> DeserializeSeed<'de> for Name<T> {
     type Value = Option<usize>;
 
     fn deserialize<D: Deserializer<'de>>(self, parser: D) -> Result<Option<usize>, D::Error> {
+        let position = |key: &str| self.names.iter().position(|(name, _)| *name == key);
+        if !self.has_escapes {
+            return <&str>::deserialize(parser).map(position);
+        }
         // A key need only follow JSON's grammar. One with half of a surrogate pair is no text, and so is none of the names.
         let quoted = <&RawValue>::deserialize(parser)?.get();
-        let position = |key: &str| self.0.iter().position(|(name, _)| *name == key);
         Ok(match quoted.contains('\\') {
             true => serde_json::from_str::<String>(quoted).ok().and_then(|key| position(&key)),
             false => position(&quoted[1..quoted.len() - 1]),
