@@ -54,7 +54,8 @@ impl Log {
     }
 
     /// Drops applied entries: those up to `unneeded`, and then as many as it takes to fit, but none after `unpinned`.
-    pub fn trim(&mut self, unneeded: u64, unpinned: u64, budget: usize) {
+    /// Returns the first index that is kept.
+    pub fn trim(&mut self, unneeded: u64, unpinned: u64, budget: usize) -> u64 {
         while (self.bytes > budget || self.before.0 < unneeded)
             && self.before.0 < self.applied.min(unpinned)
             && let Some(entry) = self.entries.pop_front()
@@ -62,6 +63,7 @@ impl Log {
             self.bytes -= size(&entry);
             self.before = (entry.index, entry.term);
         }
+        self.before.0 + 1
     }
 
     pub fn unapplied(&self) -> impl Iterator<Item = &Entry> {

@@ -104,7 +104,7 @@ pub(super) fn replacements(disk: &Disk, saved: &Saved, committed: LogEnd) -> Vec
                 Change::Journal(id, entries) => {
                     let applied = || {
                         let mut course = Course::default();
-                        course.follow(disk, saved.resident.journals.get(&id).map_or(&[][..], |it| it), true);
+                        course.follow(disk, &saved.resident.journals.get(&id).unwrap_or_default(), true);
                         course
                     };
                     courses.entry(id).or_insert_with(applied).follow(disk, entries, is_committed);

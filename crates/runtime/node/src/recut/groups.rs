@@ -96,9 +96,9 @@ fn resident(home: &mut Home, lists: &Lists, sources: &[&SourceGroup]) -> Residen
             forced_runs: _,
             elapsed: _,
         } = &source.resident;
-        let journals = journals.sorted().into_iter().filter(|(id, _)| home.partitions.contains(&id.partition));
+        let journals = journals.sorted().filter(|(id, _)| home.partitions.contains(&id.partition));
         journals.for_each(|(id, journal)| {
-            heir.journals.append(id, source.reordering.of_journal(journal).as_deref().unwrap_or(journal))
+            heir.journals.append(id, source.reordering.of_journal(&journal).as_ref().map_or(&journal, |it| it))
         });
         heir.forced_journals.extend(forced_journals.iter().filter(|id| home.partitions.contains(&id.partition)));
         heir.forced_in = heir.forced_in.max(*forced_in);

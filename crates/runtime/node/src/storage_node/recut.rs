@@ -147,12 +147,12 @@ impl StorageNode {
         let has_old_name =
             |entry| matches!(entry, JournalEntry::Began(_, Intent::Op { op: Op::Take { .. } | Op::Fold { .. }, .. }));
         let is_first_shard = env.config.layout.recut_that_made(self.lifecycle.shard).is_none();
-        let mut journals = self.members.iter().flat_map(|member| member.group.resident.journals.values());
+        let mut journals = self.members.iter().flat_map(|member| member.group.resident.journals.sorted());
         if !self.lifecycle.is_caught_up(&self.group_progress()) || self.lifecycle.identity.is_unvetted {
             Some("it has not caught up with its shard")
         } else if env.held.is_some() {
             Some("its shard is held after a forced recovery")
-        } else if is_first_shard && journals.any(|journal| decode_all(journal).any(has_old_name)) {
+        } else if is_first_shard && journals.any(|(_, journal)| decode_all(&journal).any(has_old_name)) {
             Some("a workflow that an earlier release began has yet to end or to be suspended")
         } else if self.members.iter().flat_map(|it| &it.leader).any(|it| it.may_have_forgotten_an_old_take()) {
             Some("it lists or still looks for forgotten takes, which `becalm reconcile takes` ends")

@@ -139,8 +139,8 @@ impl CalendarState {
 }
 
 impl Resident {
-    /// Applies a Raft entry. `write` is given the stored keys that it changes, and their values.
-    pub fn apply<'a>(&mut self, mut write: impl FnMut(&'a [u8], &'a [u8]), entry: &'a [u8]) {
+    /// Applies the Raft entry with this index, of which journals keep slices. See [`Journals::release_entries`].
+    pub fn apply_entry<'a>(&mut self, mut write: impl FnMut(&'a [u8], &'a [u8]), index: u64, entry: &'a ::bytes::Bytes) {
         let (mut changes, mut group) = (decode_all(entry), smallvec::SmallVec::<[_; GROUP]>::new());
         loop {
             group.extend(changes.by_ref().take(GROUP));
@@ -148,13 +148,21 @@ impl Resident {
                 return;
             }
             group.iter().for_each(|change| self.prefetch_for(change));
-            group.drain(..).for_each(|change| self.apply_change(&mut write, change));
+            group.drain(..).for_each(|change| match change {
+                Change::Journal(id, entries) => self.journals.append_slice(id, entry.slice_ref(entries), index),
+                change => self.apply_change(&mut write, change),
+            });
         }
+    }
+
+    /// Applies encoded changes. `write` is given the stored keys that they change, and their values.
+    pub fn apply<'a>(&mut self, mut write: impl FnMut(&'a [u8], &'a [u8]), changes: &'a [u8]) {
+        decode_all(changes).for_each(|change| self.apply_change(&mut write, change));
     }
 
     fn prefetch_for(&self, change: &Change) {
         match change {
-            Change::Journal(workflow, entries) => self.journals.prefetch_end(workflow, entries.len()),
+            Change::Journal(workflow, _) | Change::End(workflow) => self.journals.prefetch(workflow),
             Change::Dedup(operation_id, _) => self.dedup_records.prefetch(*operation_id),
             _ => {}
         }
@@ -187,7 +195,7 @@ impl Resident {
             }
             Change::ForcedRun(first, recoveries) => _ = self.forced_runs.insert(first, recoveries),
             Change::ForcedJournal(workflow) => {
-                self.forced_journals.extend(self.journals.get(&workflow).map(|_| workflow))
+                self.forced_journals.extend(self.journals.contains(&workflow).then_some(workflow))
             }
         }
     }
@@ -204,15 +212,9 @@ impl Resident {
         let mut out =
             encode(&Head { suspended, suspended_weight, calendar, forced_in, forced_from_old_data_in, ..empty });
         // A node does nothing else meanwhile, and there may be tens of megabytes.
-        let (journals, dedup_changes) = (self.journals.sorted(), self.dedup_records.as_changes());
-        out.reserve(
-            journals.iter().map(|(_, entries)| entries.len() + size_of::<WorkflowId>()).sum::<usize>()
-                + dedup_changes.len(),
-        );
-        for group in journals.chunks(GROUP) {
-            group.iter().for_each(|(_, entries)| crate::prefetch(&entries[..]));
-            group.iter().for_each(|(id, entries)| put(&mut out, &Change::Journal(*id, entries)));
-        }
+        let dedup_changes = self.dedup_records.as_changes();
+        out.reserve(self.journals.bytes() + self.journals.len() * size_of::<WorkflowId>() + dedup_changes.len());
+        self.journals.sorted().for_each(|(id, entries)| put(&mut out, &Change::Journal(id, &entries)));
         self.forced_journals.iter().for_each(|&workflow| put(&mut out, &Change::ForcedJournal(workflow)));
         self.forced_runs.iter().for_each(|(&first, &run)| put(&mut out, &Change::ForcedRun(first, run)));
         if self.elapsed > 0 {

@@ -111,7 +111,7 @@ impl Scheduler {
         let stored = self.shared.suspended.journal(cx, id);
         let journal: &[u8] = match &stored {
             Some(stored) => &stored.bytes,
-            None => resident.journals.get(&id)?,
+            None => &resident.journals.get(&id)?,
         };
         let mut entries = decode_all(journal);
         let JournalEntry::Admitted(admission) = entries.next()? else { return None };

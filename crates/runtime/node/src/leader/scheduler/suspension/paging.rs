@@ -175,7 +175,7 @@ impl Scheduler {
             if workflow.journal.suspended {
                 self.page_out(cx, id, None);
             } else if let Some(journal) = committed {
-                self.page_out(cx, id, Some(journal));
+                self.page_out(cx, id, Some(&journal));
                 cx.proposer.may_end_entry(cx.env);
             }
         }
