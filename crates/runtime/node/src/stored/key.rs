@@ -30,10 +30,11 @@ pub enum Space {
     Undo,
 }
 
-pub type Key = SmallVec<[u8; 96]>;
+pub type Key = SmallVec<[u8; INLINE]>;
 /// A run of hashes. Its end may be one more than the greatest hash.
 pub type Hashes = Range<u64>;
 
+const INLINE: usize = 96;
 const PREFIX: usize = 7;
 /// With the hash, this makes 96 bits. Reservations share the tombstones' table, and have longer names.
 const TOMBSTONE_NAME: usize = 8;
@@ -143,12 +144,12 @@ impl Keys {
 }
 
 pub(super) fn assemble(space: Space, hash: u32, table: TableId, name: &[u8]) -> Key {
-    let mut key = Key::new();
-    key.push(space as u8);
-    key.extend_from_slice(&hash.to_be_bytes());
-    key.extend_from_slice(&table.to_be_bytes());
-    key.extend_from_slice(name);
-    key
+    let ([a, b, c, d], [e, f]) = (hash.to_be_bytes(), table.to_be_bytes());
+    let (prefix, mut inline) = ([space as u8, a, b, c, d, e, f], [0; INLINE]);
+    let Some(room) = inline[PREFIX..].get_mut(..name.len()) else { return [&prefix, name].concat().into() };
+    room.copy_from_slice(name);
+    inline[..PREFIX].copy_from_slice(&prefix);
+    Key::from_buf_and_len(inline, PREFIX + name.len())
 }
 
 /// A verdict counts as one, since it is stored and copied in the same way.

@@ -197,7 +197,10 @@ impl Name<'_> {
             | Name::OldSuspendedFolds(partition, _)
             | Name::SuspendedFolds(partition, ..) => partition,
         };
-        keys.of_group(partition, table, &postcard::to_extend(self, Key::new()).expect("a name can be encoded"))
+        match postcard::to_slice(self, &mut [0; size_of::<Key>()]) {
+            Ok(name) => keys.of_group(partition, table, name),
+            Err(_) => keys.of_group(partition, table, &encode(self)),
+        }
     }
 
     /// The stored key of the marker for another stored key.
