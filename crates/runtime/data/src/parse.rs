@@ -204,7 +204,8 @@ fn variant<'de, A: MapAccess<'de>>(
     state: &mut State,
     mut object: A,
 ) -> Result<(), A::Error> {
-    let index = object.next_key_seed(Name { names: variants, has_escapes: state.has_escapes })?.flatten().ok_or_else(misfit)?;
+    let index =
+        object.next_key_seed(Name { names: variants, has_escapes: state.has_escapes })?.flatten().ok_or_else(misfit)?;
     let (name, Some(shape)) = &variants[index] else { return Err(misfit()) };
     (index as i64).encode(state.out);
     object.next_value_seed(Expect { shape, state }).map_err(|error| state.within(format_args!(".{name}"), error))?;

@@ -164,7 +164,10 @@ mod tests {
         let expected =
             [(workflow(8, b"a"), Bytes([admitted(b"a"), halted].concat())), (workflow(24, b"c"), Bytes(third))];
         assert!(resident.forced_journals.iter().eq(expected.iter().map(|it| &it.0)));
-        assert_eq!(Vec::from_iter(resident.journals.sorted()), expected.each_ref().map(|(id, journal)| (*id, journal[..].into())));
+        assert_eq!(
+            Vec::from_iter(resident.journals.sorted()),
+            expected.each_ref().map(|(id, journal)| (*id, journal[..].into()))
+        );
         let old_id = |number| OperationId { sender: Sender::Group(GROUP), number: OperationNumber(number) };
         assert_eq!(resident.dedup_records.get(old_id(7)), b"record");
         assert_eq!([6, 7, 50].map(|number| resident.dedup_records.is_spent(old_id(number))), [true, false, false]);

@@ -31,7 +31,8 @@ pub fn hash_key(seed: u64, key: &[u8]) -> u32 {
 /// the stored key of its answer.
 pub fn idempotency_key(cluster: &str, seed: u64, request: RequestName, call: StepId) -> String {
     const LOW_BITS: u32 = (1 << 18) - 1;
-    let mut name = vec![2];
+    let mut name = Vec::with_capacity(request.key.len() + request.identity.len() + 16);
+    name.push(2);
     put_varint(&mut name, request.once.into());
     put_bytes(&mut name, request.key);
     put_bytes(&mut name, request.identity);
@@ -43,7 +44,7 @@ pub fn idempotency_key(cluster: &str, seed: u64, request: RequestName, call: Ste
 /// Tells one settlement of a workflow from another that it might have made. A sealed key keeps it, and by that a workflow
 /// knows its own commit after a forced recovery.
 pub fn decision_digest(holds: &[(StepId, Verdict)]) -> u64 {
-    let mut bytes = Vec::new();
+    let mut bytes = Vec::with_capacity(1024);
     put_varint(&mut bytes, holds.len() as u64);
     for (step, verdict) in holds {
         put_varint(&mut bytes, (*step).into());
@@ -84,7 +85,9 @@ fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
 
 pub fn hex(bytes: &[u8]) -> String {
     let digits = bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]);
-    digits.map(|digit| char::from(b"0123456789abcdef"[digit as usize])).collect()
+    let mut text = String::with_capacity(2 * bytes.len());
+    text.extend(digits.map(|digit| char::from(b"0123456789abcdef"[digit as usize])));
+    text
 }
 
 #[cfg(test)]

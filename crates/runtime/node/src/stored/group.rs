@@ -140,7 +140,12 @@ impl CalendarState {
 
 impl Resident {
     /// Applies the Raft entry with this index, of which journals keep slices. See [`Journals::release_entries`].
-    pub fn apply_entry<'a>(&mut self, mut write: impl FnMut(&'a [u8], &'a [u8]), index: u64, entry: &'a ::bytes::Bytes) {
+    pub fn apply_entry<'a>(
+        &mut self,
+        mut write: impl FnMut(&'a [u8], &'a [u8]),
+        index: u64,
+        entry: &'a ::bytes::Bytes,
+    ) {
         let (mut changes, mut group) = (decode_all(entry), smallvec::SmallVec::<[_; GROUP]>::new());
         loop {
             group.extend(changes.by_ref().take(GROUP));

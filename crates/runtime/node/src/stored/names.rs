@@ -297,7 +297,8 @@ impl TakeRecords {
 
     pub fn encode(self) -> Vec<u8> {
         let held = self.hold.filter(|hold| !hold.amounts.is_empty()).map(DedupRecord::Held);
-        let mut out = held.map_or(Vec::new(), |record| encode(&record));
+        let mut out = Vec::with_capacity(128);
+        held.into_iter().for_each(|record| put(&mut out, &record));
         self.settled.into_iter().for_each(|(table, keys)| put(&mut out, &DedupRecord::Settled(table, keys)));
         self.committed.into_iter().for_each(|(table, keys)| put(&mut out, &DedupRecord::Committed(table, keys)));
         out
