@@ -46,7 +46,7 @@ fn requests_allocate_no_more_often_than_they_did() {
     let counts = [
         ("an add", allocations_for_each(&mut shop, adds), 12.0),
         ("a view", allocations_for_each(&mut shop, (0..CARTS).map(shop::view)), 8.0),
-        ("a checkout", allocations_for_each(&mut shop, (0..CARTS).map(shop::checkout)), 278.0),
+        ("a checkout", allocations_for_each(&mut shop, (0..CARTS).map(shop::checkout)), 253.0),
     ];
     println!("{counts:.1?}");
     assert!(counts.iter().all(|(_, count, limit)| count <= limit), "each count, and its limit: {counts:.1?}");
