@@ -1,99 +1,124 @@
 //! Reads that must go to the disk, made on other threads.
 //!
-//! The node reads its store on its own thread, which is far the cheapest way while the system has the pages. When it
-//! does not, that is one disk read at a time, with every other request waiting. So when reads have recently been slow,
-//! the node hands back each message whose keys it lacks. They are read here, and the message then arrives a second
-//! time.
+//! The node probes its store on its own thread, which is far the cheapest way while the system has the pages. The keys for
+//! which it does not are read here, and their values go back through the mailbox. The node bounds how many can wait.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::mpsc::{self, Sender};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use becalm_node::{Bytes, NodeId};
+use becalm_node::Bytes;
 
-use super::store::Tree;
-use crate::mailbox::{Mailbox, Report};
+use super::DiskState;
+use crate::mailbox::Report;
 use becalm_net::os;
 
 const THREADS: usize = 16;
-/// A read that takes this long has waited for the disk.
-const SLOW_READ: Duration = Duration::from_micros(80);
-/// The store is slow while about one read in this many is.
-const ONE_IN: usize = 32;
-/// While the messages that were handed back take this many bytes, the node reads for itself again, and so takes in no
-/// more than it can serve.
-const MAX_HELD: usize = 4 << 20;
+/// Once a key has waited this long the disk is overloaded, and the newest goes first, since its client is still there.
+const STANDING_QUEUE: Duration = Duration::from_millis(200);
+/// The node reads a longer value again for itself, if it has room for that.
+const LONGEST_VALUE: usize = 64 << 10;
+/// A probe that misses the page cache makes the system begin the read, and would wait if the device's queue were full. So
+/// no page is tried while about this many such reads are under way.
+const MOST_MISSES: usize = 32;
 
-/// Tracks whether recent reads of the store have been slow.
+/// Counts the probes that have missed the page cache, less the fetches that have ended since.
 #[derive(Default)]
-pub struct Slowness {
-    debt: AtomicUsize,
-    held: AtomicUsize,
-}
+pub struct Misses(AtomicUsize);
 
-impl Slowness {
-    pub fn time<T>(&self, read: impl FnOnce() -> T) -> T {
-        let (began, result) = (Instant::now(), read());
-        self.record(began.elapsed());
-        result
+impl Misses {
+    pub fn allow_another(&self) -> bool {
+        self.0.load(Relaxed) < MOST_MISSES
     }
 
-    /// Records how long a read took. Threads may overwrite each other's updates, which does no harm.
-    fn record(&self, took: Duration) {
-        let debt = self.debt.load(Relaxed) + if took > SLOW_READ { ONE_IN } else { 0 };
-        self.debt.store(debt.saturating_sub(1).min(32 * ONE_IN), Relaxed);
+    pub fn add(&self) {
+        self.0.fetch_add(1, Relaxed);
     }
 
-    pub fn is_slow(&self) -> bool {
-        self.debt.load(Relaxed) > 8 * ONE_IN && self.held.load(Relaxed) < MAX_HELD
+    fn subtract(&self) {
+        _ = self.0.fetch_update(Relaxed, Relaxed, |misses| misses.checked_sub(1));
     }
 }
-
-/// The keys to read, the sender of the packet that needs them, and that packet.
-type Job = (Vec<Bytes>, NodeId, Vec<u8>);
 
 pub struct Fetcher {
-    tree: Arc<Tree>,
-    mailbox: Mailbox,
-    /// The queue of the reading threads. The first fetch starts them, because most nodes never need them.
-    jobs: Option<Sender<Job>>,
+    disk: Arc<DiskState>,
+    queue: Arc<Queue>,
+    /// The first fetch starts the threads, because most nodes never need them.
+    threads: usize,
+}
+
+#[derive(Default)]
+struct Queue {
+    jobs: Mutex<Jobs>,
+    filled: Condvar,
+}
+
+#[derive(Default)]
+struct Jobs {
+    /// Each key with the time at which it came, oldest first.
+    keys: VecDeque<(Instant, Bytes)>,
+    is_closed: bool,
 }
 
 impl Fetcher {
-    pub fn new(tree: Arc<Tree>, mailbox: Mailbox) -> Fetcher {
-        Fetcher { tree, mailbox, jobs: None }
+    pub(crate) fn new(disk: Arc<DiskState>) -> Fetcher {
+        Fetcher { disk, queue: Arc::default(), threads: 0 }
     }
 
-    pub fn fetch(&mut self, keys: Vec<Bytes>, from: NodeId, packet: Vec<u8>) -> io::Result<()> {
-        let jobs = match &self.jobs {
-            Some(jobs) => jobs,
-            None => self.jobs.insert(start(&self.tree, &self.mailbox)?),
-        };
-        self.tree.slowness.held.fetch_add(packet.capacity(), Relaxed);
-        _ = jobs.send((keys, from, packet));
+    pub fn fetch(&mut self, keys: Vec<Bytes>) -> io::Result<()> {
+        while self.threads < THREADS {
+            let (disk, queue) = (self.disk.clone(), self.queue.clone());
+            os::spawn("fetch", move || std::iter::from_fn(|| queue.next()).for_each(|key| disk.fetch(key)))?;
+            self.threads += 1;
+        }
+        let now = Instant::now();
+        self.queue.jobs().keys.extend(keys.into_iter().map(|key| (now, key)));
+        self.queue.filled.notify_one();
         Ok(())
     }
 }
 
-fn start(tree: &Arc<Tree>, mailbox: &Mailbox) -> io::Result<Sender<Job>> {
-    let (sender, jobs) = mpsc::channel::<Job>();
-    let jobs = Arc::new(Mutex::new(jobs));
-    for _ in 0..THREADS {
-        let (tree, mailbox, jobs) = (tree.clone(), mailbox.clone(), jobs.clone());
-        os::spawn("fetch", move || {
-            let next = || jobs.lock().expect("no holder panics").recv();
-            while let Ok((keys, from, packet)) = next() {
-                // Only the pages are wanted. The value may be stale by the time that the node sees the message, and
-                // the node will meet any error for itself.
-                keys.iter().for_each(|key| _ = tree.slowness.time(|| tree.get(key)));
-                tree.slowness.held.fetch_sub(packet.capacity(), Relaxed);
-                mailbox.post(Report::Fetched(from, packet));
-            }
-        })?;
+impl Drop for Fetcher {
+    fn drop(&mut self) {
+        self.queue.jobs().is_closed = true;
+        self.queue.filled.notify_all();
     }
-    Ok(sender)
+}
+
+impl Queue {
+    /// Waits for a key. Each thread wakes the next, which spares the node's thread a system call for each.
+    fn next(&self) -> Option<Bytes> {
+        let is_idle = |jobs: &mut Jobs| jobs.keys.is_empty() && !jobs.is_closed;
+        let mut jobs = self.filled.wait_while(self.jobs(), is_idle).expect("no holder panics");
+        let (key, has_more) = (jobs.take(Instant::now()), !jobs.keys.is_empty());
+        drop(jobs);
+        if has_more {
+            self.filled.notify_one();
+        }
+        key
+    }
+
+    fn jobs(&self) -> MutexGuard<'_, Jobs> {
+        self.jobs.lock().expect("no holder panics")
+    }
+}
+
+impl Jobs {
+    fn take(&mut self, now: Instant) -> Option<Bytes> {
+        let is_standing = now - self.keys.front().filter(|_| !self.is_closed)?.0 >= STANDING_QUEUE;
+        if is_standing { self.keys.pop_back() } else { self.keys.pop_front() }.map(|(_, key)| key)
+    }
+}
+
+impl DiskState {
+    fn fetch(&self, key: Bytes) {
+        let value = self.tree.get(&key).ok().map(Option::unwrap_or_default).filter(|it| it.len() <= LONGEST_VALUE);
+        self.metrics.store_hits.fetch_add(value.as_ref().is_some_and(|it| !it.is_empty()).into(), Relaxed);
+        self.tree.misses.subtract();
+        self.mailbox.post(Report::Fetched(key, value));
+    }
 }
 
 #[cfg(test)]
@@ -101,19 +126,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_store_is_slow_only_while_slow_reads_are_common() {
-        let slowness = Slowness::default();
-        let after = |one_in: usize| {
-            (0..4000).for_each(|read| slowness.record(if read % one_in == 0 { 2 * SLOW_READ } else { Duration::ZERO }));
-            slowness.is_slow()
-        };
-        assert_eq!([after(100), after(10), after(100)], [false, true, false]);
+    fn the_oldest_key_goes_first_until_the_queue_stands() {
+        let began = Instant::now();
+        let mut jobs = Jobs { keys: (0..4).map(|key| (began, vec![key].into())).collect(), is_closed: false };
+        let order = [0, 0, 1, 1].map(|waits| jobs.take(began + waits * STANDING_QUEUE).unwrap()[0]);
+        assert_eq!(order, [0, 1, 3, 2]);
     }
 
     #[test]
-    fn a_few_slow_reads_in_a_row_do_not_make_a_store_slow() {
-        let slowness = Slowness::default();
-        let mut after_each = (0..20).map(|_| slowness.record(2 * SLOW_READ)).map(|()| slowness.is_slow());
-        assert_eq!(after_each.position(|is_slow| is_slow), Some(8));
+    fn pages_are_tried_again_as_soon_as_any_fetch_has_ended() {
+        let misses = Misses::default();
+        misses.subtract();
+        (0..MOST_MISSES).for_each(|_| misses.add());
+        assert!(!misses.allow_another());
+        misses.subtract();
+        assert!(misses.allow_another());
     }
 }

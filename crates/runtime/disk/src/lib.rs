@@ -31,6 +31,7 @@ mod cluster_identity;
 mod contents;
 #[cfg(all(test, target_os = "linux", target_env = "gnu"))]
 mod crashes;
+mod data_block;
 pub mod errors;
 mod fetch;
 mod files;
@@ -71,6 +72,7 @@ mod throttle;
 mod write_stamp;
 mod writers;
 
+use std::cell::RefCell;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Sender};
@@ -279,7 +281,7 @@ impl Disk {
             let shared = shared.clone();
             move |batch| batch.and_then(migrate::untag).unwrap_or_else(|error| shared.give_up(&error))
         });
-        let (store, batches) = (Box::new(Reader(shared.clone())), Box::new(batches));
+        let (store, batches) = (Box::new(Reader(shared.clone(), RefCell::default())), Box::new(batches));
         let recovered = Recovered { store, checkpoint, batches, anchor, continuity: anchors.continuity };
         Ok((Disk::with_threads(shared, log, anchors)?, recovered))
     }
@@ -300,7 +302,7 @@ impl Disk {
         shared.spawn("space", Urgency::Prompt, move |it| it.monitor_space(&unwatched))?;
         shared.spawn("scrub", Urgency::Background, move |it| it.scrub(suspects, &unscrubbed))?;
         shared.spawn("image", Urgency::Background, move |it| it.write_images(&image_jobs))?;
-        let fetcher = Fetcher::new(shared.tree.clone(), shared.mailbox.clone());
+        let fetcher = Fetcher::new(shared.clone());
         Ok(Disk { shared, log: sender, images, fetcher, _open: [watching, scrubbing] })
     }
 
@@ -411,13 +413,13 @@ impl DiskState {
     }
 }
 
-/// The node's side of the store.
-struct Reader(Arc<DiskState>);
+/// The node's side of the store, with the buffer into which it probes.
+struct Reader(Arc<DiskState>, RefCell<Vec<u8>>);
 
 impl Store for Reader {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         let DiskState { tree, metrics, .. } = &*self.0;
-        let value = tree.slowness.time(|| tree.get(key)).unwrap_or_else(|error| self.0.give_up(&error));
+        let value = tree.get(key).unwrap_or_else(|error| self.0.give_up(&error));
         metrics.store_hits.fetch_add(value.is_some().into(), Relaxed);
         value
     }
@@ -430,8 +432,13 @@ impl Store for Reader {
         self.0.tree.scan_with_deleted(from, to, visit).unwrap_or_else(|error| self.0.give_up(&error))
     }
 
-    fn is_slow(&self) -> bool {
-        self.0.tree.slowness.is_slow()
+    fn probe(&self, keys: &[&[u8]], reads_ahead: bool, visit: &mut dyn FnMut(usize, Option<&[u8]>)) {
+        let mut hits = 0;
+        self.0.tree.probe(keys, reads_ahead, &mut self.1.borrow_mut(), &mut |at, value| {
+            hits += u64::from(value.is_some_and(|it| !it.is_empty()));
+            visit(at, value)
+        });
+        self.0.metrics.store_hits.fetch_add(hits, Relaxed);
     }
 
     fn index_bytes(&self) -> usize {

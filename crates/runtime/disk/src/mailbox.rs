@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 use std::time::Duration;
 
-use becalm_node::{CallId, NodeId};
+use becalm_node::{Bytes, CallId};
 use mio::{Registry, Waker};
 
 use crate::DiskEvent;
@@ -13,7 +13,8 @@ use becalm_net::net::Source;
 #[derive(Debug, PartialEq)]
 pub enum Report {
     Disk(DiskEvent),
-    Fetched(NodeId, Vec<u8>),
+    /// See [`becalm_node::Input::Fetched`].
+    Fetched(Bytes, Option<Vec<u8>>),
     /// A call has ended. If it has no response, its service may have received it all the same.
     Called(CallId, Result<becalm_node::CallResponse, becalm_node::NoResponse>),
     /// The files of tokens' keys have changed. See [`becalm_node::Node::replace_key_sets`].

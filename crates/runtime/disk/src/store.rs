@@ -5,6 +5,8 @@
 //! tombstone, which compaction drops along with the key's older values. A node's checkpoint always has a value that is
 //! not empty, so its position outlasts its tombstones.
 
+mod reads;
+
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -15,14 +17,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use becalm_node::Position;
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
-use lsm_tree::merge::Merger;
-use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, Config, DescriptorTable, InternalValue, SeqNo, Slice, Table, TableId, ValueType,
 };
 
 use super::errors::{damage, is_damage, is_full, of_reading, of_writing};
-use super::fetch::Slowness;
+use super::fetch::Misses;
 use super::files::{create_folder, sync};
 use super::gate::{Gate, Merge};
 use super::manifest::Manifest;
@@ -53,8 +53,8 @@ pub struct Tree {
     tree: AnyTree,
     table_bytes: u64,
     /// The tables, as sorted runs, newest first. The tree holds its own lock while it syncs its manifest, so the node
-    /// reads through this copy instead.
-    runs: RwLock<Vec<Vec<TableReader>>>,
+    /// reads through this copy instead. Nobody waits for the disk while holding this lock.
+    runs: RwLock<Arc<Vec<Vec<TableReader>>>>,
     /// The files of the tables that were read most recently.
     files: Arc<DescriptorTable>,
     /// The files of tables that were replaced, and that a reader may still hold. The lock keeps [`Tree::publish`] in
@@ -74,7 +74,7 @@ pub struct Tree {
     compaction_rate: Arc<AtomicU64>,
     is_compacting_all: AtomicBool,
     pub reaper: Reaper,
-    pub slowness: Slowness,
+    pub misses: Misses,
 }
 
 impl Tree {
@@ -121,7 +121,7 @@ impl Tree {
             compaction_rate,
             is_compacting_all: false.into(),
             reaper: Reaper::start()?,
-            slowness: Slowness::default(),
+            misses: Misses::default(),
         };
         tree.publish();
         Ok(tree)
@@ -334,7 +334,7 @@ impl Tree {
             }
         };
         let runs = version.iter_levels().flat_map(|level| level.iter());
-        let mut runs: Vec<Vec<_>> = runs.map(|run| run.iter().map(&mut reader).collect()).collect();
+        let mut runs = Arc::new(Vec::from_iter(runs.map(|run| Vec::from_iter(run.iter().map(&mut reader)))));
         self.index_bytes.store(runs.iter().flatten().map(TableReader::index_bytes).sum(), Relaxed);
         // The old tables are dropped, and their files deleted, after the lock is given back.
         std::mem::swap(&mut *self.runs.write().expect("no holder panics"), &mut runs);
@@ -349,55 +349,6 @@ impl Tree {
             retired.push(table.path.clone());
         }
         new
-    }
-
-    pub fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        let key = &*long_keys::stored(key);
-        let hash = standard_bloom::Builder::get_hash(key);
-        let file = |table: &Table| self.files.access_for_table(&(self.tree.id(), table.id()).into());
-        let runs = self.runs.read().expect("no holder panics");
-        let readers = runs.iter().filter_map(|run| reaching(run, key).first().filter(|it| !it.begins_after(key)));
-        for reader in Vec::from_iter(readers.inspect(|reader| reader.prefetch_filter(hash))) {
-            if let Some(entry) = reader.get(key, hash, || file(&reader.table)).map_err(of_reading)? {
-                return Ok((!entry.is_tombstone()).then(|| long_keys::unfold(key, &entry.value).1.to_vec()));
-            }
-        }
-        Ok(None)
-    }
-
-    pub fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {
-        self.scan_with_deleted(from, to, &mut |key, value| value.is_empty() || visit(key, value))
-    }
-
-    /// Like `scan`, but visits each tombstone too, with an empty value.
-    pub fn scan_with_deleted(
-        &self,
-        from: &[u8],
-        to: &[u8],
-        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
-    ) -> io::Result<()> {
-        if from >= to {
-            return Ok(());
-        }
-        // The tables are cloned so that `visit` runs without the lock, and may read the store itself.
-        let within = |run: &Vec<TableReader>| -> Vec<Table> {
-            let tables = reaching(run, from).iter().map(|it| &it.table);
-            tables.take_while(|table| **table.metadata.key_range.min() < *to).cloned().collect()
-        };
-        let runs: Vec<_> = self.runs.read().expect("no holder panics").iter().map(within).collect();
-        let entries =
-            runs.iter().map(|run| run.iter().flat_map(|table| table.range(Slice::from(from)..Slice::from(to))));
-        let mut previous = None;
-        for entry in Merger::new(entries.collect()) {
-            let InternalValue { key, value } = entry.map_err(of_reading)?;
-            // The newest version of a key comes first.
-            let (whole_key, value) = long_keys::unfold(&key.user_key, &value);
-            if previous.as_ref() != Some(&key.user_key) && !visit(whole_key, value) {
-                break;
-            }
-            previous = Some(key.user_key);
-        }
-        Ok(())
     }
 }
 
@@ -416,11 +367,6 @@ fn skip_table_ids(tree: &AnyTree) {
 /// would be over its limit at once, and the library might find no merge small enough to make.
 fn table_bytes(memory: usize, largest_table: u64) -> u64 {
     1 << (memory as u64 / 16).max(largest_table).clamp(8 << 20, 64 << 20).ilog2()
-}
-
-/// A run's tables, from the first that reaches `key`.
-fn reaching<'a>(run: &'a [TableReader], key: &[u8]) -> &'a [TableReader] {
-    &run[run.partition_point(|it| it.ends_before(key))..]
 }
 
 #[cfg(test)]

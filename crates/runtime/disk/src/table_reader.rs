@@ -16,6 +16,8 @@ use lsm_tree::{CompressionType, InternalValue, SeqNo, Slice, Table};
 
 /// About what the library and the store keep for any open table, such as its path and its first and last keys.
 const TABLE_BYTES: usize = 1 << 10;
+/// How many blocks around its guess a search looks through.
+const NEAR: usize = 32;
 
 #[derive(Clone)]
 pub struct TableReader {
@@ -87,19 +89,25 @@ impl TableReader {
         }
     }
 
-    /// `hash` is the key's hash for filters. `file` gives the table's file, if the library has it open.
-    pub fn get(
-        &self,
-        key: &[u8],
-        hash: u64,
-        file: impl FnOnce() -> Option<Arc<File>>,
-    ) -> lsm_tree::Result<Option<InternalValue>> {
-        if let Some(filter) = &self.filter
-            && !StandardBloomFilterReader::new(filter)?.contains_hash(hash)
-        {
-            return Ok(None);
-        }
-        let Some((places, file)) = self.blocks.as_ref().and_then(|blocks| blocks.places_for(key)).zip(file()) else {
+    /// Whether the filter lets a key with this hash through. One that does not parse lets all through.
+    pub fn may_have(&self, hash: u64) -> bool {
+        let filter = self.filter.as_deref().and_then(|filter| StandardBloomFilterReader::new(filter).ok());
+        filter.is_none_or(|filter| filter.contains_hash(hash))
+    }
+
+    /// Prefetches what [`TableReader::places_for`] will need.
+    pub fn prefetch_place(&self, key: &[u8]) {
+        self.blocks.iter().for_each(|blocks| blocks.prefetch(prefix(key)));
+    }
+
+    /// The blocks that may hold `key`, unless only the library's index can tell.
+    pub fn places_for(&self, key: &[u8]) -> Option<impl Iterator<Item = BlockHandle>> {
+        self.blocks.as_ref()?.places_for(key)
+    }
+
+    /// Reads a key, whatever the filter says. `file` gives the table's file, if the library has it open.
+    pub fn get(&self, key: &[u8], file: impl FnOnce() -> Option<Arc<File>>) -> lsm_tree::Result<Option<InternalValue>> {
+        let Some((places, file)) = self.places_for(key).zip(file()) else {
             // The library's point read would load the whole of a filter that it has not pinned.
             return self.table.range(Slice::from(key)..=Slice::from(key)).next().transpose();
         };
@@ -143,14 +151,23 @@ impl Blocks {
     /// The first block that does not end before `wanted`, if it is near where evenly spread keys would put it. Keys
     /// begin with a hash, so it usually is, and this waits for memory once where a binary search waits at each step.
     fn interpolate(&self, wanted: u64) -> Option<usize> {
-        const NEAR: usize = 32;
-        let (lowest, highest) = (*self.ends.first()?, *self.ends.last()?);
-        let guess = (wanted.checked_sub(lowest)? as f64 / (highest - lowest) as f64 * self.ends.len() as f64) as usize;
-        let from = guess.saturating_sub(NEAR / 2).min(self.ends.len().checked_sub(NEAR)?);
-        // The block's offset is wanted next, and can be on its way meanwhile.
-        std::hint::black_box(self.offsets[from + NEAR / 2]);
+        let from = self.guess(wanted)?;
         let before = self.ends[from..from + NEAR].iter().filter(|&&end| end < wanted).count();
         (1..NEAR).contains(&before).then_some(from + before)
+    }
+
+    /// The first of the [`NEAR`] blocks around that place.
+    fn guess(&self, wanted: u64) -> Option<usize> {
+        let (lowest, highest) = (*self.ends.first()?, *self.ends.last()?);
+        let guess = (wanted.checked_sub(lowest)? as f64 / (highest - lowest) as f64 * self.ends.len() as f64) as usize;
+        Some(guess.saturating_sub(NEAR / 2).min(self.ends.len().checked_sub(NEAR)?))
+    }
+
+    fn prefetch(&self, wanted: u64) {
+        if let Some(from) = self.guess(wanted) {
+            prefetch(&self.ends[from..from + NEAR]);
+            prefetch(&self.offsets[from..from + NEAR]);
+        }
     }
 }
 
@@ -208,6 +225,35 @@ mod tests {
             let expected = (n < 8000 && n % 2 == 0).then(|| u32::to_le_bytes(n).repeat(30));
             assert_eq!(tree.get(&key(n)).unwrap(), expected, "{n}");
         }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_probe_gives_what_a_read_gives_or_says_that_the_key_is_cold() {
+        let key = |n: u32| [&n.wrapping_mul(0x9e37_79b9).to_be_bytes()[..], &vec![0; n as usize % 3 * 300]].concat();
+        // Memory files cannot be asked whether a read would wait.
+        let folder = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let tree = Tree::open(folder.path(), 1 << 24).unwrap();
+        for (step, length) in [(2, 100), (3, 0), (5, 3000)] {
+            let stored =
+                std::collections::BTreeMap::from_iter((0..3000).step_by(step).map(|n| (key(n), vec![7; length])));
+            tree.put(Position(step as u64), stored.into_iter(), u64::MAX).unwrap();
+        }
+        let keys = Vec::from_iter((0..4000).map(key));
+        let values = Vec::from_iter(keys.iter().map(|key| tree.get(key).unwrap().unwrap_or_default()));
+        let cold = |keys: &[Vec<u8>], values: &[Vec<u8>]| {
+            let (mut visited, mut cold) = (0, 0);
+            tree.probe(&Vec::from_iter(keys.iter().map(Vec::as_slice)), false, &mut Vec::new(), &mut |at, value| {
+                assert!(at == visited && value.is_none_or(|it| it == values[at]), "{at}");
+                (visited, cold) = (visited + 1, cold + usize::from(value.is_none()));
+            });
+            assert_eq!(visited, keys.len());
+            cold
+        };
+        assert!(cold(&keys, &values) < keys.len());
+        (0..100).for_each(|_| tree.misses.add());
+        assert_eq!(cold(&keys[..1], &values), 1, "no page is tried while the disk has many reads");
+        assert!(cold(&keys[3000..], &values[3000..]) < 100, "the filters tell that a key is new");
     }
 
     /// Each of these values fills a block, so each key is the last of its block. Pairs of keys share a prefix.

@@ -202,6 +202,20 @@ pub fn start_writeback(file: &File) {
 #[cfg(not(target_os = "linux"))]
 pub fn start_writeback(_: &File) {}
 
+/// Fills `buffer` from a file if that needs no wait for the disk. The system may begin to read what it lacks.
+#[cfg(target_os = "linux")]
+pub fn read_if_cached(file: &File, offset: u64, buffer: &mut [u8]) -> bool {
+    let into = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
+    // SAFETY: the file is open, and the buffer is as long as the call is told.
+    let read = unsafe { libc::preadv2(std::os::fd::AsRawFd::as_raw_fd(file), &into, 1, offset as _, libc::RWF_NOWAIT) };
+    read == buffer.len() as isize
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn read_if_cached(_: &File, _: u64, _: &mut [u8]) -> bool {
+    false
+}
+
 /// Drops a file's clean pages from the page cache, so that it is next read from the disk.
 pub fn evict(file: &File) {
     // SAFETY: the file is open, and the call takes no pointers.

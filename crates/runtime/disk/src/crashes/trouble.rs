@@ -197,13 +197,18 @@ fn a_scan_keeps_its_tables_through_a_compaction_and_a_full_disk() {
 }
 
 #[test]
-fn a_packet_comes_back_once_its_keys_have_been_read() {
+fn a_fetch_gives_each_value_that_is_not_long() {
     let (folder, poll) = (scratch(), mio::Poll::new().unwrap());
     let (mailbox, reports) = Mailbox::new(poll.registry()).unwrap();
     let (mut disk, _) = start(&options(folder.path()), &mailbox, false).unwrap();
-    disk.fetcher.fetch(vec![b"key"[..].into()], 4, b"packet".into()).unwrap();
-    let mut reports = std::iter::from_fn(|| reports.recv_timeout(TIMEOUT).ok());
-    assert!(reports.any(|report| report == Report::Fetched(4, b"packet".into())));
+    let stored = [("long", vec![1; 1 << 20]), ("short", vec![2])];
+    disk.shared.tree.put(becalm_node::Position(1), stored.into_iter(), u64::MAX).unwrap();
+    let keys = ["absent", "long", "short"].map(|key| key.as_bytes().into());
+    disk.fetcher.fetch(keys.to_vec()).unwrap();
+    let reports = std::iter::from_fn(|| reports.recv_timeout(TIMEOUT).ok());
+    let fetched = reports.filter_map(|it| if let Report::Fetched(key, value) = it { Some((key, value)) } else { None });
+    let expected = keys.into_iter().zip([Some(vec![]), None, Some(vec![2])]);
+    assert_eq!(std::collections::BTreeMap::from_iter(fetched.take(3)), expected.collect());
 }
 
 #[test]

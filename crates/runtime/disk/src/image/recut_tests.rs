@@ -244,9 +244,8 @@ impl Replica {
                     is_writing = true;
                     self.disk.checkpoint(checkpoint);
                 }
-                // A store seems slow on a busy machine, and its node then hands packets back.
-                Some(Effect::Fetch { from, packet, .. }) => {
-                    self.node.handle(now, Input::Fetched { from, bytes: &packet })
+                Some(Effect::Fetch(keys)) => {
+                    keys.iter().for_each(|key| self.node.handle(now, Input::Fetched { key, value: None }))
                 }
                 Some(_) => {}
                 None if self.synced == self.appended && !is_writing => return,

@@ -68,6 +68,8 @@ pub struct Quorum {
     /// The replicas that said they were frozen, since the request was last sent to all.
     frozen: u8,
     frozen_at: Phase,
+    /// The replicas whose last word on the request is that it waits for their disks.
+    fetching: u8,
     /// The replica that was asked to gather the quorum on this node's behalf.
     coordinator: Option<NodeId>,
     /// On whose behalf this is, if it is a merge under a size limit or with a check of its own, or a reservation for
@@ -151,6 +153,7 @@ impl Quorum {
             flagged: 0,
             vouched: 0,
             frozen: 0,
+            fetching: 0,
             frozen_at: Phase::default(),
             coordinator: None,
             merger: None,
@@ -309,7 +312,7 @@ impl Quorum {
                 peers.lagged(env, coordinator);
             }
         } else if let Stage::Read | Stage::Check { .. } = self.stage {
-            let silent = self.asked & !self.votes & !self.frozen;
+            let silent = self.asked & !self.votes & !self.frozen & !self.fetching;
             let replicas = env.replicas(self.shard).iter().enumerate();
             replicas
                 .filter(|(replica_index, _)| silent & 1 << replica_index != 0)
@@ -404,6 +407,7 @@ impl Quorum {
         };
         self.post(env, correlation_id, replica_mask, request);
         self.asked |= replica_mask;
+        self.fetching &= !replica_mask;
     }
 
     fn post(&self, env: &mut Env, correlation_id: CorrelationId, replica_mask: u8, mut request: ToReplica) {

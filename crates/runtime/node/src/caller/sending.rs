@@ -11,7 +11,7 @@ use super::{Caller, ENOUGH_TRIES, Owner, RESEND_DELAY, RpcId, WAIT_LEASE};
 use crate::env::Env;
 use crate::fatal::FatalOnPanic;
 use crate::sim_hooks::{Bug, covered, planted};
-use crate::wire::CorrelationId;
+use crate::wire::{CorrelationId, FromReplica, Message};
 use crate::{Credits, Micros, Outcome, RequestId, Shard, Time};
 
 /// Resends back off to this.
@@ -173,6 +173,21 @@ impl Caller {
         if !planted(Bug::WaitWithoutLease) {
             self.rpcs.schedule(id, now + if planted(Bug::WaitersPolled) { WAIT_LEASE / 30 } else { WAIT_LEASE });
         }
+    }
+
+    /// Gives back the credits of a sub-request that waits for its receivers' disks, so that it holds up no other. They may
+    /// drop it, so it is still resent, and that still counts as a try.
+    pub(super) fn await_disks(&mut self, env: &mut Env, id: CorrelationId) {
+        let rpc = self.rpcs.get(id.rpc).expect("it is in flight");
+        let SubRequest { target, sending, .. } = &mut rpc.work.sub_requests[id.sub_request as usize];
+        let Some(sent_at) = sending.sent_at.filter(|_| sending.credits > 0) else { return };
+        covered("credits given back for a cold key");
+        self.windows.of(*target).give_back(std::mem::take(&mut sending.credits));
+        self.windows.of(*target).answered(sent_at, env.now);
+        if let Some(Owner::Coordinator(to, theirs)) = rpc.owner {
+            env.outbox.send(to, &Message::FromReplica(theirs, FromReplica::Fetching));
+        }
+        self.rpcs.schedule(id, env.now + LONGEST_BACKOFF);
     }
 
     /// Whether some part of the RPC waits for word from its receiver, as a read does at a frozen key.

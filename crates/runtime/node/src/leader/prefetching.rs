@@ -3,7 +3,7 @@
 use super::Leader;
 use crate::consensus::Name;
 use crate::storage::Disk;
-use crate::storage::key::hash_of;
+use crate::storage::key::Key;
 use crate::wire::LeaderRequest;
 use crate::{Bytes, Op, WorkflowId};
 
@@ -12,16 +12,19 @@ impl Leader {
         self.scheduler.prefetch(ids);
     }
 
-    /// Prefetches the records of a take or of its settlement, and adds the hashes of its counters' stored keys.
-    pub fn prefetch_for(&self, disk: &Disk, request: &LeaderRequest, hashes: &mut impl Extend<u32>) {
-        let hash = |table, key: &Bytes| hash_of(&Name::Value(key).key(disk, table));
+    /// Prefetches the records of a take's settlement, and adds the stored keys that a request will read.
+    pub fn prefetch_for(&self, disk: &Disk, request: &LeaderRequest, stored: &mut impl Extend<Key>) {
+        let value = |table, key: &Bytes| Name::Value(key).key(disk, table);
         match request {
-            LeaderRequest::Perform { op: Op::Take { table, amounts }, .. } => {
-                hashes.extend(amounts.iter().map(|(key, _)| hash(*table, key)))
+            &LeaderRequest::Perform { step, op: Op::Once { ref key, ref identity, .. }, .. } => {
+                stored.extend([Name::Answer { step, key, identity }.key(disk, 0)])
+            }
+            LeaderRequest::Perform { op, .. } if let Some(table) = op.table() => {
+                stored.extend(op.leader_keys().map(|key| value(table, key)))
             }
             LeaderRequest::Settle { operation_id, table, keys, .. } => {
                 self.counters.prefetch(*operation_id);
-                hashes.extend(keys.iter().map(|key| hash(*table, key)))
+                stored.extend(keys.iter().map(|key| value(*table, key)))
             }
             _ => {}
         }

@@ -131,8 +131,8 @@ impl Node {
             }
             Input::Layout(layout) => self.follow_layout(layout),
             _ if self.disk_failed => {}
-            Input::Packet { from, bytes } => self.handle_packet(from, bytes, true),
-            Input::Fetched { from, bytes } => self.handle_packet(from, bytes, false),
+            Input::Packet { from, bytes } => self.handle_packet(from, bytes),
+            Input::Fetched { key, value } => self.handle_fetched(key, value),
             Input::HungUp { id } => {
                 self.gateway.iter_mut().for_each(|it| it.hang_up(&mut self.env, &mut self.caller, id))
             }

@@ -11,7 +11,7 @@ use crate::wire::{
 use crate::{Effect, FactsRef, GroupId, NodeId};
 
 impl Node {
-    pub(super) fn handle_packet(&mut self, node: NodeId, packet: &[u8], may_fetch: bool) {
+    pub(super) fn handle_packet(&mut self, node: NodeId, packet: &[u8]) {
         let Some((header, messages)) = open_packet(packet) else { return };
         self.follow_cut(node, &header);
         self.note_layout_of(node, header.layout_version);
@@ -60,14 +60,31 @@ impl Node {
             if some.is_empty() {
                 return;
             }
-            self.prefetch_for(&some);
-            for message in some.drain(..) {
-                match &self.storage_node {
-                    Some(storage_node) if may_fetch && storage_node.fetch(&mut self.env, node, &header, &message) => {}
-                    _ => self.handle_message(node, &header, message),
-                }
+            self.handle_group(node, &header, &mut some);
+        }
+    }
+
+    /// Handles each of these messages, or defers it if it needs a cold key.
+    fn handle_group(&mut self, node: NodeId, header: &Header, messages: &mut Group<Message>) {
+        let cold = self.storage_node.as_mut().map(|it| it.load_for(messages)).unwrap_or_default();
+        let mut cold = cold.chunk_by(|a, b| a.0 == b.0).peekable();
+        self.prefetch_for(messages);
+        for (at, message) in messages.drain(..).enumerate() {
+            match (cold.next_if(|keys| keys[0].0 == at), &mut self.storage_node) {
+                (Some(keys), Some(storage_node)) => storage_node.defer(&mut self.env, node, header, &message, keys),
+                _ => self.handle_message(node, header, message),
             }
         }
+    }
+
+    /// Takes a value that the host has fetched, and handles the packets that waited for it.
+    pub(super) fn handle_fetched(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let Some(storage_node) = &mut self.storage_node else { return };
+        for deferred in storage_node.disk.cache.take_fetched(key, value) {
+            self.storage_node.iter_mut().for_each(|it| it.disk.cache.fetches.round = deferred.round);
+            self.handle_packet(deferred.from, &deferred.packet);
+        }
+        self.storage_node.iter_mut().for_each(|it| it.disk.cache.fetches.round = 0);
     }
 
     /// Whether to believe a packet, given all that this node has seen of its sender.
@@ -154,7 +171,7 @@ impl Node {
     fn handle_piece(&mut self, node: NodeId, header: &Header, piece: Piece) {
         let Some(whole) = self.assembly.handle_piece(&mut self.env, node, piece) else { return };
         if let Some(message) = postcard::from_bytes(&whole).ok().filter(|it| !matches!(it, Message::Piece(_))) {
-            self.handle_message(node, header, message);
+            self.handle_group(node, header, &mut Group::from_iter([message]));
         }
     }
 
@@ -191,7 +208,7 @@ impl Node {
         let Some(header) = packets.first().and_then(|_| self.header()) else { return false };
         for (_, mut packet) in packets {
             close_packet(&mut packet, &header);
-            self.handle_packet(own, &packet, true);
+            self.handle_packet(own, &packet);
         }
         true
     }

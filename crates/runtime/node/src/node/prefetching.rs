@@ -12,7 +12,6 @@ impl Node {
     }
 
     pub(super) fn prefetch_for(&self, messages: &[Message]) {
-        self.storage_node.iter().for_each(|storage_node| storage_node.prefetch_for(messages));
         self.prefetch_for_replies(messages.iter().filter_map(|message| match message {
             Message::FromReplica(id, _) | Message::Outcome(id, _) => Some(*id),
             _ => None,

@@ -21,6 +21,12 @@ impl Store for Shared {
         self.0.borrow().get(key).cloned()
     }
 
+    fn probe(&self, keys: &[&[u8]], _: bool, visit: &mut dyn FnMut(usize, Option<&[u8]>)) {
+        for (at, key) in keys.iter().enumerate() {
+            visit(at, (key.len() % 2 == 0).then(|| self.get(key).unwrap_or_default()).as_deref());
+        }
+    }
+
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         self.0.borrow().range(from.to_vec()..to.to_vec()).all(|(key, value)| visit(key, value));
     }
@@ -191,4 +197,38 @@ fn a_checkpoint_has_its_keys_in_order_even_if_some_are_not_the_shards() {
     expected.sort();
     let checkpoint = cache.checkpoint(Position(1), Vec::new());
     assert!(checkpoint.entries().map(|(key, _)| key).eq(&expected));
+}
+
+#[test]
+fn a_value_that_was_fetched_long_ago_never_hides_a_later_one() {
+    for seed in 0..100 {
+        let (mut model, mut fetched) = (Model::new(seed), Vec::new());
+        for _ in 0..1000 {
+            let key = model.key();
+            match model.below(30) {
+                0..8 if !model.cache.has(&key) => {
+                    let mut cold = Vec::new();
+                    model.cache.load(&[(0, &key)], &mut cold);
+                    if !cold.is_empty() {
+                        model.cache.fetches.defer(0, Vec::new(), cold.iter().map(|(_, key)| key));
+                    }
+                }
+                8 if !fetched.is_empty() => {
+                    let (key, value): (crate::Bytes, Vec<u8>) = fetched.swap_remove(model.below(fetched.len()));
+                    model.cache.take_fetched(&key, Some(&value));
+                }
+                9..12 => model.change(&key, model.values.get(&key[..]).cloned().unwrap_or_default()),
+                12..20 => {
+                    model.under_way = Some((model.cache.checkpoint(Position(0), Vec::new()), model.values.clone()));
+                    model.finish_checkpoint();
+                }
+                _ => {
+                    assert_eq!(model.cache.get_uncached(&key), model.values.get(&key[..]).cloned().unwrap_or_default())
+                }
+            }
+            for key in model.cache.fetches.take_unsent().into_iter().flatten() {
+                fetched.push((key.clone(), model.store.get(&key).unwrap_or_default()));
+            }
+        }
+    }
 }

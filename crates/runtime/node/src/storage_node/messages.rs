@@ -2,18 +2,15 @@
 
 use super::StorageNode;
 use super::member::Gate;
-use crate::bytes::encode;
 use crate::caller::{Caller, Owner, Responder, Work};
 use crate::clocks::Reading;
 use crate::env::Env;
-use crate::leader::keys_read_by;
-use crate::prefetch::{Group, in_groups};
+use crate::prefetch::in_groups;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
-    CorrelationId, Forwarded, FromReplica, GroupMessage, Header, KeyRef, Message, PeerMessage, Row, ToLeader,
-    ToReplica, close_packet,
+    CorrelationId, Forwarded, FromReplica, GroupMessage, Header, KeyRef, Message, PeerMessage, Row, ToLeader, ToReplica,
 };
-use crate::{Bytes, Effect, GroupId, Incarnation, NodeId};
+use crate::{GroupId, Incarnation, NodeId};
 
 impl StorageNode {
     /// Learns what a packet's header says, and returns whether to read the packet's messages.
@@ -59,76 +56,8 @@ impl StorageNode {
         !self.disk.has_input_backpressure()
     }
 
-    /// Fetches into the CPU's cache what messages that are about to be handled will need.
-    pub fn prefetch_for(&self, messages: &[Message]) {
-        let mut hashes = Group::new();
-        for message in messages {
-            if let Message::ToLeader(_, ToLeader { group, request }) = message
-                && let Some(leader) = self.members.get(usize::from(*group)).and_then(|it| it.leader.as_ref())
-                && let Ok(request) = postcard::from_bytes(request)
-            {
-                leader.prefetch_for(&self.disk, &request, &mut hashes);
-            }
-            let Message::ToReplica(_, key, request) = message else { continue };
-            let hash = self.disk.keys.hash(key.key);
-            if !matches!(request, ToReplica::Read | ToReplica::Check { .. }) {
-                self.replica.prefetch_bucket(self.disk.keys.bucket_of_hash(hash));
-            }
-            hashes.push(hash);
-        }
-        self.disk.prefetch(&hashes);
-    }
-
     pub fn prefetch_workflows(&self, ids: impl Iterator<Item = crate::WorkflowId> + Clone) {
         self.members.iter().flat_map(|it| &it.leader).for_each(|leader| leader.prefetch_workflows(ids.clone()));
-    }
-
-    /// Has the host fetch the keys that a message would wait for the disk to read, and then give the message back. Returns
-    /// whether there are any.
-    pub fn fetch(&self, env: &mut Env, from: NodeId, header: &Header, message: &Message) -> bool {
-        let Some(keys) = self.slow_keys(message) else { return false };
-        let mut packet = encode(message);
-        close_packet(&mut packet, header);
-        env.counts.fetches += 1;
-        env.effects.push_back(Effect::Fetch { keys, from, packet });
-        true
-    }
-
-    /// The keys that this message would have to wait for the disk to read, if any.
-    fn slow_keys(&self, message: &Message) -> Option<Vec<Bytes>> {
-        let keys = match message {
-            _ if !self.disk.cache.store().is_slow() => return None,
-            Message::ToReplica(_, key, request) => {
-                let key = self.disk.keys.lattice(key.table, key.key);
-                let needs_room = matches!(
-                    request,
-                    ToReplica::Merge { .. }
-                        | ToReplica::Reserve { .. }
-                        | ToReplica::Claim { .. }
-                        | ToReplica::HasReserved { .. }
-                );
-                let reserved = self.replica.key_of_reservations(&key).filter(|_| needs_room);
-                let tombstone = Some(&key)
-                    .filter(|key| !self.disk.cache.has(key))
-                    .and_then(|key| self.disk.cache.tombstone_if_any(key));
-                let verdicts = tombstone.iter().flat_map(|_| self.replica.possible_verdicts(&self.disk, &key));
-                let verdicts = Vec::from_iter(verdicts.map(|(verdict, _)| verdict));
-                reserved.into_iter().chain(tombstone).chain(verdicts).chain([key]).collect()
-            }
-            Message::ToLeader(_, ToLeader { group, request }) if self.leads(*group) => {
-                keys_read_by(&self.disk, &postcard::from_bytes(request).ok()?)
-            }
-            Message::Peer(message)
-                if let PeerMessage::Group(group, GroupMessage::Read { request, .. }) = **message
-                    && self.leads(group) =>
-            {
-                keys_read_by(&self.disk, &postcard::from_bytes(request).ok()?)
-            }
-            _ => return None,
-        };
-        let lacking: Vec<Bytes> =
-            keys.iter().filter(|key| !self.disk.cache.has(key)).map(|key| key[..].into()).collect();
-        (!lacking.is_empty()).then_some(lacking)
     }
 
     pub fn handle_message(
@@ -250,14 +179,11 @@ impl StorageNode {
 
     /// Serves a group of a batch's rows. One that would wait for the disk comes back later, as a message of its own.
     fn serve_rows(&mut self, env: &mut Env, caller: &mut Caller, from: NodeId, header: &Header, rows: &[Row]) {
-        let hashes = Group::from_iter(rows.iter().map(|row| self.disk.keys.hash(row.key.key)));
-        for (_, &hash) in rows.iter().zip(&hashes).filter(|(row, _)| row.is_merge()) {
-            self.replica.prefetch_bucket(self.disk.keys.bucket_of_hash(hash));
-        }
-        self.disk.prefetch(&hashes);
-        let (is_slow, is_for_clients) = (self.disk.cache.store().is_slow(), env.shard_and_index(from).is_none());
-        for row in rows {
-            if is_slow && self.fetch(env, from, header, &row.message()) {
+        let (cold, is_for_clients) = (self.load_rows(rows), env.shard_and_index(from).is_none());
+        let mut cold = cold.chunk_by(|a, b| a.0 == b.0).peekable();
+        for (at, row) in rows.iter().enumerate() {
+            if let Some(keys) = cold.next_if(|keys| keys[0].0 == at) {
+                self.defer(env, from, header, &row.message(), keys);
                 continue;
             } else if is_for_clients {
                 env.precedence.serve_client();

@@ -73,6 +73,7 @@ impl StorageNode {
             ("workflows_suspended", suspended),
             ("log_entries", total(Group::entries_in_memory)),
             ("index_bytes", self.disk.cache.store().index_bytes()),
+            ("fetch_bytes", self.disk.cache.fetches.bytes()),
             ("calls_in_flight", env.services.in_flight()),
             ("workflow_bytes", env.memory.held(Holder::Workflows)),
             ("rule_bytes", replica.evaluator.bytes()),

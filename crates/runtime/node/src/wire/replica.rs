@@ -221,4 +221,6 @@ pub enum FromReplica<'a> {
     Counted(Phase, Count),
     /// The replica needs the sealed value itself. This is no vote.
     Differs,
+    /// The request has arrived, and waits for the disk. It needs no credits meanwhile, but may be dropped. This is no vote.
+    Fetching,
 }

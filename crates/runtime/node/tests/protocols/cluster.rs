@@ -34,7 +34,7 @@ pub struct Cluster {
     /// How far each node's clock is ahead. It may be set back only at a start.
     pub fast: BTreeMap<NodeId, Micros>,
     nodes: BTreeMap<NodeId, Node>,
-    disks: BTreeMap<NodeId, SharedStore>,
+    pub disks: BTreeMap<NodeId, SharedStore>,
     pub anchors: BTreeMap<NodeId, Anchor>,
     /// What a node's next start knows of its disk, if that is not proven. A test that reverts one reverts its proof too.
     pub next_starts: BTreeMap<NodeId, Continuity>,
@@ -77,6 +77,8 @@ pub struct Cluster {
     pub hung_logs: BTreeMap<NodeId, VecDeque<(Anchor, Vec<u8>)>>,
     /// Whether reads from the stores that are slow never end.
     pub fetches_hang: bool,
+    /// Each fetch that has hung, with its node, its key and the value that it has read.
+    pub hung_fetches: Vec<(NodeId, Vec<u8>, Vec<u8>)>,
     /// Every packet ever delivered.
     pub history: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// The idempotency key of each call, and how the bodies of those that get no answer begin.
@@ -551,8 +553,15 @@ impl Cluster {
                     let is_unsent = self.connected.as_mut().is_some_and(|it| !it.remove(&id));
                     abandoned.push((id, Err(becalm_node::NoResponse { is_unsent, .."late".into() })));
                 }
-                Effect::Fetch { .. } if self.fetches_hang => {}
-                Effect::Fetch { from, packet, .. } => self.input(node, Input::Fetched { from, bytes: &packet }),
+                Effect::Fetch(keys) => {
+                    for key in keys {
+                        let value = self.disks[&node].0.borrow().store.get(&key[..]).cloned().unwrap_or_default();
+                        match self.fetches_hang {
+                            true => self.hung_fetches.push((node, key.0, value)),
+                            false => self.input(node, Input::Fetched { key: &key, value: Some(&value) }),
+                        }
+                    }
+                }
                 Effect::Notice(text) => self.notices.push((node, text)),
                 Effect::Warning(text) => self.notices.push((node, format!("warning: {text}"))),
                 Effect::Trace(_) => {}

@@ -60,9 +60,7 @@ fn some_front_of_a_shard_is_ready_all_through_its_split() {
     }
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "it waits behind them")]
 fn a_cached_key_is_served_while_a_wave_of_others_waits_for_the_disk() {
     const COLD_KEYS: usize = 5000;
     let mut cluster = Cluster::tuned(|tuning| tuning.log_bytes = 1 << 30);

@@ -48,6 +48,10 @@ impl Disk {
         }
     }
 
+    pub fn stored(&self, key: &[u8]) -> Vec<u8> {
+        self.store.borrow().get(key).cloned().unwrap_or_default()
+    }
+
     pub fn synced(&self) -> Position {
         self.checkpoint + self.log.len() as u64
     }
@@ -174,9 +178,13 @@ impl Store for Shared {
         self.0.borrow().get(key).cloned()
     }
 
-    /// Now and then, from one checkpoint to the next.
-    fn is_slow(&self) -> bool {
-        self.0.borrow().len() % 4 == 1
+    /// Now and then, from one checkpoint to the next, most keys are cold.
+    fn probe(&self, keys: &[&[u8]], _: bool, visit: &mut dyn FnMut(usize, Option<&[u8]>)) {
+        let store = self.0.borrow();
+        for (at, &key) in keys.iter().enumerate() {
+            let is_cold = store.len() % 4 == 1 && (usize::from(key[4]) + store.len() / 4) % 4 != 0;
+            visit(at, (!is_cold).then(|| store.get(key).map_or(&[][..], Vec::as_slice)));
+        }
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {

@@ -80,7 +80,7 @@ pub enum Local {
     Synced(Position),
     CheckpointWritten,
     Checkpointed,
-    Fetched(NodeId, Vec<u8>),
+    Fetched(Vec<u8>, Vec<u8>),
     DiskFailed,
     Disconnected(NodeId),
     Called(CallId, Option<becalm_node::CallResponse>),
@@ -347,9 +347,9 @@ impl World<'_> {
                 self.later(id, self.now + self.fault_phase.profile.disk_latency, Local::Checkpointed);
             }
             Local::Checkpointed => self.handle(id, Input::Checkpointed),
-            Local::Fetched(from, packet) => {
-                self.counts.add("world: messages put off for a slow store", 1);
-                self.handle(id, Input::Fetched { from, bytes: &packet });
+            Local::Fetched(key, value) => {
+                self.counts.add("world: cold keys fetched", 1);
+                self.handle(id, Input::Fetched { key: &key, value: Some(&value) });
             }
             Local::Disconnected(peer) => self.handle(id, Input::Disconnected { peer }),
             Local::DiskFailed => self.handle(id, Input::DiskFailed),
@@ -401,8 +401,11 @@ impl World<'_> {
                 machine.disk.begin_checkpoint(checkpoint);
                 self.later(id, disk_is_free + random.span(latency, 30 * latency), Local::CheckpointWritten);
             }
-            Effect::Fetch { from, packet, .. } => {
-                self.later(id, self.now + random.span(latency, 4 * latency), Local::Fetched(from, packet));
+            Effect::Fetch(keys) => {
+                for key in keys {
+                    let value = self.machines[id as usize].disk.stored(&key);
+                    self.later(id, self.now + random.span(latency, 4 * latency), Local::Fetched(key.0, value));
+                }
             }
             Effect::Call { id, idempotency_key, call, headers } => {
                 self.call(random, (process, id), idempotency_key, call, headers)

@@ -47,7 +47,7 @@ pub enum Step {
     Request { id: RequestId, method: String, target: String, authorization: Option<Vec<u8>>, body: Option<Vec<u8>> },
     CheckpointWritten,
     Packet(NodeId, Vec<u8>),
-    Fetched(NodeId, Vec<u8>),
+    Fetched(Vec<u8>, Option<Vec<u8>>),
     Synced(Position),
     Checkpointed,
     DiskFailed,
@@ -157,7 +157,7 @@ impl Step {
             },
             Input::HungUp { id } => Step::HungUp(*id),
             Input::Packet { from, bytes } => Step::Packet(*from, bytes.to_vec()),
-            Input::Fetched { from, bytes } => Step::Fetched(*from, bytes.to_vec()),
+            Input::Fetched { key, value } => Step::Fetched(key.to_vec(), value.map(<[u8]>::to_vec)),
             Input::Synced(position) => Step::Synced(*position),
             Input::Checkpointed => Step::Checkpointed,
             Input::DiskFailed => Step::DiskFailed,
@@ -197,7 +197,7 @@ impl Step {
             }
             Step::CheckpointWritten => disk.finish_checkpoint(),
             Step::Packet(from, bytes) => node.handle(now, Input::Packet { from, bytes: &bytes }),
-            Step::Fetched(from, bytes) => node.handle(now, Input::Fetched { from, bytes: &bytes }),
+            Step::Fetched(key, value) => node.handle(now, Input::Fetched { key: &key, value: value.as_deref() }),
             Step::Synced(position) => {
                 disk.sync(position);
                 node.handle(now, Input::Synced(position));

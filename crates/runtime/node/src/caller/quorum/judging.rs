@@ -138,7 +138,15 @@ impl Quorum {
             Stage::Check { .. } if self.asked.trailing_ones() < replicas || self.has_majority_with(env, 0) => {
                 SubRequestStatus::RetryIn(env.witnesses.hedge_delay(self.shard))
             }
-            _ => SubRequestStatus::Waiting,
+            _ => self.wait_for_votes(env),
+        }
+    }
+
+    /// The exchange needs no credits if the rest of its majority waits only for disks.
+    pub(super) fn wait_for_votes(&self, env: &Env) -> SubRequestStatus {
+        match self.fetching & !self.votes != 0 && self.has_majority_with(env, self.fetching) {
+            true => SubRequestStatus::Fetching,
+            false => SubRequestStatus::Waiting,
         }
     }
 

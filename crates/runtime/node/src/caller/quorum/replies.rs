@@ -33,7 +33,16 @@ impl Quorum {
             return SubRequestStatus::Waiting;
         }
         let voter = 1 << from.replica_index;
+        self.fetching &= !voter;
         match (reply, &self.stage) {
+            (FromReplica::Fetching, _) if self.coordinator == Some(from.node) => return SubRequestStatus::Fetching,
+            (FromReplica::Fetching, stage) => {
+                if let Stage::Read | Stage::Check { .. } = stage {
+                    self.send(env, correlation_id, !self.asked);
+                }
+                self.fetching |= voter;
+                return self.wait_for_votes(env);
+            }
             (FromReplica::Final(_, payload), Stage::Erase) if SealPayload::is_gone(payload) => self.votes |= voter,
             (FromReplica::Final(..), Stage::SealWithoutNote) => self.votes |= voter,
             (_, Stage::Erase | Stage::SealWithoutNote) => return SubRequestStatus::Waiting,

@@ -11,7 +11,7 @@ pub struct Data {
     pub store: BTreeMap<Vec<u8>, Vec<u8>>,
     pub checkpoint: Position,
     pub log: BTreeMap<Position, Vec<u8>>,
-    /// Whether the store says that a read would wait for the disk.
+    /// Whether the store says that every key is cold.
     pub slow: bool,
     /// The memory that the store says its index takes.
     pub index_bytes: usize,
@@ -40,8 +40,11 @@ impl Store for SharedStore {
         self.0.borrow().store.range(from.to_vec()..to.to_vec()).all(|(key, value)| visit(key, value));
     }
 
-    fn is_slow(&self) -> bool {
-        self.0.borrow().slow
+    fn probe(&self, keys: &[&[u8]], _: bool, visit: &mut dyn FnMut(usize, Option<&[u8]>)) {
+        let data = self.0.borrow();
+        for (at, &key) in keys.iter().enumerate() {
+            visit(at, (!data.slow).then(|| data.store.get(key).map_or(&[][..], Vec::as_slice)));
+        }
     }
 
     fn index_bytes(&self) -> usize {
