@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use super::{Cache, Generation, ITEM_OVERHEAD, Item};
+use super::{Cache, Generation, ITEM_OVERHEAD, Item, Table};
 use crate::Position;
 use crate::prefetch::prefetch;
 use crate::sim_hooks::covered;
@@ -13,7 +13,9 @@ use crate::stored::parts::{Head, key_of_part};
 use crate::wire::Entries;
 
 /// How far ahead of the item that it is writing a checkpoint prefetches.
-const ITEMS_AHEAD: usize = 4;
+const ITEMS_AHEAD: usize = 8;
+/// The changed items of so many tables are gathered at a time.
+const TABLES_AT_ONCE: usize = 32;
 
 /// The changes since the previous checkpoint.
 pub struct Checkpoint {
@@ -66,8 +68,7 @@ impl Cache {
                 parts.extend(
                     (0..head.parts.max(stored)).map(|at| (key_of_part(&key, at), key.clone(), head.range_of(at))),
                 );
-                let stamp = &item.data[key.len()..item.start_of_value()];
-                heads.extend((head.parts > 0).then(|| (key.clone(), [stamp, &head.encode()].concat())));
+                heads.extend((head.parts > 0).then(|| (key.clone(), [item.encoded_stamp(), &head.encode()].concat())));
                 stored = head.parts;
             }
             generation.parted.extend((stored > 0).then_some((key, stored)));
@@ -80,13 +81,14 @@ impl Cache {
 }
 
 impl Generation {
-    /// The changed items of one space, in the order of their keys. The tables are in the order of their hashes, so each
-    /// is sorted by itself when its turn comes. The work then comes in small steps, which stay in the CPU's cache.
+    /// The changed items of one space, in the order of their keys. Only those of one hash are not in that order already.
     fn changes_in(&self, space: u8) -> impl Iterator<Item = &Item> {
         let tables = if self.spaces[usize::from(space)] { &self.tables[..] } else { &[] };
-        tables.iter().flat_map(move |table| {
-            let mut items = Vec::from_iter(table.iter().filter(|item| item.changed && item.space == space));
-            items.sort_unstable_by(|a, b| a.hash.cmp(&b.hash).then_with(|| a.key().cmp(b.key())));
+        tables.chunks(TABLES_AT_ONCE).flat_map(move |tables| {
+            tables.iter().for_each(Table::prefetch);
+            let mut items = Vec::with_capacity(tables.iter().map(Table::len).sum());
+            items.extend(tables.iter().flat_map(Table::iter).filter(|item| item.changed && item.space == space));
+            items.chunk_by_mut(|a, b| a.hash == b.hash).for_each(|same| same.sort_unstable_by_key(|&item| item.key()));
             items.iter().take(ITEMS_AHEAD).for_each(|item| prefetch(&*item.data));
             (0..items.len()).map(move |at| {
                 items.get(at + ITEMS_AHEAD).into_iter().for_each(|item| prefetch(&*item.data));

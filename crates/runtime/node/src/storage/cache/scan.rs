@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::{Cache, Generation, Item, length_of, spread};
+use super::{Cache, Generation, Item, length_of};
 use crate::storage::key::{Hashes, Key, Space, bound, hash_of};
 use crate::storage::parts::Head;
 use crate::stored::Stamp;
@@ -11,6 +11,8 @@ use crate::wire::Entries;
 use crate::{Bytes, count_work};
 
 const WORK_OF_PASSING_AN_ITEM: usize = 32;
+/// A table is *crowded* once it has this many items, as that of a group's first partition can have any number.
+const CROWDED: usize = 512;
 
 impl Cache {
     /// The lattices' entries of whole buckets from the start of the range, up to about `budget` bytes; and the bucket
@@ -52,10 +54,10 @@ impl Cache {
             }
             hash < end
         });
-        for table in self.young.table_of(hashes.start as u32)..=self.young.table_of((end - 1) as u32) {
+        for table in self.young.grid.table_of(hashes.start as u32)..=self.young.grid.table_of((end - 1) as u32) {
             for generation in [&*self.old, &self.young] {
                 // A crowded table can have most of the cache, so it has a budget like the store's.
-                let (mut size, is_crowded) = (0, space == Space::Group && generation.crowded.contains_key(&table));
+                let (mut size, is_crowded) = (0, space == Space::Group && generation.tables[table].len() >= CROWDED);
                 generation.visit_items(table, space, hashes.start..end, |item| {
                     if u64::from(item.hash) < end {
                         found.extend(
@@ -97,8 +99,8 @@ impl Cache {
             Space::Group | Space::Frozen | Space::Undo => self.store.scan_with_deleted(&from, &to, visit),
             _ => self.store.scan(&from, &to, visit),
         }
-        let (mut table, mut sizes) = (self.young.table_of(hashes.start as u32), [0; 2]);
-        while hashes.start < end && table <= self.young.table_of((end - 1) as u32) {
+        let (mut table, mut sizes) = (self.young.grid.table_of(hashes.start as u32), [0; 2]);
+        while hashes.start < end && table <= self.young.grid.table_of((end - 1) as u32) {
             // A young item replaces the old one.
             for (generation, size) in [&*self.old, &self.young].into_iter().zip(&mut sizes) {
                 generation.visit_items(table, space, hashes.start..end, |item| {
@@ -119,17 +121,10 @@ impl Cache {
 impl Generation {
     /// Visits a table's items of this space and with these hashes, in the order of their hashes, while `visit` says so.
     fn visit_items(&self, table: usize, space: Space, hashes: Hashes, visit: impl FnMut(&Item) -> bool) {
-        let is_wanted = |item: &&Item| item.space == space as u8 && hashes.contains(&item.hash.into());
-        let items = &self.tables[table];
-        let Some(index) = self.crowded.get(&table).filter(|_| space == Space::Group) else {
-            count_work(WORK_OF_PASSING_AN_ITEM * items.len());
-            let mut wanted = Vec::from_iter(items.iter().filter(is_wanted));
-            wanted.sort_unstable_by_key(|item| item.hash);
-            wanted.into_iter().all(visit);
-            return;
-        };
-        let within = index.range(hashes.start as u32..).take_while(|&&hash| u64::from(hash) < hashes.end);
-        let passed = within.flat_map(|&hash| items.iter_hash(spread(hash)).filter(move |item| item.hash == hash));
-        passed.inspect(|_| count_work(WORK_OF_PASSING_AN_ITEM)).filter(is_wanted).all(visit);
+        let Ok(first) = u32::try_from(hashes.start) else { return };
+        let passed =
+            self.tables[table].iter_from(self.grid, if table == self.grid.table_of(first) { first } else { 0 });
+        let passed = passed.take_while(|item| u64::from(item.hash) < hashes.end);
+        passed.inspect(|_| count_work(WORK_OF_PASSING_AN_ITEM)).filter(|item| item.space == space as u8).all(visit);
     }
 }
