@@ -124,6 +124,7 @@ impl DiskState {
             let encoded = mark.encode(self.folder.owner());
             let entries = || checkpoint.entries().chain([(FORMAT_KEY, &[TAG][..]), (MARK_KEY, &encoded[..])]);
             self.retry_while_full(|| self.tree.put(mark.position, entries(), rate))?;
+            drop(checkpoint);
             self.metrics.checkpoints.fetch_add(1, Relaxed);
             self.post(DiskEvent::Checkpointed(self.tree.position()));
             // If the channel is full, compaction is due anyway.

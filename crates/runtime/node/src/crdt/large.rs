@@ -12,19 +12,21 @@ use smallvec::SmallVec;
 use super::StoredValue;
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, planted};
-use crate::storage::Cache;
 use crate::storage::key::Keys;
+use crate::storage::{Cache, HEAVY};
 use crate::{Fact, Facts, FactsRef, prefetch};
 
 /// Into how many runs one round of a search divides the facts that are left.
 const PIVOTS: usize = 12;
 
-/// The large stored values that have been merged into since the last checkpoint, and so are in the cache.
+/// The large stored values that have been merged into or counted since the last checkpoint.
 #[cfg_attr(test, derive(Default))]
 pub struct LargeValues {
     values: HashMap<Vec<u8>, LargeValue>,
     /// How many indexes have been made.
     made: u64,
+    /// The size that those since the last checkpoint had at first. A heavy value counts for itself, so its index does not.
+    pub bytes: usize,
 }
 
 pub struct LargeValue {
@@ -50,13 +52,19 @@ pub struct Change {
 
 impl LargeValues {
     pub fn new(env: &Env) -> LargeValues {
-        LargeValues { values: env.new_map(), made: 0 }
+        LargeValues { values: env.new_map(), made: 0, bytes: 0 }
     }
 
     pub fn indexed(&mut self, key: &[u8], stored: &[u8]) -> &mut LargeValue {
         self.values.entry_ref(key).or_insert_with(|| {
             self.made += 1;
-            LargeValue { number: self.made, ..LargeValue::of(stored) }
+            let large = LargeValue { number: self.made, ..LargeValue::of(stored) };
+            self.bytes += if stored.len() > HEAVY {
+                0
+            } else {
+                key.len() + size_of::<LargeValue>() + size_of_val(&large.index.0[..])
+            };
+            large
         })
     }
 
@@ -127,6 +135,7 @@ impl LargeValues {
     }
 
     pub fn release_all(&mut self, cache: &mut Cache) {
+        self.bytes = 0;
         if !planted(Bug::CheckpointLacksBufferedFacts) {
             self.write_back_all(cache);
             self.values.clear();

@@ -91,6 +91,10 @@ impl Model {
     fn step(&mut self) {
         let key = self.key();
         let value = self.values.get(&key[..]).cloned().unwrap_or_default();
+        if self.below(3) == 0 {
+            let room = self.below(1000);
+            self.cache.evict(room, self.under_way.is_some());
+        }
         match self.below(20) {
             0..3 => assert_eq!(self.cache.get(&key), value),
             3..5 => assert_eq!(self.cache.get_uncached(&key), value),
@@ -178,6 +182,7 @@ fn a_slot_finds_its_key_whatever_has_been_done_since_it_was_last_used() {
                     model.under_way = Some((model.cache.checkpoint(Position(0), Vec::new()), model.values.clone()));
                     model.finish_checkpoint();
                 }
+                6 => model.cache.evict(0, false),
                 _ => {}
             }
         }
@@ -218,6 +223,7 @@ fn a_value_that_was_fetched_long_ago_never_hides_a_later_one() {
                     model.cache.take_fetched(&key, Some(&value));
                 }
                 9..12 => model.change(&key, model.values.get(&key[..]).cloned().unwrap_or_default()),
+                20..24 => model.cache.evict(0, false),
                 12..20 => {
                     model.under_way = Some((model.cache.checkpoint(Position(0), Vec::new()), model.values.clone()));
                     model.finish_checkpoint();
@@ -230,5 +236,33 @@ fn a_value_that_was_fetched_long_ago_never_hides_a_later_one() {
                 fetched.push((key.clone(), model.store.get(&key).unwrap_or_default()));
             }
         }
+    }
+}
+
+#[test]
+fn reads_make_no_checkpoint_due_and_evict_only_what_goes_unused() {
+    const ROOM: usize = 20_000;
+    let mut model = Model::new(0);
+    let [changed, hot] = [b"c", b"h"].map(|name| model.keys.lattice(0, name));
+    model.cache.put(&changed, b"x");
+    let changes = model.cache.young_bytes();
+    model.cache.get(&hot);
+    for n in 0..10_000u32 {
+        assert!(model.cache.has(&hot) && model.cache.bytes() < 3 * ROOM, "{n}");
+        [&hot, &model.keys.lattice(0, &n.to_le_bytes())].into_iter().for_each(|key| _ = model.cache.get(key));
+        model.cache.evict(ROOM, false);
+    }
+    assert!(model.cache.bytes() > ROOM && model.cache.young_bytes() == changes && model.cache.get(&changed) == b"x");
+}
+
+#[test]
+fn an_item_outlasts_any_number_of_checkpoints_while_there_is_room_and_is_written_by_one() {
+    let mut model = Model::new(0);
+    let key = model.key();
+    model.cache.put(&key, b"x");
+    for entries in [1, 0, 0, 0] {
+        assert_eq!(model.cache.checkpoint(Position(0), Vec::new()).entries().count(), entries);
+        model.cache.evict(1 << 20, false);
+        assert!(model.cache.has(&key));
     }
 }

@@ -22,18 +22,19 @@ pub struct Checkpoint {
     pub position: Position,
     meta: Entries,
     generation: Arc<Generation>,
+    changed_bytes: usize,
     /// The encoded heads of the changed values that have parts.
     heads: BTreeMap<Key, Vec<u8>>,
     /// The key of each part to write or delete, with that of its value and its bytes there, in ascending order.
     parts: Vec<(Key, Key, Range<usize>)>,
-    /// The generation that has left the cache. It is here only to be freed, by whichever thread drops the checkpoint.
+    /// What has not returned of the generation before. It is here only to be freed, by whichever thread drops the checkpoint.
     _retired: Arc<Generation>,
 }
 
 impl Checkpoint {
     /// Somewhat more than the size of the checkpoint's entries.
     pub fn bytes(&self) -> usize {
-        self.generation.bytes + self.parts.iter().map(|part| part.0.len() + ITEM_OVERHEAD).sum::<usize>()
+        self.changed_bytes + self.parts.iter().map(|part| part.0.len() + ITEM_OVERHEAD).sum::<usize>()
     }
 
     /// The entries to write to the store. Their keys are distinct, and in ascending order. An empty value deletes its key.
@@ -58,7 +59,8 @@ impl Cache {
     /// now.
     pub fn checkpoint(&mut self, position: Position, mut meta: Entries) -> Checkpoint {
         meta.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        self.moves += 1;
+        let changed_bytes = self.young_bytes();
+        (self.moves, self.eviction.returned) = (self.moves + 1, 0);
         let mut generation = std::mem::replace(&mut self.young, Generation::new(self.keys));
         let (mut heads, mut parts) = (BTreeMap::new(), Vec::new());
         for (key, mut stored) in std::mem::take(&mut generation.parted) {
@@ -76,7 +78,7 @@ impl Cache {
         parts.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         let generation = Arc::new(generation);
         let retired = std::mem::replace(&mut self.old, generation.clone());
-        Checkpoint { position, meta, generation, heads, parts, _retired: retired }
+        Checkpoint { position, meta, generation, changed_bytes, heads, parts, _retired: retired }
     }
 }
 

@@ -1,7 +1,9 @@
 //! One key of the cache, with its value.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use super::HEAVY;
 use crate::storage::key::{Space, hash_of, is_tombstone};
 use crate::stored::{GONE, Stamp};
 
@@ -17,6 +19,8 @@ pub struct Item {
     pub space: u8,
     pub changed: bool,
     is_stamped: bool,
+    /// Whether it has been used since eviction last passed it. A checkpoint's thread may be reading the item meanwhile.
+    is_used: AtomicBool,
 }
 
 const _: () = assert!(size_of::<Option<Item>>() == 24);
@@ -41,7 +45,7 @@ impl Item {
         data.extend_from_slice(key);
         stamp.into_iter().for_each(|stamp| data.extend_from_slice(&stamp.encode()));
         fill(&mut data);
-        Item { data: data.into(), hash: hash_of(key), space: key[0], changed, is_stamped }
+        Item { data: data.into(), hash: hash_of(key), space: key[0], changed, is_stamped, is_used: true.into() }
     }
 
     pub fn overwrite(&mut self, stamp: Option<Stamp>, value: &[u8]) {
@@ -98,6 +102,24 @@ impl Item {
     #[inline]
     pub fn value(&self) -> &[u8] {
         &self.data[self.start_of_value()..]
+    }
+
+    #[inline]
+    pub fn note_use(&self) {
+        self.is_used.store(true, Relaxed);
+    }
+
+    pub fn take_use(&mut self) -> bool {
+        std::mem::take(self.is_used.get_mut())
+    }
+
+    pub fn is_heavy(&self) -> bool {
+        self.data.len() > HEAVY
+    }
+
+    /// The item's size if it may be evicted, and otherwise 0. A heavy one would cost too much to read again and again.
+    pub fn evictable_size(&self) -> usize {
+        if self.changed || self.is_heavy() { 0 } else { self.size() }
     }
 
     pub fn size(&self) -> usize {

@@ -116,19 +116,44 @@ impl Table {
         at
     }
 
+    /// Gives each item to `keep`, and puts back those that it returns.
+    pub fn filter_map(&mut self, grid: Grid, mut keep: impl FnMut(Item) -> Option<Item>) {
+        let mut free = 0;
+        self.length = 0;
+        for at in 0..self.slots.len() {
+            if let Some(item) = self.slots[at].take().and_then(&mut keep) {
+                free = self.put_next(grid, free, item);
+            }
+        }
+        if self.length == 0 {
+            *self = Table::default();
+        } else if 3 * self.length + 8 < self.homes {
+            self.resize(grid);
+        }
+    }
+
+    pub fn into_items(self) -> impl Iterator<Item = Item> {
+        self.slots.into_iter().flatten()
+    }
+
     /// Makes the table half full.
     fn resize(&mut self, grid: Grid) {
         let homes = 2 * self.length + 3;
         let slots = (0..homes + homes.ilog2()).map(|_| None).collect();
-        let mut free = 0;
-        for item in std::mem::replace(self, Table { slots, homes, length: 0 }).slots.into_iter().flatten() {
-            free = free.max(self.home(grid, item.hash));
-            self.put(free, item);
-            free += 1;
-        }
+        let items = std::mem::replace(self, Table { slots, homes, length: 0 }).into_items();
+        items.fold(0, |free, item| self.put_next(grid, free, item));
+    }
+
+    /// Adds an item whose hash is no less than any before the slot `free`, and returns the slot after it.
+    #[inline]
+    fn put_next(&mut self, grid: Grid, free: usize, item: Item) -> usize {
+        let at = free.max(self.home(grid, item.hash));
+        self.put(at, item);
+        at + 1
     }
 
     /// Fills a slot that is empty, or that follows the last.
+    #[inline]
     fn put(&mut self, at: usize, item: Item) {
         if at == self.slots.len() {
             let more = (0..at - self.homes as usize).map(|_| None);
@@ -164,6 +189,8 @@ mod tests {
                 let at = table.insert(grid, Item::new(&key, None, b"x", true));
                 assert_eq!(table.get(at).unwrap().key(), &key[..]);
             }
+            (600..2000).for_each(|n| _ = table.insert(grid, Item::new(&key(spread(n), n), None, b"", true)));
+            table.filter_map(grid, |item| Some(item).filter(|item| !item.value().is_empty()));
             assert!(table.iter().is_sorted_by_key(|item| item.hash) && table.iter().count() == 500);
             for key in (0..600).map(|n| (n, key(spread(n), n))) {
                 let (n, hash) = (key.0, hash_of(&key.1));
