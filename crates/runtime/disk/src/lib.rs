@@ -432,6 +432,10 @@ impl Store for Reader {
         self.0.tree.scan_with_deleted(from, to, visit).unwrap_or_else(|error| self.0.give_up(&error))
     }
 
+    fn scan_since(&self, since: Position, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.0.tree.scan_since(since, from, to, visit).unwrap_or_else(|error| self.0.give_up(&error))
+    }
+
     fn probe(&self, keys: &[&[u8]], reads_ahead: bool, visit: &mut dyn FnMut(usize, Option<&[u8]>)) {
         let mut hits = 0;
         self.0.tree.probe(keys, reads_ahead, &mut self.1.borrow_mut(), &mut |at, value| {

@@ -388,6 +388,27 @@ mod tests {
     }
 
     #[test]
+    fn a_scan_of_recent_entries_skips_older_tables_and_gives_no_older_value() {
+        let folder = scratch();
+        let tree = Tree::open(folder.path(), 1 << 24).unwrap();
+        for (position, keys) in [(1, [1, 2]), (5, [2, 3])] {
+            tree.put(Position(position), keys.into_iter().map(|key| ([key], [position as u8])), u64::MAX).unwrap();
+        }
+        let since = |position| {
+            let mut found = Vec::new();
+            let visit = &mut |key: &[u8], value: &[u8]| {
+                found.push([key, value].concat());
+                true
+            };
+            tree.scan_since(Position(position), &[0], &[9], visit).unwrap();
+            found
+        };
+        assert_eq!([since(5), since(6)], [vec![vec![2, 5], vec![3, 5]], vec![]]);
+        tree.compact_all().unwrap();
+        assert_eq!(since(2), [vec![1], vec![2, 5], vec![3, 5]]);
+    }
+
+    #[test]
     fn many_deletions_free_their_space_only_when_all_tables_are_merged() {
         let folder = scratch();
         let tree = Tree::open(folder.path(), 1 << 24).unwrap();

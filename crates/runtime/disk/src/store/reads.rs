@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use becalm_net::os;
+use becalm_node::Position;
 use lsm_tree::merge::Merger;
 use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{AbstractTree, InternalValue, Slice, Table};
@@ -109,13 +110,26 @@ impl Tree {
         to: &[u8],
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> io::Result<()> {
+        self.scan_since(Position(0), from, to, visit)
+    }
+
+    /// The same, but it skips the tables whose entries are all from checkpoints before this position. Such an entry of
+    /// another table has an empty value.
+    pub fn scan_since(
+        &self,
+        since: Position,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> io::Result<()> {
         if from >= to {
             return Ok(());
         }
         // The tables are cloned so that `visit` runs without the lock, and may read the store itself.
         let within = |run: &Vec<TableReader>| -> Vec<Table> {
             let tables = reaching(run, from).iter().map(|it| &it.table);
-            tables.take_while(|table| **table.metadata.key_range.min() < *to).cloned().collect()
+            let tables = tables.take_while(|table| **table.metadata.key_range.min() < *to);
+            tables.filter(|table| table.get_highest_seqno() >= since.0).cloned().collect()
         };
         let runs: Vec<_> = self.runs.read().expect("no holder panics").iter().map(within).collect();
         let entries =
@@ -125,6 +139,7 @@ impl Tree {
             let InternalValue { key, value } = entry.map_err(of_reading)?;
             // The newest version of a key comes first.
             let (whole_key, value) = long_keys::unfold(&key.user_key, &value);
+            let value = if key.seqno >= since.0 { value } else { &[] };
             if previous.as_ref() != Some(&key.user_key) && !visit(whole_key, value) {
                 break;
             }

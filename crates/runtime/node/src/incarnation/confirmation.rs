@@ -7,14 +7,19 @@
 //! a lost acknowledgement or vote. It keeps its incarnation, because after a power cut every replica is unconfirmed, and
 //! none could admit another.
 //!
+//! A bucket grows with the data, and a few seconds' writes make many differ. So a first lap pulls only the entries that have
+//! changed since this replica last heard from the peer. That is only a short cut: a bucket counts as pulled once its digests
+//! agree, or the second lap has pulled it whole. See `journal/power-cuts.md`.
+//!
 //! No timeout ends this, but an operator may vouch for the disk. `journal/old-disks.md` has the reasons and the cost.
 
 use super::Lifecycle;
 use crate::env::Env;
+use crate::last_seen::RollbackDetector;
 use crate::sim_hooks::covered;
 use crate::storage::{Disk, Record};
 use crate::wire::{Header, Heartbeat, LogEnd, MAX_REPLICAS, PerGroup};
-use crate::{Continuity, Incarnation, Micros, SECOND, Term, Time};
+use crate::{Continuity, Incarnation, Micros, Position, SECOND, Term, Time};
 
 /// A replica that has an operator's word from before its start gives its peers this long to appear, in case that word is false.
 const WAIT_DESPITE_A_WORD: Micros = SECOND;
@@ -22,6 +27,8 @@ const WAIT_DESPITE_A_WORD: Micros = SECOND;
 pub struct Confirmation {
     /// What the replica has had from each peer, by replica index.
     pub words: [Option<PeerWord>; MAX_REPLICAS],
+    /// How far each peer's log had got when the data last heard from it.
+    seen: [Position; MAX_REPLICAS],
     /// From when it does without peers that are away or lack their data.
     vouched_from: Time,
 }
@@ -33,6 +40,9 @@ pub struct PeerWord {
     pub terms: PerGroup<Term>,
     /// The buckets before this one have been pulled from the peer.
     pub bucket: u32,
+    /// The first lap has reached this bucket, and asks for what has changed `since` this position of the peer's log.
+    pub skimmed: u32,
+    pub since: Position,
     /// The number of the pull that awaits its answer.
     pub number: u64,
     pub send_at: Time,
@@ -41,10 +51,20 @@ pub struct PeerWord {
 impl Lifecycle {
     /// Decides whether a replica that has just started is unconfirmed. That is logged in its first batch, since the host's
     /// proof at the next start covers only what has happened from that batch on.
-    pub fn judge_continuity(&mut self, now: Time, disk: &mut Disk, was_unconfirmed: bool, continuity: Continuity) {
+    pub fn judge_continuity(
+        &mut self,
+        now: Time,
+        disk: &mut Disk,
+        observed: &RollbackDetector,
+        was_unconfirmed: bool,
+        continuity: Continuity,
+    ) {
+        let mut seen = [Position(0); MAX_REPLICAS];
+        self.peers.iter().for_each(|&(peer, node)| seen[peer] = observed.last_seen(node).position);
         let is_unconfirmed = was_unconfirmed || continuity != Continuity::Proven && !self.is_waiting();
         let vouched_from = if continuity == Continuity::Vouched { now + WAIT_DESPITE_A_WORD } else { Time::MAX };
-        self.confirmation = is_unconfirmed.then(|| Box::new(Confirmation { words: Default::default(), vouched_from }));
+        self.confirmation =
+            is_unconfirmed.then(|| Box::new(Confirmation { words: Default::default(), seen, vouched_from }));
         if is_unconfirmed != was_unconfirmed {
             covered("started with no proof of its disk");
             disk.log(&Record::Unconfirmed(is_unconfirmed));
@@ -64,7 +84,9 @@ impl Lifecycle {
         let is_new = word.as_ref().is_none_or(|word| word.incarnation != incarnation);
         if is_new && heartbeat.has_its_data && header.last_seen.boot_id == self.boot.0 {
             let (log_ends, terms, number) = (heartbeat.log_ends, heartbeat.terms, env.random());
-            *word = Some(PeerWord { incarnation, log_ends, terms, bucket: 0, number, send_at: env.now });
+            let since = confirmation.seen[peer];
+            *word =
+                Some(PeerWord { incarnation, log_ends, terms, bucket: 0, skimmed: 0, since, number, send_at: env.now });
         }
     }
 
@@ -77,6 +99,11 @@ impl Lifecycle {
     /// Whether a peer may pull from this replica. One that has lost its data must not go on from what may be an old disk.
     pub fn may_be_pulled_by(&self, peer: Incarnation) -> bool {
         self.confirmation.is_none() || self.words().any(|word| word.incarnation == peer)
+    }
+
+    /// Whether this replica is still pulling a peer's recent entries, and so is about to agree with it on many more buckets.
+    pub fn is_skimming(&self, peer: Incarnation, buckets: u32) -> bool {
+        !self.identity.is_unvetted && self.words().any(|word| word.incarnation == peer && word.skimmed < buckets)
     }
 
     /// Where the log of any leader that this replica elects in a group must reach, or `None` while that is not known.

@@ -8,7 +8,7 @@ use crate::env::Env;
 use crate::prefetch::in_groups;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
-    CorrelationId, Forwarded, FromReplica, GroupMessage, Header, KeyRef, Message, PeerMessage, Row, ToLeader, ToReplica,
+    CorrelationId, Forwarded, FromReplica, GroupMessage, Header, KeyRef, Message, PeerMessage, Pulled, Row, Scope, ToLeader, ToReplica,
 };
 use crate::{GroupId, Incarnation, NodeId};
 
@@ -239,9 +239,15 @@ impl StorageNode {
             PeerMessage::Group(index, _) if lifecycle.least_log_end(index).is_none() => {}
             // This answers an earlier incarnation, whose facts may not be spread before they are vetted.
             PeerMessage::Compared { .. } if catch_up.is_some() => {}
-            PeerMessage::Pull { incarnation, number, first, digests } if incarnation == their_incarnation => {
+            PeerMessage::Pull { number, first, scope: Scope::Rest, .. }
+                if lifecycle.is_skimming(their_incarnation, disk.keys.buckets()) =>
+            {
+                let pulled = Pulled { end: first, ..Pulled::default() };
+                env.outbox.send_durably(from.node, &Message::from(PeerMessage::Pulled { number, pulled }));
+            }
+            PeerMessage::Pull { incarnation, number, first, digests, scope } if incarnation == their_incarnation => {
                 lifecycle.note_puller(from.replica_index, from.header.progress.boot_id);
-                let pulled = replica.pull(env, disk, lifecycle, first, &digests);
+                let pulled = replica.pull(env, disk, lifecycle, first, &digests, scope);
                 env.outbox.send_durably(from.node, &Message::from(PeerMessage::Pulled { number, pulled }));
             }
             PeerMessage::Pulled { number, pulled }

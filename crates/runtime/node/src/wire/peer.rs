@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Chunk, Copied, Entries, Heartbeat, Incarnations, RaftMessage};
-use crate::{Incarnation, Term};
+use crate::{Incarnation, Position, Term};
 
 /// A message between the replicas of one shard.
 #[derive(Debug, Serialize, Deserialize)]
@@ -15,6 +15,7 @@ pub enum PeerMessage<'a> {
         number: u64,
         first: u32,
         digests: Vec<u64>,
+        scope: Scope,
     },
     Pulled {
         number: u64,
@@ -108,12 +109,24 @@ pub enum GroupMessage<'a> {
 /// The fingerprints of a bucket's stored values, one for each, in ascending order.
 pub type Fingerprints = Vec<[u8; 3]>;
 
+/// What a pull asks for in the buckets that differ.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Scope {
+    All,
+    /// Only the entries that have changed since the receiver's log had this position, as far as it can cheaply tell.
+    Recent(Position),
+    /// All entries, once the receiver has pulled the sender's recent ones. Until then the answer covers no bucket.
+    Rest,
+}
+
 /// The answer to a pull, for the buckets before `end`. In those of which it says nothing, the two replicas agree.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Pulled {
     pub end: u32,
     /// All that the sender has in the buckets that differ.
     pub entries: Entries,
+    /// Whether it may have left some of that out, as it does if only recent entries are asked for.
+    pub is_partial: bool,
     /// The age of each entry in seconds, if any state expires.
     pub ages: Vec<u32>,
     /// The buckets that differ, and in which it has nothing.

@@ -309,3 +309,37 @@ fn a_read_repair_does_not_outlive_the_disk_that_supplied_it() {
     cluster.wait(5 * SECOND);
     assert_eq!(cluster.ask("read k"), "open abc");
 }
+
+#[test]
+fn what_is_pulled_after_a_power_cut_follows_the_writes_that_one_replica_missed_and_not_the_data() {
+    let pulled = [200, 2000].map(|keys| {
+        let mut cluster = Cluster::tuned(|tuning| (tuning.log_bytes, tuning.bucket_bits) = (1 << 30, 4));
+        (0..keys).for_each(|n| assert_eq!(cluster.ask(&format!("add k{n} a")), "Done"));
+        cluster.quiesce();
+        SETS.into_iter().for_each(|node| cluster.input_once(node, Input::Checkpoint));
+        cluster.wait(SECOND);
+        assert_eq!(cluster.ask("add k0 b"), "Done");
+        cluster.kill(SETS[2]);
+        (0..100).for_each(|n| assert_eq!(cluster.ask(&format!("add k{n} c")), "Done"));
+        SETS.into_iter().for_each(|node| cluster.kill(node));
+        reboot(&mut cluster, SETS);
+        cluster.run_until(|cluster| SETS.iter().all(|&node| cluster.status(node).ready));
+        let pulled = SETS.map(|node| cluster.figure(node, "repair_bytes")).iter().sum::<u64>();
+        assert_eq!(SETS.map(|node| cluster.status(node).digest), [cluster.status(SETS[0]).digest; 3]);
+        pulled
+    });
+    assert!(pulled[0] > 0 && pulled[1] < 2 * pulled[0], "{pulled:?}");
+}
+
+#[test]
+fn a_reverted_replica_pulls_an_add_that_is_not_among_its_peers_recent_entries() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.log_bytes = 1);
+    revert_after(&mut cluster, "add k a", SETS[0], SETS[2]);
+    let data = cluster.data(SETS[1]);
+    assert!(data.store.keys().any(|key| key.ends_with(b"k")), "the add is in a checkpoint");
+    cluster.put_data(SETS[1], Data { hides_recent: true, ..data });
+    reboot(&mut cluster, 0..=GATE);
+    cluster.run_until(|cluster| cluster.status(SETS[0]).ready && cluster.status(SETS[2]).ready);
+    cluster.kill(SETS[1]);
+    assert_eq!(cluster.ask("read k"), "open a");
+}

@@ -187,6 +187,9 @@ impl Store for Shared {
         }
     }
 
+    /// The node may not count on this, so it gives nothing.
+    fn scan_since(&self, _: Position, _: &[u8], _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) {}
+
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         let store = self.0.borrow();
         let entries = store.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));

@@ -13,7 +13,7 @@ use crate::env::Env;
 use crate::incarnation::Lifecycle;
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::{Disk, Stage};
-use crate::wire::{Entries, Incarnations, Message, PeerMessage, Pulled};
+use crate::wire::{Entries, Incarnations, Message, PeerMessage, Pulled, Scope};
 use crate::{MILLISECOND, Micros, Time};
 
 /// The digests in one request.
@@ -59,7 +59,13 @@ impl CatchUp {
             }
             None => {
                 let digests = digests.iter().take(WINDOW as usize).copied().collect();
-                PeerMessage::Pull { incarnation: lifecycle.own(), number, first: self.bucket, digests }
+                PeerMessage::Pull {
+                    incarnation: lifecycle.own(),
+                    number,
+                    first: self.bucket,
+                    digests,
+                    scope: Scope::All,
+                }
             }
         };
         env.outbox.send_durably(to, &Message::from(message));
@@ -158,6 +164,7 @@ impl Replica {
         lifecycle: &Lifecycle,
         first: u32,
         theirs: &[u64],
+        scope: Scope,
     ) -> Pulled {
         self.large.write_back_all(&mut disk.cache);
         let Some(mine) = self.digests.get(first as usize..first as usize + theirs.len()) else {
@@ -166,6 +173,9 @@ impl Replica {
         let mine = if lifecycle.identity.is_unvetted { &vec![0; mine.len()] } else { mine };
         let agreed = |at: usize| mine[at] == theirs[at];
         let (mut entries, mut budget, mut at) = (Entries::new(), env.config.tuning.chunk_bytes, 0);
+        // A search among the recent entries seldom has any table to look in.
+        let (since, seek) = if let Scope::Recent(since) = scope { (Some(since), 128) } else { (None, 1024) };
+        let mut is_partial = false;
         while at < mine.len() && budget > 0 {
             if agreed(at) || mine[at] == 0 {
                 at += 1;
@@ -174,17 +184,26 @@ impl Replica {
             // Empty buckets cost nothing to include, and one long scan is cheaper than many short ones.
             let run = (at..mine.len()).take_while(|&at| !agreed(at) || mine[at] == 0).count();
             let start = first + at as u32;
-            let (found, end) = disk.cache.scan_buckets(start..start + run as u32, budget);
+            let (found, end) = disk.cache.scan_buckets_since(since, start..start + run as u32, budget);
+            is_partial = since.is_some();
             let size: usize = found.iter().map(|(key, value)| key.len() + value.len()).sum();
             env.counts.repair_bytes += size as u64;
-            budget = budget.saturating_sub(size + 1024);
+            budget = budget.saturating_sub(size + seek);
             entries.extend(found);
             at = (end - first) as usize;
         }
         let empty = (0..at).filter(|&at| mine[at] == 0 && !agreed(at)).map(|at| first + at as u32).collect();
         let stand_ins = if lifecycle.identity.is_unvetted { Default::default() } else { lifecycle.identity.stand_ins };
         let ages = self.ages_of(disk, &entries);
-        Pulled { end: first + at as u32, entries, ages, empty, is_complete: lifecycle.is_serving(), stand_ins }
+        Pulled {
+            end: first + at as u32,
+            entries,
+            is_partial,
+            ages,
+            empty,
+            is_complete: lifecycle.is_serving(),
+            stand_ins,
+        }
     }
 }
 
@@ -196,8 +215,12 @@ impl Replica {
         for &(peer, to) in &lifecycle.peers {
             let Some(word) = confirmation.words[peer].as_mut().filter(|word| word.send_at <= env.now) else { continue };
             word.send_at = env.now + RESEND;
-            let digests = self.digests[word.bucket as usize..].iter().take(WINDOW as usize).copied().collect();
-            let pull = PeerMessage::Pull { incarnation, number: word.number, first: word.bucket, digests };
+            let (first, scope) = match (word.skimmed as usize) < self.digests.len() {
+                true => (word.skimmed, Scope::Recent(word.since)),
+                false => (word.bucket, Scope::Rest),
+            };
+            let digests = self.digests[first as usize..].iter().take(WINDOW as usize).copied().collect();
+            let pull = PeerMessage::Pull { incarnation, number: word.number, first, digests, scope };
             env.outbox.send_durably(to, &Message::from(pull));
         }
     }
@@ -214,11 +237,18 @@ impl Replica {
         let Some(word) = words.find(|word| word.number == number) else { return };
         self.merge_entries(disk, &pulled.entries, Source::CatchUp);
         self.frozen.mute_all();
-        (word.bucket, word.number) = (pulled.end, env.random());
-        word.send_at = match pulled.entries.is_empty() {
-            _ if pulled.end >= disk.keys.buckets() => Time::MAX,
-            true => env.now,
-            false => env.now + BULK_PAUSE,
+        let (buckets, before) = (disk.keys.buckets(), (word.bucket, word.skimmed));
+        let is_skimming = word.skimmed < buckets;
+        if !is_skimming || word.bucket == word.skimmed && !pulled.is_partial {
+            word.bucket = pulled.end;
+        }
+        (word.skimmed, word.number) = (word.skimmed.max(pulled.end), env.random());
+        // Only a peer that serves has requests for which to leave time.
+        let pauses = (word.bucket, word.skimmed) == before || pulled.is_complete && !pulled.entries.is_empty();
+        word.send_at = match pauses {
+            _ if word.bucket >= buckets => Time::MAX,
+            true => env.now + BULK_PAUSE,
+            false => env.now,
         };
     }
 }

@@ -8,7 +8,7 @@ use crate::storage::key::{Hashes, Key, Space, bound, hash_of};
 use crate::storage::parts::Head;
 use crate::stored::Stamp;
 use crate::wire::Entries;
-use crate::{Bytes, count_work};
+use crate::{Bytes, Position, count_work};
 
 const WORK_OF_PASSING_AN_ITEM: usize = 32;
 /// A table is *crowded* once it has this many items, as that of a group's first partition can have any number.
@@ -18,10 +18,15 @@ impl Cache {
     /// The lattices' entries of whole buckets from the start of the range, up to about `budget` bytes; and the bucket
     /// after them.
     pub fn scan_buckets(&self, buckets: Range<u32>, budget: usize) -> (Entries, u32) {
+        self.scan_buckets_since(None, buckets, budget)
+    }
+
+    /// The same, but given a position it may leave out any entry that has not changed since the log was there.
+    pub fn scan_buckets_since(&self, since: Option<Position>, buckets: Range<u32>, budget: usize) -> (Entries, u32) {
         let keys = self.keys;
         let hashes = keys.start_of(buckets.start)..keys.start_of(buckets.end);
         let end_of_bucket = |hash| keys.start_of(keys.bucket_of_hash(hash) + 1);
-        let (entries, end) = self.scan(Space::Lattice, hashes.clone(), budget, end_of_bucket);
+        let (entries, end) = self.scan(Space::Lattice, since, hashes.clone(), budget, end_of_bucket);
         (entries, if end == hashes.end { buckets.end } else { keys.bucket_of_hash(end as u32 - 1) + 1 })
     }
 
@@ -32,7 +37,7 @@ impl Cache {
 
     /// Like [`Cache::scan_groups`], for any space.
     pub fn scan_hashes(&self, space: Space, hashes: Hashes, budget: usize) -> (Entries, u64) {
-        self.scan(space, hashes, budget, |hash| u64::from(hash) + 1)
+        self.scan(space, None, hashes, budget, |hash| u64::from(hash) + 1)
     }
 
     /// The keys from the start of the range that are wanted by their stamp and their value or head, until about `budget` bytes of
@@ -81,7 +86,14 @@ impl Cache {
     }
 
     /// `stop_after` gives the first place at which the scan may stop, once it has taken in a hash.
-    fn scan(&self, space: Space, hashes: Hashes, budget: usize, stop_after: impl Fn(u32) -> u64) -> (Entries, u64) {
+    fn scan(
+        &self,
+        space: Space,
+        since: Option<Position>,
+        hashes: Hashes,
+        budget: usize,
+        stop_after: impl Fn(u32) -> u64,
+    ) -> (Entries, u64) {
         let (mut found, mut end) = (BTreeMap::<Bytes, Bytes>::new(), hashes.end);
         let mut add = |size: &mut usize, end: &mut u64, key: &[u8], value: &[u8]| {
             let is_within = u64::from(hash_of(key)) < *end;
@@ -95,6 +107,7 @@ impl Cache {
         let (from, to, mut size) = (bound(space, hashes.start), bound(space, hashes.end), 0);
         let visit = &mut |key: &[u8], stored: &[u8]| add(&mut size, &mut end, key, Stamp::split(key, stored).1);
         match space {
+            _ if let Some(since) = since => self.store.scan_since(since, &from, &to, visit),
             // After an outage, a snapshot or a wave of deadlines, nearly all of these can have been deleted.
             Space::Group | Space::Frozen | Space::Undo => self.store.scan_with_deleted(&from, &to, visit),
             _ => self.store.scan(&from, &to, visit),

@@ -13,6 +13,8 @@ pub struct Data {
     pub log: BTreeMap<Position, Vec<u8>>,
     /// Whether the store says that every key is cold.
     pub slow: bool,
+    /// Whether a scan of recent entries finds none.
+    pub hides_recent: bool,
     /// The memory that the store says its index takes.
     pub index_bytes: usize,
 }
@@ -38,6 +40,13 @@ impl Store for SharedStore {
 
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         self.0.borrow().store.range(from.to_vec()..to.to_vec()).all(|(key, value)| visit(key, value));
+    }
+
+    /// It knows only that no entry is later than the last checkpoint.
+    fn scan_since(&self, since: Position, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        if self.0.borrow().checkpoint >= since && !self.0.borrow().hides_recent {
+            self.scan(from, to, visit)
+        }
     }
 
     fn probe(&self, keys: &[&[u8]], _: bool, visit: &mut dyn FnMut(usize, Option<&[u8]>)) {
