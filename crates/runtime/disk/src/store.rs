@@ -33,14 +33,16 @@ use super::throttle::Throttle;
 use super::{long_keys, manifest};
 use becalm_net::os;
 
-/// How many tables pile up before they are merged into the next level.
+/// How many tables pile up before they are merged into the next level. Each merge rewrites that level, so twice as many do
+/// once the store is large.
 const FIRST_LEVEL_TABLES: u8 = 8;
-/// Checkpoints wait for compaction when this many have piled up.
-const MAX_FIRST_LEVEL_RUNS: usize = 24;
+const LARGE_STORE: u64 = 64 << 20;
+/// Checkpoints wait for compaction when this many more have piled up.
+const MAX_OVERDUE_RUNS: usize = 16;
 /// Compaction's speed, in bytes a second, for the checkpoint that made it due and for each that has piled up since.
 const RATE_PER_RUN: u64 = 32 << 20;
 /// The most that one compaction takes from below the first level: a level is ten times the one above, and may overshoot.
-const DEEPER_TABLES: u64 = 16;
+const DEEPER_TABLES: u64 = 32;
 /// All tables are merged once that rewrites no more than so many entries, and so many bytes, for each deletion that it drops.
 const ENTRIES_PER_DELETION: u64 = 6;
 const BYTES_PER_DELETION: u64 = 4 << 10;
@@ -143,7 +145,12 @@ impl Tree {
 
     /// [`Tree::compact_all`] can take minutes. Tables that pile up meanwhile slow reads, which is better than stopping writes.
     pub fn compaction_is_behind(&self) -> bool {
-        self.tree.l0_run_count() >= MAX_FIRST_LEVEL_RUNS * if self.is_compacting_all.load(Relaxed) { 8 } else { 1 }
+        let most = usize::from(self.first_level_tables()) + MAX_OVERDUE_RUNS;
+        self.tree.l0_run_count() >= most * if self.is_compacting_all.load(Relaxed) { 8 } else { 1 }
+    }
+
+    fn first_level_tables(&self) -> u8 {
+        FIRST_LEVEL_TABLES * if self.bytes() >= LARGE_STORE { 2 } else { 1 }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -234,7 +241,7 @@ impl Tree {
     pub fn compact_once(&self) -> io::Result<bool> {
         let _alone = self.compacting.lock().expect("no holder panics");
         let strategy =
-            Leveled::default().with_l0_threshold(FIRST_LEVEL_TABLES).with_table_target_size(self.table_bytes);
+            Leveled::default().with_l0_threshold(self.first_level_tables()).with_table_target_size(self.table_bytes);
         let before = self.tree.current_version().id();
         self.change(|| self.gate.compact(|| self.tree.compact(Arc::new(strategy), SeqNo::MAX)))?;
         Ok(self.tree.current_version().id() != before)
@@ -317,7 +324,7 @@ impl Tree {
     fn publish(&self) -> Vec<Table> {
         let mut retired = self.retired.lock().expect("no holder panics");
         let version = self.tree.current_version();
-        let overdue = (self.tree.l0_run_count() as u64 + 1).saturating_sub(FIRST_LEVEL_TABLES.into());
+        let overdue = (self.tree.l0_run_count() as u64 + 1).saturating_sub(self.first_level_tables().into());
         self.compaction_rate.store(RATE_PER_RUN * overdue, Relaxed);
         let sizes: Vec<_> = version.iter_levels().map(|level| level.size()).collect();
         let deeper = sizes[1..].iter().sum::<u64>().min(DEEPER_TABLES * self.table_bytes);

@@ -36,6 +36,17 @@ struct Blocks {
     ends: Vec<u64>,
     /// The offset of each block in the file, and then that of the last one's end.
     offsets: Vec<u64>,
+    /// The two longest runs of blocks whose keys have the same first byte. The hash follows that byte, so keys are evenly
+    /// spread only within such a run.
+    spaces: [Space; 2],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Space {
+    first_block: usize,
+    blocks: usize,
+    /// The first and the last of their ends.
+    ends: [u64; 2],
 }
 
 impl TableReader {
@@ -123,19 +134,29 @@ impl TableReader {
 
 impl Blocks {
     fn read(table: &Table) -> Option<Blocks> {
-        let mut blocks = Blocks { ends: Vec::new(), offsets: vec![0] };
+        let (mut ends, mut offsets) = (Vec::new(), vec![0]);
         for index in read_index(table).ok()? {
             for entry in index.iter() {
-                if entry.prefix.is_some() || blocks.offsets.last() != Some(&entry.offset.0) {
+                if entry.prefix.is_some() || offsets.last() != Some(&entry.offset.0) {
                     return None;
                 }
-                blocks.ends.push(prefix(&index.as_slice()[entry.end_key.0..entry.end_key.1]));
-                blocks.offsets.push(entry.offset.0 + u64::from(entry.size));
+                ends.push(prefix(&index.as_slice()[entry.end_key.0..entry.end_key.1]));
+                offsets.push(entry.offset.0 + u64::from(entry.size));
             }
         }
-        blocks.ends.shrink_to_fit();
-        blocks.offsets.shrink_to_fit();
-        Some(blocks)
+        ends.shrink_to_fit();
+        offsets.shrink_to_fit();
+        Some(Blocks::new(ends, offsets))
+    }
+
+    fn new(ends: Vec<u64>, offsets: Vec<u64>) -> Blocks {
+        let (mut spaces, mut first_block) = (Vec::new(), 0);
+        for run in ends.chunk_by(|a, b| a.to_be_bytes()[0] == b.to_be_bytes()[0]) {
+            spaces.push(Space { first_block, blocks: run.len(), ends: [run[0], run[run.len() - 1]] });
+            first_block += run.len();
+        }
+        spaces.sort_by_key(|space| space.blocks);
+        Blocks { ends, offsets, spaces: [(); 2].map(|()| spaces.pop().unwrap_or_default()) }
     }
 
     /// The blocks that may hold `key`, unless its prefix leaves more than two. There are two if a block's last key has
@@ -158,8 +179,10 @@ impl Blocks {
 
     /// The first of the [`NEAR`] blocks around that place.
     fn guess(&self, wanted: u64) -> Option<usize> {
-        let (lowest, highest) = (*self.ends.first()?, *self.ends.last()?);
-        let guess = (wanted.checked_sub(lowest)? as f64 / (highest - lowest) as f64 * self.ends.len() as f64) as usize;
+        let space = self.spaces.iter().find(|space| (space.ends[0]..=space.ends[1]).contains(&wanted))?;
+        let [lowest, highest] = space.ends;
+        let guess =
+            space.first_block + ((wanted - lowest) as f64 / (highest - lowest) as f64 * space.blocks as f64) as usize;
         Some(guess.saturating_sub(NEAR / 2).min(self.ends.len().checked_sub(NEAR)?))
     }
 
@@ -274,12 +297,22 @@ mod tests {
     #[test]
     fn interpolation_finds_what_a_binary_search_finds_or_gives_up() {
         let found = |end: fn(u64) -> u64| {
-            let blocks = Blocks { ends: (0..200).map(end).collect(), offsets: vec![0; 201] };
+            let blocks = Blocks::new((0..200).map(end).collect(), vec![0; 201]);
             let places = (0..=end(200)).filter_map(|wanted| Some((wanted, blocks.interpolate(wanted)?)));
             places.inspect(|&(wanted, at)| assert_eq!(at, blocks.ends.partition_point(|&end| end < wanted))).count()
         };
         assert_eq!([found(|n| 5 + n * 10), found(|n| n / 2), found(|_| 7)], [1990, 99, 0]);
         assert!((1..10_000).contains(&found(|n| n * n)));
+    }
+
+    /// Every checkpoint has a few keys before and after those of the program.
+    #[test]
+    fn interpolation_finds_the_blocks_of_each_of_two_spaces() {
+        let space =
+            |first_byte: u64, blocks: u64| (0..blocks).map(move |n| (first_byte << 56) + n * ((1 << 50) / blocks));
+        let ends = Vec::from_iter(space(0, 3).chain(space(1, 5000)).chain(space(2, 700)).chain(space(255, 1)));
+        let blocks = Blocks::new(ends.clone(), vec![0; ends.len() + 1]);
+        assert!((3..ends.len() - 1).all(|at| blocks.interpolate(ends[at]) == Some(at)));
     }
 
     /// The keys are long, so that the index has several partitions.
