@@ -300,7 +300,7 @@ impl StorageNode {
         self.save_recut();
         let mut meta = self.meta_entries(env, observed);
         // Heirs have other buckets.
-        meta.retain(|(key, _)| key[..] < Meta::Digests(0).key()[..] && key[..] != Meta::Unmuted.key());
+        meta.retain(|(key, _)| key[..] != Meta::Unmuted.key());
         meta.push(self.replica.frozen.bequeath(&self.disk));
         let (checkpoint, changes) =
             (self.disk.last_checkpoint(), self.disk.cache.checkpoint(self.disk.position(), meta));

@@ -11,7 +11,7 @@ use crate::{Bytes, Incarnation, NodeId};
 /// Keys and values as they are in the store.
 pub type Entries = Vec<(Bytes, Bytes)>;
 
-/// The digests take 2 MiB, and are in every checkpoint. A store that merges its tables holds one entry of each, and so would
+/// The digests take 2 MiB, and most checkpoints have all of them. A store that merges its tables holds one entry of each, and so would
 /// hold many copies if they were one entry.
 pub const DIGEST_PARTS: u8 = 64;
 
