@@ -317,8 +317,11 @@ fn what_is_pulled_after_a_power_cut_follows_the_writes_that_one_replica_missed_a
         (0..keys).for_each(|n| assert_eq!(cluster.ask(&format!("add k{n} a")), "Done"));
         cluster.quiesce();
         SETS.into_iter().for_each(|node| cluster.input_once(node, Input::Checkpoint));
-        cluster.wait(SECOND);
-        assert_eq!(cluster.ask("add k0 b"), "Done");
+        // The second add has each replica log that its peers have got beyond their checkpoints.
+        for key in ["k0", "k1"] {
+            cluster.wait(SECOND);
+            assert_eq!(cluster.ask(&format!("add {key} b")), "Done");
+        }
         cluster.kill(SETS[2]);
         (0..100).for_each(|n| assert_eq!(cluster.ask(&format!("add k{n} c")), "Done"));
         SETS.into_iter().for_each(|node| cluster.kill(node));

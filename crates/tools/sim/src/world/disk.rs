@@ -182,7 +182,7 @@ impl Store for Shared {
     fn probe(&self, keys: &[&[u8]], _: bool, visit: &mut dyn FnMut(usize, Option<&[u8]>)) {
         let store = self.0.borrow();
         for (at, &key) in keys.iter().enumerate() {
-            let is_cold = store.len() % 4 == 1 && (usize::from(key[4]) + store.len() / 4) % 4 != 0;
+            let is_cold = store.len() % 4 == 1 && (usize::from(key[4]) + store.len() / 4) % 4 < 3;
             visit(at, (!is_cold).then(|| store.get(key).map_or(&[][..], Vec::as_slice)));
         }
     }
