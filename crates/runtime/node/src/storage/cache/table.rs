@@ -11,6 +11,9 @@ use crate::{BITS_IN_PARTITION, prefetch_bytes};
 /// No table then spans two partitions. One partition can have any number of a group's keys, but has them evenly spread.
 const MAX_TABLE_BITS: u32 = u32::BITS - BITS_IN_PARTITION;
 
+/// Beyond this many slots a search is binary. Such runs are common only if there are far fewer tables than partitions.
+const LONG_RUN: usize = 16;
+
 /// Divides a shard's hashes among many small tables, so that none takes long to grow.
 #[derive(Clone, Copy)]
 pub struct Grid {
@@ -60,11 +63,14 @@ impl Table {
     /// The first slot from the hash's home on that is empty, or whose hash is no less.
     #[inline]
     fn seek(&self, grid: Grid, hash: u32) -> usize {
-        let mut at = self.home(grid, hash);
-        while self.get(at).is_some_and(|item| item.hash < hash) {
-            at += 1;
-        }
-        at
+        let (home, is_before) =
+            (self.home(grid, hash), |slot: &Option<Item>| slot.as_ref().is_some_and(|it| it.hash < hash));
+        let slots = &self.slots[home..];
+        home + slots
+            .iter()
+            .take(LONG_RUN)
+            .position(|slot| !is_before(slot))
+            .unwrap_or_else(|| slots.partition_point(is_before))
     }
 
     #[inline]
