@@ -1,0 +1,50 @@
+# The cost of the store and of the log
+
+## The problem
+Once a run is long, the store adds 4 to 5 µs to a request, and it is two fifths of a `cold` one. The logs take 4.5 µs, where a floor written by hand takes 2.6.
+In a profile of `cold` with 256 MiB a node, storage nodes spent 21% of their time on reads of the store, 15% on compaction, 7% on checkpoints and 5% on the log.
+
+## Rooflines
+The limits are reasoned. A wait for memory is taken as 100 ns, and ten can overlap.
+
+| Work | The least that it needs | What stands in the way |
+| --- | --- | --- |
+| A cached key | Three waits for memory, which overlap across 32 rows: 30 ns | Little. See [the cache](cache.md), which also spares the most reads |
+| A new key | Two bits of each of about 12 filters: 0.25 µs | The number of runs. One filter for all the first level would need its keys' hashes in memory |
+| A stored key | That, a system call, and a copy and a checksum of 4 KiB from memory: 1.2 µs | The block's size. [Smaller ones](cold-reads.md) take memory from the cache |
+| Writing an entry once | 200 bytes through the page cache: 0.15 µs | The library allocates, counts references and hashes three times, and takes 0.5 to 1 µs. Its tables cannot be registered from outside a flush |
+| Compaction | Each entry about three times, with tiers | The library has only levels, and a strategy cannot be written outside it |
+| A commit | One write and one flush: 90 µs here | The anchor is a second write, [on purpose](anchor.md) |
+
+## What was changed
+1. **Probes of 32 keys at a time,** into one buffer that stays in the CPU's cache. The library allocated 4 KiB of cold memory for each read.
+2. **A block is found by interpolation within its key's space.** Every checkpoint has a few keys at each end of the order, so in the first level interpolation had always failed.
+3. **A store of over 64 MiB merges its first level at 16 tables,** and not 8.
+4. **A checkpoint leaves out the parts of the digests that have not changed.** Keys are hashed, so a few hundred writes change all 64 parts. It spares 2 MiB a checkpoint only where lattices are idle.
+5. **The log's write and the anchor's go to the device together,** by `io_submit`, unless the log must grow. A power cut could already keep either without the other.
+
+The three replicas of a shard ran one build each, in one run of 40 s on a shared host: 100,000/s of `cold` views, adds and removals, with 2 million carts and 256 MiB a node.
+The first change is in all three, and was not measured alone.
+
+| CPU µs a request, for one replica | The loop | Checkpoints | Compaction and deleting |
+| --- | --- | --- | --- |
+| With the new cache | 4.40 | 0.75 | 1.48 |
+| And 2 and 3 | 4.40 | 0.82 | 0.78 |
+| And 4 | 4.41 | 0.76 | 0.56 |
+
+So compaction is about halved, and the second change pays for the filters of the added runs. The last two rows differ by where the run cut their compactions, and not by the digests.
+Some of that run's seconds had a p99 over 100 ms. The host was at a load of 90, so it cannot say whether compaction caused any.
+
+A small C program took turns at each way of making a commit of 8 KiB, 600 times, on the same busy host. These are medians.
+
+| | CPU, µs | Latency, µs |
+| --- | --- | --- |
+| As it was | 158 | 786 |
+| Without deleting an operator's word first. Not kept, since one may be given at any time | 140 | 737 |
+| That, with both writes in one `io_submit` | 112 | 583 |
+| One write and a flush, with no anchor | 90 | 546 |
+
+So the fifth change saves about 28 µs of a commit's 158, and a fifth of its latency. The rest of the gap to the floor is the number of logs: two tiers have six, and the floor three.
+
+## Not done
+No new disk format was tried. What it could gain is in the last column of the rooflines: tiers, and tables that we write ourselves.
