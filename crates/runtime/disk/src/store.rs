@@ -59,8 +59,6 @@ pub struct Tree {
     runs: RwLock<Arc<Vec<Vec<TableReader>>>>,
     /// The files of the tables that were read most recently.
     files: Arc<DescriptorTable>,
-    /// How many of the newest tables keep a file open for point reads besides.
-    point_files: usize,
     /// The files of tables that were replaced, and that a reader may still hold. The lock keeps [`Tree::publish`] in
     /// order.
     retired: Mutex<Vec<Arc<PathBuf>>>,
@@ -95,9 +93,7 @@ impl Tree {
         let compaction_rate = Arc::<AtomicU64>::default();
         let gate = Arc::<Gate>::default();
         let merge = Merge { gate: gate.clone(), throttle: Throttle::new(path, compaction_rate.clone()) };
-        // The library rounds its share up to a multiple of 32.
-        let point_files = open_tables / 64 * 32;
-        let files = Arc::new(DescriptorTable::new(open_tables - point_files));
+        let files = Arc::new(DescriptorTable::new(open_tables));
         // A `TableReader` holds the filter, and a smaller index of its own. So the library's index is partitioned, and only
         // the list of its partitions stays in memory. For the rest there is the system's page cache.
         let config = Config::new(path, Default::default(), Default::default())
@@ -116,7 +112,6 @@ impl Tree {
             table_bytes: table_bytes(memory, largest_table),
             runs: RwLock::default(),
             files,
-            point_files,
             retired: Mutex::default(),
             writing: RwLock::default(),
             compacting: Mutex::default(),
@@ -337,16 +332,13 @@ impl Tree {
         let new = version.iter_tables().filter(|table| self.reader(table.id()).is_none()).cloned().collect();
         // The newest tables come first, and are asked for the most keys that they lack, so their filters are worth most.
         let mut wanted = version.iter_tables().map(TableReader::least_bytes).sum::<usize>();
-        let mut files = 0;
         let mut reader = |table: &Table| {
-            (wanted, files) = (wanted + TableReader::resident_bytes(table), files + 1);
-            let mut reader = match self.reader(table.id()) {
+            wanted += TableReader::resident_bytes(table);
+            match self.reader(table.id()) {
                 _ if wanted > self.resident_budget => TableReader::paged(table),
                 Some(reader) if reader.is_resident => reader,
                 _ => TableReader::resident(table),
-            };
-            reader.file.take_if(|_| files > self.point_files);
-            reader
+            }
         };
         let runs = version.iter_levels().flat_map(|level| level.iter());
         let mut runs = Arc::new(Vec::from_iter(runs.map(|run| Vec::from_iter(run.iter().map(&mut reader)))));

@@ -29,9 +29,6 @@ pub struct TableReader {
     filter: Option<Slice>,
     /// `None` in the same cases. The library then tries for itself, and reports any damage.
     blocks: Option<Arc<Blocks>>,
-    /// A descriptor for point reads alone, if the store has one to spare. Through the library's, which its scans use, the
-    /// system may follow one block with megabytes, for which the reader and the log's syncs would both wait.
-    pub file: Option<Arc<File>>,
 }
 
 struct Blocks {
@@ -56,15 +53,13 @@ impl TableReader {
     /// A reader that keeps nothing in memory, and goes through the library's index for every key.
     pub fn paged(table: &Table) -> TableReader {
         let bounds = [table.metadata.key_range.min(), table.metadata.key_range.max()].map(|key| prefix(key));
-        TableReader { table: table.clone(), is_resident: false, bounds, filter: None, blocks: None, file: None }
+        TableReader { table: table.clone(), is_resident: false, bounds, filter: None, blocks: None }
     }
 
     /// A reader that keeps the table's filter, and where its blocks end, in memory.
     pub fn resident(table: &Table) -> TableReader {
-        let file = File::open(&*table.path).ok().map(Arc::new);
-        let (filter, blocks) = (file.as_ref().and_then(|it| read_filter(table, it)), Blocks::read(table).map(Arc::new));
-        file.iter().for_each(|file| becalm_net::os::never_read_ahead(file));
-        TableReader { is_resident: true, filter, blocks, file, ..TableReader::paged(table) }
+        let (filter, blocks) = (read_filter(table), Blocks::read(table).map(Arc::new));
+        TableReader { is_resident: true, filter, blocks, ..TableReader::paged(table) }
     }
 
     /// The memory that a resident reader of the table takes.
@@ -121,7 +116,7 @@ impl TableReader {
         self.blocks.as_ref()?.places_for(key)
     }
 
-    /// Reads a key, whatever the filter says. `file` gives the table's file, if that is open.
+    /// Reads a key, whatever the filter says. `file` gives the table's file, if the library has it open.
     pub fn get(&self, key: &[u8], file: impl FnOnce() -> Option<Arc<File>>) -> lsm_tree::Result<Option<InternalValue>> {
         let Some((places, file)) = self.places_for(key).zip(file()) else {
             // The library's point read would load the whole of a filter that it has not pinned.
@@ -199,8 +194,9 @@ impl Blocks {
     }
 }
 
-fn read_filter(table: &Table, file: &File) -> Option<Slice> {
-    Block::from_file(file, table.regions.filter?, CompressionType::None).ok().map(|block| block.data)
+fn read_filter(table: &Table) -> Option<Slice> {
+    let file = File::open(&*table.path).ok()?;
+    Block::from_file(&file, table.regions.filter?, CompressionType::None).ok().map(|block| block.data)
 }
 
 /// Reads the partitions of a table's index from its file.

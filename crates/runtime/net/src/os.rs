@@ -217,17 +217,6 @@ pub fn read_if_cached(_: &File, _: u64, _: &mut [u8]) -> bool {
     false
 }
 
-/// Tells the system to read no more through this descriptor than is asked for. It is only a hint.
-pub fn never_read_ahead(file: &File) {
-    // SAFETY: the file is open, and the call takes no pointers.
-    #[cfg(target_os = "linux")]
-    unsafe {
-        libc::posix_fadvise(std::os::fd::AsRawFd::as_raw_fd(file), 0, 0, libc::POSIX_FADV_RANDOM)
-    };
-    #[cfg(not(target_os = "linux"))]
-    let _ = file;
-}
-
 /// Drops a file's clean pages from the page cache, so that it is next read from the disk.
 pub fn evict(file: &File) {
     // SAFETY: the file is open, and the call takes no pointers.

@@ -162,9 +162,7 @@ impl Kernel {
             }
             libc::SYS_ftruncate => self.volume.change(Change::Resize { file: open.unwrap(), size: b as usize }),
             libc::SYS_fsync | libc::SYS_fdatasync => self.volume.sync(open.unwrap(), device),
-            FADVISE if d as i32 == libc::POSIX_FADV_DONTNEED => {
-                self.volume.evict(open.unwrap()).into_iter().for_each(|it| fs::write(&path, it).unwrap())
-            }
+            FADVISE => self.volume.evict(open.unwrap()).into_iter().for_each(|it| fs::write(&path, it).unwrap()),
             // SAFETY: the call has just filled in this structure, and so for the next.
             libc::SYS_statfs | libc::SYS_fstatfs => unsafe {
                 let system = &mut *(b as *mut libc::statfs);

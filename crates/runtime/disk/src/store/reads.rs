@@ -94,9 +94,9 @@ impl Tree {
         Some(())
     }
 
-    /// A table's file, if that is open.
+    /// A table's file, if the library has it open.
     fn file_of(&self, reader: &TableReader) -> Option<Arc<File>> {
-        reader.file.clone().or_else(|| self.files.access_for_table(&(self.tree.id(), reader.table.id()).into()))
+        self.files.access_for_table(&(self.tree.id(), reader.table.id()).into())
     }
 
     pub fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {
