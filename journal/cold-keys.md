@@ -11,6 +11,7 @@ Until the store was found slow, and past 4 MiB of waiting messages, the node's l
 2. A message that needs a cold key is kept with its header, and handled again once that key has been fetched. To the protocols that is a delay on the network.
 3. Messages share the fetch of a key, and the thread returns the value. They may take 4 MiB, and then more are dropped. Once a key has waited for 200 ms, the newest goes first.
 4. The caller is told `Fetching`. A read or a check then asks the other replicas at once. When only disks keep a majority from answering, the caller gives back its credits, and resends after 400 ms.
+5. A peer's message that will scan buckets, for a repair or a pull, waits in the same way if the first or the last page of any scan is cold. A thread makes the scan first.
 
 This replaces the timing of every read, `Store::is_slow`, and the loop's own reads when many messages wait.
 

@@ -21,7 +21,7 @@ The limits are reasoned. A wait for memory is taken as 100 ns, and ten can overl
 2. **A block is found by interpolation within its key's space.** Every checkpoint has a few keys at each end of the order, so in the first level interpolation had always failed.
 3. **A store of over 64 MiB merges its first level at 16 tables,** and not 8.
 4. **A checkpoint leaves out the parts of the digests that have not changed.** Keys are hashed, so a few hundred writes change all 64 parts. It spares 2 MiB a checkpoint only where lattices are idle.
-5. **The log's write and the anchor's go to the device together,** by `io_submit`, unless the log must grow. A power cut could already keep either without the other.
+5. **Filters are asked a bit at a time for all keys and runs,** so that the waits overlap. After the third change they were the largest item of the loop.
 
 The three replicas of a shard ran one build each, in one run of 40 s on a shared host: 100,000/s of `cold` views, adds and removals, with 2 million carts and 256 MiB a node.
 The first change is in all three, and was not measured alone.
@@ -35,6 +35,7 @@ The first change is in all three, and was not measured alone.
 So compaction is about halved, and the second change pays for the filters of the added runs. The last two rows differ by where the run cut their compactions, and not by the digests.
 Some of that run's seconds had a p99 over 100 ms. The host was at a load of 90, so it cannot say whether compaction caused any.
 
+## The log
 A small C program took turns at each way of making a commit of 8 KiB, 600 times, on the same busy host. These are medians.
 
 | | CPU, µs | Latency, µs |
@@ -44,7 +45,11 @@ A small C program took turns at each way of making a commit of 8 KiB, 600 times,
 | That, with both writes in one `io_submit` | 112 | 583 |
 | One write and a flush, with no anchor | 90 | 546 |
 
-So the fifth change saves about 28 µs of a commit's 158, and a fifth of its latency. The rest of the gap to the floor is the number of logs: two tiers have six, and the floor three.
+So sending the log's write and the anchor's together saves about 28 µs of a commit's 158, which is 0.6 to 0.8 µs a request, and a fifth of its latency. It was built, and the crash tests passed with it.
+**It was then reverted.** A process that has made such a call takes 70 to 100 ms longer to die, in six trials of six, and its sockets stay open meanwhile. That would delay every failover after a crash.
+The commit is "Send the log's write and the anchor's to the device together". It would suit a tier with no groups, whose callers do not wait to learn of a death.
+
+The rest of the gap to the floor is the number of logs: two tiers have six, and the floor three.
 
 ## Not done
 No new disk format was tried. What it could gain is in the last column of the rooflines: tiers, and tables that we write ourselves.

@@ -1,13 +1,11 @@
-# Tests changed with cold keys, the cache and the log
+# Tests changed with cold keys and the cache
 
 | Test | What changed, and why | Why it is as strict |
 | --- | --- | --- |
 | `time_limits::a_cached_key_is_served_while_…` | It is no longer expected to fail | The same workload and assertion |
 | The stores of the scripted tests and of the simulator | `is_slow` is gone, so they answer probes. A slow scripted store has every key cold. The simulator's is slow at the same times, and then three keys in four are cold. Both return the value that was stored when the fetch began | They hold back the same kinds of message, and more. The value may now be outdated, which the node must notice |
 | `fetch::a_store_is_slow_only_while_…`, `a_few_slow_reads_in_a_row_…` | Deleted with the detector that they tested | Two tests of the queue and of the count of misses take their place |
-| `crashes::trouble::a_packet_comes_back_…` | Threads now return values and not packets. It is `a_fetch_gives_each_value_that_is_not_long` | It checks three keys' values |
+| `crashes::trouble::a_packet_comes_back_…` | Threads now return values and not packets. It is `a_fetch_gives_each_value_that_is_not_long` | It checks three keys' values, and a range |
 | `storage::tests`, the random ones | They also evict, so their seeds draw other steps | The same checks against the same plain map |
 | `table_reader::interpolation_finds_what_…` | It builds its blocks by their constructor | The same counts |
 | `examples::quillmart` in the simulator | Two more paths must be taken | Nothing was removed |
-| `crashes/kernel.rs` | It traps `io_submit`, and takes one write of it at a time | Each write is still a step that can fail or be cut off alone, but for half of one being stored on a full disk, which an overwrite cannot meet |
-| `faults/disk.c`, `bench/troubled_disk.c` | They also catch `io_submit` | A full or slow disk strikes every write of the log, as before |

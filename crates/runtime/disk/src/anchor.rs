@@ -13,12 +13,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use becalm_cluster::ANCHOR_BYTES;
-use becalm_net::os::aio::Write;
 use becalm_node::{Anchor, Continuity, Incarnation, Position};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::adoption;
-use super::blocks::{BlockFile, write_both, write_one};
+use super::blocks::BlockFile;
 use super::files::{make_private, sync_parents, unless_missing};
 use super::log::Log;
 use super::memory_anchor::{MemoryAnchor, Progress, forget_originals, path_of_word};
@@ -171,19 +170,9 @@ impl AnchorFile {
     }
 
     fn commit_to_one_copy(&mut self, log: &mut Log, anchor: Anchor) -> io::Result<()> {
-        // The patch is empty if an earlier attempt wrote the log, and then there is no copy to carry.
-        let is_one_sync = self.file.is_synced_by(log.file());
-        let can_carry = |bytes: &[u8]| is_one_sync && (1..=COPY_BYTES - HEADER).contains(&bytes.len());
-        // A power cut may keep either write without the other, so they need no order. One that makes a file grow goes first,
-        // since it may find the disk full.
-        if let Some((segment, offset, bytes)) = log.next_overwrite().filter(|it| self.writes > 0 && can_carry(it.2)) {
-            let copy = self.prepare(anchor, segment, offset, bytes);
-            log.write_by(|records| write_both([copy, records]))?;
-            self.writes += 1;
-            return log.file().sync();
-        }
         let patch = log.write()?;
-        if can_carry(&patch.bytes) {
+        // The patch is empty if an earlier attempt wrote the log, and then there is no copy to carry.
+        if self.file.is_synced_by(log.file()) && (1..=COPY_BYTES - HEADER).contains(&patch.bytes.len()) {
             self.write(anchor, &patch)?;
             log.file().sync()
         } else {
@@ -202,15 +191,6 @@ impl AnchorFile {
         if self.writes == 0 {
             self.fill(&[])?;
         }
-        write_one(self.prepare(anchor, *segment, *offset, bytes))?;
-        // The write is counted only once it has succeeded. Otherwise a retry would overwrite the copy that is still
-        // good.
-        self.writes += 1;
-        Ok(())
-    }
-
-    /// The write of the next copy, which carries this write of the log.
-    fn prepare(&mut self, anchor: Anchor, segment: Segment, offset: u64, bytes: &[u8]) -> Write<'_> {
         let writes = self.writes + 1;
         let numbers = [
             writes,
@@ -219,14 +199,18 @@ impl AnchorFile {
             segment.first.0,
             segment.salt,
             segment.previous,
-            offset,
+            *offset,
             bytes.len() as u64,
         ];
         let numbers = numbers.map(u64::to_le_bytes);
         let checksum = checksum(self.owner, numbers.as_flattened(), bytes);
         let start = writes % 2 * COPY_BYTES as u64;
         let end = if writes <= self.clears_until { start + COPY_BYTES as u64 } else { 0 };
-        self.file.prepare(start, &[&checksum, numbers.as_flattened(), bytes], end)
+        self.file.write(start, &[&checksum, numbers.as_flattened(), bytes], end)?;
+        // The write is counted only once it has succeeded. Otherwise a retry would overwrite the copy that is still
+        // good.
+        self.writes = writes;
+        Ok(())
     }
 }
 

@@ -13,10 +13,9 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use becalm_net::os::aio::Write;
 use becalm_node::Position;
 
-use super::blocks::{BLOCK, BlockFile, write_one};
+use super::blocks::{BLOCK, BlockFile};
 use super::chain::{Chain, Mark};
 use super::errors::{damage, failed_sync};
 use super::files::sync;
@@ -157,25 +156,14 @@ impl Log {
         Ok(())
     }
 
-    /// The segment, the offset and the bytes of the next write, if that only overwrites blocks which the file has.
-    pub fn next_overwrite(&self) -> Option<(Segment, u64, &[u8])> {
-        let fits = self.offset + self.unwritten.len() as u64 <= self.size;
-        fits.then(|| (self.segments[self.segments.len() - 1], self.offset, &self.unwritten[..]))
-    }
-
     pub fn write(&mut self) -> io::Result<Patch> {
-        self.write_by(write_one)
-    }
-
-    /// Has `write` make the write of what has been appended.
-    pub fn write_by(&mut self, write: impl FnOnce(Write) -> io::Result<()>) -> io::Result<Patch> {
         let offset = self.offset;
         let mut end = offset + self.unwritten.len() as u64;
         if end > self.size {
             end = (end + end.clamp(LEAST_FILL, MOST_FILL)).min(self.segment_bytes).max(end).next_multiple_of(BLOCK);
         }
         // The earlier records in the block are written again unchanged, which not even a torn write can harm.
-        write(self.file.prepare(offset - offset % BLOCK, &[&self.block, &self.unwritten], end))?;
+        self.file.write(offset - offset % BLOCK, &[&self.block, &self.unwritten], end)?;
         let bytes = std::mem::take(&mut self.unwritten);
         (self.offset, self.size) = (offset + bytes.len() as u64, self.size.max(end));
         let kept = (self.offset % BLOCK) as usize;
