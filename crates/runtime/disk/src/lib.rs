@@ -445,6 +445,10 @@ impl Store for Reader {
         self.0.metrics.store_hits.fetch_add(hits, Relaxed);
     }
 
+    fn is_cold(&self, from: &[u8], to: &[u8]) -> bool {
+        self.0.tree.is_cold(from, to)
+    }
+
     fn index_bytes(&self) -> usize {
         self.0.tree.index_bytes()
     }

@@ -116,6 +116,14 @@ impl TableReader {
         self.blocks.as_ref()?.places_for(key)
     }
 
+    /// The bytes of the blocks that may have keys of this range, unless only the library's index can tell. There are some.
+    pub fn bytes_between(&self, from: &[u8], to: &[u8]) -> Option<std::ops::Range<u64>> {
+        let Blocks { ends, offsets, .. } = self.blocks.as_deref()?;
+        let last = ends.len().checked_sub(1)?;
+        let [first, last] = [from, to].map(|key| ends[..last].partition_point(|&end| end < prefix(key)));
+        Some(offsets[first]..offsets[last.max(first) + 1])
+    }
+
     /// Reads a key, whatever the filter says. `file` gives the table's file, if the library has it open.
     pub fn get(&self, key: &[u8], file: impl FnOnce() -> Option<Arc<File>>) -> lsm_tree::Result<Option<InternalValue>> {
         let Some((places, file)) = self.places_for(key).zip(file()) else {
@@ -275,6 +283,7 @@ mod tests {
         };
         assert!(cold(&keys, &values) < keys.len());
         (0..100).for_each(|_| tree.misses.add());
+        assert!(tree.is_cold(&[1], &[2]) && !tree.is_cold(&[255; 9], &[255; 10]));
         assert_eq!(cold(&keys[..1], &values), 1, "no page is tried while the disk has many reads");
         assert!(cold(&keys[3000..], &values[3000..]) < 100, "the filters tell that a key is new");
     }

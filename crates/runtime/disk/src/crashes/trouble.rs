@@ -205,10 +205,12 @@ fn a_fetch_gives_each_value_that_is_not_long() {
     disk.shared.tree.put(becalm_node::Position(1), stored.into_iter(), u64::MAX).unwrap();
     let keys = ["absent", "long", "short"].map(|key| key.as_bytes().into());
     disk.fetcher.fetch(keys.to_vec()).unwrap();
+    let [name, from, to] = ["range", "a", "z"].map(|it| becalm_node::Bytes::from(it.as_bytes()));
+    disk.fetcher.warm(name.clone(), from..to).unwrap();
     let reports = std::iter::from_fn(|| reports.recv_timeout(TIMEOUT).ok());
     let fetched = reports.filter_map(|it| if let Report::Fetched(key, value) = it { Some((key, value)) } else { None });
-    let expected = keys.into_iter().zip([Some(vec![]), None, Some(vec![2])]);
-    assert_eq!(std::collections::BTreeMap::from_iter(fetched.take(3)), expected.collect());
+    let expected = keys.into_iter().zip([Some(vec![]), None, Some(vec![2])]).chain([(name, None)]);
+    assert_eq!(std::collections::BTreeMap::from_iter(fetched.take(4)), expected.collect());
 }
 
 #[test]

@@ -247,6 +247,7 @@ impl Replica {
                 Some(Effect::Fetch(keys)) => {
                     keys.iter().for_each(|key| self.node.handle(now, Input::Fetched { key, value: None }))
                 }
+                Some(Effect::Warm { name, .. }) => self.node.handle(now, Input::Fetched { key: &name, value: None }),
                 Some(_) => {}
                 None if self.synced == self.appended && !is_writing => return,
                 None => {

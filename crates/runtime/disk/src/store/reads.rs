@@ -14,6 +14,7 @@ use lsm_tree::{AbstractTree, InternalValue, Slice, Table};
 use super::Tree;
 use crate::data_block::{self, Entry};
 use crate::errors::of_reading;
+use crate::fetch::SHORT_SCAN;
 use crate::long_keys;
 use crate::table_reader::TableReader;
 
@@ -79,12 +80,8 @@ impl Tree {
             for place in places {
                 let length = place.size() as usize;
                 buffer.resize(buffer.len().max(length), 0);
-                if !reads_ahead && !self.misses.allow_another() {
-                    return None;
-                } else if !os::read_if_cached(&file, place.offset().0, &mut buffer[..length]) {
-                    (!reads_ahead).then(|| self.misses.add());
-                    return None;
-                } else if let Entry::Present(value) = data_block::find(&buffer[..length], key)? {
+                self.try_read(&file, place.offset().0, &mut buffer[..length], reads_ahead)?;
+                if let Entry::Present(value) = data_block::find(&buffer[..length], key)? {
                     found(long_keys::unfold(key, value).1);
                     return Some(());
                 }
@@ -92,6 +89,28 @@ impl Tree {
         }
         found(&[]);
         Some(())
+    }
+
+    /// Whether the system lacks the first or the last page that a short scan of this range would read in any table.
+    pub fn is_cold(&self, from: &[u8], to: &[u8]) -> bool {
+        let runs = self.runs.read().expect("no holder panics");
+        let is_cached = |reader: &TableReader| {
+            let (bytes, file) = (reader.bytes_between(from, to)?, self.file_of(reader)?);
+            let ends = [bytes.start, bytes.end.min(bytes.start + SHORT_SCAN as u64) - 1];
+            ends.into_iter().try_for_each(|offset| self.try_read(&file, offset, &mut [0], false))
+        };
+        let readers = runs.iter().filter_map(|run| reaching(run, from).first().filter(|it| !it.begins_after(to)));
+        readers.map(is_cached).any(|it| it.is_none())
+    }
+
+    /// Fills `buffer`, unless that would wait for the disk or add to a long queue there.
+    fn try_read(&self, file: &File, offset: u64, buffer: &mut [u8], reads_ahead: bool) -> Option<()> {
+        (reads_ahead || self.misses.allow_another()).then_some(())?;
+        let is_cached = os::read_if_cached(file, offset, buffer);
+        if !is_cached && !reads_ahead {
+            self.misses.add();
+        }
+        is_cached.then_some(())
     }
 
     /// A table's file, if the library has it open.

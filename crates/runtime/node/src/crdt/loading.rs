@@ -1,9 +1,12 @@
 //! Brings into the cache all that a group of requests will read, so that none of them waits for the disk.
 
 use super::Replica;
+use super::anti_entropy::repair::scans_for;
+use crate::env::Env;
 use crate::prefetch::Group;
 use crate::storage::key::{Key, hash_of};
 use crate::storage::{ColdKeys, Disk};
+use crate::wire::{PeerMessage, Scope};
 
 impl Replica {
     /// Prefetches these stored keys, and caches those that need no wait for the disk. The same goes for their verdicts, and
@@ -29,5 +32,20 @@ impl Replica {
         disk.cache.load(&lacking, &mut cold);
         cold.sort_by_key(|(at, _)| *at);
         cold
+    }
+
+    /// The cold ranges that a peer's message would have this replica scan. They are fetched as keys are.
+    pub fn cold_ranges(&self, env: &Env, disk: &Disk, message: &PeerMessage) -> Vec<Key> {
+        let scans = match message {
+            PeerMessage::Compare { buckets, .. } => scans_for(env, disk, buckets),
+            PeerMessage::Compared { number, fingerprints } if let Some(buckets) = self.repair.compared_by(*number) => {
+                scans_for(env, disk, &buckets[..fingerprints.len().min(buckets.len())])
+            }
+            PeerMessage::Pull { first, digests, scope: Scope::All | Scope::Rest, .. } => {
+                self.scans_for_pull(env, *first, digests)
+            }
+            _ => Vec::new(),
+        };
+        scans.into_iter().filter_map(|buckets| disk.cache.cold_range(buckets)).collect()
     }
 }

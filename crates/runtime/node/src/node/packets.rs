@@ -66,7 +66,7 @@ impl Node {
 
     /// Handles each of these messages, or defers it if it needs a cold key.
     fn handle_group(&mut self, node: NodeId, header: &Header, messages: &mut Group<Message>) {
-        let cold = self.storage_node.as_mut().map(|it| it.load_for(messages)).unwrap_or_default();
+        let cold = self.storage_node.as_mut().map(|it| it.load_for(&self.env, messages)).unwrap_or_default();
         let mut cold = cold.chunk_by(|a, b| a.0 == b.0).peekable();
         self.prefetch_for(messages);
         for (at, message) in messages.drain(..).enumerate() {

@@ -5,10 +5,10 @@
 
 use smallvec::SmallVec;
 
-use super::key::Key;
+use super::key::{Hashes, Key, Space, bound};
 use crate::env::HashMap;
 use crate::sim_hooks::covered;
-use crate::{Bytes, NodeId};
+use crate::{Bytes, Effect, NodeId};
 
 /// While the fetches and their messages take this many bytes, no more are added.
 const MAX_BYTES: usize = 4 << 20;
@@ -17,6 +17,8 @@ const OVERHEAD: usize = 96;
 /// A message that has come back this often gets its keys for itself. One key may lead to another, or have been evicted
 /// meanwhile, but by then the system has their pages.
 const MOST_ROUNDS: u8 = 3;
+/// The name under which a range is fetched is this byte, with which no key begins, and the range's two bounds.
+const RANGE: u8 = 0xfe;
 
 /// Cold keys, each with the index of the row or message that needs it.
 pub type ColdKeys = Vec<(usize, Key)>;
@@ -46,6 +48,21 @@ pub struct Deferred {
     pub round: u8,
     /// How many fetches it still waits for.
     awaited: usize,
+}
+
+/// What stands for a range of the lattices among [`ColdKeys`].
+pub fn name_of_range(hashes: Hashes) -> Key {
+    [RANGE].into_iter().chain([hashes.start, hashes.end].into_iter().flat_map(|it| bound(Space::Lattice, it))).collect()
+}
+
+/// The effects that ask the host for these keys and ranges.
+pub fn effects_for(mut keys: Vec<Bytes>) -> impl Iterator<Item = Effect> {
+    let ranges = Vec::from_iter(keys.extract_if(.., |key| key[0] == RANGE));
+    let warm = |name: Bytes| {
+        let (from, to) = name[1..].split_at(name.len() / 2);
+        Effect::Warm { range: from.into()..to.into(), name }
+    };
+    ranges.into_iter().map(warm).chain((!keys.is_empty()).then_some(Effect::Fetch(keys)))
 }
 
 impl Fetches {

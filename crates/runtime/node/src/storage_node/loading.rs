@@ -13,7 +13,7 @@ use crate::wire::{
 impl StorageNode {
     /// Brings what these messages will need into the cache, and into the CPU's. Returns the cold keys, in the order of the
     /// indexes of the messages that need them.
-    pub fn load_for(&mut self, messages: &[Message]) -> ColdKeys {
+    pub fn load_for(&mut self, env: &Env, messages: &[Message]) -> ColdKeys {
         if self.recut.is_retired() || !self.lifecycle.is_trusted() {
             return ColdKeys::new();
         }
@@ -24,6 +24,12 @@ impl StorageNode {
         }
         let mut cold = self.replica.load(&mut self.disk, &keys, |key| needs_room(&messages[owners[key]]));
         cold.iter_mut().for_each(|(at, _)| *at = owners[*at]);
+        for (at, message) in messages.iter().enumerate() {
+            if let Message::Peer(message) = message {
+                cold.extend(self.replica.cold_ranges(env, &self.disk, message).into_iter().map(|range| (at, range)));
+            }
+        }
+        cold.sort_by_key(|(at, _)| *at);
         cold
     }
 

@@ -8,7 +8,8 @@ use crate::env::Env;
 use crate::prefetch::in_groups;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{
-    CorrelationId, Forwarded, FromReplica, GroupMessage, Header, KeyRef, Message, PeerMessage, Pulled, Row, Scope, ToLeader, ToReplica,
+    CorrelationId, Forwarded, FromReplica, GroupMessage, Header, KeyRef, Message, PeerMessage, Pulled, Row, Scope,
+    ToLeader, ToReplica,
 };
 use crate::{GroupId, Incarnation, NodeId};
 

@@ -79,6 +79,7 @@ pub struct Cluster {
     pub fetches_hang: bool,
     /// Each fetch that has hung, with its node, its key and the value that it has read.
     pub hung_fetches: Vec<(NodeId, Vec<u8>, Vec<u8>)>,
+    pub hung_ranges: Vec<(NodeId, Vec<u8>)>,
     /// Every packet ever delivered.
     pub history: Vec<(NodeId, NodeId, Vec<u8>)>,
     /// The idempotency key of each call, and how the bodies of those that get no answer begin.
@@ -562,6 +563,8 @@ impl Cluster {
                         }
                     }
                 }
+                Effect::Warm { name, .. } if self.fetches_hang => self.hung_ranges.push((node, name.0)),
+                Effect::Warm { name, .. } => self.input(node, Input::Fetched { key: &name, value: None }),
                 Effect::Notice(text) => self.notices.push((node, text)),
                 Effect::Warning(text) => self.notices.push((node, format!("warning: {text}"))),
                 Effect::Trace(_) => {}

@@ -21,6 +21,9 @@ fn end_hung_fetches(cluster: &mut Cluster) {
     for (node, key, value) in std::mem::take(&mut cluster.hung_fetches) {
         cluster.input_once(node, Input::Fetched { key: &key, value: Some(&value) });
     }
+    for (node, name) in std::mem::take(&mut cluster.hung_ranges) {
+        cluster.input_once(node, Input::Fetched { key: &name, value: None });
+    }
     cluster.wait(10 * MILLISECOND);
 }
 
@@ -97,4 +100,27 @@ fn what_waits_for_the_disk_is_bounded_and_what_was_dropped_is_sent_again() {
     end_hung_fetches(&mut cluster);
     cluster.wait(SECOND / 2);
     assert!(reads.into_iter().all(|id| cluster.answer_so_far(id).as_deref() == Some("open ")));
+}
+
+#[test]
+fn neither_a_repair_nor_a_new_disk_has_a_replica_scan_cold_buckets_until_they_are_fetched() {
+    for is_blank in [false, true] {
+        let mut cluster = Cluster::new();
+        chill(&mut cluster, SETS);
+        cluster.kill(SETS[2]);
+        (0..10).for_each(|n| assert_eq!(cluster.ask(&format!("add k{n} a")), "Done"));
+        cluster.fetches_hang = true;
+        let scanned = |cluster: &Cluster| SETS[..2].iter().map(|&it| cluster.figure(it, "repair_bytes")).sum::<u64>();
+        let before = scanned(&cluster);
+        cluster.restart_with(
+            SETS[2],
+            Data { slow: false, ..if is_blank { Data::default() } else { cluster.data(SETS[2]) } },
+        );
+        cluster.wait(5 * SECOND);
+        assert!(scanned(&cluster) == before && !cluster.hung_ranges.is_empty());
+        assert_eq!(cluster.ask("read k0"), "open a");
+        end_hung_fetches(&mut cluster);
+        cluster.quiesce();
+        assert_eq!(cluster.status(SETS[2]).digest, cluster.status(SETS[0]).digest);
+    }
 }

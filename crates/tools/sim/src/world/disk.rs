@@ -187,6 +187,10 @@ impl Store for Shared {
         }
     }
 
+    fn is_cold(&self, _: &[u8], _: &[u8]) -> bool {
+        self.0.borrow().len() % 4 == 1
+    }
+
     /// The node may not count on this, so it gives nothing.
     fn scan_since(&self, _: Position, _: &[u8], _: &[u8], _: &mut dyn FnMut(&[u8], &[u8]) -> bool) {}
 

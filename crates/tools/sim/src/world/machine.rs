@@ -80,7 +80,7 @@ pub enum Local {
     Synced(Position),
     CheckpointWritten,
     Checkpointed,
-    Fetched(Vec<u8>, Vec<u8>),
+    Fetched(Vec<u8>, Option<Vec<u8>>),
     DiskFailed,
     Disconnected(NodeId),
     Called(CallId, Option<becalm_node::CallResponse>),
@@ -349,7 +349,7 @@ impl World<'_> {
             Local::Checkpointed => self.handle(id, Input::Checkpointed),
             Local::Fetched(key, value) => {
                 self.counts.add("world: cold keys fetched", 1);
-                self.handle(id, Input::Fetched { key: &key, value: Some(&value) });
+                self.handle(id, Input::Fetched { key: &key, value: value.as_deref() });
             }
             Local::Disconnected(peer) => self.handle(id, Input::Disconnected { peer }),
             Local::DiskFailed => self.handle(id, Input::DiskFailed),
@@ -401,10 +401,13 @@ impl World<'_> {
                 machine.disk.begin_checkpoint(checkpoint);
                 self.later(id, disk_is_free + random.span(latency, 30 * latency), Local::CheckpointWritten);
             }
+            Effect::Warm { name, .. } => {
+                self.later(id, self.now + random.span(latency, 4 * latency), Local::Fetched(name.0, None));
+            }
             Effect::Fetch(keys) => {
                 for key in keys {
                     let value = self.machines[id as usize].disk.stored(&key);
-                    self.later(id, self.now + random.span(latency, 4 * latency), Local::Fetched(key.0, value));
+                    self.later(id, self.now + random.span(latency, 4 * latency), Local::Fetched(key.0, Some(value)));
                 }
             }
             Effect::Call { id, idempotency_key, call, headers } => {

@@ -6,6 +6,8 @@
 //! Data for which another incarnation has stood in is first [vetted](crate::crdt::anti_entropy::vetting), with the same messages.
 //! Where a state has a limit, the replica ends by [handing](crate::crdt::anti_entropy::handing) each peer what that lacks.
 
+use std::ops::Range;
+
 use crate::crdt::anti_entropy::repair::BULK_PAUSE;
 use crate::crdt::anti_entropy::vetting::Evidence;
 use crate::crdt::{Replica, Source};
@@ -18,6 +20,8 @@ use crate::{MILLISECOND, Micros, Time};
 
 /// The digests in one request.
 const WINDOW: u32 = 2048;
+/// What each scan of a pull counts for, in bytes.
+const SEEK: usize = 1024;
 const RESEND: Micros = 300 * MILLISECOND;
 
 #[derive(Default)]
@@ -171,20 +175,17 @@ impl Replica {
             return Pulled { end: first, ..Pulled::default() };
         };
         let mine = if lifecycle.identity.is_unvetted { &vec![0; mine.len()] } else { mine };
-        let agreed = |at: usize| mine[at] == theirs[at];
         let (mut entries, mut budget, mut at) = (Entries::new(), env.config.tuning.chunk_bytes, 0);
         // A search among the recent entries seldom has any table to look in.
-        let (since, seek) = if let Scope::Recent(since) = scope { (Some(since), 128) } else { (None, 1024) };
+        let (since, seek) = if let Scope::Recent(since) = scope { (Some(since), SEEK / 8) } else { (None, SEEK) };
         let mut is_partial = false;
         while at < mine.len() && budget > 0 {
-            if agreed(at) || mine[at] == 0 {
-                at += 1;
-                continue;
-            }
-            // Empty buckets cost nothing to include, and one long scan is cheaper than many short ones.
-            let run = (at..mine.len()).take_while(|&at| !agreed(at) || mine[at] == 0).count();
-            let start = first + at as u32;
-            let (found, end) = disk.cache.scan_buckets_since(since, start..start + run as u32, budget);
+            let Some(run) = next_run(mine, theirs, at) else {
+                at = mine.len();
+                break;
+            };
+            let (found, end) =
+                disk.cache.scan_buckets_since(since, first + run.start as u32..first + run.end as u32, budget);
             is_partial = since.is_some();
             let size: usize = found.iter().map(|(key, value)| key.len() + value.len()).sum();
             env.counts.repair_bytes += size as u64;
@@ -192,7 +193,7 @@ impl Replica {
             entries.extend(found);
             at = (end - first) as usize;
         }
-        let empty = (0..at).filter(|&at| mine[at] == 0 && !agreed(at)).map(|at| first + at as u32).collect();
+        let empty = (0..at).filter(|&at| mine[at] == 0 && theirs[at] != 0).map(|at| first + at as u32).collect();
         let stand_ins = if lifecycle.identity.is_unvetted { Default::default() } else { lifecycle.identity.stand_ins };
         let ages = self.ages_of(disk, &entries);
         Pulled {
@@ -205,6 +206,21 @@ impl Replica {
             stand_ins,
         }
     }
+
+    /// The ranges of buckets that a pull of whole buckets may scan.
+    pub(in crate::crdt) fn scans_for_pull(&self, env: &Env, first: u32, theirs: &[u64]) -> Vec<Range<u32>> {
+        let mine = self.digests.get(first as usize..first as usize + theirs.len()).unwrap_or_default();
+        let runs = std::iter::successors(next_run(mine, theirs, 0), |run| next_run(mine, theirs, run.end));
+        let runs = runs.take(env.config.tuning.chunk_bytes.div_ceil(SEEK));
+        runs.map(|run| first + run.start as u32..first + run.end as u32).collect()
+    }
+}
+
+/// The first run of digests from this one on whose buckets a pull must read.
+fn next_run(mine: &[u64], theirs: &[u64], from: usize) -> Option<Range<usize>> {
+    let start = (from..mine.len()).find(|&at| mine[at] != theirs[at] && mine[at] != 0)?;
+    // Empty buckets cost nothing to include, and one long scan is cheaper than many short ones.
+    Some(start..(start..mine.len()).find(|&at| mine[at] == theirs[at] && mine[at] != 0).unwrap_or(mine.len()))
 }
 
 /// The pulls of a replica that is unconfirmed. It has lost no incarnation, so it has nothing to vet or to hand over.

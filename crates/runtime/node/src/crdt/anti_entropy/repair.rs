@@ -10,6 +10,7 @@
 //! pay for the last time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -130,6 +131,14 @@ impl Repair {
                 backlog.differing.insert(bucket);
             }
         }
+    }
+
+    /// The buckets whose fingerprints the exchange with this number has asked for, if it still awaits them.
+    pub(in crate::crdt) fn compared_by(&self, number: u64) -> Option<&[u32]> {
+        self.peers.iter().flatten().find_map(|backlog| match &backlog.push {
+            Some(Push::Comparing(asked, buckets)) if *asked == number => Some(&buckets[..]),
+            _ => None,
+        })
     }
 
     pub fn handle_receipt(&mut self, env: &Env, replica_index: usize, number: u64) {
@@ -321,7 +330,7 @@ impl PeerBacklog {
 /// The stored values of each of the first buckets: of one at least, and of as many as the read budget allows.
 pub(in crate::crdt) fn stored_values(env: &Env, disk: &Disk, buckets: &[u32]) -> Vec<Entries> {
     let (mut found, mut budget) = (Vec::new(), env.config.tuning.chunk_bytes);
-    for run in buckets.chunk_by(|&a, &b| a < b && b - a <= NEAR) {
+    for run in runs_of(buckets) {
         let (entries, end) = disk.cache.scan_buckets(run[0]..run[run.len() - 1] + 1, budget);
         budget = budget.saturating_sub(SEEK + size(&entries));
         let (first, reached) = (found.len(), &run[..run.partition_point(|&bucket| bucket < end)]);
@@ -336,6 +345,18 @@ pub(in crate::crdt) fn stored_values(env: &Env, disk: &Disk, buckets: &[u32]) ->
         }
     }
     found
+}
+
+/// The buckets that are read by each scan.
+fn runs_of(buckets: &[u32]) -> impl Iterator<Item = &[u32]> {
+    buckets.chunk_by(|&a, &b| a < b && b - a <= NEAR)
+}
+
+/// The ranges of buckets that [`stored_values`] may scan.
+pub(in crate::crdt) fn scans_for(env: &Env, disk: &Disk, buckets: &[u32]) -> Vec<Range<u32>> {
+    let exist = buckets.iter().take_while(|&&bucket| bucket < disk.keys.buckets()).count();
+    let runs = runs_of(&buckets[..exist]).take(env.config.tuning.chunk_bytes.div_ceil(SEEK));
+    runs.map(|run| run[0]..run[run.len() - 1] + 1).collect()
 }
 
 fn size(entries: &Entries) -> usize {

@@ -1,12 +1,14 @@
 //! Brings keys from the store into the cache, many at a time, and without waiting for the disk.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 
 use super::{Cache, HEAVY, Item};
 use crate::fatal::FatalOnPanic;
 use crate::prefetch::{GROUP, Group};
-use crate::storage::fetches::{ColdKeys, Deferred};
-use crate::storage::key::{Key, Space};
+use crate::storage::fetches::{ColdKeys, Deferred, name_of_range};
+use crate::storage::key::{Key, Space, bound};
 use crate::storage::parts::{Head, key_of_part};
 use crate::stored::{GONE, Stamp};
 
@@ -48,6 +50,13 @@ impl Cache {
                 found.into_iter().for_each(|found| _ = self.admit(group[at], found));
             }
         }
+    }
+
+    /// What must be fetched before these buckets can be scanned without a wait for the disk, if anything.
+    pub fn cold_range(&self, buckets: Range<u32>) -> Option<Key> {
+        let hashes = self.keys.start_of(buckets.start)..self.keys.start_of(buckets.end);
+        let [from, to] = [hashes.start, hashes.end].map(|hash| bound(Space::Lattice, hash));
+        (self.fetches.may_defer() && self.store.is_cold(&from, &to)).then(|| name_of_range(hashes))
     }
 
     /// Takes the host's answer to a fetch, and returns the messages that no longer wait.

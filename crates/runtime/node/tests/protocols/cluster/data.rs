@@ -56,6 +56,10 @@ impl Store for SharedStore {
         }
     }
 
+    fn is_cold(&self, _: &[u8], _: &[u8]) -> bool {
+        self.0.borrow().slow
+    }
+
     fn index_bytes(&self) -> usize {
         self.0.borrow().index_bytes
     }
