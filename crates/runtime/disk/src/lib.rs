@@ -35,6 +35,7 @@ mod data_block;
 pub mod errors;
 mod fetch;
 mod files;
+mod filter;
 mod folder;
 #[cfg(test)]
 mod folder_tests;

@@ -10,9 +10,10 @@ use std::fs::File;
 use std::sync::Arc;
 
 use becalm_node::prefetch;
-use lsm_tree::table::filter::standard_bloom::StandardBloomFilterReader;
 use lsm_tree::table::{Block, BlockHandle, BlockOffset, DataBlock, IndexBlock};
 use lsm_tree::{CompressionType, InternalValue, SeqNo, Slice, Table};
+
+use crate::filter::Filter;
 
 /// About what the library and the store keep for any open table, such as its path and its first and last keys.
 const TABLE_BYTES: usize = 1 << 10;
@@ -26,7 +27,7 @@ pub struct TableReader {
     /// The [`prefix`] of the first key and of the last, which spare nearly every read a look at the keys themselves.
     bounds: [u64; 2],
     /// `None` if it is not resident, or could not be read. Any key may then be in the table.
-    filter: Option<Slice>,
+    pub filter: Option<Filter>,
     /// `None` in the same cases. The library then tries for itself, and reports any damage.
     blocks: Option<Arc<Blocks>>,
 }
@@ -85,25 +86,6 @@ impl TableReader {
 
     pub fn ends_before(&self, key: &[u8]) -> bool {
         self.bounds[1].cmp(&prefix(key)).then_with(|| self.table.metadata.key_range.max()[..].cmp(key)).is_lt()
-    }
-
-    /// Prefetches the filter's header and the first three bits that the library will test, which rule out seven absent keys
-    /// of eight. A new key is looked for in every run, and would wait for each of these in turn. If the library comes to
-    /// test other bits, only time is lost.
-    pub fn prefetch_filter(&self, hash: u64) {
-        const HEADER: usize = 22;
-        let Some(filter) = self.filter.as_deref().filter(|filter| filter.len() > HEADER) else { return };
-        let (bits, stride) = (&filter[HEADER..], (hash >> 32).wrapping_mul(0x517c_c1b7_2722_0a95));
-        prefetch(&filter[0]);
-        for probe in (0..3).map(|step| hash.wrapping_add(stride.wrapping_mul(step))) {
-            prefetch(&bits[(probe / 8 % bits.len() as u64) as usize]);
-        }
-    }
-
-    /// Whether the filter lets a key with this hash through. One that does not parse lets all through.
-    pub fn may_have(&self, hash: u64) -> bool {
-        let filter = self.filter.as_deref().and_then(|filter| StandardBloomFilterReader::new(filter).ok());
-        filter.is_none_or(|filter| filter.contains_hash(hash))
     }
 
     /// Prefetches what [`TableReader::places_for`] will need.
@@ -202,9 +184,11 @@ impl Blocks {
     }
 }
 
-fn read_filter(table: &Table) -> Option<Slice> {
+fn read_filter(table: &Table) -> Option<Filter> {
     let file = File::open(&*table.path).ok()?;
-    Block::from_file(&file, table.regions.filter?, CompressionType::None).ok().map(|block| block.data)
+    Block::from_file(&file, table.regions.filter?, CompressionType::None)
+        .ok()
+        .and_then(|block| Filter::parse(&block.data))
 }
 
 /// Reads the partitions of a table's index from its file.

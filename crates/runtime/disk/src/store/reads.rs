@@ -8,13 +8,13 @@ use std::sync::Arc;
 use becalm_net::os;
 use becalm_node::Position;
 use lsm_tree::merge::Merger;
-use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{AbstractTree, InternalValue, Slice, Table};
 
 use super::Tree;
 use crate::data_block::{self, Entry};
 use crate::errors::of_reading;
 use crate::fetch::SHORT_SCAN;
+use crate::filter::{self, Question};
 use crate::long_keys;
 use crate::table_reader::TableReader;
 
@@ -24,10 +24,8 @@ const KEPT_BUFFER: usize = 64 << 10;
 impl Tree {
     pub fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         let key = &*long_keys::stored(key);
-        let hash = standard_bloom::Builder::get_hash(key);
         let runs = self.runs.read().expect("no holder panics").clone();
-        let readers = Vec::from_iter(covering(&runs, key).inspect(|reader| reader.prefetch_filter(hash)));
-        for reader in readers.into_iter().filter(|reader| reader.may_have(hash)) {
+        for Question { asker: (_, reader), .. } in candidates(&runs, &[key]) {
             if let Some(entry) = reader.get(key, || self.file_of(reader)).map_err(of_reading)? {
                 return Ok((!entry.is_tombstone()).then(|| long_keys::unfold(key, &entry.value).1.to_vec()));
             }
@@ -46,17 +44,11 @@ impl Tree {
     ) {
         let keys = Vec::<Cow<_>>::from_iter(keys.iter().map(|key| long_keys::stored(key)));
         let runs = self.runs.read().expect("no holder panics");
-        let mut candidates = Vec::with_capacity(keys.len() * runs.len());
+        let candidates = candidates(&runs, &keys);
+        candidates.iter().for_each(|&Question { asker: (at, reader), .. }| reader.prefetch_place(&keys[at]));
+        let mut candidates = candidates.chunk_by(|a, b| a.asker.0 == b.asker.0).peekable();
         for (at, key) in keys.iter().enumerate() {
-            let hash = standard_bloom::Builder::get_hash(key);
-            let readers = covering(&runs, key).inspect(|reader| reader.prefetch_filter(hash));
-            candidates.extend(readers.map(|reader| (at, hash, reader)));
-        }
-        candidates.retain(|&(_, hash, reader)| reader.may_have(hash));
-        candidates.iter().for_each(|&(at, _, reader)| reader.prefetch_place(&keys[at]));
-        let mut candidates = candidates.chunk_by(|a, b| a.0 == b.0).peekable();
-        for (at, key) in keys.iter().enumerate() {
-            let readers = candidates.next_if(|it| it[0].0 == at).unwrap_or_default().iter().map(|it| it.2);
+            let readers = candidates.next_if(|it| it[0].asker.0 == at).unwrap_or_default().iter().map(|it| it.asker.1);
             let is_known = self.probe_tables(key, readers, reads_ahead, buffer, |value| visit(at, Some(value)));
             if is_known.is_none() {
                 visit(at, None);
@@ -168,9 +160,19 @@ impl Tree {
     }
 }
 
-/// The tables between whose first and last keys this one lies, newest first.
-fn covering<'a>(runs: &'a [Vec<TableReader>], key: &[u8]) -> impl Iterator<Item = &'a TableReader> {
-    runs.iter().filter_map(|run| reaching(run, key).first().filter(|it| !it.begins_after(key)))
+/// For each key in turn, its index with each table that may have it, newest first.
+fn candidates<'a>(
+    runs: &'a [Vec<TableReader>],
+    keys: &[impl AsRef<[u8]>],
+) -> Vec<Question<'a, (usize, &'a TableReader)>> {
+    let mut questions = Vec::with_capacity(keys.len() * runs.len());
+    for (at, key) in keys.iter().map(AsRef::as_ref).enumerate() {
+        let hash = filter::hash_of(key);
+        let readers = runs.iter().filter_map(|run| reaching(run, key).first().filter(|it| !it.begins_after(key)));
+        questions.extend(readers.map(|reader| Question::new((at, reader), reader.filter.as_ref(), hash)));
+    }
+    filter::ask(&mut questions);
+    questions
 }
 
 /// A run's tables, from the first that reaches `key`.
