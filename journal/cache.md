@@ -33,6 +33,6 @@ That is 0.9 and 5.0 µs a request for three replicas, in one run. The second gai
 
 ## Wrong guesses
 - **That hashes are evenly spread over any table.** A group's first partition can have any number of keys. So no table spans two partitions, which takes 16,384 tables.
-  The tests and the simulator have as few as two, and some tests became many times slower. A long run is now searched by halves.
+  The tests and the simulator have as few as two, and some tests became many times slower. A crowded partition of such a table now has homes of its own.
 - **That a checkpoint may pass all cached items.** With the tests' log of 500 bytes, that was quadratic. The cache now keeps no more than in proportion to `log_bytes`, which never binds in a service.
 - **That checkpoints bound only the cache.** They also free the indexes of large values, which checks alone can make. Those now count towards the next checkpoint.

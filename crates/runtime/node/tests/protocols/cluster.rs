@@ -554,15 +554,7 @@ impl Cluster {
                     let is_unsent = self.connected.as_mut().is_some_and(|it| !it.remove(&id));
                     abandoned.push((id, Err(becalm_node::NoResponse { is_unsent, .."late".into() })));
                 }
-                Effect::Fetch(keys) => {
-                    for key in keys {
-                        let value = self.disks[&node].0.borrow().store.get(&key[..]).cloned().unwrap_or_default();
-                        match self.fetches_hang {
-                            true => self.hung_fetches.push((node, key.0, value)),
-                            false => self.input(node, Input::Fetched { key: &key, value: Some(&value) }),
-                        }
-                    }
-                }
+                Effect::Fetch(keys) => keys.into_iter().for_each(|key| self.fetch(node, key.0)),
                 Effect::Warm { name, .. } if self.fetches_hang => self.hung_ranges.push((node, name.0)),
                 Effect::Warm { name, .. } => self.input(node, Input::Fetched { key: &name, value: None }),
                 Effect::Notice(text) => self.notices.push((node, text)),

@@ -17,7 +17,7 @@ enum Found {
     Item(Item),
     /// The head of a long value, with the number of its parts.
     Head(usize),
-    /// A heavy value or a part. It enters the cache only for a request that has been found to have room.
+    /// What the request is to get for itself, such as a heavy value or a part, for which it must first have room.
     Uncacheable,
 }
 
@@ -71,7 +71,12 @@ impl Cache {
     fn probe(&self, keys: &[&[u8]], reads_ahead: bool) -> Group<(usize, Option<Found>)> {
         let mut all = Group::new();
         if !keys.is_empty() {
-            let visit = &mut |at, stored: Option<&[u8]>| all.push((at, stored.map(|it| Found::of(keys[at], it))));
+            // A group mostly asks whether a request has an answer, and only once.
+            let found = |key: &[u8], stored: &[u8]| match stored {
+                [] if key[0] == Space::Group as u8 => Found::Uncacheable,
+                _ => Found::of(key, stored),
+            };
+            let visit = &mut |at, stored: Option<&[u8]>| all.push((at, stored.map(|it| found(keys[at], it))));
             self.store.probe(keys, reads_ahead, visit);
         }
         all

@@ -8,10 +8,10 @@ use super::Item;
 use crate::storage::key::Keys;
 use crate::{BITS_IN_PARTITION, prefetch_bytes};
 
-/// No table then spans two partitions. One partition can have any number of a group's keys, but has them evenly spread.
+/// With this many, no table spans two partitions. One partition can have any number of a group's keys, but has them evenly spread.
 const MAX_TABLE_BITS: u32 = u32::BITS - BITS_IN_PARTITION;
 
-/// Beyond this many slots a search is binary. Such runs are common only if there are far fewer tables than partitions.
+/// Beyond this many slots a search is binary.
 const LONG_RUN: usize = 16;
 
 /// Divides a shard's hashes among many small tables, so that none takes long to grow.
@@ -52,12 +52,22 @@ pub struct Table {
     slots: Box<[Option<Item>]>,
     homes: u32,
     length: u32,
+    /// A partition that has many of the items, if the table spans several. It has as many homes again to itself.
+    crowded: Option<u16>,
 }
 
 impl Table {
     #[inline]
     fn home(&self, grid: Grid, hash: u32) -> usize {
-        ((u64::from(grid.offset(hash) << (u32::BITS - grid.shift)) * u64::from(self.homes)) >> u32::BITS) as usize
+        let share = |offset: u32, bits: u32| ((u64::from(offset) * u64::from(self.homes)) >> bits) as usize;
+        let offset = grid.offset(hash) & (u32::MAX >> (u32::BITS - grid.shift));
+        let within = |partition: u16| offset.saturating_sub(u32::from(partition) << BITS_IN_PARTITION);
+        let more = |partition| share(within(partition).min(1 << BITS_IN_PARTITION), BITS_IN_PARTITION);
+        share(offset, grid.shift) + self.crowded.map_or(0, more)
+    }
+
+    fn all_homes(&self) -> usize {
+        (self.homes as usize) << usize::from(self.crowded.is_some())
     }
 
     /// The first slot from the hash's home on that is empty, or whose hash is no less.
@@ -144,10 +154,17 @@ impl Table {
 
     /// Makes the table half full.
     fn resize(&mut self, grid: Grid) {
-        let homes = 2 * self.length + 3;
-        let slots = (0..homes + homes.ilog2()).map(|_| None).collect();
-        let items = std::mem::replace(self, Table { slots, homes, length: 0 }).into_items();
+        let mut resized = Table { homes: 2 * self.length + 3, crowded: self.most_crowded(grid), ..Table::default() };
+        resized.slots = (0..resized.all_homes() + resized.homes.ilog2() as usize).map(|_| None).collect();
+        let items = std::mem::replace(self, resized).into_items();
         items.fold(0, |free, item| self.put_next(grid, free, item));
+    }
+
+    fn most_crowded(&self, grid: Grid) -> Option<u16> {
+        (grid.shift > BITS_IN_PARTITION && self.len() > LONG_RUN).then_some(())?;
+        let partition = |item: &Item| ((grid.offset(item.hash) % (1 << grid.shift)) >> BITS_IN_PARTITION) as u16;
+        let partitions = Vec::from_iter(self.iter().map(partition));
+        partitions.chunk_by(u16::eq).filter(|run| run.len() > LONG_RUN).max_by_key(|run| run.len()).map(|run| run[0])
     }
 
     /// Adds an item whose hash is no less than any before the slot `free`, and returns the slot after it.
@@ -162,7 +179,7 @@ impl Table {
     #[inline]
     fn put(&mut self, at: usize, item: Item) {
         if at == self.slots.len() {
-            let more = (0..at - self.homes as usize).map(|_| None);
+            let more = (0..at - self.all_homes()).map(|_| None);
             self.slots = std::mem::take(&mut self.slots).into_iter().chain(more).collect();
         }
         (self.slots[at], self.length) = (Some(item), self.length + 1);

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use becalm_node::{Position, Store};
+use becalm_node::{Input, NodeId, Position, Store};
 
 #[derive(Clone, Default)]
 pub struct Data {
@@ -27,6 +27,16 @@ impl Data {
     /// The length of the longest value in the last checkpoint.
     pub fn longest_value(&self) -> usize {
         self.store.values().map(Vec::len).max().unwrap_or(0)
+    }
+}
+
+impl super::Cluster {
+    pub(super) fn fetch(&mut self, node: NodeId, key: Vec<u8>) {
+        let value = self.disks[&node].0.borrow().store.get(&key).cloned().unwrap_or_default();
+        match self.fetches_hang {
+            true => self.hung_fetches.push((node, key, value)),
+            false => self.input(node, Input::Fetched { key: &key, value: Some(&value) }),
+        }
     }
 }
 
