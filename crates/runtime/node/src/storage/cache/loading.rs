@@ -71,12 +71,7 @@ impl Cache {
     fn probe(&self, keys: &[&[u8]], reads_ahead: bool) -> Group<(usize, Option<Found>)> {
         let mut all = Group::new();
         if !keys.is_empty() {
-            // A group mostly asks whether a request has an answer, and only once.
-            let found = |key: &[u8], stored: &[u8]| match stored {
-                [] if key[0] == Space::Group as u8 => Found::Uncacheable,
-                _ => Found::of(key, stored),
-            };
-            let visit = &mut |at, stored: Option<&[u8]>| all.push((at, stored.map(|it| found(keys[at], it))));
+            let visit = &mut |at, stored: Option<&[u8]>| all.push((at, stored.map(|it| Found::of(keys[at], it))));
             self.store.probe(keys, reads_ahead, visit);
         }
         all

@@ -152,10 +152,11 @@ impl Table {
         self.slots.into_iter().flatten()
     }
 
-    /// Makes the table half full.
+    /// Makes the table a little under half full.
     fn resize(&mut self, grid: Grid) {
-        let mut resized = Table { homes: 2 * self.length + 3, crowded: self.most_crowded(grid), ..Table::default() };
-        resized.slots = (0..resized.all_homes() + resized.homes.ilog2() as usize).map(|_| None).collect();
+        let mut resized =
+            Table { homes: 9 * self.length / 4 + 3, crowded: self.most_crowded(grid), ..Table::default() };
+        resized.slots = (0..resized.all_homes() + 4 * resized.homes.ilog2() as usize - 3).map(|_| None).collect();
         let items = std::mem::replace(self, resized).into_items();
         items.fold(0, |free, item| self.put_next(grid, free, item));
     }
@@ -163,8 +164,11 @@ impl Table {
     fn most_crowded(&self, grid: Grid) -> Option<u16> {
         (grid.shift > BITS_IN_PARTITION && self.len() > LONG_RUN).then_some(())?;
         let partition = |item: &Item| ((grid.offset(item.hash) % (1 << grid.shift)) >> BITS_IN_PARTITION) as u16;
-        let partitions = Vec::from_iter(self.iter().map(partition));
-        partitions.chunk_by(u16::eq).filter(|run| run.len() > LONG_RUN).max_by_key(|run| run.len()).map(|run| run[0])
+        let runs = self.iter().map(partition).scan((0, 0), |run, partition| {
+            *run = (if run.1 == partition { run.0 + 1 } else { 1 }, partition);
+            Some(*run)
+        });
+        runs.max().filter(|&(length, _)| length > LONG_RUN).map(|(_, partition)| partition)
     }
 
     /// Adds an item whose hash is no less than any before the slot `free`, and returns the slot after it.
