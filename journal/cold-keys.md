@@ -24,6 +24,7 @@ This replaces the timing of every read, `Store::is_slow`, and the loop's own rea
 | Many heavy values are fetched at once | A value over 64 KiB, or in parts, is read only to warm its pages. The node gets it if it has room |
 | A replica that is catching up says `Fetching`, and will never answer | Only one that serves says it |
 | A compaction waits for the lock on the list of tables, which a thread holds while it waits for the disk, and the loop queues behind that | That could happen before. Threads now copy the list's pointer and let go |
+| The host loses a fetch | It must not: the key would stay cold for good. The simulator did, when a machine resumed from an image, and its replicas then failed to converge |
 
 ## Wrong guesses
 - **That `Waiting` would do,** as at a frozen key. A watch takes it for a promise, a `once` for a sign that it may have begun, and a workflow for a try in vain, after which it may say `unavailable`.

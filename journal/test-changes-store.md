@@ -9,3 +9,4 @@
 | `storage::tests`, the random ones | They also evict, so their seeds draw other steps | The same checks against the same plain map |
 | `table_reader::interpolation_finds_what_…` | It builds its blocks by their constructor | The same counts |
 | `examples::quillmart` in the simulator | Two more paths must be taken | Nothing was removed |
+| The simulator's machines that resume from an image | They are also given the fetches that were under way, as they are their calls and checkpoints. Without that, seed 10812 of `quillmart` never converged | A real image has the reading threads too. No seed, limit or check has changed |

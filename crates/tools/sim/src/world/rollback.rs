@@ -246,7 +246,7 @@ impl Recording {
     }
 
     fn replay(self) -> Revived {
-        let mut doing = BTreeSet::new();
+        let (mut doing, mut fetches) = (BTreeSet::new(), BTreeSet::new());
         let (mut disk, mut calls, mut checkpointing) = (Disk::default(), BTreeSet::new(), false);
         disk.restore(self.data);
         (disk.anchor, disk.memory_anchor) = (self.anchor, self.memory_anchor);
@@ -255,6 +255,7 @@ impl Recording {
             match step {
                 Step::Called(id, _) => _ = calls.remove(&id),
                 Step::Checkpointed => checkpointing = false,
+                Step::Fetched(ref key, _) => _ = fetches.remove(key),
                 _ => {}
             }
             step.repeat(Time(now), None, &mut node, &mut disk);
@@ -266,6 +267,8 @@ impl Recording {
                         checkpointing = true;
                     }
                     Effect::Call { id, .. } => _ = calls.insert(id),
+                    Effect::Fetch(keys) => fetches.extend(keys.into_iter().map(|key| key.0)),
+                    Effect::Warm { name, .. } => _ = fetches.insert(name.0),
                     Effect::Trace(Trace::Began { run, .. }) => _ = doing.insert(run),
                     Effect::Trace(Trace::Ended { run, .. }) => _ = doing.remove(&run),
                     _ => {}
@@ -274,6 +277,7 @@ impl Recording {
         }
         let checkpoint = if disk.is_checkpointing() { Local::CheckpointWritten } else { Local::Checkpointed };
         let owed = calls.into_iter().map(|id| Local::Called(id, None)).chain(checkpointing.then_some(checkpoint));
+        let owed = owed.chain(fetches.into_iter().map(|key| Local::Fetched(key, None)));
         Revived { node, disk, owed: owed.collect(), doing }
     }
 }
