@@ -55,7 +55,7 @@ At first it had a sync of its own after a second with no entry. `a_checkout_ends
 To show that, stock was paused for 1.5 s before the scene's kills. The replicas died at 15.6 s. The checkouts that had begun from 12.09 to 12.46 s got `unavailable`, and those of 12.67 and 12.72 s got `lost`.
 
 No system could give that answer. The survivor has the same log, and has had the same messages, as a leader that was cut off while its successor told `out_of_stock`, or paid. The scene's comment, that the third replica lacks nothing, is true, and only the audit can know it.
-So the check was wrong, and [was replaced](test-changes-wrong.md).
+So the check was wrong, and [was replaced](test-changes.md#the-independent-check-after-0b99bd8d).
 
 | Option | Why not |
 | --- | --- |

@@ -9,7 +9,7 @@ These shared 32 cores and one disk with builds, at loads of 40 to 200. *Before* 
 
 | Run | Build | Outcome |
 | --- | --- | --- |
-| `recovery`, 90026, and `recovery-groups`, 90027 | Before | Held, and **broken**: nine checkouts were declined with no call. All had begun in the last 0.8 s before the kills, and the operator had declined their unsent calls. [The check was wrong](test-changes-wrong.md) |
+| `recovery`, 90026, and `recovery-groups`, 90027 | Before | Held, and **broken**: nine checkouts were declined with no call. All had begun in the last 0.8 s before the kills, and the operator had declined their unsent calls. [The check was wrong](test-changes.md#the-independent-check-after-0b99bd8d) |
 | The same two, with the new check | With batches | Held, and timed: `status` twice said that disks were slow, beside syncs of 0.47 s |
 | `force_recover` with its wait at 2.6 s; and at 2.75 s, with twice the load | Before; with batches | Both held, and neither had a `lost`, since few checkouts were waiting |
 | `force_recover`, with stock paused for 1.5 s first | With batches | Held, with [two `lost`](lost-answers.md#the-audits-two-checkouts) and unsent calls. All four new seeded violations were found |

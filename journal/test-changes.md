@@ -1499,3 +1499,62 @@ These were read, and not run.
 `a_held_shard_serves_nothing_erasable_…` failed once with 500 `lost`. It killed two replicas straight after an answer, and repeated that request later. Since [K54's fix](lost-answers.md), the survivor must know that the answer is committed, and followers learn that late.
 So the test asked for more than P59 now promises. It waits until every replica has applied the whole log. `a_shard_that_lost_two_machines_…` and `every_group_is_recovered_from_the_last_front` had the same race, and now make one more entry first.
 No assertion changed. An independent reading agreed, and asked for the comparison of the logs' ends.
+
+## The independent check after 0b99bd8d
+This covers batches, compiled ends, two tiers, lag, cold keys, the limit in a surge, the language's additions and the last wrong answers. The authors' accounts are merged here with the verdicts of a reader who wrote none of it.
+The verdicts rest on the diff, with the unit tests inside source files. A † marks a change that no account had. No seed was dropped.
+
+### Looser
+| Change | Was the old test wrong? | Why it is looser, and the mend |
+| --- | --- | --- |
+| The audit's rule `form` accepts 500 `lost` from a checkout whose role was forced to recover between its first attempt and its first answer. **Changed after it failed** | Yes: P312 demands that answer for [a log that no survivor can judge](lost-answers.md#the-audits-two-checkouts) | It excuses any such checkout that made no call, since the record cannot show what the survivor knew. It is still a finding with no recovery, after a call, or if an answer had been told. The seeded violations `lost_with_no_recovery` and `lost_after_a_call` must be found. Only `lost_answers.rs` checks that no more is lost than need be. No mend is asked for. |
+| Its rule `reason` accepts `payment_declined` with no call, if an operator found that the provider never had one. **Changed after it failed** | Yes: P310 forbids that call | It is no wider than that. The look-up, which the ledger notes as `never_came`, must follow a recovery during the checkout and precede the answer. No call may ever arrive, and any other answer is now a finding. `unsent_with_no_recovery` and `declined_by_nobody` must be found. |
+| `Fleet::await_health`, and the start of each test in `machines.rs`, pass after their minute if the cluster is ready and its only problem is `disk_slow`. **Changed after it failed** | Yes: `status` must fail on a disk that is slow | **One** sync of over 40 ms, among the hundreds that the test makes in 15 s, is taken as proof. A busy machine nearly always has one, so a `disk_slow` that is false, or never clears, would pass. A node needs half a second of them. Mend: demand as much. **Open.** |
+| `swapping_two_keys_…` waits until `status` lists both calls. **Changed after it failed** | Yes: only a leader lists calls, and a stalled disk leaves none | Only in time. A resolved call never returns to the list, and each look must now say that the cluster is not healthy. |
+| `a_long_entry_crosses_a_slow_link_once_…` steps by exactly 1 ms. **Changed after it failed** | In part: its harness held packets for up to 100 ms more than the test says | Its links are now quicker, and on the old ones the leader gives way. That is the new rule, which `lag.rs` tests. The rate, the spans and the assertions are the same, and the file's other tests keep the old steps. |
+| `cells`: a replica with a small grant is no longer spared reads, and one of three leaders no longer binds its shard's merges | No: the rules were replaced | Those two behaviours are gone, and no promise had them. The new tests demand that a replica which lags gets no read, and that a majority or a lone leader binds the same burst. |
+| The simulator's gateways judge their clocks only in seeds whose clocks are all true. **Changed after five random programs failed** | Yes: clocks that stay an hour apart must give 503 for good | Only programs with `from now` are affected, so no earlier test is. But P451 is never simulated, and only two scripts test it. Mend: judge in every seed, and excuse that 503 while the clocks differ. **Open.** |
+| A checkout's allocations rose from 277 to 278, for the echoes. **Changed after it failed** | No | A limit was raised to fit. The limit is now 253, after the work on checkouts. **Done.** |
+
+### The promises that were reworded
+A row may not be reworded to promise less. Each has its words back, and notes the change.
+
+| Promise | Against beb76120 | Why |
+| --- | --- | --- |
+| P59 | **Weaker** | It had no exception. After a crash during an election, the last answers can be `lost` although only anchors were. That is narrower than at 0b99bd8d, and the row already noted it. |
+| P255 | **Weaker** | 4,096 streams bounded a connection. Now the limit rises with its parked requests, with no fixed bound. `streams_beyond_the_limit_are_refused` keeps its count and its one refusal, but with unfinished uploads. `parked_requests_raise_the_limit` has the rest. |
+| P140 † | **Weaker** | Groups came back after 30 s. After relapses that now takes up to 400 s. And it assumed only that a peer had enough, though the old tests relieved only a minority too. It is stronger in covering disks and links. |
+| P307 | No weaker | A request that only reads may get a true answer where it got 504. P440 forbids resending any other. |
+| P37, P124 | Stronger; the same | P37 now holds in the default layout. P124 has its open bug again. |
+
+Nor may the table of wrong answers be empty. What is left of [bug 1001](bugs/1001-optional-field-after-an-enum.md#still-open-after-that) and of [bug 2030](bugs/2030-new-release-forgets-a-rollback.md#still-open) could be fixed, and neither is said loudly. Both rows are back.
+
+### As strict, or stricter
+| Change | Verdict | Why |
+| --- | --- | --- |
+| The scripted tests of `protocols` run with batches, rows and compiled ends | As strict | No schedule or assertion changed, and CI runs them again with `WITHOUT_BATCHES=1`. |
+| Each seed of the simulator has a length of batches: none in two seeds of nine, or one row, a few, or all | As strict | It follows from what the seed had drawn, so a seed keeps its requests and faults, though schedules move. An overload charges a batch as the messages that it stands for. |
+| The simulator reports each node's rests †, and gives its oracle the times and ids that a gateway supplied † | As strict | The server reports rests too, and the replay is compared as before. |
+| The stores of the scripted tests and of the simulator answer probes, in place of `is_slow` | Stricter | They are slow at the same times. A slow scripted store has every key cold, and the simulator's three in four. Both return the value from when the fetch began, which may be outdated. The simulator's scan of recent entries gives nothing, so no seed tests that shortcut. |
+| A simulated machine that resumes from an image gets the fetches that were under way. **Changed after seed 10812 of `quillmart` failed** | As strict | It already got its calls and checkpoints, and a real image has the reading threads. No check changed. |
+| The limits on allocations: 12 for an add, 8 for a view and 253 for a checkout | Stricter | They were 15, 17.5 and 277. |
+| The simulator's `quillmart` must reach more paths; `every_bug_planted_in_the_runtime_…` skips the new bugs | Stricter | `every_bug_planted_in_rows_is_caught` and `protocols/batches.rs` catch those. |
+| `merge_not_awaited` is built without compiled ends | As strict | Ends would bypass the planted mistake. The same seeds must find it. |
+| The twins of `emit-tests` also give each request to its ends. Their reference may answer that it does not know yet † | Stricter | Every comparison remains. The emitted side may wait only where a new test allows it, so any other wait still fails. |
+| Three tests of `overload`, `a_cached_key_is_served_while_…` and `machines_whose_cores_are_given_…` are no longer expected to fail | Stricter | The same seeds and targets must now be kept. Bugs 91 and 92 stay open, since any change of timing moves those seeds. |
+| Two tiers are the default: `tiers`, `shape`, `layout` †, `launcher`, `emitted`, `added_roles` †, and the rigs of `verify/bugs` | As strict | Each old case remains, with `--separate` where it needs that. **Every other test that gives no layout now runs two tiers** †. `faults` and most audits still size each role, and so keep them apart. |
+| `lag.rs` replaces six tests of starved replicas in `cells`, and the unit tests of `core_wait.rs` † | As strict | It has each case, with real stalls and slow links in place of a reported figure. A replica leaves within 3 s and not 6, and returns after 24 to 30 s. |
+| `long_iterations_shrink_the_grant_…` replaces the test of excused time; `exports` reports 12 long iterations and not 3; `busy_leaders` reports its iterations as work; the grant's unit test † | As strict, for a new rule | A queue must now stand for 200 ms. The grants end at the same figures, and no assertion changed. |
+| The audit's `starved_machine` reads `becalm_lags` | As strict | The same starvation, and leaders must still leave within 30 s. |
+| `Haproxy::start` puts back probes of 500 ms with 2 s to answer; `balancer.calm` has another route, and the stand-ins answer agent checks | As strict | The tests keep their timing. So none runs the default of 100 ms, which [was tried by hand](surges-at-the-edge.md#a-silent-gateway). |
+| `a_shard_that_has_lost_only_its_anchors_…` demands the last answer | Stricter | It demanded 500. |
+| `a_workflow_of_an_earlier_release_reads_…` demands that the greater value wins | Stricter | It demanded that no read is made, which was the bug. `a_journal_whose_merge_made_no_read_…` keeps the replay. |
+| `only_a_rule_or_a_request_that_stores_…` no longer counts a rule's target as misread | As strict, for a new rule | Three tests show that the rule reads it. But `status` is now silent about what is left of bug 1001. |
+| The script of bug 2030 is deleted † | As strict | Its case is fixed, and is `a_carried_version_that_the_data_does_not_place_…`, which needs no build of 0.4.0. |
+| In `disk`: the tests of the detector of slow reads are replaced, a fetch gives values, and blocks have a constructor | As strict | The detector is gone. The fetch's test now checks three values and a range. |
+| The random tests of `storage` also evict; journals are compared as copies | As strict | Their seeds draw other steps, against the same plain maps. |
+| `tidy`, `documents`, `soundness`, the typing in `hostile`, and `becalm fuzz` from program 16 on | Stricter | They know the new files, shapes and built-ins. The suite's programs 0 to 15 are as they were. |
+| The snapshots of `plan`, `emitted` and `rejected__syntax`; `Response::fields` in `http2` | As strict | They show the new pass, items and signature, and are compared whole. |
+| `format.txt`, recorded again † | As strict | The wire format rose to 27. Of what is stored only `lattice.rs` has a new fingerprint, and it only reuses a buffer. |
+| nextest runs the tests in three phases, with more clusters at once † | As strict | Every test runs, with its own limits, and none is retried. Clusters no longer meet the disk's crash tests by chance. |
+| The load generator follows gateways' weights, and has two more ways to dial † | As strict | Weights come only from a routing map, and the two options are off by default. Its checker did not change. |

@@ -90,3 +90,14 @@ Two more faults of the kind went with it.
 **Tests.** `former_tags.rs` in `emit-tests` has the three cases of rules, and `old_tags.rs` in `protocols` the node's read and the replay.
 
 **What the read cannot see.** An old value that only a minority has, so that it was never acknowledged, may spread after the read, and is then compared by its tag. That needs a merge that the upgrade's stop cut short, and its replica to be away until an equal value with another field is merged. Requests have had the same gap since their read was added.
+
+## Still open after that
+An independent reading put that gap back among the wrong answers. It was not run.
+
+The read finds no old value, so the merge sends its present bytes, and is acknowledged. The old value then spreads, and the tags decide. So a greater value that was acknowledged can be lost. Or the old one is greater, is shown by a read
+that falls between the two steps, and is then replaced. `old-tags` reads majorities, so it need not list the key. And `status` no longer fails for a rule's target.
+
+It is rare, but no limit: every replica has both values' bytes, and runs a binary that was compiled with their type. Either of these would close it.
+
+- The merge waits until each replica of its shard has been caught up with since the upgrade. After that, no old value is on a minority.
+- The program gives its replicas a comparison for such a `Max`, which decodes both values.

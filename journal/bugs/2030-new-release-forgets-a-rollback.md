@@ -37,3 +37,16 @@ A gateway that has no guards yet refuses by rule 2 as well. Before, one whose ne
 
 **The limit.** If 0.4.0 or earlier rolled an edit back, and the new build is not given its text at all, the nodes have the same data and the same binaries as those of a cluster that never had that edit. They could only refuse every first start.
 The edit declared nothing, or the data would refuse the build. The manual says to carry what the nodes carry, and each replica warns as it upgrades such data.
+
+## Still open
+An independent reading put that limit back among the wrong answers. It was not run.
+
+It is true that the data cannot show such a rollback. But the row of a limit needs two more things.
+
+- **That no system could do better.** Nodes that open data of format 21 or earlier could wait for the operator's word that no version is missing. They do just that for an unplaced version, and `status` does for a recovery under 0.1.0.
+- **That it is said loudly.** It is one line in each replica's log, at one start, and `status` passes. A notice in a log was [not enough for bug 1902](../known-faults.md#the-limits-of-060).
+
+Data of 0.5.0 has the gap too, with no warning. Let version 2 be rolled back, and then version 3, which carried it. The guards between 1 and 2 now go both ways, so rule 4 passes over 2.
+A build of 1 that carries only 3, and has no `--history`, is served, and takes a repeat that only 2 understands.
+
+**Left to try.** Fail `status`, after the upgrade of such data, until the operator says that the build carries every version. For 0.5.0's data, name each version that the guards have and the build lacks.
