@@ -1,6 +1,6 @@
 //! Which edits give a workflow a new version, and which change the fingerprint by which data of formats 18 and 19 knows its program.
 
-use becalm_emit::{Fingerprint, Passes, Source};
+use becalm_emit::{Fingerprint, Pass, Passes, Source};
 
 const PROGRAM: &str = include_str!("fingerprint.calm");
 
@@ -207,10 +207,13 @@ fn an_edit_cannot_move_a_seal_away_from_the_group_of_its_key() {
 
 /// So the fingerprint and every version are the same in both builds, and either finishes what the other began.
 #[test]
-fn the_passes_only_add_schedules() {
-    let [plain, optimised] = [Passes::NONE, Passes::ALL].map(|passes| {
-        with_source(include_str!("../../../../examples/quillmart/quillmart.calm"), passes, becalm_emit::library)
-    });
+fn the_passes_only_add_schedules_and_ends() {
+    let builds = [Passes::NONE, Passes::ALL.without(Pass::CompiledEnds), Passes::ALL];
+    let [plain, optimised, with_ends] = builds.map(|passes| with_source(QUILLMART, passes, becalm_emit::library));
+    let mut lines = with_ends.lines();
+    for line in optimised.lines().filter(|line| line.trim() != "ends: None,") {
+        assert!(lines.any(|it| it == line), "compiled ends have changed `{line}`");
+    }
     assert!(optimised.contains("cx.schedule(") && !plain.contains("cx.schedule("));
     let statements = |code: &str| {
         let code = code.lines().filter(|line| !line.trim_start().starts_with("//")).flat_map(str::split_whitespace);
