@@ -1558,3 +1558,7 @@ Nor may the table of wrong answers be empty. What is left of [bug 1001](bugs/100
 | `format.txt`, recorded again † | As strict | The wire format rose to 27. Of what is stored only `lattice.rs` has a new fingerprint, and it only reuses a buffer. |
 | nextest runs the tests in three phases, with more clusters at once † | As strict | Every test runs, with its own limits, and none is retried. Clusters no longer meet the disk's crash tests by chance. |
 | The load generator follows gateways' weights, and has two more ways to dial † | As strict | Weights come only from a routing map, and the two options are off by default. Its checker did not change. |
+
+## Changed since, and not yet judged
+`the_passes_only_add_schedules` failed once `compiled-ends` added functions. It is now `the_passes_only_add_schedules_and_ends`.
+The other passes are held to the same text as before. That one may only add lines, and fill in a route's `ends`.
