@@ -499,4 +499,6 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 2040 | [A running transfer is confirmed although its credit was forgotten](2040-running-transfer-loses-its-credit.md) | Fixed |
 | 2100 | [A disk that stalled now and then put a split off for minutes](2100-stalls-put-off-a-split.md) | Fixed |
 | 2101 | [One slow sync failed a forced recovery, or the first start of a restore](2101-slow-sync-fails-a-recovery.md) | Fixed |
+| 2200 | [Calls that took the places of abandoned ones were never sent, and were put in doubt](2200-full-connection-rejects-new-calls.md) | Fixed |
+| 2201 | [A call that waited for a stream was sent after it had ended](2201-call-is-sent-after-its-end.md) | Fixed |
 | | [A reconciliation took any well-formed key on trust](reconcile-takes-any-key.md) | Fixed |

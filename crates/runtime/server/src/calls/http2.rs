@@ -94,10 +94,16 @@ impl Link {
         !self.is_retired && self.calls.len() < self.most_calls()
     }
 
+    /// Whether some stream may have yet to open, because the service has lowered its limit.
+    pub fn is_over_its_limit(&self) -> bool {
+        self.calls.len() > self.sender.current_max_send_streams()
+    }
+
     /// Begins the request that `bytes` spell out in HTTP/1.1. If it `has_a_secret`, that is its last header.
     pub fn send(&mut self, id: CallId, bytes: &[u8], has_a_secret: bool, woken: &Woken) -> Result<Exchange, Failure> {
         let (request, body) = translate(bytes, has_a_secret).map_err(|_| h2::Error::from(Reason::HTTP_1_1_REQUIRED))?;
-        let (response, mut upload) = self.sender.send_request(request, body.is_empty())?;
+        // Streams that have been dropped count until the next write. One sender would refuse to queue two streams behind them.
+        let (response, mut upload) = self.sender.clone().send_request(request, body.is_empty())?;
         if !body.is_empty() {
             upload.send_data(Bytes::copy_from_slice(body), true)?;
         }

@@ -92,8 +92,8 @@ impl Client {
     pub(super) fn leave(&mut self, id: CallId, index: usize, sent_at: std::time::Instant, is_answered: bool) {
         let is_blocked = self.connections[index].stream.socket.held() > 0;
         let (now, link) = (self.now, self.link(index));
-        // The rest of its request may be among the bytes that wait, and must not be sent once the call has ended.
-        if is_blocked && !is_answered {
+        // The rest of its request may be among the bytes or the streams that wait, and must not be sent once the call has ended.
+        if !is_answered && (is_blocked || link.is_over_its_limit()) {
             link.must_write_by = Some(now);
         }
         link.calls.remove(&id);

@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::Receiver;
 
 use becalm_node::{Call, CallResponse};
@@ -85,6 +86,22 @@ impl Rig {
         assert!(matches!(report, (found, Err(NoResponse { has_not_left: false, .. })) if found == id), "{report:?}");
     }
 
+    /// Has the client take its turns only while `script` runs, so that all which follows that reaches it in one turn.
+    fn run_while<T>(&mut self, mut client: Client, script: impl FnOnce(&mut Rig) -> T) -> (Client, T) {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let must_stop = is_over.clone();
+        let thread = std::thread::spawn(move || {
+            while !must_stop.load(SeqCst) {
+                client.turn();
+            }
+            client
+        });
+        let result = script(self);
+        is_over.store(true, SeqCst);
+        self.calls.abandon(CallId::MAX);
+        (thread.join().unwrap(), result)
+    }
+
     fn has_no_newcomer(&self) -> bool {
         self.listener.set_nonblocking(true).unwrap();
         self.listener.accept().is_err()
@@ -99,13 +116,17 @@ impl Service {
 
     /// The stream and the payload of the next frame of this kind.
     fn next(&mut self, kind: u8) -> (u32, Vec<u8>) {
+        self.next_if_open(kind).unwrap()
+    }
+
+    fn next_if_open(&mut self, kind: u8) -> std::io::Result<(u32, Vec<u8>)> {
         loop {
             let mut head = [0; 9];
-            self.0.read_exact(&mut head).unwrap();
+            self.0.read_exact(&mut head)?;
             let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
-            self.0.read_exact(&mut payload).unwrap();
+            self.0.read_exact(&mut payload)?;
             if head[3] == kind {
-                return (u32::from_be_bytes([head[5], head[6], head[7], head[8]]), payload);
+                return Ok((u32::from_be_bytes([head[5], head[6], head[7], head[8]]), payload));
             }
         }
     }
@@ -257,6 +278,49 @@ fn a_body_that_waits_for_a_window_is_never_sent_once_its_call_has_ended() {
     service.frame(SETTINGS, 0, 0, &[0, 4, 0, 1, 0, 0]);
     rig.start(2);
     assert_eq!(service.request().1, 2);
+}
+
+#[test]
+fn calls_that_take_the_places_of_abandoned_ones_on_a_full_connection_are_sent() {
+    let mut rig = Rig::new();
+    let client = rig.calls.open_client().unwrap();
+    let (client, mut service) = rig.run_while(client, |rig| {
+        let mut service = rig.connect(3);
+        (1..=3).for_each(|id| rig.start(id));
+        (1..=3).for_each(|_| _ = service.request());
+        service.catch_up();
+        service
+    });
+    [1, 2].into_iter().for_each(|id| rig.calls.abandon(id));
+    [4, 5].into_iter().for_each(|id| rig.start(id));
+    rig.run_while(client, |rig| {
+        [1, 2].into_iter().for_each(|id| rig.assert_in_doubt(id));
+        assert_eq!(BTreeSet::from([service.request().1, service.request().1]), [4, 5].into());
+    });
+}
+
+#[test]
+fn a_call_that_waits_for_a_stream_is_never_sent_once_it_has_ended() {
+    let mut rig = Rig::new();
+    let client = rig.calls.open_client().unwrap();
+    let (mut client, mut service) = rig.run_while(client, |rig| rig.connect(9));
+    let call = call_to(format!("https://{}/", rig.listener.local_addr().unwrap()));
+    rig.calls.start(1, "key".into(), Call { method: "DELETE", body: Default::default(), ..call }, &[]).unwrap();
+    // The service's lower limit is read after the call has been given to the connection, and before it is written.
+    service.frame(SETTINGS, 0, 0, &[0, 3, 0, 0, 0, 0]);
+    let index = client.pools[0].shared[0];
+    while client.connections[index].stream.socket.stream.peek(&mut [0]).is_err() {
+        std::thread::yield_now();
+    }
+    assert!(client.begin_next());
+    client.share_out();
+    rig.run_while(client, |rig| {
+        service.catch_up();
+        rig.calls.abandon(1);
+        rig.assert_in_doubt(1);
+        _ = service.0.write_all(&[0, 0, 6, SETTINGS, 0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 9]);
+        assert!(service.next_if_open(HEADERS).is_err());
+    });
 }
 
 #[test]
