@@ -17,4 +17,4 @@ At first it also erased states that only a carried edit made erasable, which an 
 `a_held_shard_serves_nothing_erasable_and_takes_an_operators_erasures_in_each_hold`, on real processes. Before the fix, its first `resume` succeeded.
 
 ## Cost
-Erasable data is unavailable during every hold. The list of keys must come from the operator, since no surviving disk has it. A drill that is resumed, and an export, still show what the backup has.
+Erasable data is unavailable during every hold. The list of keys must come from the operator, since no surviving disk has it. A drill that is resumed still shows what the backup has. So did an export, until [2240](2240-held-export-shows-erased-keys.md).

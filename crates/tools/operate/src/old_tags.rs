@@ -18,9 +18,11 @@ pub fn scan(admin: &Admin, program: &Program, state: &State, mut found: impl FnM
     let (mut export, mut from) = (Export::of(admin, state.table), 0);
     let key_type = &program.roles[state.role].key;
     while from < END_OF_EXPORT {
-        let page = export.page(from, PATIENCE, || Ok(admin.cluster.clone()))?.context("the shards have changed")?;
+        let mut page = export.page(from, PATIENCE, || Ok(admin.cluster.clone()))?.context("the shards have changed")?;
+        let may_be_erased = page.take_held_mark();
         for (key, outcome) in &page.keys {
             let key = whole(program, key_type, key).context("a key is not of its type")?.to_json(key_type, program);
+            let key = if may_be_erased { "a key of a held shard".into() } else { key };
             ensure!(*outcome != Outcome::Busy, "`{}[{key}]` is frozen: see `becalm status`", state.name);
             let has_old_tags = has_old_tags(program, state, outcome);
             if has_old_tags.with_context(|| format!("`{}[{key}]` is not of its type", state.name))? {

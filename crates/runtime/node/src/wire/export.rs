@@ -30,4 +30,14 @@ impl ExportPage {
     pub fn decode(bytes: &[u8]) -> Option<ExportPage> {
         try_decode(bytes)
     }
+
+    /// Adds an entry that says that some of the keys are a held shard's, and may have been erased.
+    pub(crate) fn mark_as_held(&mut self) {
+        self.keys.push((Bytes::default(), Outcome::Unavailable));
+    }
+
+    /// Removes those entries, and says whether there were any. If so, the keys may be counted, but not shown.
+    pub fn take_held_mark(&mut self) -> bool {
+        self.keys.extract_if(.., |(_, outcome)| *outcome == Outcome::Unavailable).count() > 0
+    }
 }

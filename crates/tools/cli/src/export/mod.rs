@@ -6,12 +6,15 @@ use crate::cluster::Existing;
 use crate::terminal::printable;
 use anyhow::{Context, Result, ensure};
 use becalm_operate::admin::{Admin, TIMEOUT};
-use becalm_operate::export::{END_OF_EXPORT, Export, Outcome, line};
+use becalm_operate::export::{END_OF_EXPORT, Export, ExportPage, Outcome, line};
 use becalm_operate::key;
 use output::{Output, Progress};
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
+
+const HELD: &str =
+    "a shard is held, and may have forgotten an erasure. It gives no erasable state until `becalm resume`";
 
 #[derive(clap::Args)]
 #[command(
@@ -71,7 +74,10 @@ pub fn run(args: Args) -> Result<()> {
         let admin = Admin::new(&cluster, TIMEOUT)?;
         let mut export = Export::of(&admin, state.table);
         while progress.hash < END_OF_EXPORT {
-            let page = export.page(progress.hash, patience, || args.cluster.load());
+            let page = export.page(progress.hash, patience, || args.cluster.load()).and_then(|mut page| {
+                ensure!(!page.as_mut().is_some_and(ExportPage::take_held_mark), HELD);
+                Ok(page)
+            });
             if let (Err(_), Some(output)) = (&page, &mut output) {
                 output.save(progress)?;
             }

@@ -119,6 +119,43 @@ fn a_key_is_shown_as_its_clients_would_find_it_through_an_edit_an_erasure_and_a_
 }
 
 #[test]
+fn a_held_restore_exports_nothing_that_can_be_erased() {
+    let desk = Desk(tempfile::tempdir().unwrap());
+    let up = |dir: &str| Cluster::up_with(&desk.path("pads.calm"), &desk.path(dir), &[], &["--quiet-seconds", "1"]);
+    fs::write(desk.path("pads.calm"), PROGRAM).unwrap();
+    let cluster = up("old");
+    let client = Client(cluster.address);
+    for (pad, text) in [("ada", "flu"), ("bob", "cold")] {
+        client.ok(&format!(r#"POST /pads/{pad}/notes {{"text":"{text}"}}"#));
+        client.ok(&format!(r#"POST /pads/{pad}/titles {{"id":1,"text":"{text}"}}"#));
+    }
+    client.ok("POST /shelves/7");
+    desk.ok("backup old --to place");
+    client.ok("DELETE /pads/ada");
+    drop(cluster);
+
+    desk.ok("restore folder --from place --dir new");
+    let _restored = up("new");
+    for state in ["notes", "title"] {
+        let said = desk.says(&format!("export new {state}"));
+        assert!(said.contains("is held") && !said.contains("flu"), "{said}");
+        desk.fails(&format!("export new {state} --to {state}.jsonl"));
+        assert_eq!(fs::read(desk.path(&format!("{state}.jsonl.partial"))).unwrap(), b"");
+    }
+    assert!(desk.ok("export new room").contains(r#"{"key":7,"value":5}"#));
+    erase_ada_and_resume(&desk);
+    for state in ["notes", "title"] {
+        let file = desk.path(&format!("{state}.jsonl"));
+        wait_for(|| {
+            desk.says(&format!("export new {state} --to {state}.jsonl"));
+            file.exists().then_some(())
+        });
+        let lines = fs::read_to_string(file).unwrap();
+        assert!(lines.contains("cold") && lines.lines().count() == 1, "{lines}");
+    }
+}
+
+#[test]
 fn every_answer_and_suspended_workflow_of_a_busy_key_is_shown_once_beside_a_dead_replica() {
     let desk = Desk(tempfile::tempdir().unwrap());
     fs::write(desk.path("pads.calm"), PROGRAM).unwrap();

@@ -4,6 +4,7 @@
 //! and ordered values after a ReadIndex round. A lattice is listed by a majority of its shard, which between them have every
 //! key that was acknowledged. Where their bytes are the same, those are what a read would find. Any other key is read.
 //! One whose read waits for a seal to end is given as `Busy`, so that it does not keep the keys after it from being exported.
+//! A held shard may have forgotten an erasure, so a page that has its word on an erasable state is marked.
 //!
 //! An export yields to requests: it takes one short step at a time, and rests before each while a node cannot keep up.
 
@@ -126,7 +127,9 @@ impl Exports {
                 && env.replicas(votes.shard).contains(&from.node)
                 && (export.page.end + 1..=END_OF_EXPORT).contains(&listing.end)
             {
-                return votes.count(env, from, listing).into_iter().for_each(|all| export.compare(env, caller, all));
+                let listings = votes.count(env, from, listing);
+                export.note_hold(env, from.header.is_held);
+                return listings.into_iter().for_each(|all| export.compare(env, caller, all));
             }
         }
     }
@@ -136,10 +139,13 @@ impl Exports {
             match &mut export.stage {
                 Stage::Reading(_, reads) if reads.contains_key(&rpc) => {
                     let key = reads.remove(&rpc).expect("it is there");
+                    export.note_hold(env, caller.peers.is_held(env, env.group_of(export.table, &key).shard));
                     export.add(key, outcome);
                     return export.read_on(env, caller);
                 }
                 Stage::AskingTheLeader(asked) if *asked == rpc => {
+                    let shard = group_at(env, export.table, export.page.end).shard;
+                    export.note_hold(env, caller.peers.is_held(env, shard));
                     let page = match outcome {
                         Outcome::Values(mut values) => values.pop().flatten().and_then(|it| ExportPage::decode(&it)),
                         _ => None,
@@ -232,6 +238,12 @@ impl Export {
         }
         if reads.is_empty() {
             self.go_on(env, caller);
+        }
+    }
+
+    fn note_hold(&mut self, env: &Env, is_held: bool) {
+        if is_held && env.lifespans.is_erasable(self.table) {
+            self.page.mark_as_held();
         }
     }
 
