@@ -501,4 +501,9 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 2101 | [One slow sync failed a forced recovery, or the first start of a restore](2101-slow-sync-fails-a-recovery.md) | Fixed |
 | 2200 | [Calls that took the places of abandoned ones were never sent, and were put in doubt](2200-full-connection-rejects-new-calls.md) | Fixed |
 | 2201 | [A call that waited for a stream was sent after it had ended](2201-call-is-sent-after-its-end.md) | Fixed |
+| 2240 | [An export of a held shard showed erased keys](2240-held-export-shows-erased-keys.md) | Fixed |
+| 2241 | [A backfill could count a changing total twice](2241-backfill-counts-a-total-twice.md) | Fixed |
+| 2242 | [Two stray quotes hid rows from an import](2242-stray-quotes-hide-rows.md) | Fixed |
+| 2243 | [A backfill copied one key's data to another](2243-backfill-trims-a-key.md) | Fixed |
+| 2244 | [A test saw a body that no client gets](2244-test-sees-the-body-of-a-204.md) | Fixed |
 | | [A reconciliation took any well-formed key on trust](reconcile-takes-any-key.md) | Fixed |

@@ -220,3 +220,11 @@ fn a_stub_must_fit_its_answer_and_a_workflow_must_not_stop() {
     let dividing = replaced(&mended_coupons(), "reply { total }", "reply total / count(receipt.id)");
     assert_has(&run(&dividing, tests).unwrap_err(), &["has left a workflow to an operator"]);
 }
+
+#[test]
+fn a_reply_with_no_content_has_no_body_in_a_test() {
+    let program = "request echo(n: Int) = POST \"/echo\"\necho |> reply 204 { n }";
+    let test = |condition: &str| run(program, &format!("test \"t\" {{ echo(1) as a expect {condition} }}"));
+    assert_has(&test("a.body.n == 1").unwrap_err(), &["an expectation is not met"]);
+    test("a.status == 204 and a.body.n != 1").unwrap();
+}

@@ -1,12 +1,12 @@
 //! Refuses to send an export to a request that would count it twice, or keep it past an erasure.
 //!
-//! A second export may give another value, and another amount is another increment. So no amount or identity may come
-//! from a value that can still change. An element of a set and a key of a map never do.
+//! A second export may give another value, and another amount is another increment. So a value that can still change may
+//! not decide which increment or workflow a row is. An element of a set and a key of a map never change.
 
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use becalm_ir::{Expr, ExprKind, Lattice, Op, Program, Request, State, StateKind, Type, VarId};
+use becalm_ir::{Clause, Expr, ExprKind, Lattice, Op, Program, Request, State, StateId, StateKind, Type, VarId};
 use serde_json::{Map, Value as Json};
 
 use super::columns::{EACH, Parameter};
@@ -67,21 +67,14 @@ impl Args {
     ) -> Result<Option<Backfill>> {
         let Some(source) = self.state(program)? else { return Ok(None) };
         check_erasure(program, request, parameters, source)?;
-        let changing = Changing::of(request, parameters, source, each);
-        let counted = request.flow.all_steps().into_iter().find_map(|step| match &step.op {
-            Op::Merge(merge) if merge.identity.is_some() => {
-                identity_of(merge).chain([&merge.value]).any(|it| changing.affects(it)).then_some(merge.state)
-            }
-            Op::Take { amount, state, .. } => changing.affects(amount).then_some(*state),
-            _ => None,
-        });
+        let counted = Changing::of(request, parameters, source, each).counted_in(program, request);
         let counted = counted.filter(|_| !self.values_are_final);
-        if let (Some(target), false) = (counted, matches!(source.kind, StateKind::Lattice { seal_note: Some(_), .. })) {
+        if let (Some(target), false) = (&counted, matches!(source.kind, StateKind::Lattice { seal_note: Some(_), .. }))
+        {
             bail!(
-                "`{}` would count a value of `{source}` in `{}`. That value can still change, and a second run would then count \
+                "`{}` would count a value of `{source}` in {target}. That value can still change, and a second run would then count \
                  it again. Once no request changes `{source}`, give --values-are-final",
                 request.name,
-                program.states[target].name,
                 source = source.name
             );
         }
@@ -168,6 +161,32 @@ impl<'p> Changing<'p> {
         changing
     }
 
+    /// Where a row with another value would count again.
+    fn counted_in(&self, program: &Program, request: &Request) -> Option<String> {
+        let named = |state: StateId| format!("`{}`", program.states[state].name);
+        // Each step that tells a repeat by some of its values: whether those can change, and where it counts.
+        let (mut counts, mut has_a_changing_test) = (Vec::new(), false);
+        for step in request.flow.all_steps() {
+            let mut tests = step.op.clauses().iter().filter(|it| matches!(it, Clause::If(_))).map(Clause::input);
+            has_a_changing_test |= tests.any(|it| self.affects(it));
+            let is_any_affected = || step.op.expressions().into_iter().any(|it| self.affects(it));
+            match &step.op {
+                Op::If { .. } | Op::Narrow { .. } => has_a_changing_test |= is_any_affected(),
+                Op::Merge(merge) => {
+                    let counter =
+                        merge.identity.as_ref().map(|_| merge.state).or_else(|| counter_fed_by(program, merge.state));
+                    let changes = identity_of(merge).chain([&merge.value]).any(|it| self.affects(it));
+                    counts.extend(counter.map(|counter| (changes, named(counter))));
+                }
+                Op::Take { amount, state, .. } => counts.push((self.affects(amount), named(*state))),
+                Op::Once { .. } => counts.push((is_any_affected(), "the key or the identity of its `once`".into())),
+                _ => {}
+            }
+        }
+        let may_take_another = has_a_changing_test && counts.len() > 1;
+        counts.into_iter().rfind(|(changes, _)| *changes || may_take_another).map(|it| it.1)
+    }
+
     fn affects(&self, expression: &Expr) -> bool {
         expression.variables().any(|id| self.0.contains_key(&id))
     }
@@ -181,6 +200,22 @@ impl<'p> Changing<'p> {
             _ => None,
         }
     }
+}
+
+/// A state in which rules count what they derive from this one.
+fn counter_fed_by(program: &Program, state: StateId) -> Option<StateId> {
+    let mut reached = vec![state];
+    while let Some(rule) = program
+        .rules
+        .iter()
+        .find(|it| reached.contains(&it.state) && (it.merge.identity.is_some() || !reached.contains(&it.merge.state)))
+    {
+        if rule.merge.identity.is_some() {
+            return Some(rule.merge.state);
+        }
+        reached.push(rule.merge.state);
+    }
+    None
 }
 
 fn field<'p>(lattice: &'p Lattice, name: &str) -> Option<&'p Lattice> {

@@ -109,8 +109,13 @@ pub fn of_cell(program: &Program, ty: &Type, cell: &Cell) -> Result<Value> {
 
 /// A string may also spell a value as a cell would, so that the rejects of a CSV file can be sent as they are.
 pub fn of_json(program: &Program, ty: &Type, json: &Json) -> Result<Value> {
-    match (Value::from_json(JsonText::parse(json.to_string().as_bytes())?, ty, program), json) {
+    match (of_exact_json(program, ty, json), json) {
         (Err(_), Json::String(text)) => of_cell(program, ty, &Cell { bytes: text.clone().into(), is_quoted: true }),
-        (value, _) => Ok(value?),
+        (value, _) => value,
     }
+}
+
+/// An export has what is stored, so a text that is spelt otherwise is another one.
+pub fn of_exact_json(program: &Program, ty: &Type, json: &Json) -> Result<Value> {
+    Ok(Value::from_json(JsonText::parse(json.to_string().as_bytes())?, ty, program)?)
 }

@@ -111,7 +111,11 @@ impl<'p> Rows<'p> {
                 let values = object.and_then(|object| {
                     check_correction(&object)?;
                     self.backfill.iter().try_for_each(|backfill| backfill.check(&object))?;
-                    self.parameters.iter().map(|parameter| of_object(self.program, parameter, &object)).collect()
+                    let read = if self.backfill.is_some() { columns::of_exact_json } else { columns::of_json };
+                    self.parameters
+                        .iter()
+                        .map(|it| of_object(it, &object, |json| read(self.program, it.ty, json)))
+                        .collect()
                 });
                 (line, fields, values)
             }
@@ -246,7 +250,7 @@ fn check_correction(object: &Json) -> Result<()> {
     error.map_or(Ok(()), |error| Err(anyhow!("{ADVICE}{}", error.trim_start_matches(ADVICE))))
 }
 
-fn of_object(program: &Program, parameter: &Parameter, object: &Json) -> Result<Value> {
+fn of_object(parameter: &Parameter, object: &Json, read: impl Fn(&Json) -> Result<Value>) -> Result<Value> {
     let column = match &parameter.source {
         Source::Constant(value) => return Ok(value.clone()),
         Source::Column(column) => column,
@@ -254,8 +258,7 @@ fn of_object(program: &Program, parameter: &Parameter, object: &Json) -> Result<
     match field_of(object, column) {
         None if matches!(parameter.ty, Type::Option(_)) => Ok(Value::NONE),
         None => Err(anyhow!("it has no field `{column}`")),
-        Some(json) => columns::of_json(program, parameter.ty, json)
-            .with_context(|| format!("`{column}` is {}", abridged(json.to_string()))),
+        Some(json) => read(json).with_context(|| format!("`{column}` is {}", abridged(json.to_string()))),
     }
 }
 

@@ -106,8 +106,7 @@ impl Table {
             let cells = bytes.split(|&it| it == self.separator).take(self.names.len()).map(cell).collect();
             return Ok(Some(Record { line, cells, problem: Some(problem.into()) }));
         };
-        // If the names have a space after each separator, so may the values.
-        if self.names.len() > 1 && self.names[1..].iter().all(|name| name.starts_with(' ')) {
+        if self.is_spaced() {
             let spaced = cells.iter_mut().skip(1).filter(|cell| !cell.is_quoted);
             spaced.for_each(|cell| cell.bytes = cell.bytes.trim_ascii_start().into());
         }
@@ -135,10 +134,21 @@ impl Table {
         self.names.iter().rposition(|name| !name.trim().is_empty()).map_or(0, |last| last + 1)
     }
 
-    /// An address or a note has a space after each of its commas.
+    /// If the names have a space after each separator, so may the values.
+    fn is_spaced(&self) -> bool {
+        self.names.len() > 1 && self.names[1..].iter().all(|name| name.starts_with(' '))
+    }
+
+    /// Whether a line would be a row if some of its quotes, or all, belonged to its values.
     fn looks_like_a_row(&self, line: &[u8]) -> bool {
-        let later = || line.split(|&it| it == self.separator).skip(1);
-        later().count() + 1 == self.names.len() && !later().all(|it| it.starts_with(b" "))
+        let pieces = Vec::from_iter(line.split(|&it| it == self.separator));
+        [without_rests_of_quoted_cells(&pieces), pieces].iter().any(|cells| {
+            // An address or a note has a space after each of its commas.
+            let is_prose = !self.is_spaced() && cells.len() > 1 && cells[1..].iter().all(|it| it.starts_with(b" "));
+            let padding = cells.get(self.width()..);
+            let is_padded = padding.is_some_and(|rest| rest.iter().all(|it| it.trim_ascii().is_empty()));
+            !is_prose && (is_padded || cells.len() == self.names.len())
+        })
     }
 
     fn is_a_header(&self, cells: &[Cell]) -> bool {
@@ -163,6 +173,21 @@ impl Cell {
     pub fn text(&self) -> String {
         String::from_utf8_lossy(&self.bytes).into()
     }
+}
+
+/// Of the pieces between a line's separators, leaves out those that continue a cell such as `"Li, Jo"`.
+fn without_rests_of_quoted_cells<'a>(pieces: &[&'a [u8]]) -> Vec<&'a [u8]> {
+    let (mut kept, mut opened_at) = (Vec::new(), None);
+    for &piece in pieces {
+        kept.push(piece);
+        match piece.trim_ascii() {
+            [b'"', .., b'"'] => opened_at = None,
+            [b'"', ..] => opened_at = Some(kept.len()),
+            [.., b'"'] => kept.truncate(opened_at.take().unwrap_or(kept.len())),
+            _ => {}
+        }
+    }
+    kept
 }
 
 /// The cells of the next record and the number of its lines, none of which is taken. `None` if it has a stray quote.

@@ -21,6 +21,23 @@ request summed(bin: Id, entries: Set<Entry>) = PUT "/summed/{bin}"
 summed |> merge entry.n into total[bin] by entry.id for entry in entries |> reply {}
 request counted(bin: Id, entries: Set<Entry>) = PUT "/counted/{bin}"
 counted |> merge count(entries) into total[bin] by "old" |> reply {}
+state seen at Bin: Set<Int>
+state relayed at Bin: Set<Int>
+state balance at Bin: Ordered<Int> = 0
+request folded(bin: Id, value: Int(0..999)) = PUT "/folded/{bin}"
+folded |> once value at Bin[bin] |> fold balance[bin] from old to new = old + value |> reply {}
+request first(bin: Id, value: Int(0..999)) = PUT "/first/{bin}"
+first |> once bin at Bin[bin] |> fold balance[bin] from old to new = old + value |> reply {}
+request tiered(bin: Id, value: Int(0..999)) = PUT "/tiered/{bin}"
+tiered |> if value > 68 => merge 9 into total[bin] by bin |> reply {} |> merge 5 into total[bin] by bin |> reply {}
+request sifted(bin: Id, value: Int(0..999)) = PUT "/sifted/{bin}"
+sifted |> merge 9 into total[bin] by bin if value > 68 |> merge 5 into total[bin] by bin if value < 69 |> reply {}
+request bonus(bin: Id, value: Int(0..999)) = PUT "/bonus/{bin}"
+bonus |> if value < 9 => reply {} |> merge 5 into total[bin] by bin |> reply {}
+request ruled(bin: Id, value: Int(0..999)) = PUT "/ruled/{bin}"
+ruled |> merge value into seen[bin] |> reply {}
+watch seen[bin] as all |> each n in all |> merge n into relayed[bin]
+watch relayed[bin] as all |> each n in all |> merge n into total[bin] by bin
 request copy(bin: Id, text: Text) = PUT "/copies/{bin}"
 copy |> merge text into copies[bin] |> reply {}
 request keep(bin: Id, text: Text) = PUT "/kept/{bin}"
@@ -168,4 +185,40 @@ fn what_can_be_erased_is_copied_only_where_the_erasure_reaches() {
     assert_eq!(read("copy").unwrap(), [r#"/copies/a {"text":"b"}"#, r#"/copies/a {"text":"c"}"#]);
     assert!(read("keep").unwrap_err().contains("would leave its copy in `kept`"));
     assert!(read("invert").unwrap_err().contains("would leave its copy in `copies`"));
+}
+
+#[test]
+fn an_exported_total_is_counted_by_no_once_branch_or_rule() {
+    let read = |name| read(&format!("{name} --export-of total"), r#"{"key":"a","value":66}"#);
+    for name in ["folded", "tiered", "sifted", "ruled"] {
+        assert!(read(name).is_err_and(|error| error.contains("--values-are-final")), "{name}");
+    }
+    for name in ["first", "bonus"] {
+        assert_eq!(read(name).unwrap(), [format!(r#"/{name}/a {{"value":66}}"#)]);
+    }
+}
+
+#[test]
+fn an_exported_key_is_not_trimmed_into_another() {
+    let rows = read("copy --export-of notes --each value --map text=each", r#"{"key":"a ","value":["b"]}"#).unwrap();
+    assert!(rows[0].starts_with(r#"1: `key` is "a ""#), "{rows:?}");
+}
+
+#[test]
+fn a_pair_of_stray_quotes_hides_no_row() {
+    for (words, input) in [
+        ("fill", "bin, id, n, note\na, x, 1, \"Al\nb, y, 2, pipe 12\"\n"),
+        ("fill", "bin,id,n,note,,\na,x,1,\"Al\nb,y,2,pipe 12\"\n"),
+        ("fill", "who,bin,id,n,note\n\"Li, Jo\",a,x,1,\"Al\nCy,b,y,2,pipe 12\"\n"),
+        ("fill", "bin,id,n,note,who\na,x,1,\"Al,Cy\nb,y,2,pipe 12\",\"Li, Jo\"\n"),
+        ("keep --value bin=a", "text\n\"Al\npipe 12\"\n"),
+    ] {
+        assert_eq!(
+            read(words, input).unwrap(),
+            ["2: a pair of quotes makes it one row with all up to line 3"],
+            "{input}"
+        );
+    }
+    let address = read("fill", "bin,id,n,note\na,x,1,\"Al\n1 High St, Ely, Cambs, UK\"\n").unwrap();
+    assert!(address[0].starts_with("/bins/a"), "{address:?}");
 }

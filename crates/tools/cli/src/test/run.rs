@@ -262,7 +262,7 @@ impl<'p> Run<'p> {
             let text = json.to_string();
             let value = JsonText::parse(text.as_bytes()).and_then(|it| Value::from_json(it, ty, self.context.program));
             let as_json = (**ty == Type::Text(None) && !json.is_null()).then(|| Value::from(text.as_str()));
-            Value::option(value.ok().or(as_json).filter(|_| is_a_reply))
+            Value::option(value.ok().or(as_json).filter(|_| is_a_reply && answer.has_content()))
         };
         let of_an_error = |name: &str| Value::from(answer.body[name].as_str().filter(|_| !is_a_reply).unwrap_or(""));
         let body = Value::Record(parts.iter().map(part).collect());
