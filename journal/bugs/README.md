@@ -506,4 +506,5 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 2242 | [Two stray quotes hid rows from an import](2242-stray-quotes-hide-rows.md) | Fixed |
 | 2243 | [A backfill copied one key's data to another](2243-backfill-trims-a-key.md) | Fixed |
 | 2244 | [A test saw a body that no client gets](2244-test-sees-the-body-of-a-204.md) | Fixed |
+| 2245 | [A machine with a wrong clock gave its time to `from now`](2245-machine-confirms-its-own-clock.md) | Fixed |
 | | [A reconciliation took any well-formed key on trust](reconcile-takes-any-key.md) | Fixed |

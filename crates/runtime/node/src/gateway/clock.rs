@@ -3,7 +3,7 @@
 use super::Task;
 use crate::caller::Caller;
 use crate::env::Env;
-use crate::{Coroutine, MILLISECOND, Reply, RequestId, Run, Trace};
+use crate::{Coroutine, MILLISECOND, Micros, NodeId, Reply, RequestId, Run, Trace};
 
 impl Task {
     pub(super) fn note_what_was_supplied(&mut self, env: &mut Env, id: RequestId) {
@@ -13,19 +13,29 @@ impl Task {
         }
     }
 
-    /// Whether most of the replicas that have spoken lately are far from its time. If so, more of them are asked, since the
-    /// only one may have been the one that is wrong.
-    pub(super) fn has_a_doubtful_time(&self, env: &mut Env, caller: &mut Caller) -> bool {
+    /// Whether it has a time with which no shard's majority has lately agreed. Fewer replicas prove nothing, since each
+    /// shard may have one on this machine, with this clock.
+    pub(super) fn has_an_unconfirmed_time(&self, env: &Env, caller: &Caller) -> bool {
         let Some(time) = self.time else { return false };
-        let tolerance = env.config.tuning.clock_tolerance;
-        let recent = caller.peers.wall_clocks().filter(|&(at, _)| env.now.since(at) < tolerance);
-        let is_far = recent.map(|(at, wall)| (wall + env.now.since(at)).0.abs_diff(time) > tolerance);
-        let is_doubtful = is_far.map(|is_far| if is_far { 1 } else { -1 }).sum::<i32>() > 0;
-        if is_doubtful {
-            Vec::from_iter(env.config.layout.shards().take(2)).into_iter().for_each(|it| caller.peers.ping(env, it));
-        }
-        is_doubtful
+        !env.config.layout.shards().any(|shard| {
+            let replicas = env.replicas(shard);
+            replicas.iter().filter(|&&node| agrees(env, caller, node, time) == Some(true)).count() > replicas.len() / 2
+        })
     }
+
+    /// Whether that is so because a clock differs, and not only because replicas are silent.
+    pub(super) fn has_a_disputed_time(&self, env: &Env, caller: &Caller) -> bool {
+        let mut replicas = env.config.layout.shards().flat_map(|shard| env.replicas(shard));
+        let is_disputed = |time| replicas.any(|&node| agrees(env, caller, node, time) == Some(false));
+        self.has_an_unconfirmed_time(env, caller) && self.time.is_some_and(is_disputed)
+    }
+}
+
+/// `None` unless the replica has spoken lately.
+fn agrees(env: &Env, caller: &Caller, replica: NodeId, time: Micros) -> Option<bool> {
+    let tolerance = env.config.tuning.clock_tolerance;
+    let (at, wall) = caller.peers.wall_clock(replica).filter(|&(at, _)| env.now.since(at) < tolerance)?;
+    Some((wall + env.now.since(at)).0.abs_diff(time) <= tolerance)
 }
 
 pub(super) fn wrong_clock() -> Reply {

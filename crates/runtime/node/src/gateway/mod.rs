@@ -440,7 +440,7 @@ impl Gateway {
                 reachability => {
                     let refusal = match reachability {
                         _ if task.hold_in_the_way(env, caller, work.targets()).is_some() => held,
-                        _ if task.has_a_doubtful_time(env, caller) => clock::wrong_clock,
+                        _ if task.has_a_disputed_time(env, caller) => clock::wrong_clock,
                         Reachability::Overloaded => overloaded,
                         _ => no_majority,
                     };
@@ -509,7 +509,10 @@ impl Task {
             // It may have been resumed since its last packet.
             caller.peers.ping(env, shard);
             return Reachability::Unknown;
-        } else if self.has_a_doubtful_time(env, caller) {
+        } else if self.has_an_unconfirmed_time(env, caller) {
+            // Its own shard may have a wrong clock and a silent replica.
+            let others = Vec::from_iter(env.config.layout.shards().take(2));
+            targets.into_iter().map(|it| it.0).chain(others).for_each(|shard| caller.peers.ping(env, shard));
             return Reachability::Unknown;
         }
         targets

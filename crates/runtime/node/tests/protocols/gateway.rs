@@ -130,3 +130,26 @@ fn one_replica_with_a_wrong_clock_keeps_no_time_from_a_workflow() {
         assert_ne!(cluster.ask("say a from_now"), "503");
     }
 }
+
+#[test]
+fn a_replica_on_the_gateways_own_machine_does_not_confirm_its_wrong_clock() {
+    for own in 0..3 {
+        let mut cluster = Cluster::new();
+        // The answers of the third machine come last.
+        cluster.cut_links.extend([SETS, FLOWS, UNITS].map(|shard| (shard[(own + 1) % 3], GATE)));
+        cluster.fast.extend([GATE, SETS[own], FLOWS[own], UNITS[own]].map(|node| (node, 3600 * SECOND)));
+        cluster.wait(70 * SECOND);
+        assert_eq!(cluster.ask("say a from_now"), "503");
+    }
+}
+
+#[test]
+fn another_shard_confirms_the_time_if_a_workflows_own_has_a_wrong_clock_and_a_silent_replica() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.leader(FLOWS);
+    let others = Vec::from_iter(FLOWS.into_iter().filter(|&it| it != leader));
+    cluster.fast.insert(others[0], 3600 * SECOND);
+    cluster.cut_links.insert((others[1], GATE));
+    cluster.wait(70 * SECOND);
+    assert_ne!(cluster.ask("say b from_now"), "503");
+}
