@@ -2,7 +2,7 @@
 
 **Found** by reading the check with the usual layout in mind, in which a gateway shares its machine, and so its clock, with a replica of each tier.
 
-**Seen.** That machine's clock is an hour fast. Its gateway hears the replica beside it and one other, which is a majority. The workflow was admitted, and kept the wrong time for good.
+**Seen.** That machine's clock is an hour fast. Its gateway hears the replica beside it and one other, which is a majority. The workflow was admitted, and kept the wrong time for good. On real processes, with one shard in each tier and the third machine down, five requests of five were. With two shards in each tier, the other replicas outvoted it.
 
 **Cause.** The gateway doubted its clock only if most of the replicas that it had heard disagreed. A tie passed, and the replicas on its own machine answer first.
 
