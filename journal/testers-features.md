@@ -36,6 +36,7 @@ The manual told a backfill to use "one fixed identity", which the checker reject
 - `send` takes the last of two JSON fields with one name, where a gateway refuses such a body. This was seen only in the code.
 - `send` cannot tell that `--export-of` names the wrong state, if the lines fit. P382 says so.
 - In a test, `answer.body.field == none` is true of a reply that has no such field, since their JSON is the same.
+- No test pins the bytes of a `from random` id, though a restore under a later release needs the same ones.
 - While a shard is held, `workflows` names the keys of its workflows, even those that are yet to be erased again. The operator needs them.
 
 Not tried: a browser or HAProxy, `upgrade` and `rollback` on machines, calls beside `from now`, and `run`, but for the suite's own tests. `page` and webhooks did not exist.
