@@ -242,7 +242,7 @@ fn workflows_are_listed_and_only_those_that_made_no_call_can_be_cancelled() {
     });
     let (calling, waiting): (Vec<_>, Vec<_>) = listed.iter().partition(|it| it["waits_for"] == "call");
     assert!(calling.len() == 1 && calling[0]["key"] == "ann" && waiting.iter().all(|it| it["key"] == "front"));
-    assert!(fleet.ok("workflows .").contains("\tdata\t0\t-\ttrue\t-\t08\t\"front\"\t-\t-\n"));
+    assert!(fleet.ok("workflows .").contains("\tdata\t0\t-\ttrue\t-\t0\t\"front\"\t-\t-\n"));
 
     let first = &waiting.iter().find(|it| it["identity"] == "08").unwrap()["workflow"];
     let refusal = fleet.becalm(&format!("cancel . desk-1 {first} {}", calling[0]["workflow"]));
