@@ -1562,3 +1562,12 @@ Nor may the table of wrong answers be empty. What is left of [bug 1001](bugs/100
 ## Changed since, and not yet judged
 `the_passes_only_add_schedules` failed once `compiled-ends` added functions. It is now `the_passes_only_add_schedules_and_ends`.
 The other passes are held to the same text as before. That one may only add lines, and fill in a route's `ends`.
+
+`operations::workflows_are_listed_…` expected the identity 0 as its bytes, `08`. The list now shows it as a value, and the test demands `0` in the same column.
+
+`Fleet::await_health` now demands 500 ms of late syncs of its own before it believes `disk_slow`, as a node does.
+
+**The oracle's rule for a call that is given up.** Seed 17258 of `quillmart` failed with "no call is abandoned". One replica was cut off for good, and the clock of another was then set 400 days ahead.
+The leader listed the call as no longer retried, as [the guarantees](../docs/guarantees.md#when-a-call-is-reported-and-not-retried) say that it must: of two clocks, nobody can tell which is wrong.
+The oracle allows for that by the size of the jump, and only while fewer than two healthy clocks are reachable. But it counted the fault `ClockJump` alone, and not `WrongClock(Ahead)`, which moves a clock in the same way.
+It now counts both. No seed, fault or limit has changed, and neither has the runtime.

@@ -118,7 +118,10 @@ impl World<'_> {
             ClockError::Rate(0) => (clock.at_rate(now, 0), "fault: stopped clock"),
             ClockError::Rate(rate @ ..1000) => (clock.at_rate(now, rate), "fault: slow clock"),
             ClockError::Rate(rate) => (clock.at_rate(now, rate), "fault: fast clock"),
-            ClockError::Ahead(by) => (clock.ahead(by), "fault: clock set ahead"),
+            ClockError::Ahead(by) => {
+                self.machines[node as usize].clock_jumped += by;
+                (clock.ahead(by), "fault: clock set ahead")
+            }
             ClockError::Behind(by) => {
                 let back = until.min(now + random.span(MILLISECOND, SECOND));
                 self.crash_until(random, node, back);
