@@ -29,9 +29,11 @@ The manual told a backfill to use "one fixed identity", which the checker reject
 | A total through a shared flow and a function | `send` refused it. |
 | `up --watch`, with a broken save and then an edit; a plain `up` afterwards | The data and a wait were kept, and the two folders stayed apart. |
 | `sim` of the club with an edit, and of a program with two `once`s, an unused id, a flow whose parameters swap names, and two waits | 600 seeds each broke no promise. |
+| `sim` of 28 mutated programs, with 30 seeds each | No promise was broken. |
 | About 4,000 mutated programs and tests, through `check` and `test`; the 400 accepted programs also through `explain` and `--against` | No panic, and each may follow itself. |
 
 ## Left
+- Of nine random programs with times, one seed failed, by [a fault of the simulator](bugs/2246-simulated-operator-misses-a-mount.md).
 - A `together` of 36,600 clients did not end in 20 s. Each turn lists every client.
 - `send` takes the last of two JSON fields with one name, where a gateway refuses such a body. This was seen only in the code.
 - `send` cannot tell that `--export-of` names the wrong state, if the lines fit. P382 says so.
@@ -39,4 +41,4 @@ The manual told a backfill to use "one fixed identity", which the checker reject
 - No test pins the bytes of a `from random` id, though a restore under a later release needs the same ones.
 - While a shard is held, `workflows` names the keys of its workflows, even those that are yet to be erased again. The operator needs them.
 
-Not tried: a browser or HAProxy, `upgrade` and `rollback` on machines, calls beside `from now`, and `run`, but for the suite's own tests. `page` and webhooks did not exist.
+Not tried: a browser or HAProxy, `upgrade` and `rollback` on machines, calls beside `from now`, and the club under `run`. `page` and webhooks did not exist.
