@@ -1509,7 +1509,7 @@ The verdicts rest on the diff, with the unit tests inside source files. A † ma
 | --- | --- | --- |
 | The audit's rule `form` accepts 500 `lost` from a checkout whose role was forced to recover between its first attempt and its first answer. **Changed after it failed** | Yes: P312 demands that answer for [a log that no survivor can judge](lost-answers.md#the-audits-two-checkouts) | It excuses any such checkout that made no call, since the record cannot show what the survivor knew. It is still a finding with no recovery, after a call, or if an answer had been told. The seeded violations `lost_with_no_recovery` and `lost_after_a_call` must be found. Only `lost_answers.rs` checks that no more is lost than need be. No mend is asked for. |
 | Its rule `reason` accepts `payment_declined` with no call, if an operator found that the provider never had one. **Changed after it failed** | Yes: P310 forbids that call | It is no wider than that. The look-up, which the ledger notes as `never_came`, must follow a recovery during the checkout and precede the answer. No call may ever arrive, and any other answer is now a finding. `unsent_with_no_recovery` and `declined_by_nobody` must be found. |
-| `Fleet::await_health`, and the start of each test in `machines.rs`, pass after their minute if the cluster is ready and its only problem is `disk_slow`. **Changed after it failed** | Yes: `status` must fail on a disk that is slow | **One** sync of over 40 ms, among the hundreds that the test makes in 15 s, is taken as proof. A busy machine nearly always has one, so a `disk_slow` that is false, or never clears, would pass. A node needs half a second of them. Mend: demand as much. **Open.** |
+| `Fleet::await_health`, and the start of each test in `machines.rs`, pass after their minute if the cluster is ready and its only problem is `disk_slow`. **Changed after it failed** | Yes: `status` must fail on a disk that is slow | **One** sync of over 40 ms, among the hundreds that the test makes in 15 s, is taken as proof. A busy machine nearly always has one, so a `disk_slow` that is false, or never clears, would pass. A node needs half a second of them. Mend: demand as much. **Done.** |
 | `swapping_two_keys_…` waits until `status` lists both calls. **Changed after it failed** | Yes: only a leader lists calls, and a stalled disk leaves none | Only in time. A resolved call never returns to the list, and each look must now say that the cluster is not healthy. |
 | `a_long_entry_crosses_a_slow_link_once_…` steps by exactly 1 ms. **Changed after it failed** | In part: its harness held packets for up to 100 ms more than the test says | Its links are now quicker, and on the old ones the leader gives way. That is the new rule, which `lag.rs` tests. The rate, the spans and the assertions are the same, and the file's other tests keep the old steps. |
 | `cells`: a replica with a small grant is no longer spared reads, and one of three leaders no longer binds its shard's merges | No: the rules were replaced | Those two behaviours are gone, and no promise had them. The new tests demand that a replica which lags gets no read, and that a majority or a lone leader binds the same burst. |
@@ -1555,19 +1555,16 @@ Nor may the table of wrong answers be empty. What is left of [bug 1001](bugs/100
 | The random tests of `storage` also evict; journals are compared as copies | As strict | Their seeds draw other steps, against the same plain maps. |
 | `tidy`, `documents`, `soundness`, the typing in `hostile`, and `becalm fuzz` from program 16 on | Stricter | They know the new files, shapes and built-ins. The suite's programs 0 to 15 are as they were. |
 | The snapshots of `plan`, `emitted` and `rejected__syntax`; `Response::fields` in `http2` | As strict | They show the new pass, items and signature, and are compared whole. |
-| `format.txt`, recorded again † | As strict | The wire format rose to 27. Of what is stored only `lattice.rs` has a new fingerprint, and it only reuses a buffer. |
+| `format.txt`, recorded again † | As strict | The wire format rose to 27. `lattice.rs` has a new fingerprint, but only reuses a buffer. |
 | nextest runs the tests in three phases, with more clusters at once † | As strict | Every test runs, with its own limits, and none is retried. Clusters no longer meet the disk's crash tests by chance. |
 | The load generator follows gateways' weights, and has two more ways to dial † | As strict | Weights come only from a routing map, and the two options are off by default. Its checker did not change. |
 
-## Changed since, and not yet judged
-`the_passes_only_add_schedules` failed once `compiled-ends` added functions. It is now `the_passes_only_add_schedules_and_ends`.
-The other passes are held to the same text as before. That one may only add lines, and fill in a route's `ends`.
-
-`operations::workflows_are_listed_…` expected the identity 0 as its bytes, `08`. The list now shows it as a value, and the test demands `0` in the same column.
-
-`Fleet::await_health` now demands 500 ms of late syncs of its own before it believes `disk_slow`, as a node does.
-
-**The oracle's rule for a call that is given up.** Seed 17258 of `quillmart` failed with "no call is abandoned". One replica was cut off for good, and the clock of another was then set 400 days ahead.
-The leader listed the call as no longer retried, as [the guarantees](../docs/guarantees.md#when-a-call-is-reported-and-not-retried) say that it must: of two clocks, nobody can tell which is wrong.
-The oracle allows for that by the size of the jump, and only while fewer than two healthy clocks are reachable. But it counted the fault `ClockJump` alone, and not `WrongClock(Ahead)`, which moves a clock in the same way.
-It now counts both. No seed, fault or limit has changed, and neither has the runtime.
+### Changes after that reading
+| Change | Verdict | Why |
+| --- | --- | --- |
+| The oracle's rule "no call is abandoned" counts a clock that is set ahead as one that has jumped. **Changed after seed 17258 of `quillmart` failed** | **Looser, and the old rule was wrong** | In that seed one replica was cut off for good, and another's clock went 400 days ahead. [The guarantees](../docs/guarantees.md#when-a-call-is-reported-and-not-retried) say that the call is then reported. The rule already allowed that after `ClockJump`, which moves a clock by the same code. It still needs fewer than two healthy clocks within reach, and a call from the time of the faults. It is a little wider than need be, since a jump counts even after its clock was set right. A clock that runs fast is still not counted, so another seed may fail in that way. No seed, fault or limit changed. The seed was not run again for this verdict. |
+| `the_passes_only_add_schedules_and_ends`. **Changed after it failed** | As strict | The earlier passes are held to the same text as before. `compiled-ends` may only add lines, and fill in a route's `ends`. |
+| `workflows_are_listed_…` demands the identity `0`, where it demanded its bytes, `08`. **Changed after it failed** | As strict | The list now shows a value. The whole line is still compared, and so are the bytes in the JSON. |
+| `await_health` demands 500 ms of late syncs | Stricter | It is the mend that is asked for above. |
+| `format.txt`, for `stored/frozen.rs`, `group.rs` and `key.rs` † | As strict | Their code allocates and copies less, and writes the same bytes in the same order. |
+| `docs/guarantees.md` has its promises as a list; P141 and P451 † | No weaker | Each of the 23 rows is there. P141 gained a clause, and P451 now assumes true clocks of most of a shard, and not of most that a gateway hears. |
