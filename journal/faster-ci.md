@@ -47,6 +47,13 @@ This was before the change to `protobuf`. In the second pair the host was short 
 
 So one codegen unit is not measurably faster to serve with: the medians differ by 5%, which is inside the range of either.
 
+## Three phases
+With every kind of test side by side, a further run of `.ci/run` failed five tests of real processes, within the same few minutes. One said that all three of its disks were slow, for a minute.
+The disk's crash tests alone make 20,000 writes a second, and builds and clusters under load add to that. [Each failure was reproduced with slow syncs](runs.md), and two were bugs of the product.
+
+So the tests now run in three phases, in [nextest's own order](../.config/nextest.toml). In the first such run, beside other work, they ended after 244, 891 and 1,099 s, and none failed for its disk.
+The second phase is the simulator's CPU time: `examples::quillmart` took 464 s of it, and the three searches for planted bugs ended last. That, and the build of the tests, are what keep `.ci/run` over 15 minutes.
+
 ## Wrong guesses
 - Leaving out `all-roles` was expected to shorten an edit. It saves CPU, but on 8 cores the binaries were built side by side, so the wait is the same.
 - The first rule for which binaries a layout runs missed the roles that edits add. No tier is named after them, and their nodes switch to `all-roles` by themselves. A test caught it.

@@ -2,6 +2,13 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## CI, with batches and two tiers
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| `.ci/run`, in a fresh clone, with every kind of test side by side | 0b99bd8d | Failed after 1,463 s. Five tests of real processes failed beside a stalled disk, so [the tests now run in phases](faster-ci.md#three-phases). |
+| `.ci/run`, with the tests nearly built, beside other work | 13ec0b59 | Failed after about 1,190 s. 3,198 of 3,201 passed, and so did the linters and the models. The format's digests had not been recorded again, a test expected an identity in hexadecimal, and [the oracle misjudged seed 17258](test-changes.md). |
+| 153 tests, among them those three; the scripted tests without batches; the doctests | 2ee0dfb5 | All passed. |
+
 ## The last wrong answers of 0.6.0
 These shared 32 cores and one disk with builds, at loads of 40 to 200. *Before* is 0b99bd8d. *With batches* is 10754dec and the fixes of bugs 1001, 2030 and 2100 and of lost answers.
 
