@@ -299,6 +299,8 @@ A wrong answer is a limit only if no system could do better, and the product say
 | 433, in a recovered shard of which nothing is left | **No** | It is not like a new one: its founding says that it was forced, and it is held. `resume` could refuse a bare key that the shard has taken on trust. **Done.** |
 | [1240](bugs/1240-stored-merge-told-expired.md), for a workflow | **No** | It takes one stopped clock and a partition, and its `expired` is silent. Before that outcome, wait for a commit, which brings a peer's clock, and time the merge again. **Done.** |
 
+One limit was added after that reading: [a rollback of 0.4.0 or earlier that the next build omits](bugs/2030-new-release-forgets-a-rollback.md#the-limit).
+
 ## Where the rules of 0.6.0 leave a gap
 The same reading attacked the new rules on paper. None of these schedules was run.
 

@@ -12,6 +12,8 @@ One consent could hide a second doubt behind the first. So the refusal names all
 
 `up` looks at its start, so its note would be out of date once the operator has erased the keys again. `reconcile spare` therefore clears that doubt, and is the last step even if it finds nothing.
 
+The same consent ends the doubt about [a rollback that old data cannot show](bugs/2030-new-release-forgets-a-rollback.md#a-build-that-omits-the-edit). That one cannot hide behind an edit's, since `status` fails for it from the upgrade on.
+
 | Option | Why not |
 | --- | --- |
 | An option for each edit | Four options, which all say that the cluster is new or has been checked. |

@@ -1513,7 +1513,7 @@ The verdicts rest on the diff, with the unit tests inside source files. A † ma
 | `swapping_two_keys_…` waits until `status` lists both calls. **Changed after it failed** | Yes: only a leader lists calls, and a stalled disk leaves none | Only in time. A resolved call never returns to the list, and each look must now say that the cluster is not healthy. |
 | `a_long_entry_crosses_a_slow_link_once_…` steps by exactly 1 ms. **Changed after it failed** | In part: its harness held packets for up to 100 ms more than the test says | Its links are now quicker, and on the old ones the leader gives way. That is the new rule, which `lag.rs` tests. The rate, the spans and the assertions are the same, and the file's other tests keep the old steps. |
 | `cells`: a replica with a small grant is no longer spared reads, and one of three leaders no longer binds its shard's merges | No: the rules were replaced | Those two behaviours are gone, and no promise had them. The new tests demand that a replica which lags gets no read, and that a majority or a lone leader binds the same burst. |
-| The simulator's gateways judge their clocks only in seeds whose clocks are all true. **Changed after five random programs failed** | Yes: clocks that stay an hour apart must give 503 for good | Only programs with `from now` are affected, so no earlier test is. But P451 is never simulated, and only two scripts test it. Mend: judge in every seed, and excuse that 503 while the clocks differ. **Open.** |
+| The simulator's gateways judge their clocks only in seeds whose clocks are all true. **Changed after five random programs failed** | Yes: clocks that stay an hour apart must give 503 for good | Only programs with `from now` are affected, so no earlier test is. But P451 is never simulated, and only two scripts test it. Mend: judge in every seed, and excuse that 503 while the clocks differ. **Open**, after [one attempt](time-and-ids.md#judging-clocks-in-every-seed). |
 | A checkout's allocations rose from 277 to 278, for the echoes. **Changed after it failed** | No | A limit was raised to fit. The limit is now 253, after the work on checkouts. **Done.** |
 
 ### The promises that were reworded
@@ -1527,7 +1527,7 @@ A row may not be reworded to promise less. Each has its words back, and notes th
 | P307 | No weaker | A request that only reads may get a true answer where it got 504. P440 forbids resending any other. |
 | P37, P124 | Stronger; the same | P37 now holds in the default layout. P124 has its open bug again. |
 
-Nor may the table of wrong answers be empty. What is left of [bug 1001](bugs/1001-optional-field-after-an-enum.md#still-open-after-that) and of [bug 2030](bugs/2030-new-release-forgets-a-rollback.md#still-open) could be fixed, and neither is said loudly. Both rows are back.
+Nor may the table of wrong answers be empty. What is left of [bug 1001](bugs/1001-optional-field-after-an-enum.md#still-open-after-that) and of [bug 2030](bugs/2030-new-release-forgets-a-rollback.md#a-build-that-omits-the-edit) could be fixed, and neither is said loudly. Both rows are back.
 
 ### As strict, or stricter
 | Change | Verdict | Why |
@@ -1568,3 +1568,11 @@ Nor may the table of wrong answers be empty. What is left of [bug 1001](bugs/100
 | `await_health` demands 500 ms of late syncs | Stricter | It is the mend that is asked for above. |
 | `format.txt`, for `stored/frozen.rs`, `group.rs` and `key.rs` † | As strict | Their code allocates and copies less, and writes the same bytes in the same order. |
 | `docs/guarantees.md` has its promises as a list; P141 and P451 † | No weaker | Each of the 23 rows is there. P141 gained a clause, and P451 now assumes true clocks of most of a shard, and not of most that a gateway hears. |
+
+## Changed since, and not yet judged
+| Change | Why, and why it is as strict |
+| --- | --- |
+| `a_build_that_lacks_what_release_0_5_had_rolled_back_…` no longer expects that a text which came back is served without the versions between | That was bug 2030. The case moved to the next test, which demands a refusal, and service after `--replaced`. |
+| The fixtures of formats 18 to 23 get `--no-old-data`, and so does `verify/upgrade/run` | It is the changelog's new step. The plain checks first demand that `status` fails, and restart their gateway with it before any request. Later formats must not ask. No check was removed. |
+| `a_folder_of_format_18_keeps_…` expects the note of untraced rollbacks in the upgraded `identity` | The file is still compared byte for byte. A new folder's is as it was. |
+| `a_backup_of_every_earlier_format_…` also reads `status` | Stricter. `up` must not ask about rollbacks. |

@@ -15,3 +15,12 @@ It would then have had tombstones, rules for edits, and a need to be retired, un
 Most waits want a way to be called off in any case.
 
 **The functions know only ASCII and UTC**, since their results become keys. The reference counts the calendar out month by month and the runtime uses a formula, so the test that compares them has two sources.
+
+## Judging clocks in every seed
+This was tried in the simulator, and is not in it. A time over two minutes from every replica's clock had to be refused, which held in 3,000 seeds of a small program, and failed at once with the check off.
+The hard part is when to let a client give up.
+
+| It gives up | Result |
+| --- | --- |
+| At the 503 that names the clock, while some replica's clock differs | Those seeds passed. Seed 340 of random program 17 did not finish: a request that merges before its `once` gets 504 instead |
+| At any 503 or 504, while no shard's majority agrees with its gateway | One seed in 2,000 of the small program did not finish, and the cause is not known. A guess: a gateway asks only the request's shard and the first two, so it may never hear the one that agrees |

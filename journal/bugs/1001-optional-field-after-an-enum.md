@@ -101,3 +101,18 @@ It is rare, but no limit: every replica has both values' bytes, and runs a binar
 
 - The merge waits until each replica of its shard has been caught up with since the upgrade. After that, no old value is on a minority.
 - The program gives its replicas a comparison for such a `Max`, which decodes both values.
+
+### The fixes, weighed
+`a_maximum_keeps_its_value_when_a_lesser_…` now shows it on emitted code: version 7 is acknowledged, the old version 5 arrives, and a read gives 5. No fix was built.
+
+**A minority is not the only source.** A workflow of 0.3.0 or 0.4.0 whose journal has a merge that has not ended sends that again, with its old bytes, whenever its group has a leader and reaches the key. No replica need have the value before then.
+This was found by reading. It rules out every fix that only waits for replicas, unless that merge also begins again with a read.
+
+| Option | What it needs |
+| --- | --- |
+| The merge's read waits for every replica | An end, or one dead replica stops those merges for good, in clusters that never had old data too. The replicas that answer cannot know that an absent one is old, since 0.5.0 may have upgraded them. It misses the journals |
+| Replicas answer such reads only once they have had every peer's values | A new message, since anti-entropy pushes, and no receiver learns that it has had all. Also a note that heirs inherit and blank disks lack. It misses the journals |
+| `old-tags` reads every replica, and `status` fails until it has | It reports the loss and does not prevent it, so it is no fix. The value that lost is gone by then, and if the old one lost, no scan finds the key |
+| A comparison that decodes both values | It alone covers both sources, and needs no wait or note. But values are compared in `Facts`, which knows no table, for some twenty callers: quorums, large values, reservations, vetting and seals. If one is missed, replicas and readers disagree on the winner |
+
+The last is the one to build. Order two values by their former bytes, and then by their own. That is total, so the merge is still a lattice's, and it agrees with the bytes wherever neither value is old. A merge into a `Max` then needs no read.

@@ -38,7 +38,7 @@ A gateway that has no guards yet refuses by rule 2 as well. Before, one whose ne
 **The limit.** If 0.4.0 or earlier rolled an edit back, and the new build is not given its text at all, the nodes have the same data and the same binaries as those of a cluster that never had that edit. They could only refuse every first start.
 The edit declared nothing, or the data would refuse the build. The manual says to carry what the nodes carry, and each replica warns as it upgrades such data.
 
-## Still open
+## A build that omits the edit
 An independent reading put that limit back among the wrong answers. It was not run.
 
 It is true that the data cannot show such a rollback. But the row of a limit needs two more things.
@@ -49,4 +49,27 @@ It is true that the data cannot show such a rollback. But the row of a limit nee
 Data of 0.5.0 has the gap too, with no warning. Let version 2 be rolled back, and then version 3, which carried it. The guards between 1 and 2 now go both ways, so rule 4 passes over 2.
 A build of 1 that carries only 3, and has no `--history`, is served, and takes a repeat that only 2 understands.
 
-**Left to try.** Fail `status`, after the upgrade of such data, until the operator says that the build carries every version. For 0.5.0's data, name each version that the guards have and the build lacks.
+### The fix
+1. The first list is refused if the build lacks any version that followed the served one under 0.5.0. Where the guards lead back, `--replaced` settles it too. So rule 4 no longer passes over anything.
+2. A version that is listed as rolled back before the list began gets a guard that says so. No guard names the routes on which it read more fields, so a later build that drops it is not served either. That was a third gap: only the first build was checked.
+3. A replica that upgrades a folder of format 23 or earlier notes that in the same rename. Once it is informed, the note becomes a guard, and `status` fails. Guards have had `successor of` only since format 24.
+4. [`--no-old-data`](../old-data.md) leaves the guard that ends this, so one node's build is enough. Until then each build that is no edit may add to the first list, since the operator may find the missing text only now.
+5. `up` answers for its own folder. It never rolls back, and a restore gives it every version that the backup's nodes carried.
+
+A cluster of 0.5.0 that made no edit has no such guard or note, and nor has a new one.
+
+| Option | Why not |
+| --- | --- |
+| Serve nothing until the word is given | Every upgrade from 0.4.0 that missed a line of the changelog would be an outage, and hardly any has a rollback |
+| Make the note a guard at once | A gateway that has any guard takes itself to be informed |
+| Let `--no-old-data` settle a version that the guards name | The operator would not have seen its name |
+| Take a text in `--history` for carried | Gateways cannot tell its requests |
+
+**Tests.** Three in `serving.rs`. The fixtures of formats 18 to 23 start without the word, must fail `status`, and pass once their gateway has it. Those of later formats must not ask.
+
+### The limit
+Let version 2 be rolled back under 0.4.0, and let the new build have only version 1. The data and the binaries are then those of a cluster that never had version 2, and a repeat of its request is a valid request of version 1.
+So no node can tell the two apart, and only the operator can. They are asked.
+
+They are not asked if 0.5.0 has opened that data in between, and no edit has been served since. Its gateways left no guard for a version that they only carried, and its format is that of a cluster which never made an edit.
+To ask there is to ask every user of 0.5.0. The manual says to carry what the nodes carry.

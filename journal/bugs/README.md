@@ -287,7 +287,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | | Bug | State |
 | --- | --- | --- |
 | 1000 | [Any edit stopped every node, if a lifetime was a setting](1000-lifetime-setting-stops-every-node.md) | Fixed |
-| 1001 | [A `?` field after an enum was lost or misread, and could end every replica](1001-optional-field-after-an-enum.md) | Fixed, but for [two limits](../known-faults.md#the-limits-of-060), and an old value that only a minority has |
+| 1001 | [A `?` field after an enum was lost or misread, and could end every replica](1001-optional-field-after-an-enum.md) | Fixed, but for [two limits](../known-faults.md#the-limits-of-060), and an old value that comes late |
 | 1002 | [After an accepted edit, the same bytes could pay twice, or be refused though paid](1002-same-bytes-other-effects.md) | Fixed |
 | 1003 | [A workflow in flight was run by a version with another enum](1003-variant-in-flight-becomes-another.md) | Fixed |
 | 1004 | [An edit gave the stored number of a `once`, or of a type of identity, to another](1004-stored-numbers-go-to-others.md) | Fixed |
@@ -495,7 +495,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 2003 | [A workflow that waited for an operator went on under a larger budget](2003-errored-workflow-goes-on.md) | Fixed |
 | 2004 | [After a rollback, the next edit stranded a paid workflow](2004-rollback-and-edit-strand-a-workflow.md) | Fixed |
 | 2020 | [A vote outlived the disk that gave it, and an order lacked an acknowledged add](2020-vote-outlives-a-reverted-disk.md) | Fixed |
-| 2030 | [A change of release forgot a rollback, and a repeat counted twice](2030-new-release-forgets-a-rollback.md) | Fixed, unless the build omits the edit |
+| 2030 | [A change of release forgot a rollback, and a repeat counted twice](2030-new-release-forgets-a-rollback.md) | Fixed, but for [a limit](2030-new-release-forgets-a-rollback.md#a-build-that-omits-the-edit) |
 | 2040 | [A running transfer is confirmed although its credit was forgotten](2040-running-transfer-loses-its-credit.md) | Fixed |
 | 2100 | [A disk that stalled now and then put a split off for minutes](2100-stalls-put-off-a-split.md) | Fixed |
 | 2101 | [One slow sync failed a forced recovery, or the first start of a restore](2101-slow-sync-fails-a-recovery.md) | Fixed |

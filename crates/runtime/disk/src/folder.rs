@@ -20,6 +20,9 @@ use super::origin::Origin;
 use super::segment::Segment;
 use super::{image, memory_anchor, migrate};
 
+/// The first format whose guards say which version has followed which, and so show a rollback.
+const FIRST_WITH_SUCCESSORS: u32 = 24;
+
 pub struct Folder {
     path: PathBuf,
     label: Mutex<Label>,
@@ -73,10 +76,8 @@ impl Folder {
             }
             // Every format since the oldest has only added to it, so this one rename is the whole upgrade.
             tracing::info!(from = label.format(), to = DISK, "upgrading the disk format of the data folder");
-            if label.format() < 22 {
-                tracing::warn!(
-                    "this data does not show a rollback: if an edit is rolled back, the build must carry its text"
-                );
+            if label.format() < FIRST_WITH_SUCCESSORS {
+                folder.locked_label().promised.note_untraced_rollbacks();
             }
         }
         folder

@@ -71,7 +71,9 @@ fn a_folder_of_format_18_keeps_its_data_and_its_owner() {
     write_data(folder.path(), "precious");
     fs::write(folder.path().join("identity"), with_checksum(IDENTITY)).unwrap();
     start(folder.path()).unwrap();
-    assert_eq!(fs::read_to_string(folder.path().join("identity")).unwrap(), with_checksum(&upgraded(first_owner())));
+    let note = r#","promised":{"guards":{},"own":{"data with no trace of rollbacks":"credential"}}}"#;
+    let noted = upgraded(first_owner()).strip_suffix('}').unwrap().to_owned() + note;
+    assert_eq!(fs::read_to_string(folder.path().join("identity")).unwrap(), with_checksum(&noted));
     assert_eq!(fs::read_to_string(folder.path().join("log/file")).unwrap(), "precious");
 }
 

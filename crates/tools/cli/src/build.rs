@@ -65,6 +65,7 @@ impl Args {
                 all.push(version);
             }
         }
+        earlier.judgement.carries_every_rollback = self.consent.no_old_data;
         earlier.history.retain(|it| !order.contains(&versions::version_of(it)));
         earlier.judgement.rolled_back_unlisted.extend(versions::rolled_back_in(&order));
         if !order.is_empty() {

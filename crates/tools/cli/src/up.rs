@@ -114,11 +114,13 @@ fn start(
         accepts_expiry: build.consent.terms().accepts_expiry,
         provenance: moved.then_some(Provenance::Moved).or(restored.then_some(Provenance::Restored)),
     };
-    let earlier = match options.serve {
+    let mut earlier = match options.serve {
         // An edit that stays unserved needs no consent.
         Some(_) => versions::earlier(&loaded, &[], &build.unknown, &options.dir, versions::BYGONE)?,
         None => build.earlier(&loaded, becalm_edits::Terms { is_at_once: true, ..build.consent.terms() })?,
     };
+    earlier.judgement.carries_every_rollback = build.consent.no_old_data;
+    earlier.answer_for_old_data(&options.dir, &loaded);
     let source = |loaded| build.optimise.apply(loaded);
     becalm_launch::up(source(&loaded), &earlier.to_emit(source), &options)
 }

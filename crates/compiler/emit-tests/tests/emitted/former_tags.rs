@@ -75,6 +75,18 @@ fn a_maximum_with_the_former_tag_is_compared_by_its_field() {
     }
 }
 
+/// Bug 1001. The old value comes from a replica that was away, or from the journal of an earlier release's workflow.
+#[test]
+#[should_panic(expected = "the lesser value stays")]
+fn a_maximum_keeps_its_value_when_a_lesser_one_with_the_former_tag_comes_late() {
+    let mut twins = twins!(former_tags);
+    let payment = json!({ "method": { "card": { "last4": 1 } }, "note": "n" });
+    send(&mut twins, "POST", "/put", json!({ "payment": payment, "version": 7 }));
+    let (key, late) = (place(&twins, "latest", 0), Facts::one(&[], &[&with_short_tag(1)[..], &5.to_bytes()].concat()));
+    twins.emitted.facts.get_mut(&key).unwrap().merge(&late);
+    assert_eq!(send(&mut twins, "GET", "/get", json!({})), json!([7]), "the lesser value stays");
+}
+
 fn with_an_old_basket() -> Twins {
     let mut twins = twins!(former_tags);
     twins.emitted.facts.insert(place(&twins, "basket", 0), Facts::one(&with_short_tag(1), &[]));

@@ -150,20 +150,22 @@ impl Guards {
         self.0.contains_key(&comparison(later, earlier))
     }
 
+    /// The versions that [have followed](Guards::has_followed) this one.
+    pub fn successors(&self, earlier: Version) -> Vec<Version> {
+        let start = format!("successor of {earlier:016x}: ");
+        self.names_after(&start).filter_map(|it| Version::from_str_radix(it, 16).ok()).collect()
+    }
+
     /// The versions that have followed this one, and that it has not followed in turn, directly or through others.
     pub(super) fn rolled_back_to(&self, version: Version) -> Vec<Version> {
-        let successors = |earlier: Version| {
-            let start = format!("successor of {earlier:016x}: ");
-            Vec::from_iter(self.names_after(&start).filter_map(|it| Version::from_str_radix(it, 16).ok()))
-        };
         let leads_back = |&first: &Version| {
             let (mut seen, mut unseen) = (BTreeSet::new(), vec![first]);
             while let Some(next) = unseen.pop() {
-                unseen.extend(successors(next).into_iter().filter(|&it| seen.insert(it)));
+                unseen.extend(self.successors(next).into_iter().filter(|&it| seen.insert(it)));
             }
             seen.contains(&version)
         };
-        successors(version).into_iter().filter(|it| !leads_back(it)).collect()
+        self.successors(version).into_iter().filter(|it| !leads_back(it)).collect()
     }
 
     /// Whether 0.5.0 had seen an edit of a credential undone, and not made again. It left a guard at each such turn.

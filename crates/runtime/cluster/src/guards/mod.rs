@@ -49,7 +49,7 @@ struct Guard {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Memory {
     pub guards: Guards,
-    /// The durations that this node last stated.
+    /// The durations that this node last stated, and whether it has [upgraded such data](Memory::note_untraced_rollbacks).
     own: BTreeMap<String, Promise>,
 }
 
@@ -157,7 +157,16 @@ impl<'a> FromIterator<&'a Guards> for Guards {
 
 impl Memory {
     pub fn is_empty(&self) -> bool {
-        self.guards.is_empty()
+        self.guards.is_empty() && !self.has_untraced_rollbacks()
+    }
+
+    /// Notes that this node's data is from a release that left no trace of a rollback. That becomes a guard once it is informed.
+    pub fn note_untraced_rollbacks(&mut self) {
+        self.own.insert(served::UNTRACED.into(), Promise::Credential);
+    }
+
+    fn has_untraced_rollbacks(&self) -> bool {
+        self.own.contains_key(served::UNTRACED)
     }
 
     /// Adds what a source knew to what its heir knows.

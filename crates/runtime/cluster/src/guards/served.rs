@@ -16,6 +16,10 @@ const FORGOTTEN: &str = "forgotten version ";
 const UNORDERED: &str = "unordered version ";
 const REPLACED: &str = "replaced version ";
 const ROLLED_BACK: &str = "rolled back version ";
+/// Such a version last served before the list began, so no guard names the routes on which it read more fields.
+const UNDESCRIBED: &str = "undescribed version ";
+pub(super) const UNTRACED: &str = "data with no trace of rollbacks";
+const ALL_CARRIED: &str = "every untraced rollback is carried";
 
 /// What the newest version of a build was judged against.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,6 +40,9 @@ pub struct Judgement {
     pub replaced: Vec<Version>,
     #[serde(default)]
     pub rolled_back: Vec<Version>,
+    /// Whether the build is known to carry every version that was rolled back with no trace in the data.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub carries_every_rollback: bool,
 }
 
 impl Judgement {
@@ -53,7 +60,7 @@ impl Guards {
         };
         let mut entries = Vec::from_iter(self.names_after(SERVED).filter_map(entry));
         entries.sort();
-        let is_replaced = |it| self.says(UNORDERED, it) && self.says(REPLACED, it) && !self.says(ROLLED_BACK, it);
+        let is_replaced = |it| self.says(UNORDERED, it) && self.is_said_to_be_replaced(it);
         entries.into_iter().map(|(version, place)| (version, if is_replaced(version) { 0 } else { place })).collect()
     }
 
@@ -65,9 +72,33 @@ impl Guards {
         self.says(FORGOTTEN, version)
     }
 
+    pub(super) fn is_said_to_be_replaced(&self, version: Version) -> bool {
+        self.says(REPLACED, version) && !self.says(ROLLED_BACK, version)
+    }
+
+    /// Whether the cluster has data that shows no rollback, and nobody has said that the list has every one.
+    pub(super) fn may_lack_a_rollback(&self) -> bool {
+        self.0.contains_key(UNTRACED) && !self.0.contains_key(ALL_CARRIED)
+    }
+
+    pub(super) fn note_every_rollback_is_carried(&mut self) {
+        self.mark(ALL_CARRIED.into());
+    }
+
+    /// Adds a version that was rolled back before the list began.
+    pub(super) fn list_rolled_back(&mut self, version: Version) {
+        self.list(version);
+        self.mark(format!("{UNDESCRIBED}{version:016x}"));
+    }
+
+    /// Those that were rolled back to this one before the list began. Only a build that carries them can tell their requests.
+    pub(super) fn undescribed_after(&self, version: Version) -> Vec<Version> {
+        self.served_after(version).into_iter().filter(|&it| self.says(UNDESCRIBED, it)).collect()
+    }
+
     /// Adds a version to the end of the list, where it stays unless an operator says that it was replaced.
     pub(super) fn list_unordered(&mut self, version: Version) {
-        self.list(version);
+        self.list_rolled_back(version);
         self.mark(format!("{UNORDERED}{version:016x}"));
     }
 

@@ -3,6 +3,7 @@
 use becalm_node::{NodeId, Version};
 
 use super::credentials::Settings;
+use super::served::UNTRACED;
 use super::{BuildTerms, Consents, Guards, Judgement, Memory, Shortfall, Terms};
 
 #[derive(Default)]
@@ -27,6 +28,8 @@ pub struct Verdict {
     pub later: Vec<Version>,
     /// Those of them that are only taken to have, until an operator says.
     pub unordered: Vec<Version>,
+    /// Whether an earlier release may have rolled back a version of which neither the data nor any build has a trace.
+    pub may_lack_a_rollback: bool,
 }
 
 impl BuildTerms {
@@ -52,6 +55,9 @@ impl Serving {
 
     /// Makes the guards remember what this node serves, unless it may not. See [`Memory::state`].
     pub fn state(&self, memory: &mut Memory, consents: &Consents, gateway: Option<NodeId>) {
+        if memory.has_untraced_rollbacks() {
+            memory.guards.mark(UNTRACED.into());
+        }
         if !self.carried.is_empty() && self.enlist(&mut memory.guards).is_ok() {
             self.changes.iter().for_each(|name| memory.guards.mark(name.clone()));
             memory.state(&self.terms, consents, gateway);
@@ -78,6 +84,7 @@ impl Serving {
         verdict.closed_requests.dedup();
         verdict.later = guards.served_after(self.terms.version);
         verdict.unordered = guards.unordered_after(self.terms.version);
+        verdict.may_lack_a_rollback = guards.may_lack_a_rollback();
         verdict.objection = refusal.or_else(|| self.objection_to_the_next_pass(&guards));
         verdict
     }
@@ -90,21 +97,17 @@ impl Serving {
             guards.objection(own, &self.judgement).map_or(Ok(()), Err)?;
             self.judgement.forgotten.iter().for_each(|&it| guards.forget(it));
         }
-        if listed.is_empty()
-            && let Some(missing) = self.uncarried_rollback(guards)
-        {
-            return Err(format!(
-                "version {missing:016x} was rolled back, and a repeat that only it understands could take effect twice. Give its \
-                 text with `--carry`; or, if that is lost and no client will repeat its requests, give `--forget {missing:016x}`"
-            ));
-        }
         guards.take_statements(&self.judgement);
-        if listed.is_empty() && !is_an_edit {
+        self.uncarried_rollback(guards).map_or(Ok(()), Err)?;
+        // Until the operator's word, a further build may bring a version that the first one lacked.
+        let is_open = listed.is_empty() || guards.may_lack_a_rollback() && listed.contains(&own);
+        if is_open && !is_an_edit {
             guards.list(own);
-            let rolled_back = self.rolled_back_before_the_list(guards);
-            let unordered = self.unordered(guards).into_iter().filter(|it| !rolled_back.contains(it) && *it != newest);
-            unordered.for_each(|it| guards.list_unordered(it));
-            rolled_back.into_iter().for_each(|it| guards.list(it));
+            let (mut rolled_back, mut unordered) = (self.rolled_back_before_the_list(guards), self.unordered(guards));
+            rolled_back.retain(|it| !listed.contains(it));
+            unordered.retain(|it| !listed.contains(it) && !rolled_back.contains(it) && *it != newest);
+            unordered.into_iter().for_each(|it| guards.list_unordered(it));
+            rolled_back.into_iter().for_each(|it| guards.list_rolled_back(it));
         } else if own != newest && !listed.is_empty() && !listed.contains(&own) {
             // It is older than the list, or a restore has forgotten it. Or it is a draft, which nothing has judged.
             let is_older = self.carried.iter().take_while(|&&it| it != own).any(|it| listed.contains(it));
@@ -113,6 +116,9 @@ impl Serving {
             } else if is_older {
                 guards.list_first(own);
             }
+        }
+        if self.judgement.carries_every_rollback && (listed.is_empty() || guards.may_lack_a_rollback()) {
+            guards.note_every_rollback_is_carried();
         }
         guards.list(own);
         Ok(())
@@ -141,12 +147,27 @@ impl Serving {
             .collect()
     }
 
-    /// A version that 0.5.0 had rolled back, and whose requests this build cannot tell from others.
-    fn uncarried_rollback(&self, guards: &Guards) -> Option<Version> {
-        let is_settled = |it: &Version| {
-            self.carried.contains(it) || self.judgement.forgotten.contains(it) || guards.has_forgotten(*it)
+    /// Objects to a version that an earlier release may have rolled back, and whose requests this build cannot tell from others.
+    fn uncarried_rollback(&self, guards: &Guards) -> Option<String> {
+        let own = self.terms.version;
+        let is_missing = |it: &Version| {
+            !(self.carried.contains(it) || self.judgement.forgotten.contains(it) || guards.has_forgotten(*it))
         };
-        guards.rolled_back_to(self.terms.version).into_iter().find(|it| !is_settled(it))
+        // After a further edit, the guards of 0.5.0 lead back from a rollback just as from an edit that was undone.
+        let (known, mut possible) = match guards.served().is_empty() {
+            true => (guards.rolled_back_to(own), guards.successors(own)),
+            false => (guards.undescribed_after(own), Vec::new()),
+        };
+        possible.retain(|&it| !guards.is_said_to_be_replaced(it) && !guards.had_undone_its_edit(it, own));
+        let missing = known.iter().copied().chain(possible).find(is_missing)?;
+        let (was, otherwise) = match known.contains(&missing) && !guards.unordered_after(own).contains(&missing) {
+            true => ("was", "that is lost and no client will repeat its requests, give `--forget"),
+            false => ("may have been", "the served version replaced it, give `--replaced"),
+        };
+        Some(format!(
+            "version {missing:016x} {was} rolled back, and a repeat that only it understands could take effect twice. Give its text \
+             with `--carry`; or, if {otherwise} {missing:016x}`"
+        ))
     }
 
     /// A node that goes on serving a listed version does no harm, but the rollout of its newest must stop.
@@ -240,5 +261,53 @@ fn a_build_that_lacks_what_release_0_5_had_rolled_back_is_not_served() {
     assert!(objection(&[(1, 2)], &[]).is_some_and(|it| it.contains("--carry")));
     assert_eq!(objection(&[(1, 2)], &[2]), None);
     assert_eq!(objection(&[(2, 1)], &[]), None, "an edit");
-    assert_eq!(objection(&[(1, 2), (2, 3), (3, 1)], &[]), None, "a text that came back");
+}
+
+#[test]
+fn a_build_that_lacks_what_release_0_5_may_have_rolled_back_before_a_further_edit_is_not_served() {
+    let objection = |successions, replaced: &[Version]| {
+        let judgement = Judgement { replaced: replaced.into(), ..Judgement::default() };
+        start(&mut with_successions(successions), &[1, 3], judgement).objection
+    };
+    let (two_rollbacks, text_that_came_back) = ([(1, 1), (1, 2), (2, 1), (1, 3), (2, 3)], [(1, 2), (2, 3), (3, 1)]);
+    for successions in [&two_rollbacks[..], &text_that_came_back] {
+        assert!(objection(successions, &[]).is_some_and(|it| it.contains("--replaced 0000000000000002")));
+        assert_eq!(objection(successions, &[2]), None);
+    }
+    assert!(objection(&[(1, 2)], &[2]).is_some(), "a known rollback");
+}
+
+#[test]
+fn a_later_build_that_drops_what_an_earlier_release_had_rolled_back_is_not_served() {
+    for (successions, carried) in [(&[(1, 2)][..], [1, 2]), (&[], [2, 1])] {
+        let memory = &mut with_successions(successions);
+        assert_eq!(start(memory, &carried, Judgement::default()).objection, None);
+        assert!(start(memory, &[1], Judgement::default()).objection.is_some_and(|it| it.contains("--carry")));
+        assert_eq!(start(memory, &[1], Judgement { forgotten: vec![2], ..Judgement::default() }).objection, None);
+    }
+}
+
+#[test]
+fn data_that_shows_no_rollback_is_reported_until_a_build_is_said_to_carry_every_one() {
+    let after = |memory: &mut Memory, carried: &[Version], carries_every_rollback| {
+        let verdict = start(memory, carried, Judgement { carries_every_rollback, ..Judgement::default() });
+        assert_eq!(verdict.objection, None);
+        (verdict.may_lack_a_rollback, verdict.later)
+    };
+    let mut upgraded = Memory::default();
+    upgraded.note_untraced_rollbacks();
+    assert_eq!(after(&mut upgraded.clone(), &[1], true), (false, vec![]));
+    assert_eq!(after(&mut upgraded, &[1], false), (true, vec![]));
+
+    let peer = &mut Memory { guards: upgraded.guards.clone(), ..Memory::default() };
+    assert_eq!(after(peer, &[1], false), (true, vec![]), "another node");
+    assert_eq!(after(peer, &[2, 1], true), (false, vec![2]), "the version that was missing");
+    upgraded.guards.join(&peer.guards);
+    assert_eq!(after(&mut upgraded, &[2, 1], false), (false, vec![2]), "it is said once");
+
+    let new = &mut Memory::default();
+    assert_eq!(after(new, &[1], false), (false, vec![]));
+    let before = new.clone();
+    after(new, &[1], true);
+    assert_eq!(*new, before, "the word leaves nothing where there is no such data");
 }

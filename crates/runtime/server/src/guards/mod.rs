@@ -50,7 +50,8 @@ struct State {
     save_at: Option<Time>,
     shortfalls: Vec<Shortfall>,
     objection: Option<String>,
-    unordered: Vec<Version>,
+    /// What the data does not show of earlier releases' rollbacks, in words for an operator.
+    doubts: Vec<String>,
 }
 
 impl State {
@@ -76,7 +77,7 @@ impl Keeper {
         let terms = served.with_settings(|name| setup.served_setting(name));
         if let Some((disk, folder)) = disk {
             let mut memory = disk.guards();
-            if memory.is_empty() {
+            if memory.guards.is_empty() {
                 let within = setup.erased_within().map(|within| within.as_secs());
                 memory.state(&migrate::read_lifetimes(folder, served, &terms, within)?, &Consents::default(), None);
             }
@@ -132,7 +133,7 @@ impl Keeper {
     /// guards, so a gateway that has any has had them from one.
     pub fn advance(&self, now: Time, node: &mut Node, disk: Option<&Disk>) {
         let mut state = self.state();
-        let has_heard = || if disk.is_some() { node.is_ready(now) } else { !state.memory.is_empty() };
+        let has_heard = || if disk.is_some() { node.is_ready(now) } else { !state.memory.guards.is_empty() };
         let is_newly_informed = !state.is_informed && state.has_link && has_heard();
         state.is_informed |= is_newly_informed;
         if is_newly_informed || state.save_at.is_some_and(|time| now >= time) {
@@ -163,7 +164,7 @@ impl Keeper {
         }
         state.save_at = error.map(|_| now + SAVE_AGAIN_AFTER);
 
-        let Verdict { shortfalls, objection, closed_requests, mut later, unordered } =
+        let Verdict { shortfalls, objection, closed_requests, mut later, unordered, may_lack_a_rollback } =
             self.serving.verdict(&state.memory.guards, &self.consents);
         if let Some(objection) = objection.as_ref().filter(|_| objection != state.objection) {
             tracing::error!("this build cannot go out: {objection}");
@@ -171,12 +172,12 @@ impl Keeper {
         for line in Shortfall::lines(shortfalls.iter().filter(|it| !state.shortfalls.contains(it))) {
             tracing::warn!("keeps to what the cluster has promised: {line}");
         }
-        for line in
-            unordered.iter().filter(|it| state.is_informed && !state.unordered.contains(it)).map(describe_unordered)
-        {
+        let doubts = unordered.iter().map(describe_unordered).chain(may_lack_a_rollback.then(|| UNTRACED.into()));
+        let doubts = Vec::from_iter(doubts.filter(|_| state.is_informed));
+        for line in doubts.iter().filter(|it| !state.doubts.contains(it)) {
             tracing::warn!("{line}");
         }
-        later.extend(self.maybe_later.iter().filter(|_| state.memory.is_empty()));
+        later.extend(self.maybe_later.iter().filter(|_| state.memory.guards.is_empty()));
         let restraints = Restraints {
             durations: state.memory.guards.durations().collect(),
             keeps_everything: !state.is_informed,
@@ -187,8 +188,7 @@ impl Keeper {
         if let Some((disk, within)) = disk.zip(node.erased_within()) {
             disk.purge_within(Duration::from_micros(within));
         }
-        (state.shortfalls, state.objection) = (shortfalls, objection);
-        state.unordered = if state.is_informed { unordered } else { Vec::new() };
+        (state.shortfalls, state.objection, state.doubts) = (shortfalls, objection, doubts);
     }
 
     /// A rollback may go back to a shorter lifetime, so that is no fault.
@@ -198,9 +198,13 @@ impl Keeper {
         let (expected, others): (Vec<_>, Vec<_>) = state.shortfalls.iter().partition(is_expected);
         (status.kept_durations, status.shortfalls) = (Shortfall::lines(expected), Shortfall::lines(others));
         status.unjudged_build = state.objection.clone();
-        status.unordered_versions = state.unordered.iter().map(describe_unordered).collect();
+        status.unordered_versions = state.doubts.clone();
     }
 }
+
+const UNTRACED: &str = "the data is from a release that left no trace of a rollback, so a repeat of an edit that was rolled back, and \
+                        that the build lacks, would take effect twice. Build again with `--carry` for each such edit, and say that \
+                        none is missing with `--no-old-data`";
 
 fn describe_unordered(version: &Version) -> String {
     format!(

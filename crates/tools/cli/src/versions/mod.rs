@@ -45,9 +45,9 @@ pub struct Consent {
     // back. Turn it on once you have checked the duration. There is no gain to measure. See `journal/expiry.md`.
     #[arg(long)]
     accept_expiry: bool,
-    /// Say that the edit touches nothing that a release before 0.6.0 has left, where the command cannot tell. Its refusal says what to check
-    // This lets such an edit go out by hand. It is off because a build cannot see the workflows, tags and erasures whose meaning it
-    // would change. There is no gain to measure. See `journal/old-data.md`.
+    /// Say that you have seen to what a release before 0.6.0 has left, where the command cannot tell. Its refusal, or `status`, says what to check
+    // This lets such an edit go out by hand, and ends the doubt about old rollbacks. It is off because a build cannot see the
+    // workflows, tags, erasures and rollbacks of such a release. There is no gain to measure. See `journal/old-data.md`.
     #[arg(long)]
     pub no_old_data: bool,
 }
@@ -120,6 +120,20 @@ impl Earlier {
     pub fn to_emit<'a>(&'a self, source: impl Fn(&'a Loaded) -> becalm_emit::Source<'a>) -> becalm_launch::Earlier<'a> {
         let [carried, history] = [&self.carried, &self.history].map(|all| all.iter().map(&source).collect());
         becalm_launch::Earlier { carried, history, judgement: self.judgement.clone() }
+    }
+
+    /// Answers for the data that an earlier release has left in a folder of `up`. That never rolls back, and a restore has given it
+    /// every version that the backup's nodes carried.
+    pub fn answer_for_old_data(&mut self, dir: &Path, present: &Loaded) {
+        let (guards, judgement) = (guards_in(dir), &mut self.judgement);
+        if !Stored::in_folder(dir).is_some_and(|it| it.has_served) || !guards.served().is_empty() {
+            return;
+        }
+        judgement.carries_every_rollback = true;
+        let carried = Vec::from_iter(self.carried.iter().chain([present]).map(version_of));
+        let mut replaced = guards.successors(version_of(present));
+        replaced.retain(|it| !carried.contains(it) && !judgement.rolled_back_unlisted.contains(it));
+        judgement.replaced.extend(replaced);
     }
 
     /// Fails if nodes with these guards would not serve the `present` version.
@@ -342,6 +356,8 @@ pub fn describe(loaded: &Loaded) -> String {
 struct Stored {
     declarations: Vec<(String, u64)>,
     clauses: Clauses,
+    /// False if this release made the folder, and its node has yet to note what it serves.
+    has_served: bool,
 }
 
 impl Stored {
@@ -352,7 +368,8 @@ impl Stored {
             let identity: serde_json::Value = serde_json::from_str(text.lines().next()?).ok()?;
             let clauses: Clauses = serde_json::from_value(identity["charter"]["clauses"].clone()).unwrap_or_default();
             let declarations = serde_json::from_value(identity["charter"]["declarations"].clone()).unwrap_or_default();
-            Some(Stored { clauses: clauses.without_values(), declarations })
+            let has_served = identity["charter"]["format"] != becalm_node::DISK || !identity["promised"].is_null();
+            Some(Stored { clauses: clauses.without_values(), declarations, has_served })
         };
         let all = dir.join("data").read_dir().ok()?.flatten().filter_map(read);
         all.reduce(|one, other| if one.clauses.covers(&other.clauses) { one } else { other })

@@ -246,7 +246,13 @@ fn a_backup_of_every_earlier_format_is_restored() {
     for (number, fixture) in fixtures.iter().enumerate() {
         tar(&["xf", fixture.to_str().unwrap()]);
         archive.expect(&format!("restore folder --from place --dir copy-{number}"), true, "");
-        archive.expect_restored(&format!("copy-{number}"), 30);
+        let cluster = archive.expect_restored(&format!("copy-{number}"), 30);
+        let status = printed(&archive.command(&format!("status copy-{number}")).output().unwrap());
+        assert!(
+            status.contains("shard is held") && !status.contains("rolled a version back"),
+            "`up` has every version: {status}"
+        );
+        drop(cluster);
         fs::remove_dir_all(archive.dir.path().join("place")).unwrap();
     }
 }

@@ -143,8 +143,8 @@ fn describe(name: &str) -> (&'static str, &'static str) {
         ),
         "unordered_versions" => (
             "The data does not show whether an earlier release had rolled a version back",
-            "Requests that only that version understands get 503, since a repeat could take effect twice. Say which it was, as \
-             the list of promises tells you, and restart the nodes with that build.",
+            "A repeat that only that version understands could take effect twice, so it gets 503 if the build carries the version. \
+             Say which it was, as the list of promises tells you, and restart the nodes with that build.",
         ),
         "unusable_key_sets" => (
             "The file of a token's keys cannot be read, or has no key",
