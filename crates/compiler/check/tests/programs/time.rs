@@ -28,7 +28,7 @@ fn a_time_and_an_id_are_seen_only_after_a_once() {
 }
 
 #[test]
-fn they_have_their_own_types_and_only_a_time_is_a_race() {
+fn times_and_ids_have_their_own_types_and_only_a_time_is_a_race() {
     for (param, title) in [
         ("at: Int from now", "`from now` depends on arrival order"),
         (r#"id: Text from random ordered "why""#, "nothing here depends on order"),
