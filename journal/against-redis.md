@@ -1,0 +1,108 @@
+# 0.6.0 against Redis, and the variants that were tried
+
+## The problem
+The aim on 8 cores was 1.4 times the rate of [the Redis peer](redis.md), or about 200,000 requests a second, and 400,000 over HTTP/2.
+[Batches](batches.md), [two tiers](two-tiers.md) and [a cheaper checkout](fewer-copies.md) had been measured only on a shared host.
+
+Every run here is of `bench/compare.py` or `bench/scorecard.py`, on a virtual machine with 32 cores of an AMD EPYC that ran nothing else. Those on 8 cores have a million carts.
+**Each section had another host, so compare only within one.** No history broke a promise.
+
+## The first runs
+These are of `e956e7256`, which has batches and two tiers, but not the cheaper checkout or the new cache. They alternated, and lasted 20 s after 8 of warm-up.
+
+| | Rate | Verdicts | p99 of adds, ms | CPU µs a request | Of that |
+| --- | --- | --- | --- | --- | --- |
+| `beb76120` | 140,000 | pass, miss, pass | 15.7, 30.5, 10.4 | 46.2, 51.4, 46.4 | |
+| `e956e7256` | 140,000 | 3 passes | 10.2, 9.2, 11.1 | 45.0, 42.9, 46.2 | Carts 10.6, checkouts and stock 14.3, gateways 18.4 to 21.0 |
+| `e956e7256` | 200,000 | 3 misses | 238, 344, 68 | 37.2, 36.6, 36.0 | 7.5, 10.6, 18.6 |
+| Redis | 200,000 | 3 misses | 23.9, 21.4, 27.4 (its overall p99) | 33.8, 32.8, 34.0 | Redis 14.5, gateways 19 |
+| `e956e7256`, 16 connections of HTTP/2 | 360,000 | 3 misses | 1,044, 86, 360 | 20.2, 18.8, 20.0 | 5.6, 6.9, 6.3 to 7.6 |
+
+Two things stood out. At 200,000/s our four gateways were 93% busy, where Redis has five. And the second tier took 2.0, 2.1 and 2.5 cores at the three rates, so most of its cost looked fixed, and a slower pace looked like the lever.
+
+One benchmark was lost to Debian's Redis 7.0, which lacks `WAITAOF` and so never became ready. `bench/redis/up` now refuses it.
+
+## Variants, switched within a run
+The branch `pace-variants` reads the pace from a file, and its `bench/variants.py` changes that and the division of cores every 3 s, in shuffled order. Only each setting's last 2 s count.
+Each run over HTTP/1.1 was at 185,000/s, and had all 30 pairs of these once. The host was of AMD's family 25.
+
+| Pace | Gateways, carts, second tier, in ms | | Division | |
+| --- | --- | --- | --- | --- |
+| Default | 1, 1 to 2, 1 | | `up`'s | A core for each gateway. Storage threads share the rest, and all other threads run anywhere |
+| A | 1, 2, 1, with proposals 3 ms apart | | Off | The other threads keep off the gateways' cores too |
+| B | 1, 2, 1.5 | | Free | Nothing is pinned |
+| C | 1, 2, 2 | | Gateways | Only they are pinned |
+| D | 1.5, 2, 1.5 | | Packed | Each storage thread has one core, filled by their CPU times |
+| E | 1, 1.5, 1.5, and a finished sync ends no sleep | | | |
+
+These are the median second's p99s, in ms. Every run missed the limits as a whole.
+
+| Gateways, groups | µs | Default | A | B | C | D | E | `up`'s | Off | Free | Gateways | Packed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4, 3 | 41.0 | 2,073 | 1,942 | 1,933 | 1,974 | 1,514 | 1,581 | 1,995 | 1,933 | 1,958 | 1,569 | 2,056 |
+| 5, 3 | 37.6 | 26 | 24 | 21 | 19 | 26 | 21 | **17** | 27 | 21 | 39 | 20 |
+| 4, 1 | 37.4 | 63 | 69 | 218 | 536 | 1,929 | 233 | 339 | 48 | 1,917 | 59 | 66 |
+| 5, 1 | 38.5 | 28 | 42 | 23 | 55 | 26 | 26 | 51 | 39 | 56 | 22 | 22 |
+| 3, 3, over HTTP/2 at 340,000/s | 20.5 | 35 | 26 | 65 | 33 | 18 | 42 | 22 | | 38 | | 34 |
+| 4, 3, the same | 20.3 | 61 | 99 | 119 | 341 | 30 | 33 | 44 | | 45 | | 267 |
+
+- **The first run never left its overload,** so it ranks nothing. Once clients retry, four gateways have nothing spare to catch up with.
+- **The store's work hides most differences.** In the second run, the worst pace and the worst division were those that met compaction, at 1.3 to 1.4 µs. A setting has only 10 or 12 seconds.
+- **A slower pace saves about 1 µs at most.** Without the store's threads, the second run cost 38.0 µs by default, and from 36.4 (C) to 37.2 (D) otherwise. C took a checkout's p99 from 88 ms to 96, where the limit is 100.
+- **One group saves about 1 µs in the second tier,** but its leader then stalls: with five gateways, checkouts' p99 over the run was 2 s, against 178 ms with three groups.
+- **Keeping other threads off the gateways' cores saves 1 to 3 µs,** partly because logs that wait for a core sync less often. With five gateways it took a checkout's p99 from 77 ms to 142.
+- **Over HTTP/2, three gateways did better than four,** and D was the best pace or nearly so in both runs. That is six seconds in each, and gateways that wait longer cost HTTP/1.1 its p99.
+
+Single plain runs on that host, of 15 s after 6:
+
+| | Rate | p99 of adds, stock reads, checkouts, ms | µs |
+| --- | --- | --- | --- |
+| Becalm | 185,000 | 103, 98, 130 | 39.0 |
+| Redis | 185,000 | 44, 49, 115 | 37.0 |
+| Redis over HTTP/2, 3 gateways and 2 shards | 340,000 | No answer | 17.7 |
+| The same, with 3 shards | 340,000 | 137, 253, 365 | 19.9 |
+| The same, with 2 gateways and 2 shards | 300,000 | 191, 235, 416 | 17.2 |
+| Becalm, `checkouts` | 16,000 | 119 for checkouts | 361 |
+
+## Five gateways against four
+Five looked best above, so they were tried in plain runs of `3a65164a0`, of 28 s after 8, at 172,000/s. These are in the order in which they ran, on another host of family 25.
+
+| Gateways | Verdict | p99 of adds, stock reads, checkouts, ms | µs |
+| --- | --- | --- | --- |
+| 4 | miss | 44.0, 45.6, 83 | 40.2 |
+| 5 | pass | 15.6, 18.8, 67 | 39.9 |
+| 5 | pass | 15.9, 19.2, 66 | 40.0 |
+| 4 | pass | 14.7, 15.9, 51 | 39.7 |
+| 4 | pass | 14.6, 16.5, 49 | 38.9 |
+| 5 | pass | 16.9, 19.7, 68 | 38.4 |
+| Redis | miss, very narrowly | 18.9, 20.1, 51 | 37.1 |
+| 4, over HTTP/2 at 280,000/s, for 18 s after 6 | pass | 16.1, 17.8, 71 | 21.9 |
+| 5, the same | miss | 26.2, 37.4, 142 | 23.0 |
+
+The last run had 60 connections and not 24, since the generator rounds them up, so it overstates the difference.
+
+**`up` keeps four gateways, and every other default.** Five degrade more gently, but they leave the storage threads three cores, and stock reads were then within 1.2 ms of their limit in every run. The limit only moves from one kind of thread to another.
+The rule that gives five is the last commit of `pace-variants`. Link-time optimisation was not tried again, since [it gained nothing before](cache-misses.md#wrong-guesses).
+
+## Slow machines
+These are single runs of `scorecard.py --rate 300000 --seconds 20`, on the host of the last section. Figures are p99s in ms, of views, adds, stock reads and checkouts. [The rules](lag.md) say what changed.
+
+| Row | Commit | Healthy | With the fault | Verdict |
+| --- | --- | --- | --- | --- |
+| 1, one machine stutters | `3a65164a0` | 6, 10, 9, 38 | 6, 11, 11, 43 | pass |
+| | `beb76120` | 5, 9, 9, 35 | No answer, and 346 for checkouts | miss: 1,802,772 attempts failed |
+| 2, busy loops | `3a65164a0` | 6, 10, 9, 38 | 8, 14, 13, 51 | **miss:** 664 attempts failed |
+| 2, slow syncs | | 6, 11, 10, 39 | 6, 12, 10, 47 | pass |
+| 2, slow links | | 6, 10, 9, 36 | 6, 11, 11, 45 | pass |
+| 3, two stutter | | | 58, 68, 78, 172 | pass |
+| | `beb76120` | | No answer, and 317 for checkouts | miss: 1,828,648 attempts failed |
+| 5, a zone is cut off | `3a65164a0` | 5, 10, 9, 38 | The longest: 1,028, 1,032, 1,925, 5,079 | **miss** |
+| 8, a surge of 900,000/s | | | At least 402,000/s were answered, and 0.5% abandoned | pass |
+
+- **The peak was given, and too low.** In the surge the machines answered 1.34 times as much in every second. So each row had more to spare than it is meant to.
+- Row 5's longest waits match the clients' own 1 s and 5 s before a retry. With no balancer, nothing sends again what a lost gateway had taken. From 2 s after the cut and the healing, every second was within twice the healthy p99.
+- The failures beside busy loops were not traced. Rows 4, 6, 7 and 9 were not run here, nor any through HAProxy.
+
+## Wrong guesses
+- **That the second tier's cost was mostly its pace.** Halving its turns saved 0.8 µs of 7.8 on its main threads. A busy node's turns already outlast the interval, we think.
+- **That a fifth gateway would carry 200,000/s.** At 37 µs that rate needs 7.4 of the 8 cores, however they are divided.
