@@ -2,6 +2,36 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The independent check, with batches and two tiers
+**`verify/check 92000`** ran in part on 2ee0dfb5, by a checker who wrote none of it. Of 48 runs, **45 held, three were timed, and none had a wrong answer,** in 4,119,009 attempts. Every seeded violation that had a place was found.
+Each ran once, with the seed that it has in the whole check. They shared 32 cores with builds, and at the end with CI, at loads of up to 135.
+**That is not the last commit.** The last fix of bug 2030 came afterwards, and changes the guards and the upgrade of old folders.
+
+| Held | Runs |
+| --- | --- |
+| Layouts, with the usual faults | `deck`, `two-tiers`, `tiers`, `tiers-groups`, `fronts`, `hubs` |
+| On machines | `two-tiers-machines`, `cells`, `stale-routes` |
+| Recuts | `two-tiers-recuts`, `recuts-before`, `recuts-after` |
+| Forced recoveries | `recovery`, `recovery-groups`, `recovery-five`, `stale-checkouts-groups`, `stale-survivors` |
+| Old, slow and full disks | `volumes`, `backups`, `copied-anchors`, `checkpoints`, `sick-disks`, `idle-disks`, `full-disks` |
+| Clocks and leaders | `clocks-leaders`, `clocks-groups`, `silent-leaders` |
+| Overload and limits | `overload`, `tiers-overload`, `just-filled` |
+| Restarts and edits | `upgrades`, `courtesy` |
+| All 13 examples | `auction`, `basket`, `chat`, `diaries`, `ledger`, `pads`, `pages`, `parcels`, `poll`, `reach`, `roads`, `seats`, `sluices` |
+
+| Timed | Findings | Cause, from the record |
+| --- | --- | --- |
+| `tls`, 92009 | Seven writes through one gateway got 504 after 3.5 to 3.8 s. `status` twice said that disks were slow | Their recorder was stalled for most of that time. They were answered about 2 s after the next fault had cut that gateway off, so they probably reached it only then. Meanwhile the other recorder's writes through it got 200 |
+| `five-replicas`, 92007 | `status` said for 10 s that one disk was slow | Other runs shared the disk, and a sync beside the nodes took 0.24 s |
+| `power-cuts`, 92092 | `status` said five times that disks were slow | Likewise, with 0.26 s |
+
+| Also run | Outcome |
+| --- | --- |
+| `verify/upgrade/run up` and `cluster-file`, from beb76120 under load, with the seeds 92100 and 92101 | Both held, in 42,762 and 40,803 attempts |
+| Four scripts of earlier bugs | `close_hides_a_racy_read` and `missing_table_stops_a_replica` did not show. `no_leader_is_elected_while_disks_are_slow` could not tell: its rig gives no `--separate`, and so did not start the nodes of the new default. `answer_goes_to_another_client` was stopped with no verdict. The other 99 were not run |
+
+These 48 were not begun, for lack of time: `passes`, `four-shards`, `tiers-fronts`, `clocks-followers`, `reordered-merge`, `outages`, `busy-carts`, `hostile`, `pads-recuts`, `parcels-recuts`, `lifetimes`, `restores`, `edits-and-backups`, `stuck-payments`, `recuts-stuck`, `recuts-separate`, `stale-checkouts`, `aftermath`, `dead-shards`, `busy-gateway`, `courtesy-fronts`, `throng`, `drills`, `cut-link`, `large-carts`, `large-carts-five`, `new-provider`, `bare-mounts`, `strangers`, `strangers-tls`, `language`, `stale-commands`, `stale-commands-groups`, `second-payments`, `second-payments-groups`, `backup-payments`, `backup-payments-groups`, `tiers-reconciled`, `tiers-reconciled-groups`, `reconciled`, `doubts`, `accounts`, `admin-tls`, `restores-machines`, `rush`, `surges`, `old-release-up`, `old-release-file`.
+
 ## CI, with batches and two tiers
 | Run | Commit | Outcome |
 | --- | --- | --- |

@@ -1569,10 +1569,14 @@ Nor may the table of wrong answers be empty. What is left of [bug 1001](bugs/100
 | `format.txt`, for `stored/frozen.rs`, `group.rs` and `key.rs` † | As strict | Their code allocates and copies less, and writes the same bytes in the same order. |
 | `docs/guarantees.md` has its promises as a list; P141 and P451 † | No weaker | Each of the 23 rows is there. P141 gained a clause, and P451 now assumes true clocks of most of a shard, and not of most that a gateway hears. |
 
-## Changed since, and not yet judged
-| Change | Why, and why it is as strict |
-| --- | --- |
-| `a_build_that_lacks_what_release_0_5_had_rolled_back_…` no longer expects that a text which came back is served without the versions between | That was bug 2030. The case moved to the next test, which demands a refusal, and service after `--replaced`. |
-| The fixtures of formats 18 to 23 get `--no-old-data`, and so does `verify/upgrade/run` | It is the changelog's new step. The plain checks first demand that `status` fails, and restart their gateway with it before any request. Later formats must not ask. No check was removed. |
-| `a_folder_of_format_18_keeps_…` expects the note of untraced rollbacks in the upgraded `identity` | The file is still compared byte for byte. A new folder's is as it was. |
-| `a_backup_of_every_earlier_format_…` also reads `status` | Stricter. `up` must not ask about rollbacks. |
+### With the last fix of bug 2030
+These were read, and not run.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `a_build_that_lacks_what_release_0_5_had_rolled_back_…` no longer expects that a text which came back is served without the versions between | Stricter | That was the bug. The next test has the case, and demands a refusal, and service after `--replaced`. |
+| The fixtures of formats 18 to 23 get `--no-old-data`, and so does `verify/upgrade/run` | As strict, for a new rule | It is the changelog's new step, and no check was removed. The plain checks first demand that `status` fails, and later formats must not ask. That option also answers a build's other doubts, so only the later formats still show that the edit of `--edited` needs none. |
+| `a_folder_of_format_18_keeps_…` expects the note of untraced rollbacks in `identity` | As strict | The file is still compared byte for byte. |
+| `a_backup_of_every_earlier_format_…` also reads `status` | Stricter | The shard must be held, and `up` must not ask about rollbacks. |
+| P390 † | Stronger | It covers versions that may have been rolled back, and data that shows none. |
+| The rest of bug 2030 is a limit again | **The argument now holds** | No node can tell such data from that of a cluster which never had the edit, and `status` fails until the operator answers. One case is not loud, as the row says: data that 0.5.0 has opened in between. There the repeat could already count twice under 0.5.0. Bug 1001 stays among the wrong answers. |
