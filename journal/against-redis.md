@@ -3,9 +3,10 @@
 ## The problem
 The aim on 8 cores was 1.4 times the rate of [the Redis peer](redis.md), or about 200,000 requests a second, and 400,000 over HTTP/2.
 [Batches](batches.md), [two tiers](two-tiers.md) and [a cheaper checkout](fewer-copies.md) had been measured only on a shared host.
+**Both aims are missed, and no rate is claimed: none of three runs of full length passed.** In short runs we are about level with Redis.
 
-Every run here is of `bench/compare.py` or `bench/scorecard.py`, on a virtual machine with 32 cores of an AMD EPYC that ran nothing else. Those on 8 cores have a million carts.
-**Each section had another host, so compare only within one.** No history broke a promise.
+Every run here is of `bench/compare.py` or `bench/scorecard.py`, on a virtual machine with 32 cores of an AMD EPYC that ran nothing else, though its host had other tenants. Those on 8 cores have a million carts.
+**There were four hosts, so compare only within a section.** No history broke a promise.
 
 ## The first runs
 These are of `e956e7256`, which has batches and two tiers, but not the cheaper checkout or the new cache. They alternated, and lasted 20 s after 8 of warm-up.
@@ -49,7 +50,7 @@ These are the median second's p99s, in ms. Every run missed the limits as a whol
 - **The first run never left its overload,** so it ranks nothing. Once clients retry, four gateways have nothing spare to catch up with.
 - **The store's work hides most differences.** In the second run, the worst pace and the worst division were those that met compaction, at 1.3 to 1.4 µs. A setting has only 10 or 12 seconds.
 - **A slower pace saves about 1 µs at most.** Without the store's threads, the second run cost 38.0 µs by default, and from 36.4 (C) to 37.2 (D) otherwise. C took a checkout's p99 from 88 ms to 96, where the limit is 100.
-- **One group saves about 1 µs in the second tier,** but its leader then stalls: with five gateways, checkouts' p99 over the run was 2 s, against 178 ms with three groups.
+- **One group saves about 1 µs in the second tier,** but with five gateways, checkouts' p99 over the run was 2 s, against 178 ms with three groups.
 - **Keeping other threads off the gateways' cores saves 1 to 3 µs,** partly because logs that wait for a core sync less often. With five gateways it took a checkout's p99 from 77 ms to 142.
 - **Over HTTP/2, three gateways did better than four,** and D was the best pace or nearly so in both runs. That is six seconds in each, and gateways that wait longer cost HTTP/1.1 its p99.
 
@@ -102,6 +103,27 @@ These are single runs of `scorecard.py --rate 300000 --seconds 20`, on the host 
 - **The peak was given, and too low.** In the surge the machines answered 1.34 times as much in every second. So each row had more to spare than it is meant to.
 - Row 5's longest waits match the clients' own 1 s and 5 s before a retry. With no balancer, nothing sends again what a lost gateway had taken. From 2 s after the cut and the healing, every second was within twice the healthy p99.
 - The failures beside busy loops were not traced. Rows 4, 6, 7 and 9 were not run here, nor any through HAProxy.
+
+## Runs of full length
+These are of `66c46d70e` with `up`'s defaults, Redis 8.8 and `beb76120`, for 60 s after 30, in the order in which they ran. After a miss, that system's next run was 10,000/s slower.
+The host, of family 25, was short of CPU. The last column is how long the machine's 32 virtual CPUs waited for it during the trial. It had been under 6 s in the last three sections.
+
+| | Rate | Verdict | p99 of adds, stock reads, checkouts, ms | µs | Waited, s |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0 | 160,000 | miss | 3,080, 3,080, 3,228 | 42.4 | 287 |
+| Redis | 160,000 | miss | 1,819, 1,794, 1,851 | 41.2 | 269 |
+| `beb76120` | 120,000 | miss | 25, 18, 91 | 57.7 | 69 |
+| 0.6.0 | 150,000 | miss | 33, 35, 74 | 46.6 | 5 |
+| Redis | 150,000 | miss | 31, 35, 85 | 43.1 | 21 |
+| `beb76120` | 110,000 | **pass** | 12, 10, 50 | 60.6 | 10 |
+| 0.6.0 | 140,000 | miss | 46, 47, 77 | 46.9 | 2 |
+| Redis | 140,000 | miss | 32, 36, 84 | 43.6 | 35 |
+
+Time ran out before the third run of `beb76120`, and before those over HTTP/2.
+
+**The host does not explain our last two misses,** as it may explain Redis's. At 140,000/s most seconds had a p99 of 10 to 14 ms, but nearly all from the 50th to the 75th had 25 to 200.
+That was not traced. The store's checkpoints and compaction are the first suspect, since they also marked the slow settings above, and a short run meets little of them. Gateways were 75% busy on average.
+So it is not shown that 0.6.0 passes a higher rate than `beb76120` at full length, although a request costs it less. Next, log the store's work beside each second's p99 in such a run.
 
 ## Wrong guesses
 - **That the second tier's cost was mostly its pace.** Halving its turns saved 0.8 µs of 7.8 on its main threads. A busy node's turns already outlast the interval, we think.

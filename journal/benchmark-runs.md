@@ -249,3 +249,13 @@ One-core virtual machines with tunnelled networking, mutual TLS, single runs, ju
 The passing rate for each node is 70% of twelve's at 60 machines, 56% at 150 and 22% at 600. The aim was 80%.
 
 ![600 machines: the peak, then a flash sale with faults](../bench/results/machines-600.png)
+
+## What the fixes of 0.5.0 cost
+These runs alternated, at 120,000 requests a second for 30 s after 10 s of warm-up, with 500,000 carts. All twelve passed. The highest rate of 0.5.0 has not been searched for.
+
+| CPU µs a request | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| With `--up=--combine` | 44.1, 46.3, 41.8 | 42.3, 45.1, 44.2 |
+| With each one's default, which in 0.5.0 gives every role its own nodes | 46.0, 45.8, 43.8 | 52.5, 51.2, 50.1 |
+
+In the second of those last runs, one second had a p99 of 473 ms. That was not traced.

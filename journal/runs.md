@@ -125,7 +125,7 @@ These ran on 2e115fc1, side by side on 32 cores, at loads of up to 170. No later
 - **The 103 of earlier fixes:** 99 passed, and that of [bug 67](bugs/67-draining-gateway-breaks-requests.md) showed. Three could not tell, which was not traced: `examples_answer_422_…`, `old_volume_undoes_adds_…` and `cancel_of_half_a_transfer_…`.
 - **`verify/upgrade/standard`,** from 901701b5 at 1,000 requests a second: no violation in 172,483 attempts, through the upgrade, kills, pauses and unsaved refusals. It does not judge latency, which missed. **The test of `verify/upgrade/edit`** passed from 901701b5.
 - **The README's first command** built and served a cart in that clone, with an empty cache.
-- **[The cost](../bench/README.md#what-the-fixes-of-050-cost)** was also measured at 5b476912: 48.15, 46.36 and 45.03 µs against 46.10, 46.71 and 46.14 with `--combine`, and 51.53, 52.15 and 50.60 against 46.64, 43.85 and 44.57 without.
+- **[The cost](benchmark-runs.md#what-the-fixes-of-050-cost)** was also measured at 5b476912: 48.15, 46.36 and 45.03 µs against 46.10, 46.71 and 46.14 with `--combine`, and 51.53, 52.15 and 50.60 against 46.64, 43.85 and 44.57 without.
 - **Before that commit,** each form of [bug 2020](bugs/2020-vote-outlives-a-reverted-disk.md)'s fix moved the simulator's schedules. Six of its tests failed at one time or another. One was a gap in the oracle, and none was a wrong answer. [The changes to tests](test-changes.md) has them.
 
 ## Format 24
