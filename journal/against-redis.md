@@ -121,7 +121,7 @@ The host, of family 25, was short of CPU. The last column is how long the machin
 
 Time ran out before the third run of `beb76120`, and before those over HTTP/2.
 
-**The host does not explain our last two misses,** as it may explain Redis's. At 140,000/s most seconds had a p99 of 10 to 14 ms, but nearly all from the 50th to the 75th had 25 to 200.
+**Waiting for the host's CPU does not explain our last two misses,** as it may explain Redis's. Its other tenants' use of caches and disks was not measured. At 140,000/s most seconds had a p99 of 10 to 14 ms, but nearly all from the 50th to the 75th had 25 to 200.
 That was not traced. The store's checkpoints and compaction are the first suspect, since they also marked the slow settings above, and a short run meets little of them. Gateways were 75% busy on average.
 So it is not shown that 0.6.0 passes a higher rate than `beb76120` at full length, although a request costs it less. Next, log the store's work beside each second's p99 in such a run.
 
