@@ -38,6 +38,18 @@ These 48 were not begun, for lack of time: `passes`, `four-shards`, `tiers-front
 | `.ci/run`, in a fresh clone, with every kind of test side by side | 0b99bd8d | Failed after 1,463 s. Five tests of real processes failed beside a stalled disk, so [the tests now run in phases](faster-ci.md#three-phases). |
 | `.ci/run`, with the tests nearly built, beside other work | 13ec0b59 | Failed after about 1,190 s. 3,198 of 3,201 passed, and so did the linters and the models. The format's digests had not been recorded again, a test expected an identity in hexadecimal, and [the oracle misjudged seed 17258](test-changes.md). |
 | 153 tests, among them those three; the scripted tests without batches; the doctests | 2ee0dfb5 | All passed. |
+| `.ci/run`, in a fresh clone, with an audit beside its first four minutes | 2bffeca6, with a rule for more gateways that was then dropped | **Passed, in 1,216 s,** with 3,215 tests. They were built by 260 s, and had passed by 1,052. So 15 minutes is missed. |
+
+**`verify/check 93000`** ran in part on c766609e, which has the last change to the product. It took most of the runs that `92000` had left out, and some again. Of 49, **46 held, two were timed, one is broken, and none had a wrong answer,** in 4,522,618 attempts.
+Up to 26 ran at once, at loads of up to about 90. Neither check ran `rush`, `surges`, `old-release-up` or `old-release-file`.
+
+| Run | Finding | Cause |
+| --- | --- | --- |
+| `passes`, seed 93022: **broken** | The scene `orphans` froze no cart, so it did not reach its case. | The recorder made no connection for 117 of its 120 checkouts within their 0.2 s, on the busy machine. The scene alone, with another seed, then held. Nothing was changed. |
+| `large-carts-five`, 93025: timed | 983 late requests, and one `status`. | The recorder itself was delayed by over 3 s. |
+| `power-cuts`, 93092: timed | `status` said once that disks were slow. | Other runs shared the disk. |
+
+These held: `accounts`, `admin-tls`, `aftermath`, `backup-payments`, `backup-payments-groups`, `bare-mounts`, `busy-carts`, `busy-gateway`, `clocks-followers`, `courtesy-fronts`, `cut-link`, `dead-shards`, `doubts`, `drills`, `edits-and-backups`, `five-replicas`, `four-shards`, `hostile`, `language`, `large-carts`, `lifetimes`, `new-provider`, `outages`, `pads-recuts`, `parcels-recuts`, `reconciled`, `recuts-separate`, `recuts-stuck`, `reordered-merge`, `restores`, `restores-machines`, `second-payments`, `second-payments-groups`, `stale-checkouts`, `stale-commands`, `stale-commands-groups`, `strangers`, `strangers-tls`, `stuck-payments`, `throng`, `tiers-fronts`, `tiers-reconciled`, `tiers-reconciled-groups`, `tls`, `two-tiers`, `upgrades`.
 
 ## The last wrong answers of 0.6.0
 These shared 32 cores and one disk with builds, at loads of 40 to 200. *Before* is 0b99bd8d. *With batches* is 10754dec and the fixes of bugs 1001, 2030 and 2100 and of lost answers.
