@@ -39,6 +39,7 @@ These 48 were not begun, for lack of time: `passes`, `four-shards`, `tiers-front
 | `.ci/run`, with the tests nearly built, beside other work | 13ec0b59 | Failed after about 1,190 s. 3,198 of 3,201 passed, and so did the linters and the models. The format's digests had not been recorded again, a test expected an identity in hexadecimal, and [the oracle misjudged seed 17258](test-changes.md). |
 | 153 tests, among them those three; the scripted tests without batches; the doctests | 2ee0dfb5 | All passed. |
 | `.ci/run`, in a fresh clone, with an audit beside its first four minutes | 2bffeca6, with a rule for more gateways that was then dropped | **Passed, in 1,216 s,** with 3,215 tests. They were built by 260 s, and had passed by 1,052. So 15 minutes is missed. |
+| The 338 tests of real processes, without that rule | c766609e | Stopped for time after 469 s. 295 had passed, and none had failed. Ten were still running, and 33 had not begun. |
 
 **`verify/check 93000`** ran in part on c766609e, which has the last change to the product. It took most of the runs that `92000` had left out, and some again. Of 49, **46 held, two were timed, one is broken, and none had a wrong answer,** in 4,522,618 attempts.
 Up to 26 ran at once, at loads of up to about 90. Neither check ran `rush`, `surges`, `old-release-up` or `old-release-file`.
