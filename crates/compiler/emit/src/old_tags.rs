@@ -58,6 +58,15 @@ impl Emitter<'_> {
         }
     }
 
+    /// How the runtime compares the state's values.
+    pub fn order_of(&self, state: StateId) -> TokenStream {
+        let name = &self.globals.states[state];
+        match self.program.may_have_a_max_with_old_tags(&self.program.states[state]) {
+            true => quote!(becalm_node::ValueOrder { present_bytes: Some(|fact| #name.present_bytes(fact)) }),
+            false => quote!(becalm_node::ValueOrder::OF_BYTES),
+        }
+    }
+
     /// What follows the state's constructor. A field that only the newest version has must not pass for an old one.
     pub fn reader_of(&self, state: StateId) -> Option<TokenStream> {
         let is_reused = self.program.has_old_tag_reused_by(&self.program.states[state], self.newest);

@@ -38,6 +38,7 @@ impl<'a> Emitter<'a> {
             quote!(Role { name: #name, coordinated: #coordinated, replicas: #replicas })
         });
         let tables = self.plan.tables.iter().enumerate().map(|(id, &becalm_plan::Table { state, sealed_at })| {
+            let order = self.order_of(id);
             let (id, name, role) = (self.constants.table(id), &state.name, self.constants.role(state.role));
             let sealed_at = option(sealed_at.map(|role| self.constants.role(role)));
             let kind = match &state.kind {
@@ -48,7 +49,7 @@ impl<'a> Emitter<'a> {
                 StateKind::Bounded => quote!(Bounded),
                 StateKind::Ordered { .. } => quote!(Ordered),
             };
-            quote!(Table { id: #id, name: #name, role: #role, kind: TableKind::#kind, sealed_at: #sealed_at })
+            quote!(Table { id: #id, name: #name, role: #role, kind: TableKind::#kind, sealed_at: #sealed_at, order: #order })
         });
         let edition = crate::edition(self.plan);
         let clauses = edition.clauses.iter().map(|clause| {

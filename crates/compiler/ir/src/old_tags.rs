@@ -56,6 +56,20 @@ impl Program {
         !self.fields_of(state).shared.is_empty()
     }
 
+    /// Whether the state can have candidates that do not sort as their bytes do.
+    pub fn may_have_a_max_with_old_tags(&self, state: &State) -> bool {
+        matches!(&state.kind, StateKind::Lattice { lattice, .. } if self.has_a_max_with_other_tags(lattice))
+    }
+
+    fn has_a_max_with_other_tags(&self, lattice: &Lattice) -> bool {
+        match lattice {
+            Lattice::Max(ty) => self.has_had_other_tags(ty),
+            Lattice::Map(_, value) => self.has_a_max_with_other_tags(value),
+            Lattice::Record(fields) => fields.iter().any(|it| self.has_a_max_with_other_tags(&it.1)),
+            Lattice::Set(_) | Lattice::Min(_) | Lattice::Flag | Lattice::Counter => false,
+        }
+    }
+
     /// Whether a `later` version gives a payload in this state a new field, with the old tag of a field after its enum. Only the
     /// time at which a value was stored could tell the two apart.
     pub fn has_old_tag_reused_by(&self, state: &State, later: &Program) -> bool {

@@ -4,12 +4,13 @@
 //! A read shows a field that those formats skipped, unless something may have been stored that follows from its absence. See [`Reader`].
 //!
 //! Replicas know a fact by its bytes. So a merge, of a flow or of a rule, first reads the key, and sends the former bytes where the present ones
-//! would pass for a new fact, or sort wrongly against a `Max`. Only a value whose bytes have changed pays for that read.
+//! would pass for a new fact. Only a value whose bytes have changed pays for that read. The candidates of a `Max` are compared by their
+//! present bytes, whichever they have: see [`becalm_node::ValueOrder`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use becalm_node::{Bytes, Cx, Derived, Facts, Op, Outcome, Retag, StepId, TableId};
+use becalm_node::{Bytes, Cx, Derived, Fact, Facts, Op, Outcome, Retag, StepId, TableId};
 
 use crate::flow::perform;
 use crate::optional::Tags;
@@ -48,7 +49,7 @@ impl Reader {
 
 /// Gives `None` if the bytes have a field of a later version.
 #[cold]
-fn whole<T: Value>(bytes: &[u8]) -> Option<T> {
+pub(crate) fn whole<T: Value>(bytes: &[u8]) -> Option<T> {
     let mut input = Decoder { skips_unknown: false, is_in_doubt: true, ..Decoder::new(bytes) };
     T::decode(&mut input).filter(|_| input.rest.is_empty())
 }
@@ -56,32 +57,10 @@ fn whole<T: Value>(bytes: &[u8]) -> Option<T> {
 /// A write, with the fact that format 21 made of it if that differs.
 pub struct Retagged {
     write: Write,
-    former: Option<Former>,
+    former: Option<Facts>,
 }
 
-enum Former {
-    /// The path of an element.
-    Element(Vec<u8>),
-    Max {
-        value: Vec<u8>,
-        has_former_tags: fn(&[u8]) -> bool,
-    },
-}
-
-/// The values that a key has at the paths which matter.
-struct Found {
-    values: BTreeMap<Vec<u8>, Vec<u8>>,
-    is_sealed: bool,
-}
-
-impl Found {
-    fn among(facts: &Facts, wanted: &BTreeSet<&[u8]>, is_sealed: bool) -> Found {
-        let values = facts.iter().filter(|fact| wanted.contains(fact.0));
-        Found { values: values.map(|(path, value)| (path.to_vec(), value.to_vec())).collect(), is_sealed }
-    }
-}
-
-fn encoded(value: &impl Value, tags: Tags) -> Vec<u8> {
+pub(crate) fn encoded(value: &impl Value, tags: Tags) -> Vec<u8> {
     let mut bytes = Vec::new();
     value.write(tags, &mut bytes);
     bytes
@@ -96,86 +75,70 @@ impl FactPath {
     pub fn retagged_element<T: Value>(self, element: &T) -> Retagged {
         let (write, former) = (self.element(element), encoded(element, Tags::OfIdentity));
         let prefix = &fact_of(&write).0[..fact_of(&write).0.len() - element.to_bytes().len()];
-        let former = has_former_tags::<T>(&former, Tags::OfValue).then(|| Former::Element([prefix, &former].concat()));
+        let former = has_former_tags::<T>(&former, Tags::OfValue).then(|| Facts::one(&[prefix, &former].concat(), &[]));
         Retagged { write, former }
     }
 
     pub fn retagged_max<T: Value>(self, value: &T) -> Retagged {
-        let (write, value) = (self.max(value), encoded(value, Tags::OfIdentity));
-        let matters = has_former_tags::<T>(&value, Tags::OfMax);
-        let has_former_tags = |bytes: &[u8]| has_former_tags::<T>(bytes, Tags::OfMax);
-        Retagged { write, former: matters.then_some(Former::Max { value, has_former_tags }) }
+        let (write, former) = (self.max(value), encoded(value, Tags::OfIdentity));
+        let former = has_former_tags::<T>(&former, Tags::OfMax).then(|| Facts::one(fact_of(&write).0, &former));
+        Retagged { write, former }
     }
 }
 
-fn fact_of(write: &Write) -> becalm_node::Fact<'_> {
+fn fact_of(write: &Write) -> Fact<'_> {
     write.facts.iter().next().expect("an element or a candidate is one fact")
 }
 
-impl Retagged {
-    /// The path at which the key's fact decides what to send, if any does.
-    fn deciding_path(&self) -> Option<&[u8]> {
-        Some(match self.former.as_ref()? {
-            Former::Element(path) => path,
-            Former::Max { .. } => fact_of(&self.write).0,
-        })
-    }
+fn by_key(writes: Vec<Retagged>) -> BTreeMap<Bytes, Vec<Retagged>> {
+    let mut by_key = BTreeMap::<Bytes, Vec<Retagged>>::new();
+    writes.into_iter().for_each(|it| by_key.entry(it.write.key.clone()).or_default().push(it));
+    by_key
+}
 
-    fn former_fact(&self, found: &Found) -> Option<Facts> {
-        let (stored, (path, present)) = (found.values.get(self.deciding_path()?)?, fact_of(&self.write));
-        match self.former.as_ref()? {
-            Former::Element(path) => Some(Facts::one(path, &[])),
-            Former::Max { value, has_former_tags } => {
-                // Former bytes sort among themselves as their values do. The present ones are sent only if they win too.
-                let wins = value > stored && present > &stored[..] && !found.is_sealed;
-                (has_former_tags(stored) && !wins).then(|| Facts::one(path, value))
-            }
-        }
-    }
+fn has_other_forms(writes: &[Retagged]) -> bool {
+    writes.iter().any(|it| it.former.is_some())
+}
+
+/// The merge of one key's writes, each in its former bytes if those are `stored`. The candidates are compared first, by their present bytes.
+fn in_stored_form(writes: &[Retagged], stored: &Facts) -> Facts {
+    let formers = writes.iter().filter_map(|it| Some((it.former.as_ref()?.iter().next()?, fact_of(&it.write))));
+    let formers = BTreeSet::from_iter(formers);
+    let presents_of = |fact| formers.range((fact, (&[][..], &[][..]))..).take_while(move |it| it.0 == fact);
+    let repeats = BTreeMap::from_iter(stored.iter().flat_map(presents_of).map(|&(former, present)| (present, former)));
+    let merged = Facts::of(writes.iter().map(|it| fact_of(&it.write)));
+    Facts::of(merged.iter().map(|fact| repeats.get(&fact).copied().unwrap_or(fact)))
 }
 
 /// Gives what a rule merges into each key, and the way to put that in the form which the key needs.
 pub(crate) fn derive(table: TableId, writes: Vec<Retagged>) -> Vec<Derived> {
-    let mut by_key = BTreeMap::<Bytes, Vec<Retagged>>::new();
-    writes.into_iter().for_each(|it| by_key.entry(it.write.key.clone()).or_default().push(it));
     let derive = |(key, writes): (Bytes, Vec<Retagged>)| {
-        let facts = Facts::of(writes.iter().map(|it| fact_of(&it.write)));
-        let matters = writes.iter().any(|it| it.former.is_some());
-        let retag = move |stored: &Facts| {
-            let found = Found::among(stored, &writes.iter().filter_map(Retagged::deciding_path).collect(), false);
-            let chosen = |it: &Retagged| it.former_fact(&found).unwrap_or_else(|| it.write.facts.clone());
-            Facts::of(Vec::from_iter(writes.iter().map(chosen)).iter().flat_map(Facts::iter))
-        };
-        Derived { table, key, facts, retag: matters.then(|| Rc::new(retag) as Retag) }
+        let facts = in_stored_form(&writes, &Facts::default());
+        let retag = has_other_forms(&writes).then(|| Rc::new(move |it: &Facts| in_stored_form(&writes, it)) as Retag);
+        Derived { table, key, facts, retag }
     };
-    by_key.into_iter().map(derive).collect()
+    by_key(writes).into_iter().map(derive).collect()
 }
 
-/// Gives each write in the form that its key needs. A read gives no facts at all if the merge is in a journal that lacks it.
+/// Gives each key's facts in the form that it needs. A read gives no facts at all if the merge is in a journal that lacks it.
 pub(crate) async fn choose(cx: &Cx, step: StepId, table: TableId, writes: Vec<Retagged>) -> Vec<Write> {
-    let mut wanted = BTreeMap::<&Bytes, BTreeSet<&[u8]>>::new();
-    for (key, path) in writes.iter().filter_map(|it| Some((&it.write.key, it.deciding_path()?))) {
-        wanted.entry(key).or_default().insert(path);
-    }
-    let mut found = BTreeMap::new();
-    let mut note = |key: &Bytes, facts: &Facts, is_sealed| {
-        found.insert(key.clone(), Found::among(facts, &wanted[key], is_sealed));
-    };
-    let keys = Vec::from_iter(wanted.keys().map(|&key| key.clone()));
+    let (writes, mut chosen) = (by_key(writes), BTreeMap::new());
+    let mut note = |key: &Bytes, stored: &Facts| _ = chosen.insert(key.clone(), in_stored_form(&writes[key], stored));
+    let keys = Vec::from_iter(writes.iter().filter(|it| has_other_forms(it.1)).map(|it| it.0.clone()));
     let mut unread = Vec::from_iter((!keys.is_empty()).then_some(&keys[..]));
     while let Some(keys) = unread.pop() {
         match (perform(cx, step, Op::Read { table, keys: keys.to_vec(), may_give_up: false }).await, keys) {
-            (Outcome::Facts(all), _) => keys.iter().zip(&all).for_each(|(key, facts)| note(key, facts, false)),
-            (Outcome::Final { facts, .. }, [key]) => note(key, &facts, true),
+            (Outcome::Facts(all), _) => keys.iter().zip(&all).for_each(|(key, facts)| note(key, facts)),
+            (Outcome::Final { facts, .. }, [key]) => note(key, &facts),
             // The key is gone, which the merge will find too.
             (_, [_]) => {}
             // One of the keys is sealed or gone, or together they hold too much.
             _ => unread.extend(keys.chunks(keys.len().div_ceil(2))),
         }
     }
-    let chosen = |it: Retagged| match found.get(&it.write.key).and_then(|found| it.former_fact(found)) {
-        Some(facts) => Write { facts, ..it.write },
-        None => it.write,
+    let write = |(key, writes): (Bytes, Vec<Retagged>)| {
+        let facts = chosen.remove(&key).unwrap_or_else(|| in_stored_form(&writes, &Facts::default()));
+        Write { key, facts }
     };
-    writes.into_iter().map(chosen).collect()
+    writes.into_iter().map(write).collect()
 }

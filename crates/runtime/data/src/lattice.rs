@@ -17,7 +17,7 @@
 
 use becalm_node::{Bytes, Fact, Facts, FactsRef, Parsed, RuleInput};
 
-use crate::former_tags::Reader;
+use crate::former_tags::{Reader, encoded, whole};
 use crate::optional::Tags;
 use crate::{Decoder, Encoder, Fault, Map, Set, Value, int};
 
@@ -130,6 +130,8 @@ pub struct FactReader<'a, 'i> {
     /// `None` under a field that has no fact.
     prefix: Option<&'a [u8]>,
     reader: Reader,
+    /// Where the candidate of a `Max` is to be encoded again.
+    encoded_again: Option<Option<Vec<u8>>>,
 }
 
 impl<'a> FactReader<'a, '_> {
@@ -139,7 +141,16 @@ impl<'a> FactReader<'a, '_> {
 
     pub(crate) fn read_with<T>(reader: Reader, facts: FactsRef, read: impl FnOnce(&mut FactReader) -> T) -> T {
         let mut rest = facts.iter();
-        read(&mut FactReader { next: rest.next(), rest: &mut rest, prefix: Some(&[]), reader })
+        read(&mut FactReader { next: rest.next(), rest: &mut rest, prefix: Some(&[]), reader, encoded_again: None })
+    }
+
+    /// Gives `None` if the fact is not of a `Max`, or has a field that this version does not know.
+    pub(crate) fn encode_again<T>(fact: Fact, read: impl FnOnce(&mut FactReader) -> T) -> Option<Vec<u8>> {
+        let (rest, prefix) = (&mut std::iter::empty(), Some(&[][..]));
+        let mut reader =
+            FactReader { next: Some(fact), rest, prefix, reader: Reader::Whole, encoded_again: Some(None) };
+        read(&mut reader);
+        reader.encoded_again?
     }
 
     /// The next fact, without the prefix, if it is under the prefix.
@@ -205,6 +216,10 @@ impl<'a> FactReader<'a, '_> {
 
     pub fn max<T: Value>(&mut self) -> Option<T> {
         let (_, bytes) = self.take()?;
+        if let Some(again) = &mut self.encoded_again {
+            *again = whole::<T>(bytes).map(|value| encoded(&value, Tags::OfMax));
+            return None;
+        }
         Some(self.reader.value(bytes))
     }
 

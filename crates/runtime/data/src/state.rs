@@ -3,7 +3,7 @@
 use std::marker::PhantomData;
 use std::rc::Rc;
 
-use becalm_node::{Bytes, Cx, Derived, Facts, FactsRef, Increment, Op, Outcome, StepId, TableId};
+use becalm_node::{Bytes, Cx, Derived, Fact, Facts, FactsRef, Increment, Op, Outcome, StepId, TableId};
 
 use crate::flow::perform;
 use crate::former_tags::Reader;
@@ -69,6 +69,11 @@ impl<K: Value, V: Value> Lattice<K, V> {
     pub fn shown(&self, facts: FactsRef) -> V {
         becalm_node::count_work(facts.bytes().len());
         FactReader::read_with(self.reader, facts, self.read)
+    }
+
+    /// The bytes that the candidate of a `Max` has today, if the fact has those of formats 20 and 21.
+    pub fn present_bytes(&self, fact: Fact) -> Option<Vec<u8>> {
+        FactReader::encode_again(fact, self.read).filter(|present| present != fact.1)
     }
 
     /// Decodes the note of a sealed key.

@@ -9,6 +9,7 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::ValueOrder;
 use crate::bytes::{put_varint, take_varint, undecodable};
 
 /// Facts in one buffer, in the order of their paths. Equal values have equal bytes.
@@ -50,7 +51,7 @@ impl Facts {
         self.0.clear();
     }
 
-    /// The merge of facts in any order.
+    /// The merge of facts in any order, whose values sort as their bytes do.
     pub fn of<'a>(facts: impl IntoIterator<Item = Fact<'a>>) -> Facts {
         let mut facts: Vec<_> = facts.into_iter().collect();
         facts.sort_unstable_by(|a, b| a.0.cmp(b.0).then(b.1.cmp(a.1)));
@@ -85,14 +86,14 @@ impl Facts {
         self.0.is_empty()
     }
 
-    /// Merging ignores order, grouping and repetition.
+    /// Merges values that sort as their bytes do. Merging ignores order, grouping and repetition.
     pub fn merge(&mut self, other: &Facts) {
-        *self = self.view().union(other.view());
+        *self = self.view().union(other.view(), ValueOrder::OF_BYTES);
     }
 
-    /// Whether merging `other` would change nothing.
+    /// Whether [`Facts::merge`] of `other` would change nothing.
     pub fn covers(&self, other: &Facts) -> bool {
-        self.view().covers(other.view())
+        self.view().covers(other.view(), ValueOrder::OF_BYTES)
     }
 }
 
@@ -154,48 +155,48 @@ impl<'a> FactsRef<'a> {
         FactsRef(&all[..all.len() - self.0.len()])
     }
 
-    pub fn covers(self, other: FactsRef) -> bool {
-        self.0 == other.0 || other.beyond(self).next().is_none()
+    pub fn covers(self, other: FactsRef, order: ValueOrder) -> bool {
+        self.0 == other.0 || other.beyond(self, order).next().is_none()
     }
 
     /// The facts that `other` does not cover.
-    pub(crate) fn minus(self, other: FactsRef) -> Facts {
-        Facts::of_sorted(self.beyond(other))
+    pub(crate) fn minus(self, other: FactsRef, order: ValueOrder) -> Facts {
+        Facts::of_sorted(self.beyond(other, order))
     }
 
-    fn beyond(self, other: FactsRef) -> impl Iterator<Item = Fact<'a>> {
+    fn beyond(self, other: FactsRef, order: ValueOrder) -> impl Iterator<Item = Fact<'a>> {
         let mut theirs = other.iter().peekable();
         self.iter().filter(move |&(path, value)| {
             while theirs.next_if(|fact| fact.0 < path).is_some() {}
-            !theirs.peek().is_some_and(|fact| fact.0 == path && fact.1 >= value)
+            !theirs.peek().is_some_and(|fact| fact.0 == path && !order.beats(path, value, fact.1))
         })
     }
 
-    pub(crate) fn union(self, other: FactsRef) -> Facts {
+    pub fn union(self, other: FactsRef, order: ValueOrder) -> Facts {
         let mut out = Vec::with_capacity(self.0.len() + other.0.len());
-        self.union_into(other, &mut out);
+        self.union_into(other, order, &mut out);
         Facts(out)
     }
 
     /// Appends the union to `out`, and says how many paths `other` added. Runs of `self` are copied whole, so a small
     /// `other` costs little more than finding its place.
-    pub(crate) fn union_into(self, other: FactsRef, out: &mut Vec<u8>) -> usize {
+    pub(crate) fn union_into(self, other: FactsRef, order: ValueOrder, out: &mut Vec<u8>) -> usize {
         let (mut uncopied, mut rest, mut added) = (self.0, self.0, 0);
         for fact in other.iter() {
-            let (order, mine, after) = loop {
+            let (place, mine, after) = loop {
                 let mut after = rest;
                 let Some(mine) = next_fact(&mut after) else { break (Ordering::Greater, fact, after) };
                 match mine.0.cmp(fact.0) {
                     Ordering::Less => rest = after,
-                    order => break (order, mine, after),
+                    place => break (place, mine, after),
                 }
             };
-            if order == Ordering::Equal && mine.1 >= fact.1 {
+            if place == Ordering::Equal && !order.beats(fact.0, fact.1, mine.1) {
                 continue;
             }
             out.extend_from_slice(&uncopied[..uncopied.len() - rest.len()]);
             put_fact(out, fact);
-            match order {
+            match place {
                 Ordering::Equal => rest = after,
                 _ => added += 1,
             }

@@ -77,14 +77,34 @@ fn a_maximum_with_the_former_tag_is_compared_by_its_field() {
 
 /// Bug 1001. The old value comes from a replica that was away, or from the journal of an earlier release's workflow.
 #[test]
-#[should_panic(expected = "the lesser value stays")]
 fn a_maximum_keeps_its_value_when_a_lesser_one_with_the_former_tag_comes_late() {
     let mut twins = twins!(former_tags);
     let payment = json!({ "method": { "card": { "last4": 1 } }, "note": "n" });
     send(&mut twins, "POST", "/put", json!({ "payment": payment, "version": 7 }));
     let (key, late) = (place(&twins, "latest", 0), Facts::one(&[], &[&with_short_tag(1)[..], &5.to_bytes()].concat()));
-    twins.emitted.facts.get_mut(&key).unwrap().merge(&late);
+    twins.emitted.merge(key, &late);
     assert_eq!(send(&mut twins, "GET", "/get", json!({})), json!([7]), "the lesser value stays");
+}
+
+#[test]
+fn a_greater_value_with_the_former_tag_that_comes_late_beats_one_with_the_high_tag() {
+    let mut twins = twins!(former_tags);
+    send(&mut twins, "POST", "/give", json!({ "gift": { "kind": { "voucher": { "cents": 1 } }, "note": "a" } }));
+    twins.emitted.merge(place(&twins, "last_gift", 0), &Facts::one(&[], &with_short_tag(0)));
+    assert_eq!(send(&mut twins, "GET", "/gift", json!({}))[0]["note"], "n");
+}
+
+#[test]
+fn a_candidate_with_the_former_tag_is_not_replaced_by_its_own_present_bytes() {
+    let mut twins = twins!(former_tags);
+    let (key, old) = (place(&twins, "last_gift", 0), Facts::one(&[], &with_short_tag(0)));
+    send(&mut twins, "POST", "/give", json!({ "gift": { "kind": { "voucher": { "cents": 1 } }, "note": "n" } }));
+    let present = twins.emitted.facts[&key].clone();
+    assert_ne!(present, old);
+    for facts in [&old, &present] {
+        twins.emitted.merge(key.clone(), facts);
+        assert_eq!(twins.emitted.facts[&key], old);
+    }
 }
 
 fn with_an_old_basket() -> Twins {
@@ -120,8 +140,9 @@ fn run_rules(twins: &mut Twins, notes: &[&str]) {
     let facts = Facts::of(elements.iter().map(|it| (&it[..], &[][..])));
     let slice = RuleSlice { from: &[], work: RULE_BUDGET, budget: RULE_BUDGET };
     for write in rules.iter().filter(|it| it.table == table).flat_map(|it| (it.derive)(&[], &key, &facts, slice).0) {
-        let stored = twins.emitted.facts.entry((write.table, write.key)).or_default();
-        stored.merge(&write.retag.map_or(write.facts, |retag| retag(stored)));
+        let place = (write.table, write.key);
+        let stored = twins.emitted.facts.get(&place).cloned().unwrap_or_default();
+        twins.emitted.merge(place, &write.retag.map_or(write.facts, |retag| retag(&stored)));
     }
 }
 

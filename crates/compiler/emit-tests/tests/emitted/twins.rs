@@ -134,6 +134,13 @@ pub struct Emitted {
 }
 
 impl Emitted {
+    /// Merges as a replica does.
+    pub fn merge(&mut self, place: (u16, Bytes), facts: &Facts) {
+        let order = self.gateway.schema.table(place.0).unwrap().order;
+        let stored = self.facts.entry(place).or_default();
+        *stored = stored.view().union(facts.view(), order);
+    }
+
     pub fn run(&mut self, HttpRequest { method, target, authorization, body }: HttpRequest) -> Passage {
         let Part::Gateway { route } = self.gateway.part else { unreachable!() };
         let (authorization, body) = (authorization.map(str::as_bytes), Some(body).filter(|it| it.len() <= MAX_BODY));
@@ -212,7 +219,7 @@ impl Emitted {
             Op::Read { table, keys, .. } => Outcome::Facts(keys.into_iter().map(|key| facts(table, key)).collect()),
             Op::Seal { table, key } => Outcome::SealedValue(facts(table, key)),
             Op::Merge { table, writes } => {
-                writes.into_iter().for_each(|(key, facts)| self.facts.entry((table, key)).or_default().merge(&facts));
+                writes.into_iter().for_each(|(key, facts)| self.merge((table, key), &facts));
                 Outcome::Done
             }
             Op::LeaderRead { keys, .. } => Outcome::Values(vec![None; keys.len()]),

@@ -23,8 +23,22 @@ static SCHEMA: Schema = Schema {
     lifetimes: &[],
     roles: &[Role { name: "Sets", coordinated: true, replicas: 3 }],
     tables: &[
-        Table { id: 0, name: "sets", role: 0, kind: TableKind::Lattice { limit: None }, sealed_at: None },
-        Table { id: 1, name: "units", role: 0, kind: TableKind::Bounded, sealed_at: None },
+        Table {
+            id: 0,
+            name: "sets",
+            role: 0,
+            kind: TableKind::Lattice { limit: None },
+            sealed_at: None,
+            order: becalm_node::ValueOrder::OF_BYTES,
+        },
+        Table {
+            id: 1,
+            name: "units",
+            role: 0,
+            kind: TableKind::Bounded,
+            sealed_at: None,
+            order: becalm_node::ValueOrder::OF_BYTES,
+        },
     ],
 };
 static PROGRAM: Program = Program {

@@ -102,6 +102,7 @@ pub struct Table {
     /// The role that decides this state's seals, if each is decided by the group of the very key that is sealed. That
     /// group is asked to thaw a key that stays frozen.
     pub sealed_at: Option<RoleId>,
+    pub order: crate::ValueOrder,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -82,6 +82,7 @@ pub struct Quorum {
     /// The merge or check that waits while its key is read, which happens at most once for each.
     interrupted: Option<Box<rereading::Interrupted>>,
     has_reread: bool,
+    order: crate::ValueOrder,
     tally: checking::Tally,
     start: overtaking::Start,
 }
@@ -166,6 +167,7 @@ impl Quorum {
             } else {
                 0
             },
+            order: env.known_table(table).order,
             tally: Default::default(),
             start: overtaking::Start::Irrelevant,
         }
@@ -438,7 +440,9 @@ impl Quorum {
             Stage::Merge { .. } | Stage::Check { .. } if payload == SealPayload::WITHOUT_NOTE => {
                 Some(Outcome::NoteLost(Facts::default()))
             }
-            Stage::Merge { .. } | Stage::Check { .. } if facts.covers(self.facts.view()) => Some(Outcome::Done),
+            Stage::Merge { .. } | Stage::Check { .. } if facts.covers(self.facts.view(), self.order) => {
+                Some(Outcome::Done)
+            }
             Stage::Merge { .. } | Stage::Check { .. } | Stage::Fence { .. } | Stage::Probe(_) => Some(Outcome::Sealed),
             _ => None,
         };
@@ -528,8 +532,9 @@ impl Quorum {
         }
         self.votes |= voter;
         self.suppliers |= voter;
-        if !self.facts.view().covers(facts) {
-            self.facts = if self.facts.is_empty() { facts.to_facts() } else { self.facts.view().union(facts) };
+        if !self.facts.view().covers(facts, self.order) {
+            self.facts =
+                if self.facts.is_empty() { facts.to_facts() } else { self.facts.view().union(facts, self.order) };
             self.flagged = 0;
         }
         if facts == self.facts.view() {

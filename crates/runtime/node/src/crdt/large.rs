@@ -14,7 +14,8 @@ use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::key::Keys;
 use crate::storage::{Cache, HEAVY};
-use crate::{Fact, Facts, FactsRef, prefetch};
+use crate::value_order::ValueOrders;
+use crate::{Fact, Facts, FactsRef, ValueOrder, prefetch};
 
 /// Into how many runs one round of a search divides the facts that are left.
 const PIVOTS: usize = 12;
@@ -23,6 +24,7 @@ const PIVOTS: usize = 12;
 #[cfg_attr(test, derive(Default))]
 pub struct LargeValues {
     values: HashMap<Vec<u8>, LargeValue>,
+    orders: ValueOrders,
     /// How many indexes have been made.
     made: u64,
     /// The size that those since the last checkpoint had at first. A heavy value counts for itself, so its index does not.
@@ -31,6 +33,7 @@ pub struct LargeValues {
 
 pub struct LargeValue {
     index: Index,
+    order: ValueOrder,
     /// No other index has this number. A value loses no path for as long as it keeps its index.
     number: u64,
     /// The number of another value's index, and some of this value's facts. The other has the paths of all the rest.
@@ -51,14 +54,14 @@ pub struct Change {
 }
 
 impl LargeValues {
-    pub fn new(env: &Env) -> LargeValues {
-        LargeValues { values: env.new_map(), made: 0, bytes: 0 }
+    pub fn new(env: &Env, orders: ValueOrders) -> LargeValues {
+        LargeValues { values: env.new_map(), orders, made: 0, bytes: 0 }
     }
 
     pub fn indexed(&mut self, key: &[u8], stored: &[u8]) -> &mut LargeValue {
         self.values.entry_ref(key).or_insert_with(|| {
             self.made += 1;
-            let large = LargeValue { number: self.made, ..LargeValue::of(stored) };
+            let large = LargeValue { number: self.made, ..LargeValue::of(stored, self.orders.at(key)) };
             self.bytes += if stored.len() > HEAVY {
                 0
             } else {
@@ -144,15 +147,15 @@ impl LargeValues {
 }
 
 impl LargeValue {
-    fn of(stored: &[u8]) -> LargeValue {
+    fn of(stored: &[u8], order: ValueOrder) -> LargeValue {
         let facts = StoredValue::decode(stored).facts;
         let index = Index(starts(facts, stored.len() - facts.bytes().len()).chain([stored.len() as u32]).collect());
         let (facts, length) = (index.facts(), stored.len());
-        LargeValue { index, number: 0, unmatched: None, buffered: Facts::default(), facts, length }
+        LargeValue { index, order, number: 0, unmatched: None, buffered: Facts::default(), facts, length }
     }
 
     fn facts_under(&self, stored: &[u8], prefix: &[u8]) -> Facts {
-        self.index.under(stored, prefix).union(self.buffered.view().under(prefix))
+        self.index.under(stored, prefix).union(self.buffered.view().under(prefix), self.order)
     }
 
     pub fn change(&self, stored: &[u8], incoming: FactsRef) -> Change {
@@ -164,7 +167,7 @@ impl LargeValue {
             at = self.index.search(stored, at, |mine| mine < path);
             let in_cache = || FactsRef::trusted(&stored[self.index.0[at] as usize..]).iter().next();
             let mine = buffered.next_if(|mine| mine.0 == path).or_else(in_cache).filter(|mine| mine.0 == path);
-            if mine.is_none_or(|mine| mine.1 < value) {
+            if mine.is_none_or(|mine| self.order.beats(path, value, mine.1)) {
                 new.push((path, value));
                 mine.into_iter().for_each(|mine| replaced.push(mine));
             }
@@ -186,9 +189,9 @@ impl LargeValue {
 
     fn buffer(&mut self, change: &Change) {
         (self.facts, self.length) = (self.facts + change.added(), change.length_after(self.length));
-        self.buffered.merge(&change.new);
+        self.buffered = self.buffered.view().union(change.new.view(), self.order);
         if let Some((_, unmatched)) = &mut self.unmatched {
-            unmatched.merge(&change.new);
+            *unmatched = unmatched.view().union(change.new.view(), self.order);
         }
     }
 
@@ -206,7 +209,7 @@ impl LargeValue {
         let from = self.index.search(stored, 0, |path| path < first.0);
         let among = from..self.index.search(stored, from, |path| path <= last.0);
         let bytes = self.index.bytes_of(&among);
-        let merged = FactsRef::trusted(&stored[bytes.clone()]).union(buffered.view());
+        let merged = FactsRef::trusted(&stored[bytes.clone()]).union(buffered.view(), self.order);
         self.index.replace(among, merged.view());
         assert_eq!(self.index.facts(), self.facts, "the buffered facts have been counted");
         (bytes, merged)
@@ -330,21 +333,30 @@ mod tests {
 
     #[test]
     fn a_merge_by_the_index_is_a_union() {
+        let inverse = |(_, value): Fact| Some(value.iter().map(|byte| !byte).collect());
+        [ValueOrder::OF_BYTES, ValueOrder { present_bytes: Some(inverse) }].into_iter().for_each(merge_by_the_index);
+    }
+
+    fn merge_by_the_index(order: ValueOrder) {
         let mut stored = Vec::new();
-        StoredValue::default().write_changed(StoredValue::default(), &mut stored);
-        let (mut large, mut expected) = (LargeValue::of(&stored), stored.clone());
+        StoredValue::default().write_changed(StoredValue::default(), order, &mut stored);
+        let (mut large, mut expected) = (LargeValue::of(&stored, order), stored.clone());
         let fact = |n: usize| ((n * 7919 % 301).to_string(), vec![(n % 11) as u8; n * 31 % 200 / 50 * 50]);
         for step in 0..3000usize {
             let facts = Vec::from_iter((0..=step % 3).map(|more| fact(step + more * 977)));
             let incoming = Facts::of(facts.iter().map(|(path, value)| (path.as_bytes(), &value[..])));
             let bytes = std::mem::take(&mut expected);
             let before = StoredValue::decode(&bytes);
-            before.write_changed(StoredValue { facts: incoming.view(), ..StoredValue::default() }, &mut expected);
+            before.write_changed(
+                StoredValue { facts: incoming.view(), ..StoredValue::default() },
+                order,
+                &mut expected,
+            );
             let after = StoredValue::decode(&expected).facts;
 
             let change = large.change(&stored, incoming.view());
             let lost = Facts::of(before.facts.iter().filter(|old| !after.iter().any(|fact| fact == *old)));
-            assert!(change.new == after.minus(before.facts) && change.replaced == lost, "round {step}");
+            assert!(change.new == after.minus(before.facts, order) && change.replaced == lost, "round {step}");
             large.buffer(&change);
             assert_eq!((large.facts, large.length), (after.iter().count(), expected.len()), "round {step}");
             let prefix = &facts[0].0.as_bytes()[..step % 2];
@@ -354,7 +366,7 @@ mod tests {
             if step % 7 < 3 {
                 let (bytes, merged) = large.drain(&stored);
                 stored.splice(bytes, merged.view().bytes().iter().copied());
-                assert!(stored == expected && large.index.0 == LargeValue::of(&stored).index.0, "round {step}");
+                assert!(stored == expected && large.index.0 == LargeValue::of(&stored, order).index.0, "round {step}");
             }
         }
         assert_eq!(large.facts, 301);

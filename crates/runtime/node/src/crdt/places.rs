@@ -54,6 +54,7 @@ mod tests {
     }
 
     const LARGE_BYTES: usize = 40;
+    const OF_BYTES: crate::ValueOrder = crate::ValueOrder::OF_BYTES;
 
     /// A key and its reservations, which change as a replica changes them.
     struct Values {
@@ -73,13 +74,17 @@ mod tests {
         fn replace(&mut self, which: usize, phase: Phase, facts: Facts) {
             self.large.release(&mut self.cache, &self.keys[which]);
             let mut bytes = Vec::new();
-            StoredValue::default().write_changed(StoredValue { phase, facts: facts.view(), payload: &[] }, &mut bytes);
+            StoredValue::default().write_changed(
+                StoredValue { phase, facts: facts.view(), payload: &[] },
+                OF_BYTES,
+                &mut bytes,
+            );
             self.cache.put(&self.keys[which], &bytes);
             self.expected[which] = facts;
         }
 
         fn merge(&mut self, which: usize, facts: &Facts) {
-            let (key, union) = (&self.keys[which], self.expected[which].view().union(facts.view()));
+            let (key, union) = (&self.keys[which], self.expected[which].view().union(facts.view(), OF_BYTES));
             let stored = self.cache.get(key);
             if !is_large(stored, LARGE_BYTES) {
                 return self.replace(which, Phase::default(), union);
@@ -121,9 +126,9 @@ mod tests {
                     _ => {
                         let places = values.places(&new);
                         let [facts, reserved] = [0, 1].map(|which| values.expected[which].view());
-                        let taken = facts.union(reserved);
+                        let taken = facts.union(reserved, OF_BYTES);
                         let [new_facts, newly_taken] =
-                            [facts, taken.view()].map(|it| it.union_into(new.view(), &mut Vec::new()));
+                            [facts, taken.view()].map(|it| it.union_into(new.view(), OF_BYTES, &mut Vec::new()));
                         let pending = Facts::of(reserved.iter().filter(|it| facts.iter().all(|fact| fact.0 != it.0)));
                         let expected = Places { facts: facts.iter().count(), new_facts, pending, newly_taken };
                         assert!(places == expected, "run {run}, step {step}");

@@ -28,7 +28,7 @@ const MAX_PROMOTIONS: usize = 256;
 
 pub struct Reservations {
     /// The id under which they are stored, which is the first that no state has.
-    table: TableId,
+    pub(super) table: TableId,
     /// Whether any key here has ever had one. Most programs make none, and need not look.
     are_in_use: bool,
     /// The nonce of the shard's founding, which is part of their stored keys. So a forced recovery voids them all: the
@@ -220,7 +220,7 @@ impl Replica {
         self.large.write_back(&mut disk.cache, key);
         let StoredValue { phase, facts, .. } = StoredValue::decode(disk.cache.get(key));
         let is_full = self.limit_at(key).is_none() || facts.iter().count() >= limit;
-        (phase == Phase::SEALED || is_full || facts.covers(reserved.view()))
+        (phase == Phase::SEALED || is_full || facts.covers(reserved.view(), self.orders.at(key)))
             && self.reservations.promotions.iter().all(|it| it.0 != number)
     }
 
@@ -234,7 +234,9 @@ impl Replica {
         reserved: &Facts,
     ) -> bool {
         // This shard's own forced recovery may have voided them since they were found.
-        if self.is_settled(disk, key, limit, reserved) || !self.reserved(disk, key, limit).covers(reserved) {
+        if self.is_settled(disk, key, limit, reserved)
+            || !self.reserved(disk, key, limit).view().covers(reserved.view(), self.orders.at(key))
+        {
             return false;
         }
         // The other half is for the requests that wait.
@@ -249,7 +251,8 @@ impl Replica {
     fn holds(&mut self, disk: &mut Disk, key: &[u8], facts: FactsRef, limit: usize) -> bool {
         let reserved = self.reserved(disk, key, limit);
         self.large.write_back(&mut disk.cache, key);
-        StoredValue::decode(disk.cache.get(key)).facts.union(reserved.view()).view().covers(facts)
+        let order = self.orders.at(key);
+        StoredValue::decode(disk.cache.get(key)).facts.union(reserved.view(), order).view().covers(facts, order)
     }
 
     pub(super) fn reserved(&mut self, disk: &mut Disk, key: &[u8], limit: usize) -> Facts {

@@ -178,7 +178,7 @@ impl Replica {
             ToReplica::Check { waits_for_thaw: false, .. } => FromReplica::Counted(phase, count),
             _ if is_mute => FromReplica::Frozen(phase),
             ToReplica::Merge { facts: new, .. } | ToReplica::Check { facts: new, .. }
-                if !phase.is_open() && !facts.covers(new) =>
+                if !phase.is_open() && !facts.covers(new, self.orders.at(&key)) =>
             {
                 FromReplica::Frozen(phase)
             }

@@ -1,8 +1,8 @@
 //! What a replica stores under one key.
 
 use super::{Phase, SealPayload};
-use crate::FactsRef;
 use crate::bytes::{put_varint, take_varint, undecodable};
+use crate::{FactsRef, ValueOrder};
 
 /// One key's phase and facts. Replicas that agree have the same bytes. A key that was never written has none.
 #[derive(Clone, Copy, Default)]
@@ -45,7 +45,7 @@ impl<'a> StoredValue<'a> {
     /// Writes this stored value after `change`, and says how many paths that added. A seal *replaces* the facts: one
     /// that only this replica had was never acknowledged, and is not in the sealed value. A seal with no note had no fence, so it
     /// keeps them.
-    pub fn write_changed(self, change: StoredValue, out: &mut Vec<u8>) -> usize {
+    pub fn write_changed(self, change: StoredValue, order: ValueOrder, out: &mut Vec<u8>) -> usize {
         put_varint(out, change.phase.0.wrapping_add(1));
         if change.phase == Phase::SEALED {
             put_varint(out, change.payload.len() as u64);
@@ -55,6 +55,6 @@ impl<'a> StoredValue<'a> {
                 return 0;
             }
         }
-        self.facts.union_into(change.facts, out)
+        self.facts.union_into(change.facts, order, out)
     }
 }

@@ -183,10 +183,10 @@ impl Quorum {
     /// Handles a seal that differs from the one with no note which has been seen: a true one, or one with other facts.
     fn join_seal_without_note(&mut self, env: &mut Env, id: CorrelationId, voter: u8, facts: FactsRef, payload: &[u8]) {
         let joined = match payload {
-            SealPayload::WITHOUT_NOTE if self.facts.view().covers(facts) => {
+            SealPayload::WITHOUT_NOTE if self.facts.view().covers(facts, self.order) => {
                 return self.write_seal_back(env, id, voter);
             }
-            SealPayload::WITHOUT_NOTE => self.facts.view().union(facts),
+            SealPayload::WITHOUT_NOTE => self.facts.view().union(facts, self.order),
             _ => facts.to_facts(),
         };
         let Stage::Sealed { before, .. } = replace(&mut self.stage, Stage::Read) else {

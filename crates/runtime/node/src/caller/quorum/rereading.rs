@@ -68,13 +68,13 @@ impl Quorum {
     }
 
     fn lacks_room_in(&self, env: &Env, read: &Facts, new: &Facts) -> bool {
-        read.view().union(new.view()).len() > self.limit(env).max(read.len())
+        read.view().union(new.view(), self.order).len() > self.limit(env).max(read.len())
     }
 
     /// Whether this read is for a check, whose facts fit beside those read. Then nothing is shown, so nothing is repaired.
     pub(super) fn has_read_that_there_is_room(&self, env: &Env) -> bool {
         let check = self.interrupted.as_ref().filter(|it| matches!(it.stage, Stage::Check { .. }));
-        check.is_some_and(|check| self.facts.view().union(check.facts.view()).len() <= self.limit(env))
+        check.is_some_and(|check| self.facts.view().union(check.facts.view(), self.order).len() <= self.limit(env))
     }
 
     pub(super) fn reads_past_a_freeze(&self) -> bool {

@@ -126,7 +126,7 @@ impl CatchUp {
     fn vet(&mut self, env: &Env, disk: &mut Disk, lifecycle: &mut Lifecycle, replica: &mut Replica, pulled: &Pulled) {
         let window = self.bucket..disk.keys.buckets().min(self.bucket + WINDOW);
         let evidence = self.evidence.get_or_insert_with(|| Evidence::new(window));
-        evidence.add(disk.keys, pulled);
+        evidence.add(disk.keys, &replica.orders, pulled);
         evidence.is_superseded |= lifecycle.is_superseded_by(&pulled.stand_ins);
         self.lap = (self.lap + 1) % lifecycle.peers.len();
         let Some(evidence) = self.evidence.take_if(|_| self.lap == 0) else { return };

@@ -38,7 +38,8 @@ impl Replica {
         entries.retain(|(key, mine)| {
             let (mine, theirs) = (StoredValue::decode(mine), theirs.get(key).map(|it| StoredValue::decode(it)));
             let theirs = theirs.unwrap_or_default();
-            theirs.phase != Phase::SEALED && (mine.phase > theirs.phase || !theirs.facts.covers(mine.facts))
+            theirs.phase != Phase::SEALED
+                && (mine.phase > theirs.phase || !theirs.facts.covers(mine.facts, self.orders.at(key)))
         });
         (entries, end)
     }
@@ -51,7 +52,7 @@ impl Replica {
             covered("handed a key that it lacked");
             self.merge(disk, key, handed, Source::Repair);
             let stored = StoredValue::decode(disk.cache.get(key));
-            if stored.phase.freezing_token().is_some() && !stored.facts.covers(handed.facts) {
+            if stored.phase.freezing_token().is_some() && !stored.facts.covers(handed.facts, self.orders.at(key)) {
                 self.merge(disk, key, handed, Source::CatchUp);
                 self.frozen.mute(disk, key);
             }

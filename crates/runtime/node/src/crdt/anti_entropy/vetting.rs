@@ -17,6 +17,7 @@ use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::storage::key::{Keys, Space, split};
 use crate::storage::{Disk, Record};
+use crate::value_order::ValueOrders;
 use crate::wire::{Phase, Pulled};
 use crate::{Bytes, Facts, FactsRef};
 
@@ -43,13 +44,13 @@ impl Evidence {
         Evidence { end, disputed, facts: BTreeMap::new(), complete: 0, is_superseded: false }
     }
 
-    pub fn add(&mut self, keys: Keys, pulled: &Pulled) {
+    pub fn add(&mut self, keys: Keys, orders: &ValueOrders, pulled: &Pulled) {
         let mut differing = BTreeSet::from_iter(pulled.empty.iter().copied());
         for (key, value) in pulled.entries.iter().filter(|(key, _)| split(Space::Lattice, key).is_some()) {
             differing.insert(keys.bucket(key));
             if let Some(theirs) = StoredValue::received(value) {
                 let facts = self.facts.entry(key.clone()).or_default();
-                *facts = facts.view().union(theirs.facts);
+                *facts = facts.view().union(theirs.facts, orders.at(key));
             }
         }
         self.complete += usize::from(pulled.is_complete);
@@ -73,7 +74,7 @@ impl Replica {
                 let has_limit = split(Space::Lattice, &key).is_some_and(|(table, _)| env.has_limit(table))
                     || self.reservations.are_stored_at(&key);
                 // A majority has held a sealed value, so none of it was refused.
-                if has_limit && mine.phase != Phase::SEALED && !theirs.covers(mine.facts) {
+                if has_limit && mine.phase != Phase::SEALED && !theirs.covers(mine.facts, self.orders.at(&key)) {
                     covered("gave up facts that only a returning volume had");
                     self.replace_facts(disk, &key, theirs);
                     disk.log(&Record::Vetted { key: &key, facts: theirs });
@@ -96,10 +97,14 @@ impl Replica {
         let mut after = Vec::new();
         // A key that is left with nothing must have no bytes, as at the peers, which have never heard of it.
         if phase != Phase::default() || !facts.bytes().is_empty() {
-            StoredValue::default().write_changed(StoredValue { phase, facts, payload: &[] }, &mut after);
+            StoredValue::default().write_changed(
+                StoredValue { phase, facts, payload: &[] },
+                self.orders.at(key),
+                &mut after,
+            );
         }
         self.changed(keys, key, [before, &after].map(|stored| large::digest(keys, key, stored, self.large_bytes)));
-        if self.evaluator.changed(key, None, facts, false).is_err() {
+        if self.evaluator.changed(key, None, facts, self.orders.at(key), false).is_err() {
             self.evaluator.spill(disk, key);
         }
         disk.cache.put(key, &after);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use crate::{Fact, Facts, FactsRef};
+use crate::{Fact, Facts, FactsRef, ValueOrder};
 
 /// Roughly the memory that an entry of a map takes beside its own bytes: its place, and its allocations' rounding.
 pub const ENTRY_BYTES: usize = 160;
@@ -23,12 +23,12 @@ struct Values {
 
 impl Delta {
     /// Records a merge of `incoming`. `before` has at least the facts that the key had on their paths.
-    pub fn record(&mut self, before: FactsRef, incoming: FactsRef) {
+    pub fn record(&mut self, before: FactsRef, incoming: FactsRef, order: ValueOrder) {
         let mut before = before.iter().peekable();
         for (path, value) in incoming.iter() {
             while before.next_if(|old| old.0 < path).is_some() {}
             let old = before.next_if(|old| old.0 == path).map(|old| old.1);
-            if old < Some(value) {
+            if old.is_none_or(|old| order.beats(path, value, old)) {
                 let values = self.paths.entry(path.into()).or_insert_with(|| {
                     self.bytes += ENTRY_BYTES + path.len() + old.map_or(0, <[u8]>::len);
                     Values { before: old.map(Vec::from), now: Vec::new() }

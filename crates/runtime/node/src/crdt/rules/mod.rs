@@ -33,7 +33,7 @@ use crate::flow_control::Holder;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::{Space, split};
 use crate::storage::{Disk, Meta};
-use crate::{Bytes, Derived, Facts, FactsRef, Outcome, Rule, RuleInput, Time};
+use crate::{Bytes, Derived, Facts, FactsRef, Outcome, Rule, RuleInput, Time, ValueOrder};
 use delta::{Delta, ENTRY_BYTES};
 use run::{Effort, Run, write_bytes};
 use spilled::SpilledKeys;
@@ -135,7 +135,7 @@ impl RuleEvaluator {
             allowance: env.memory.allowance(Holder::Rules),
         };
         for key in listed {
-            if evaluator.changed(&key, None, FactsRef::default(), true).is_err() {
+            if evaluator.changed(&key, None, FactsRef::default(), ValueOrder::OF_BYTES, true).is_err() {
                 evaluator.spill(disk, &key);
             }
         }
@@ -163,6 +163,7 @@ impl RuleEvaluator {
         key: &[u8],
         before: Option<FactsRef>,
         incoming: FactsRef,
+        order: ValueOrder,
         recovering: bool,
     ) -> Result<(), NoRoom> {
         if self.rules.is_empty() || recovering && planted(Bug::RuleBacklogNotDurable) {
@@ -175,7 +176,7 @@ impl RuleEvaluator {
         if (!has_room || self.listed.len() >= self.max_listed) && !self.listed.contains_key(&Bytes::from(key)) {
             return Err(NoRoom);
         }
-        self.list(key, before.filter(|_| has_room), incoming);
+        self.list(key, before.filter(|_| has_room), incoming, order);
         Ok(())
     }
 
@@ -184,7 +185,7 @@ impl RuleEvaluator {
     }
 
     /// Lists a key. Without `before`, its rules will run on its whole value.
-    fn list(&mut self, key: &[u8], before: Option<FactsRef>, incoming: FactsRef) {
+    fn list(&mut self, key: &[u8], before: Option<FactsRef>, incoming: FactsRef, order: ValueOrder) {
         let unseen = self.listed.entry(key.into()).or_insert_with(|| {
             self.queue.push_back(key.into());
             self.backlog_bytes += listing_bytes(key);
@@ -192,7 +193,7 @@ impl RuleEvaluator {
         });
         self.backlog_bytes -= unseen.bytes();
         match (&mut *unseen, before) {
-            (Unseen::Delta(delta), Some(before)) => delta.record(before, incoming),
+            (Unseen::Delta(delta), Some(before)) => delta.record(before, incoming, order),
             (unseen, _) => *unseen = Unseen::WholeValue,
         }
         self.backlog_bytes += unseen.bytes();
@@ -222,7 +223,7 @@ impl RuleEvaluator {
         keys.retain(|key| self.is_watched(key));
         keys.extend(self.spilled.take(disk.keys, &mut disk.cache, budget));
         keys.extend(self.owing.take(disk.keys, &mut disk.cache, budget));
-        keys.iter().for_each(|key| self.list(key, None, FactsRef::default()));
+        keys.iter().for_each(|key| self.list(key, None, FactsRef::default(), ValueOrder::OF_BYTES));
         self.jobs_before_unspilling = 1 + 2 * keys.len();
     }
 
@@ -417,7 +418,7 @@ impl RuleEvaluator {
         self.ready.clear();
         (self.run_bytes, self.pass_bytes) = (0, 0);
         for Job { key, .. } in jobs {
-            self.list(&key, None, FactsRef::default());
+            self.list(&key, None, FactsRef::default(), ValueOrder::OF_BYTES);
             self.queue.push_back(key);
         }
         env.memory.set(Holder::Rules, self.bytes());

@@ -98,7 +98,7 @@ impl Run {
         report_errors(env, rule, std::mem::take(&mut self.now.errors));
         consequences.retain_mut(|derived| {
             for known in [&known, &self.earlier].into_iter().filter_map(|it| it.get(&derived.key)) {
-                derived.facts = derived.facts.view().minus(known.view());
+                derived.facts = derived.facts.view().minus(known.view(), crate::ValueOrder::OF_BYTES);
             }
             !derived.facts.is_empty()
         });
@@ -181,6 +181,7 @@ pub fn write_bytes(write: &Derived) -> usize {
     write.key.len() + copies * write.facts.view().bytes().len() + WRITE_BYTES
 }
 
+/// The parts are of one value, so they agree wherever they overlap.
 fn union(all: impl Iterator<Item = Facts>) -> Facts {
-    all.reduce(|so_far, next| so_far.view().union(next.view())).unwrap_or_default()
+    all.reduce(|so_far, next| so_far.view().union(next.view(), crate::ValueOrder::OF_BYTES)).unwrap_or_default()
 }

@@ -25,7 +25,7 @@ impl Context<'_> {
         let copy = OrderedValue::try_decode(&stored);
         match copy.as_ref().and_then(|copy| FactsRef::checked(&copy.value)) {
             None => Outcome::MaybeMerged,
-            Some(sealed) if sealed.covers(facts) => Outcome::Done,
+            Some(sealed) if sealed.covers(facts, self.env.known_table(table).order) => Outcome::Done,
             Some(_) => Outcome::Sealed,
         }
     }
