@@ -116,3 +116,21 @@ This was found by reading. It rules out every fix that only waits for replicas, 
 | A comparison that decodes both values | It alone covers both sources, and needs no wait or note. But values are compared in `Facts`, which knows no table, for some twenty callers: quorums, large values, reservations, vetting and seals. If one is missed, replicas and readers disagree on the winner |
 
 The last is the one to build. Order two values by their former bytes, and then by their own. That is total, so the merge is still a lattice's, and it agrees with the bytes wherever neither value is old. A merge into a `Max` then needs no read.
+
+## The comparison
+It is built, as `ValueOrder`, and closes the bug. **The rule:** two values at one path are compared by their present bytes, and of one value's two forms the former wins.
+The program gives the function from a fact to its present bytes, and only for a state with such a `Max`. Every method of `FactsRef` that compares values now takes an order, so the compiler found the callers.
+
+- **Present bytes, and not former ones, as was planned.** Former bytes put an outer record's first field above an inner record's second, which is not the order of the values.
+  And a value with a field of a later version cannot be decoded, so it must stand for itself. Present bytes do, so every version has the same order.
+- **Every version can decode an old value,** since a node refuses to start on data whose fields its newest version lacks, and no edit adds a field to an inner record of a `Max`.
+- **The former form wins a tie,** so a repeat is covered at a sealed key, and no rule runs again.
+- **The read before a merge stays.** Journals have it, and an ambiguous old value can be recognised only by its bytes. It now has one rule for elements and candidates: send the former bytes if the key has just those.
+  Before, a candidate that lost by its tag was sent as former bytes, which could be read as another value if two of its fields had one tag.
+
+| Not built | Why not |
+| --- | --- |
+| Comparing tags with no type | The bytes of a tag also occur within numbers |
+| Storing today's candidates at a second path | Values that 0.5.0 stored would still meet old ones, and a limit would count both |
+
+**Tests.** `round_trips.rs` compares both forms of pairs of similar values, of random types, with the interpreter's order. `old_tags.rs` in `protocols` has a late value at one replica, in small and large keys.

@@ -287,7 +287,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | | Bug | State |
 | --- | --- | --- |
 | 1000 | [Any edit stopped every node, if a lifetime was a setting](1000-lifetime-setting-stops-every-node.md) | Fixed |
-| 1001 | [A `?` field after an enum was lost or misread, and could end every replica](1001-optional-field-after-an-enum.md) | Fixed, but for [two limits](../known-faults.md#the-limits-of-060), and an old value that comes late |
+| 1001 | [A `?` field after an enum was lost or misread, and could end every replica](1001-optional-field-after-an-enum.md) | Fixed, but for [two limits](../known-faults.md#the-limits-of-060) |
 | 1002 | [After an accepted edit, the same bytes could pay twice, or be refused though paid](1002-same-bytes-other-effects.md) | Fixed |
 | 1003 | [A workflow in flight was run by a version with another enum](1003-variant-in-flight-becomes-another.md) | Fixed |
 | 1004 | [An edit gave the stored number of a `once`, or of a type of identity, to another](1004-stored-numbers-go-to-others.md) | Fixed |

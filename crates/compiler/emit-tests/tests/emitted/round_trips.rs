@@ -87,6 +87,48 @@ fn a_value_of_format_21_is_shown_whole_and_an_old_workflow_reads_it_as_it_did() 
     });
 }
 
+#[test]
+fn candidates_of_format_21_and_of_today_are_compared_as_their_values_are() {
+    let (mut rng, mut against_their_bytes) = (Rng::with_seed(1), 0);
+    for_each_value(|twins, (n, ty), (number, value)| {
+        let program = twins.reference.context.program;
+        let table = program.states.iter().find(|it| it.name == format!("all{n}")).unwrap().table;
+        let (order, path) = (twins.emitted.order_of(table), 1.to_bytes());
+        let values = [value.clone(), varied(program, ty, value, &mut rng)];
+        let [ones, others] = [0, 1].map(|at| {
+            let key = 2 * number + at as i64;
+            twins.post(&format!("/{n}/{key}"), json!({ "value": values[at].to_json(ty, program) }));
+            let present = twins.emitted.facts[&(table, key.to_bytes())].iter().last().unwrap().1.to_vec();
+            let old = Some(Format21::of(program, ty, &values[at])).filter(|it| !it.is_ambiguous);
+            Vec::from_iter(old.map(|it| it.bytes).into_iter().chain([present]))
+        });
+        let pairs = ones.iter().flat_map(|one| others.iter().map(move |other| (one, other)));
+        for (one, other) in pairs.filter(|_| values[0] != values[1]) {
+            let is_greater = values[0] > values[1];
+            let found = [order.beats(&path, one, other), order.beats(&path, other, one)];
+            assert_eq!(found, [is_greater, !is_greater], "{values:?}");
+            against_their_bytes += usize::from((one > other) != is_greater);
+        }
+    });
+    assert!(against_their_bytes > 20, "only {against_their_bytes} pairs needed their types");
+}
+
+/// The value with one of its parts drawn again.
+fn varied(program: &Program, ty: &Type, value: &Value, rng: &mut Rng) -> Value {
+    match (ty, value) {
+        (Type::Record(types), _) if !types.is_empty() => {
+            let (mut fields, at) = (value.fields().to_vec(), rng.usize(..types.len()));
+            fields[at] = varied(program, &types[at].1, &fields[at], rng);
+            Value::Record(fields.into_iter().collect())
+        }
+        (Type::Enum(id), Value::Variant(index, Some(payload))) => {
+            let ty = program.enums[*id].variants[*index].1.as_ref().unwrap();
+            Value::Variant(*index, Some(Box::new(varied(program, ty, payload, rng))))
+        }
+        _ => random(program, ty, rng),
+    }
+}
+
 /// Arrays become sets, since elements that lose fields can change places or become one.
 fn without_optional_fields(value: &Json) -> Json {
     as_sets(value, &|name| !name.starts_with("extra"))

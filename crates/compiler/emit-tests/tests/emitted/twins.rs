@@ -134,9 +134,13 @@ pub struct Emitted {
 }
 
 impl Emitted {
+    pub fn order_of(&self, table: u16) -> becalm_node::ValueOrder {
+        self.gateway.schema.table(table).unwrap().order
+    }
+
     /// Merges as a replica does.
     pub fn merge(&mut self, place: (u16, Bytes), facts: &Facts) {
-        let order = self.gateway.schema.table(place.0).unwrap().order;
+        let order = self.order_of(place.0);
         let stored = self.facts.entry(place).or_default();
         *stored = stored.view().union(facts.view(), order);
     }

@@ -1,4 +1,4 @@
-//! A merge whose bytes depend on what its key has, as they do where formats 20 and 21 had other tags, first reads that key.
+//! Where formats 20 and 21 had other tags, a merge first reads its key, and values are compared as the program says.
 
 use std::rc::Rc;
 
@@ -7,7 +7,7 @@ use becalm_node::*;
 use crate::cluster::{Cluster, FLOWS, GATE, SETS};
 use crate::deltas::{GATEWAY_WITHOUT_A_LIMIT, WATCHED_SETS};
 use crate::edits::run;
-use crate::program::{role, show};
+use crate::program::{GATEWAY, ROLES, SCHEMA, role, show};
 use crate::stocked;
 
 static COPIED_SETS: Program = Program {
@@ -75,5 +75,70 @@ fn a_journal_whose_merge_made_no_read_is_replayed_by_a_flow_that_makes_one() {
         assert_eq!(cluster.workflows(cluster.leader(FLOWS)).len(), 1);
         run(&mut cluster, Some(&READ));
         assert_eq!(["add later a", "buy k 1"].map(|it| cluster.ask(it)), ["Done", answer]);
+    }
+}
+
+/// The former bytes of a value are its present ones behind a `~`, which sorts above every digit.
+static WITH_FORMER_BYTES: Schema = Schema {
+    tables: &[
+        Table {
+            order: ValueOrder { present_bytes: Some(|(_, value)| value.strip_prefix(b"~").map(Vec::from)) },
+            kind: TableKind::Lattice { limit: None },
+            ..SCHEMA.tables[0]
+        },
+        SCHEMA.tables[1],
+        SCHEMA.tables[2],
+    ],
+    ..SCHEMA
+};
+static ORDERED: [Program; 3] = [
+    Program { schema: &WITH_FORMER_BYTES, ..ROLES[0] },
+    Program { schema: &WITH_FORMER_BYTES, ..ROLES[1] },
+    Program { schema: &WITH_FORMER_BYTES, ..GATEWAY },
+];
+
+/// One replica alone has `late` when the others acknowledge `acknowledged`, and then returns.
+fn with_a_late_value(tune: fn(&mut Tuning), late: &str, acknowledged: &str) -> Cluster {
+    let mut cluster = Cluster::tuned(tune);
+    [cluster.edited_sets, cluster.edited, cluster.edited_gateway] = ORDERED.each_ref().map(Some);
+    [GATE].into_iter().chain(SETS).chain(FLOWS).for_each(|node| cluster.start(node));
+    cluster.quiesce();
+    assert_eq!(cluster.ask("add k a"), "Done");
+    cluster.disconnect(&[GATE, SETS[0]], &SETS[1..]);
+    cluster.send(&format!("raise k m{late}"));
+    cluster.wait(3 * SECOND);
+    cluster.kill(SETS[0]);
+    cluster.cut_links.clear();
+    cluster.wait(3 * SECOND);
+    assert_eq!(cluster.ask("read k"), "open a");
+    assert_eq!(cluster.ask(&format!("raise k m{acknowledged}")), "Done");
+    cluster.start(SETS[0]);
+    cluster
+}
+
+#[test]
+fn the_greater_value_wins_at_every_replica_whichever_has_former_bytes() {
+    let tunings: [fn(&mut Tuning); 2] = [|_| {}, |tuning| tuning.large_bytes = 1];
+    for (tune, (late, acknowledged, greater)) in
+        tunings.into_iter().flat_map(|it| [(it, ("~5", "7", "7")), (it, ("~7", "5", "~7")), (it, ("5", "~3", "5"))])
+    {
+        let mut cluster = with_a_late_value(tune, late, acknowledged);
+        for down in SETS {
+            cluster.quiesce();
+            cluster.kill(down);
+            assert_eq!(cluster.ask("read k"), format!("open am{greater}"));
+            cluster.start(down);
+        }
+    }
+}
+
+#[test]
+fn a_read_compares_replicas_that_differ_by_the_order_of_their_state() {
+    for (late, acknowledged) in [("~5", "7"), ("7", "~5")] {
+        let mut cluster = with_a_late_value(|_| {}, late, acknowledged);
+        cluster.kill(SETS[1]);
+        cluster.disconnect(&SETS[..1], &SETS[2..]);
+        cluster.disconnect(&SETS[2..], &SETS[..1]);
+        assert_eq!(cluster.ask("read k"), "open am7");
     }
 }
