@@ -94,23 +94,25 @@ fn candidates_of_format_21_and_of_today_are_compared_as_their_values_are() {
         let program = twins.reference.context.program;
         let table = program.states.iter().find(|it| it.name == format!("all{n}")).unwrap().table;
         let (order, path) = (twins.emitted.order_of(table), 1.to_bytes());
-        let values = [value.clone(), varied(program, ty, value, &mut rng)];
-        let [ones, others] = [0, 1].map(|at| {
-            let key = 2 * number + at as i64;
-            twins.post(&format!("/{n}/{key}"), json!({ "value": values[at].to_json(ty, program) }));
-            let present = twins.emitted.facts[&(table, key.to_bytes())].iter().last().unwrap().1.to_vec();
-            let old = Some(Format21::of(program, ty, &values[at])).filter(|it| !it.is_ambiguous);
-            Vec::from_iter(old.map(|it| it.bytes).into_iter().chain([present]))
-        });
-        let pairs = ones.iter().flat_map(|one| others.iter().map(move |other| (one, other)));
-        for (one, other) in pairs.filter(|_| values[0] != values[1]) {
-            let is_greater = values[0] > values[1];
-            let found = [order.beats(&path, one, other), order.beats(&path, other, one)];
-            assert_eq!(found, [is_greater, !is_greater], "{values:?}");
-            against_their_bytes += usize::from((one > other) != is_greater);
+        for variation in 0..if Format21::of(program, ty, value).collides { 30 } else { 1 } {
+            let values = [value.clone(), varied(program, ty, value, &mut rng)];
+            let [ones, others] = [0, 1].map(|at| {
+                let key = 2 * (30 * number + variation) + at as i64;
+                twins.post(&format!("/{n}/{key}"), json!({ "value": values[at].to_json(ty, program) }));
+                let present = twins.emitted.facts[&(table, key.to_bytes())].iter().last().unwrap().1.to_vec();
+                let old = Some(Format21::of(program, ty, &values[at])).filter(|it| !it.is_ambiguous);
+                Vec::from_iter(old.map(|it| it.bytes).into_iter().chain([present]))
+            });
+            let pairs = ones.iter().flat_map(|one| others.iter().map(move |other| (one, other)));
+            for (one, other) in pairs.filter(|_| values[0] != values[1]) {
+                let is_greater = values[0] > values[1];
+                let found = [order.beats(&path, one, other), order.beats(&path, other, one)];
+                assert_eq!(found, [is_greater, !is_greater], "{values:?}");
+                against_their_bytes += usize::from((one > other) != is_greater);
+            }
         }
     });
-    assert!(against_their_bytes > 20, "only {against_their_bytes} pairs needed their types");
+    assert!(against_their_bytes > 100, "only {against_their_bytes} pairs needed their types");
 }
 
 /// The value with one of its parts drawn again.
