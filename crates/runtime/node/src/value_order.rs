@@ -8,11 +8,13 @@ use std::rc::Rc;
 use crate::storage::key::{Space, split};
 use crate::{Fact, Table, TableId};
 
+/// Gives the present bytes of a fact's value, if they are not the ones that it has.
+type PresentBytes = fn(Fact) -> Option<Vec<u8>>;
+
 /// A total order of the values at each path of one state. Every version of a program has the same one.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ValueOrder {
-    /// Gives the present bytes of a fact's value, if they are not the ones that it has.
-    pub present_bytes: Option<fn(Fact) -> Option<Vec<u8>>>,
+    pub present_bytes: Option<PresentBytes>,
 }
 
 impl ValueOrder {
