@@ -7,13 +7,18 @@ fi
 
 root=$(cd "$(dirname "$0")/../.." && pwd)
 program=$root/examples/quillmart
-bin=$root/dist/bin
+bin=${BECALM_BENCH_BIN:-$root/dist/bin}
 cluster=${BECALM_BENCH_CLUSTER:-$root/dist/cluster}
+routes=${BECALM_BENCH_ROUTES:-$cluster/routes.json}
 provider_port=9090
 
-# The nodes of the machine $1, one a line, each with its place among all nodes.
-nodes_of() {
-  awk -v host="${1//./-}" -v short="${1%%.*}" '$4 == host || $4 == short { print $1, NR }' "$cluster/places.tsv"
+# The provider of the machine $1. A workflow keeps the one that its gateway had, so every attempt goes to the provider
+# that knows its idempotency key.
+provider_of() {
+  local providers place
+  mapfile -t providers <"$cluster/providers"
+  place=$(awk -v host="$1" '$1 == host { print NR }' "$cluster/machines")
+  echo "${providers[${place:-0} % ${#providers[@]}]}"
 }
 
 # The gateways and fronts of generator $1, as I/N: all, or a stretch so long that each has $BECALM_BENCH_OVERLAP generators.
@@ -26,8 +31,8 @@ gateways_of() {
 
 # Runs generator $2 with its output in the file $1. Prints that file's end.
 generate() {
-  local log=$1 code=0 gateways=(--routes "$cluster/routes.json")
-  [[ -e $cluster/routes.json ]] || gateways=(--url "$(gateways_of "$2")")
+  local log=$1 code=0 gateways=(--routes "$routes")
+  [[ -e $routes ]] || gateways=(--url "$(gateways_of "$2")")
   mkdir -p "$(dirname "$log")"
   QUILLMART_ADMIN_TOKEN=$(<"$cluster/admin_token") "$bin/quillmart-load" "${@:3}" \
     --generator "$2" "${gateways[@]}" >"$log" 2>&1 || code=$?
