@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -34,6 +34,8 @@ def call(*command: object, check: bool = True) -> str:
 class Machines:
     folder: Path
     servers: list[str]
+    # The cores of each machine that may not use all.
+    cores: dict[str, list[int]] = field(default_factory=dict)
 
     @property
     def cluster(self) -> Path:
@@ -45,11 +47,19 @@ class Machines:
     def out(self, host: str) -> Path:
         return self.folder / "out" / host / "cluster"
 
+    def separate_zones(self) -> None:
+        """Gives each zone cores of its own, as it has in life, and two to the generator and the provider."""
+        cores = sorted(os.sched_getaffinity(0))
+        self.cores = {host: cores[2 + at % ZONES :: ZONES] for at, host in enumerate(self.servers)}
+        self.cores |= {GENERATOR: cores[:2], PROVIDER: cores[:2]}
+
     def step(self, *words: object, hosts: Sequence[str] = (), check: bool = True) -> None:
         """Has these machines, or all, take a step at once."""
 
         def take(host: str) -> None:
-            call(SCRIPTS / "step", self.cluster, host, self.state(host).parent, self.out(host).parent, *words, check=check)
+            pinned = ["taskset", "-c", ",".join(map(str, self.cores[host]))] if host in self.cores else []
+            folders = self.state(host).parent, self.out(host).parent
+            call(*pinned, SCRIPTS / "step", self.cluster, host, *folders, *words, check=check)
 
         hosts = hosts or [PROVIDER, *self.servers, GENERATOR]
         with ThreadPoolExecutor(len(hosts)) as pool:

@@ -57,6 +57,7 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="for the nodes' data [default: /dev/shm]")
     args = parser.parse_args()
     with planned(args.machines, args.dir, "--memory", "64MiB") as machines:
+        machines.separate_zones()
         started = start(machines)
         print(json.dumps(started), flush=True)
         passes = started["ready_s"] <= READY_WITHIN and started["peer_dials"] < MOST_DIALS

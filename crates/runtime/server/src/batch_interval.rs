@@ -11,9 +11,14 @@
 //!
 //! A replica with no groups meets a request only once or twice, so a longer interval costs it little time. It stretches
 //! its interval to as much as twice the usual, but only as it runs short of CPU. See `journal/two-tiers.md`.
+//!
+//! Where a round trip is long, a longer interval adds little to it, and saves packets in proportion. So the interval grows to
+//! a quarter of the round trip, up to three times the usual. See `journal/packets.md`.
 
 use becalm_node::{MILLISECOND, Micros, Time};
 
+/// The longest interval, unless the cluster file sets one or the round trip is long.
+const USUAL: Micros = MILLISECOND;
 const WINDOW: Micros = 20 * MILLISECOND;
 /// Two rates, in bytes received per longest interval. Up to `QUIET` there is too little to batch, and the interval is
 /// zero. From there it grows in proportion, and is longest at `BUSY`.
@@ -47,7 +52,9 @@ impl Intake {
 }
 
 pub struct BatchInterval {
-    longest: Micros,
+    /// The longest interval, if the cluster file sets one.
+    given: Option<Micros>,
+    round_trip: Micros,
     may_stretch: bool,
     period: Micros,
     window: Window,
@@ -64,9 +71,13 @@ struct Window {
 impl BatchInterval {
     /// An interval that the cluster file sets never stretches.
     pub fn new(longest_ms: Option<u8>, has_only_lattices: bool) -> BatchInterval {
-        let longest = Micros::from(longest_ms.unwrap_or(1)) * MILLISECOND;
+        let given = longest_ms.map(|ms| Micros::from(ms) * MILLISECOND);
         let may_stretch = has_only_lattices && longest_ms.is_none();
-        BatchInterval { longest, may_stretch, period: 0, window: Window::default() }
+        BatchInterval { given, round_trip: 0, may_stretch, period: 0, window: Window::default() }
+    }
+
+    pub fn follow(&mut self, round_trip: Micros) {
+        self.round_trip = round_trip;
     }
 
     pub fn current(&self) -> Micros {
@@ -76,7 +87,7 @@ impl BatchInterval {
     /// The least time between two Raft entries. On a role's own nodes each entry causes packets and a sync, so this is
     /// long, and an entry is then synced at once. Nodes that roles share have those in every interval anyway.
     pub fn between_proposals(&self, is_shared: bool) -> Micros {
-        if is_shared { self.period } else { 3 * self.period }
+        if is_shared { self.period } else { self.period + 2 * self.period.min(self.given.unwrap_or(USUAL)) }
     }
 
     /// Records an iteration that `began` and is over `now`, and returns the earliest start of the next.
@@ -86,13 +97,19 @@ impl BatchInterval {
         self.window.busy += now - began;
         if now >= self.window.began + WINDOW {
             let window = std::mem::replace(&mut self.window, Window { began: now, ..Window::default() });
-            let rate = (window.bytes * self.longest / (now - window.began)).clamp(QUIET, BUSY);
-            self.period = self.longest * (rate - QUIET) / (BUSY - QUIET);
+            let period_up_to = |longest: Micros| {
+                let rate = (window.bytes * longest / (now - window.began)).clamp(QUIET, BUSY);
+                longest * (rate - QUIET) / (BUSY - QUIET)
+            };
+            self.period = period_up_to(self.given.unwrap_or(USUAL));
             if leads {
                 self.period = (window.busy / window.iterations * 4 / 3).clamp(self.period / 4, self.period);
             } else if self.may_stretch {
                 let percent = (100 * window.busy / (now - window.began)).clamp(STRETCHES_FROM, STRETCHED_AT);
                 self.period += self.period * (percent - STRETCHES_FROM) / (STRETCHED_AT - STRETCHES_FROM);
+            }
+            if self.given.is_none() && self.round_trip / 4 > USUAL {
+                self.period = self.period.max(period_up_to((self.round_trip / 4).min(3 * USUAL)));
             }
         }
         began + self.period
@@ -129,6 +146,17 @@ mod tests {
         let interval = |ms, lattices, busy| interval_of(BatchInterval::new(ms, lattices), &[1000; 4], busy, false);
         assert_eq!([300, 450, 600].map(|busy| interval(None, true, busy)), [1000, 1500, 2000]);
         assert_eq!([interval(None, false, 600), interval(Some(1), true, 600)], [1000, 1000]);
+    }
+
+    #[test]
+    fn a_busy_node_waits_for_a_quarter_of_a_long_round_trip_unless_its_interval_is_set() {
+        let interval = |ms, round_trip_ms, packets: &[usize]| {
+            let mut batch_interval = BatchInterval::new(ms, false);
+            batch_interval.follow(round_trip_ms * MILLISECOND);
+            interval_of(batch_interval, packets, 100, false)
+        };
+        assert_eq!([0, 4, 8, 70].map(|round_trip| interval(None, round_trip, &[1000; 4])), [1000, 1000, 2000, 3000]);
+        assert_eq!([interval(Some(1), 70, &[1000; 4]), interval(None, 70, &[10])], [1000, 0]);
     }
 
     #[test]

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::admin_ports::AdminPorts;
+pub use crate::admin_ports::KeptConnections;
 
 /// Each takes a thread and a socket, and many systems allow a process only 1,024 open files.
 const MOST_AT_ONCE: usize = 400;
@@ -80,6 +81,11 @@ pub struct Admin<'a> {
 impl<'a> Admin<'a> {
     pub fn new(cluster: &'a Cluster, timeout: Duration) -> Result<Admin<'a>> {
         Ok(Admin { cluster, key: cluster.load_secrets()?.admin_key, ports: AdminPorts::new(cluster, timeout)? })
+    }
+
+    pub fn keeping(cluster: &'a Cluster, timeout: Duration, kept: &mut KeptConnections) -> Result<Admin<'a>> {
+        let ports = AdminPorts::keeping(cluster, timeout, kept)?;
+        Ok(Admin { cluster, key: cluster.load_secrets()?.admin_key, ports })
     }
 
     /// Asks every node for its status, and returns the answers in the order of the cluster's nodes.

@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use becalm_cluster::{Cluster, Machine, Node, certificate_name};
@@ -19,12 +19,21 @@ use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver
 use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 use ureq::{Agent, Body};
 
-const IDLE_CONNECTIONS: usize = 16;
+/// A request follows its challenge at once, and an agent's requests follow each other while clients wait.
+const BRIEFLY: (usize, Duration) = (16, Duration::from_secs(1));
+/// With as many more in use, these fit in the usual limit of 1,024 open files.
+const BETWEEN_POLLS: (usize, Duration) = (400, Duration::from_secs(3));
+/// Kept connections are made anew this often, so that a new authority's certificate is read.
+const RENEW_EVERY: Duration = Duration::from_secs(60);
 
 pub struct AdminPorts<'a> {
     cluster: &'a Cluster,
     agent: Agent,
 }
+
+/// The connections of a command that asks the same nodes over and over, which would otherwise cost each a handshake.
+#[derive(Default)]
+pub struct KeptConnections(Option<(Instant, Vec<String>, Agent)>);
 
 /// The machine that shows each certificate, by the name in that.
 #[derive(Debug)]
@@ -32,9 +41,22 @@ struct Endpoints(HashMap<String, Machine>);
 
 impl<'a> AdminPorts<'a> {
     pub fn new(cluster: &'a Cluster, timeout: Duration) -> Result<AdminPorts<'a>> {
+        AdminPorts::with_idle_limits(cluster, timeout, BRIEFLY)
+    }
+
+    pub fn keeping(cluster: &'a Cluster, timeout: Duration, kept: &mut KeptConnections) -> Result<AdminPorts<'a>> {
+        let places = Vec::from_iter(cluster.nodes.iter().map(|node| node.certificate() + &endpoint(cluster, node)));
+        if let Some((_, _, agent)) = kept.0.as_ref().filter(|it| it.0.elapsed() < RENEW_EVERY && it.1 == places) {
+            return Ok(AdminPorts { cluster, agent: agent.clone() });
+        }
+        let ports = AdminPorts::with_idle_limits(cluster, timeout, BETWEEN_POLLS)?;
+        kept.0 = Some((Instant::now(), places, ports.agent.clone()));
+        Ok(ports)
+    }
+
+    fn with_idle_limits(cluster: &'a Cluster, timeout: Duration, idle: (usize, Duration)) -> Result<AdminPorts<'a>> {
         let config = Agent::config_builder().proxy(None).http_status_as_error(false);
-        // A request follows its challenge at once, and an agent's requests follow each other while clients wait.
-        let config = config.max_idle_connections(IDLE_CONNECTIONS).max_idle_age(Duration::from_secs(1));
+        let config = config.max_idle_connections(idle.0).max_idle_age(idle.1);
         let mut config = config.max_redirects(0).timeout_global(Some(timeout));
         if let Some(folder) = &cluster.tls {
             config = config.tls_config(trusting(&folder.join("ca.pem"))?);

@@ -12,6 +12,9 @@ pub struct State {
     pub open_for: Micros,
     /// The time since bytes last arrived, or since the connection was made if none have.
     pub silent_for: Micros,
+    /// The smoothed round trip, and the least of the last minutes. These two are exact.
+    pub round_trip: Micros,
+    pub least_round_trip: Micros,
 }
 
 #[cfg(target_os = "linux")]
@@ -22,6 +25,8 @@ pub fn state(stream: &TcpStream) -> State {
         has_hung_up: info.tcpi_state != ESTABLISHED,
         open_for: Micros::from(info.tcpi_last_data_sent) * becalm_node::MILLISECOND,
         silent_for: Micros::from(info.tcpi_last_data_recv) * becalm_node::MILLISECOND,
+        round_trip: info.tcpi_rtt.into(),
+        least_round_trip: info.tcpi_min_rtt.into(),
     })
 }
 

@@ -2,11 +2,12 @@
 //!
 //! Silence alone says nothing, since an idle gateway hears nothing. So only a request sets this off.
 
+use super::Turns;
 use crate::caller::Caller;
 use crate::env::Env;
 use crate::{Micros, SECOND, Time};
 
-/// After a silence this long the node pings every replica, and after twice as long it is cut off.
+/// After a silence this long the node pings the shards, and after twice as long it is cut off.
 const SILENCE: Micros = SECOND;
 
 #[derive(Default)]
@@ -14,6 +15,7 @@ pub struct Isolation {
     /// When the first request came that no packet from a serving replica has followed.
     asked_at: Option<Time>,
     ping_at: Time,
+    turns: Turns,
 }
 
 impl Isolation {
@@ -31,7 +33,8 @@ impl Isolation {
     pub fn fire_timers(&mut self, env: &mut Env, caller: &mut Caller) {
         if env.now >= self.next_timer() {
             self.ping_at = env.now + SILENCE / 4;
-            env.config.layout.clone().shards().for_each(|shard| caller.peers.ping(env, shard));
+            let shards = Vec::from_iter(env.config.layout.shards());
+            self.turns.ping(env, caller, &shards);
         }
     }
 

@@ -8,6 +8,7 @@ mod clock;
 mod code;
 mod isolation;
 mod reopenings;
+mod turns;
 
 use std::collections::BinaryHeap;
 use std::rc::Rc;
@@ -15,6 +16,7 @@ use std::rc::Rc;
 use code::{Admitted, Code};
 pub use isolation::Isolation;
 use reopenings::Reopenings;
+use turns::Turns;
 
 use crate::api::CLIENT_LEFT;
 use crate::caller::{Account, Caller, OneKey, Owner, Reachability, RpcId, Target, WhenHeld, Work};
@@ -57,6 +59,8 @@ pub struct Gateway {
     tick_at: Time,
     started_at: Time,
     ready: bool,
+    /// `None` until every shard has been pinged once.
+    turns: Option<Turns>,
     pub reopenings: Reopenings,
     /// The buffers that compiled ends write into, for one request after another.
     scratch: (Vec<u8>, Parsed),
@@ -125,6 +129,7 @@ impl Gateway {
             tick_at: env.now,
             started_at: env.now,
             ready: false,
+            turns: None,
             reopenings: Reopenings::default(),
             scratch: Default::default(),
         };
@@ -462,10 +467,14 @@ impl Gateway {
     }
 
     /// Whether the gateway is ready. Until it is, it pings the shards that it has not heard from.
-    fn look_around(&self, env: &mut Env, caller: &mut Caller) -> bool {
+    fn look_around(&mut self, env: &mut Env, caller: &mut Caller) -> bool {
         let shards = env.config.layout.shards();
         let (reached, missing): (Vec<_>, Vec<_>) = shards.partition(|&shard| caller.peers.ever_reached(env, shard));
-        missing.iter().for_each(|&shard| caller.peers.ping(env, shard));
+        match &mut self.turns {
+            Some(turns) => turns.ping(env, caller, &missing),
+            None => missing.iter().for_each(|&shard| caller.peers.ping(env, shard)),
+        }
+        self.turns.get_or_insert_default();
         missing.is_empty() || !reached.is_empty() && env.now >= self.started_at + START_LIMIT
     }
 

@@ -30,6 +30,12 @@ const ROUNDS_AFTER_AN_ANSWER: u32 = 3;
 const HINTS_OF_DEATH: u8 = 2;
 /// After the probation, a silent witness is asked this often, in case it was only cut off.
 const ASK_AGAIN_EVERY: Micros = SECOND;
+/// A round repeats at most this many questions, in turn. More are silent when a zone is down or the hubs are slow, and
+/// repeats would slow those further.
+const MOST_REPEATS: usize = 32;
+/// All are asked in the last round, and once in so many. That is still as often as the host probes a way through the hubs,
+/// so it goes around dead ones no later.
+const ALL_EVERY: u32 = 4;
 
 pub(super) struct Witnesses {
     /// Tells an answer to this process from a late one to an earlier process.
@@ -40,6 +46,8 @@ pub(super) struct Witnesses {
     round: u32,
     last_round: u32,
     ask_at: Time,
+    /// The questions that have been sent in turn, or `None` until every witness has been asked once.
+    repeats: Option<usize>,
     /// Whether the questions have been sent anew since the replica began to serve.
     pub have_seen_it_serve: bool,
 }
@@ -54,11 +62,24 @@ impl Witnesses {
         // The host dials in this order. Gateways go first, and no run of dead neighbours may look like the list's end.
         let shuffled = |node: NodeId| xxh3_64_with_seed(&node.to_le_bytes(), nonce.into());
         silent.sort_by_key(|&(node, _)| (env.shard_and_index(node).is_some(), shuffled(node)));
-        Witnesses { nonce, silent, round: 0, last_round: ROUNDS, ask_at: env.now, have_seen_it_serve: false }
+        let (round, last_round, ask_at) = (0, ROUNDS, env.now);
+        Witnesses { nonce, silent, round, last_round, ask_at, repeats: None, have_seen_it_serve: false }
     }
 
     fn are_awaited(&self) -> bool {
         self.round <= self.last_round && self.silent.iter().any(|&(_, hints)| hints < HINTS_OF_DEATH)
+    }
+
+    /// The witnesses to ask in this round. The replica's `peers` are the likeliest to remember, and are always among them.
+    fn take_turn(&mut self, peers: &[(usize, NodeId)]) -> impl Iterator<Item = NodeId> {
+        let asks_all = self.repeats.is_none()
+            || self.round > ALL_EVERY && self.round % ALL_EVERY == 1
+            || self.round == self.last_round;
+        let (count, repeats) = (self.silent.len(), self.repeats.get_or_insert(0));
+        let first = std::mem::replace(repeats, (*repeats + MOST_REPEATS) % count.max(1));
+        let has_turn = move |at: usize| (at + count - first % count) % count < MOST_REPEATS;
+        let silent = self.silent.iter().map(|it| it.0).enumerate();
+        silent.filter(move |&(at, node)| asks_all || has_turn(at) || peers.iter().any(|it| it.1 == node)).map(|it| it.1)
     }
 
     pub fn next_timer(&self) -> Time {
@@ -73,11 +94,12 @@ impl Lifecycle {
         }
         if env.now >= self.witnesses.next_timer() {
             let pause = if self.is_on_probation() { ROUND } else { ASK_AGAIN_EVERY };
-            let Witnesses { nonce, silent, round, ask_at, .. } = &mut self.witnesses;
+            let Witnesses { round, ask_at, .. } = &mut self.witnesses;
             // The questions wait for the disk, so until its first sync none has gone out.
             *round = round.saturating_add(u32::from(disk.synced() > self.start));
             *ask_at = env.now + pause;
-            silent.iter().for_each(|&(node, _)| env.outbox.send_durably(node, &Message::Recall(*nonce)));
+            let question = Message::Recall(self.witnesses.nonce);
+            self.witnesses.take_turn(&self.peers).for_each(|node| env.outbox.send_durably(node, &question));
         }
         self.end_probation_if_due(env, disk);
     }
@@ -96,7 +118,8 @@ impl Lifecycle {
         match self.is_on_probation() {
             true => self.witnesses = Witnesses::new(env, self.witnesses.nonce.wrapping_add(1)),
             false if self.silent_witnesses().any(|node| env.is_retired(node)) => {
-                self.witnesses.silent = Witnesses::new(env, self.witnesses.nonce).silent
+                self.witnesses.silent = Witnesses::new(env, self.witnesses.nonce).silent;
+                self.witnesses.repeats = None;
             }
             false => {}
         }

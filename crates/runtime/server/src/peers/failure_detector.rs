@@ -66,6 +66,11 @@ impl FailureDetector {
         }
     }
 
+    /// Whether a probe has gone unanswered.
+    pub fn is_overdue(&self) -> bool {
+        matches!(self, FailureDetector::Waiting { probes: PROBES, .. } | FailureDetector::Lost { .. })
+    }
+
     pub fn is_lost(&self) -> bool {
         matches!(self, FailureDetector::Lost { .. })
     }

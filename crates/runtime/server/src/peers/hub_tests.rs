@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use mio::{Events, Poll};
 
+use super::envelope::Envelope;
 use super::router::LONGEST_BY_HUB;
 use super::*;
 use becalm_disk::ClusterIdentity;
@@ -18,6 +19,8 @@ const A2: NodeId = 4;
 const B1: NodeId = 5;
 const B2: NodeId = 6;
 const NODES: NodeId = 7;
+/// The further leaves of a large cluster, which have the hubs of `B`.
+const CROWD: std::ops::Range<NodeId> = NODES..NODES + 200;
 
 const STEP: Micros = 20 * MILLISECOND;
 const BATCH: Micros = 4 * MILLISECOND;
@@ -30,6 +33,12 @@ struct Net {
     paused: Vec<NodeId>,
     /// What the first would write to the second is lost.
     muted: Vec<(NodeId, NodeId)>,
+    /// These have ended, and refuse connections.
+    dead: Vec<NodeId>,
+    /// How long `A1` takes to pass on what `A` has for each leaf, if it is slow.
+    backlog: Option<fn(NodeId) -> Micros>,
+    /// The envelopes that it is holding, each with the time at which it is due.
+    held: Vec<(Time, Vec<u8>)>,
     /// From whom, to whom, and how long. Every question is answered, and is not listed.
     received: Vec<(NodeId, NodeId, usize)>,
 }
@@ -41,17 +50,22 @@ fn directory(id: NodeId, endpoints: &[String]) -> PeerDirectory {
 
 impl Net {
     fn new() -> Net {
-        let hubs = vec![Some([A1, A2]), Some([B1, B2]), Some([B1, B2]), None, None, None, None];
+        Net::of(NODES)
+    }
+
+    fn of(nodes: NodeId) -> Net {
+        let mut hubs = vec![Some([A1, A2]), Some([B1, B2]), Some([B1, B2]), None, None, None, None];
+        hubs.resize(nodes as usize, Some([B1, B2]));
         let host = |id: NodeId| {
             let shard = if id == B || id == SAME_SHARD { vec![B, SAME_SHARD] } else { vec![] };
             let map = Map { hubs: hubs.clone(), shard, ..Map::default() };
-            let (directory, poll) = (directory(id, &vec![String::new(); NODES as usize]), Poll::new().unwrap());
+            let (directory, poll) = (directory(id, &vec![String::new(); nodes as usize]), Poll::new().unwrap());
             (Peers::listen(directory, map, BATCH, poll.registry()).unwrap(), poll)
         };
-        let mut hosts: Vec<_> = (0..NODES).map(host).collect();
-        let endpoints: Vec<_> = hosts.iter().map(|host| host.0.listener.local_addr().unwrap().to_string()).collect();
-        hosts.iter_mut().zip(0..).for_each(|(host, id)| host.0.directory = directory(id, &endpoints));
-        let mut net = Net { now: Time(SECOND), hosts, paused: vec![], muted: vec![], received: vec![] };
+        let hosts = (0..nodes).map(host).collect();
+        let (paused, muted, dead, backlog, held, received) = Default::default();
+        let mut net = Net { now: Time(SECOND), hosts, paused, muted, dead, backlog, held, received };
+        net.introduce();
         assert_eq!(net.until_answered(), STEP);
         net
     }
@@ -74,13 +88,30 @@ impl Net {
         for &(_, to) in self.muted.iter().filter(|muted| muted.0 == id) {
             while peers.router.contacts[to as usize].queue.pop().is_some() {}
         }
+        if let (A1, Some(delay), held) = (id, self.backlog, &mut self.held) {
+            let queue = &mut peers.router.contacts[B1 as usize].queue;
+            let mut due = Vec::from_iter(held.extract_if(.., |it| it.0 <= self.now).map(|it| it.1));
+            while let Some(frame) = queue.pop() {
+                let mut rest = &frame.bytes[..];
+                while let Ok(envelope) = Envelope::take(&mut rest) {
+                    let mut bytes = Vec::new();
+                    envelope.put(&mut bytes);
+                    if envelope.from == A { held.push((self.now + delay(envelope.to), bytes)) } else { due.push(bytes) }
+                }
+            }
+            due.iter().for_each(|bytes| queue.push(self.now, &Envelope::take(&mut &bytes[..]).unwrap()));
+            if !due.is_empty() && !std::mem::replace(&mut peers.router.contacts[B1 as usize].listed, true) {
+                peers.router.waiting.push(B1);
+            }
+        }
         peers.flush(self.now, poll.registry());
         busy || peers.counts().writes > writes
     }
 
     fn step(&mut self, time: Micros) {
         self.now += time;
-        let running: Vec<_> = (0..NODES).filter(|id| !self.paused.contains(id)).collect();
+        let nodes = 0..self.hosts.len() as NodeId;
+        let running: Vec<_> = nodes.filter(|id| !self.paused.contains(id) && !self.dead.contains(id)).collect();
         let mut quiet_rounds = 0;
         while quiet_rounds < 3 {
             let busy = running.iter().filter(|&&id| self.iteration(id)).count() > 0;
@@ -101,6 +132,29 @@ impl Net {
             self.step(STEP);
         }
         self.received.len() as u64
+    }
+
+    /// Tells every node where the others listen.
+    fn introduce(&mut self) {
+        let endpoint = |id: NodeId| match self.dead.contains(&id) {
+            true => "127.0.0.1:1".into(),
+            false => self.hosts[id as usize].0.listener.local_addr().unwrap().to_string(),
+        };
+        let endpoints = Vec::from_iter((0..self.hosts.len() as NodeId).map(endpoint));
+        self.hosts.iter_mut().zip(0..).for_each(|(host, id)| host.0.directory = directory(id, &endpoints));
+    }
+
+    /// `A` asks those of the crowd that have not answered five times a second, as a probation does. Returns who have.
+    fn ask_the_crowd(&mut self, time: Micros) -> HashSet<NodeId> {
+        let mut answered = HashSet::new();
+        for step in 0..time / STEP {
+            if step % 10 == 0 {
+                CROWD.filter(|id| !answered.contains(id)).for_each(|id| self.send(A, id, QUESTION));
+            }
+            self.step(STEP);
+            answered.extend(self.received.drain(..).map(|it| it.0));
+        }
+        answered
     }
 
     fn until_answered(&mut self) -> Micros {
@@ -239,6 +293,53 @@ fn a_fault_that_healed_unnoticed_causes_no_dial_later() {
 }
 
 #[test]
+fn slow_hubs_cost_a_leaf_few_handshakes_however_many_peers_it_has() {
+    let mut net = Net::of(CROWD.end);
+    net.backlog = Some(|_| 1200 * MILLISECOND);
+    net.received.clear();
+    assert_eq!(net.ask_the_crowd(2 * SECOND).len(), CROWD.len());
+    let links = net.peers(A).counts().links_opened;
+    assert!(links <= DIAL_BURST + 12, "{links} links");
+}
+
+#[test]
+fn no_hub_is_bypassed_while_its_late_answers_keep_coming() {
+    let mut net = Net::of(CROWD.end);
+    net.backlog = Some(|to| 420 * MILLISECOND + 5 * MILLISECOND * Micros::from(to));
+    net.received.clear();
+    assert_eq!(net.ask_the_crowd(2 * SECOND).len(), CROWD.len());
+    assert_eq!(net.peers(A).counts().dials, 1, "only its home");
+}
+
+#[test]
+fn a_leaf_goes_around_broken_hubs_to_all_of_its_peers_once_its_first_links_prove_needed() {
+    let mut net = Net::of(CROWD.end);
+    net.muted = vec![(A1, B1), (A1, B2)];
+    net.received.clear();
+    assert_eq!(net.ask_the_crowd(2400 * MILLISECOND).len(), CROWD.len());
+}
+
+#[test]
+fn a_leaf_whose_own_hubs_are_lost_dials_with_no_budget() {
+    let mut net = Net::of(CROWD.end);
+    net.paused = vec![A1, A2];
+    net.received.clear();
+    assert_eq!(net.ask_the_crowd(2 * SECOND).len(), CROWD.len());
+    assert_eq!(net.peers(A).router.fallbacks.next_dial(Time(3 * SECOND)), Time::MIN);
+}
+
+/// The last question is sent at 600 ms, which is when the way is found to be lost.
+#[test]
+fn dead_peers_do_not_keep_a_probation_from_one_that_only_a_direct_link_reaches() {
+    let (mut net, witness) = (Net::of(CROWD.end), CROWD.start + 80);
+    net.dead = CROWD.filter(|&id| id != witness).collect();
+    net.introduce();
+    net.muted = vec![(B1, witness), (B2, witness)];
+    net.received.clear();
+    assert_eq!(net.ask_the_crowd(700 * MILLISECOND), [witness].into());
+}
+
+#[test]
 fn a_hub_holds_little_for_a_leaf_that_reads_nothing() {
     let mut net = Net::new();
     net.paused.push(B);
@@ -254,7 +355,7 @@ fn a_hub_holds_little_for_a_leaf_that_reads_nothing() {
 fn only_a_hub_may_speak_for_another() {
     let mut net = Net::new();
     let (now, forged) =
-        (net.now, envelope::Envelope { kind: envelope::Kind::Packet, hops: 0, from: SAME_SHARD, to: B, body: &[] });
+        (net.now, Envelope { kind: envelope::Kind::Packet, hops: 0, from: SAME_SHARD, to: B, body: &[] });
     net.received.clear();
     net.peers(A).router.contacts[A1 as usize].queue.push(now, &forged);
     net.send(A, B, &[]);

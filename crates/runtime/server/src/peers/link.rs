@@ -45,6 +45,8 @@ pub struct Link {
     pub remote: SocketAddr,
     /// Whether it is on the list of ready links.
     pub listed: bool,
+    /// The writes since its round trip was last measured, if it leads to another machine.
+    pub remote_writes: u32,
     /// By when it must have left the stage that it is in, unless that is `Open`.
     pub deadline: Time,
     began: Time,
@@ -90,6 +92,7 @@ impl Link {
             dialed,
             remote,
             listed: false,
+            remote_writes: 0,
             deadline,
             began: now,
             session: None,

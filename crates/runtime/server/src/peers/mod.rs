@@ -8,6 +8,7 @@ mod counts;
 mod directory;
 mod envelope;
 mod failure_detector;
+mod fallbacks;
 pub mod frame;
 mod guards;
 mod handshake;
@@ -17,6 +18,7 @@ mod link;
 mod maps;
 mod queue;
 mod redial;
+mod round_trip;
 mod router;
 #[cfg(test)]
 mod tests;
@@ -42,6 +44,7 @@ use counts::Counts;
 use directory::{Hello, PeerDirectory};
 use link::{Link, Stage};
 use redial::Redial;
+use round_trip::RoundTrip;
 use router::{Map, PeerKind, Router};
 pub use tls::Tls;
 
@@ -89,6 +92,7 @@ pub struct Peers {
     /// How many peers the last flush found to need a link.
     unreached: usize,
     dials: TokenBucket,
+    round_trip: RoundTrip,
     next_sweep: Time,
     /// The refusals that have been logged recently, each with its time.
     warnings: Vec<(Time, String)>,
@@ -149,6 +153,7 @@ impl Peers {
             next_attempt: Time::MAX,
             unreached: 0,
             dials: TokenBucket::new(dial_gap, DIAL_BURST),
+            round_trip: RoundTrip::default(),
             next_sweep: Time::MAX,
             warnings: Vec::new(),
             input: vec![0; BUFFER_BYTES],
@@ -175,8 +180,14 @@ impl Peers {
         &self.router.counts
     }
 
-    pub fn gauges(&self) -> [(&'static str, u64); 3] {
+    /// To the nearest other machine with which this node is busy, or zero.
+    pub fn round_trip(&self) -> Micros {
+        self.round_trip.nearest
+    }
+
+    pub fn gauges(&self) -> [(&'static str, u64); 4] {
         [
+            ("peer_round_trip_microseconds", self.round_trip()),
             ("peer_links", self.links.len() as u64),
             ("peer_hub_links_lost", self.router.lost(PeerKind::HubLink)),
             ("peer_paths_lost", self.router.lost(PeerKind::ViaHub)),
@@ -222,6 +233,8 @@ impl Peers {
         self.announce_activation(now);
         self.announce_guards(now);
         self.ask_for_the_map(now);
+        self.router.judge_fallbacks(now);
+        self.round_trip.measure_if_due(now, &mut self.links);
         let (mut waiting, mut unreached) = (std::mem::take(&mut self.router.waiting), 0);
         waiting.retain(|&to| {
             self.router.counts.packets_dropped += self.router.contacts[to as usize].queue.expire(now);
@@ -275,8 +288,9 @@ impl Peers {
 
     /// Frames leave the queue only when the system is taking them, so that those that must wait can still expire.
     fn write(&mut self, to: NodeId, link_id: usize) -> io::Result<()> {
-        let (queue, counts) = (&mut self.router.contacts[to as usize].queue, &mut self.router.counts);
         let link = &mut self.links[link_id];
+        link.remote_writes += u32::from(!self.router.is_beside(to));
+        let (queue, counts) = (&mut self.router.contacts[to as usize].queue, &mut self.router.counts);
         while link.socket.flush()? && !queue.is_empty() {
             self.output.clear();
             while self.output.len() < BUFFER_BYTES
@@ -295,24 +309,29 @@ impl Peers {
     }
 
     fn dial(&mut self, now: Time, to: NodeId, registry: &Registry) {
-        if now >= self.next_dial(to) {
+        if now >= self.next_dial(now, to) {
             self.peers[to as usize].redial.dialed(now);
             let token = Source::Peers.token(self.links.vacant_key());
             if !self.is_greeting(to)
                 && let Ok(link) = Link::dial(now, to, &mut self.directory, registry, token)
             {
                 self.dials.take(now);
+                self.router.fallbacks.dialed(now);
                 self.router.counts.dials += 1;
                 self.opening.push(self.links.insert(link));
             }
         }
-        self.next_attempt = self.next_attempt.min(self.next_dial(to));
+        self.next_attempt = self.next_attempt.min(self.next_dial(now, to));
     }
 
-    fn next_dial(&self, to: NodeId) -> Time {
-        let kind = self.router.contacts[to as usize].kind;
-        let next_token = if let PeerKind::Direct | PeerKind::ViaHub = kind { self.dials.next() } else { Time::MIN };
-        self.peers[to as usize].redial.next(kind, self.unreached).max(next_token)
+    fn next_dial(&self, now: Time, to: NodeId) -> Time {
+        let contact = &self.router.contacts[to as usize];
+        let next_token = match contact.kind {
+            _ if contact.has_a_choice() => self.dials.next().max(self.router.fallbacks.next_dial(now)),
+            PeerKind::Direct | PeerKind::ViaHub => self.dials.next(),
+            PeerKind::SameShard | PeerKind::HubLink => Time::MIN,
+        };
+        self.peers[to as usize].redial.next(contact.kind, self.unreached).max(next_token)
     }
 
     /// Closes the links of direct fallbacks that have ended.
@@ -372,9 +391,13 @@ impl Peers {
             if !link.is_connected()? {
                 return Ok(());
             }
-            // Of overlapping attempts, the first to get through wins.
-            if link.dialed.is_some_and(|to| self.is_greeting(to) || self.peers[to as usize].links != [None; 2]) {
-                return Err(ErrorKind::AlreadyExists.into());
+            if let Some(to) = link.dialed {
+                // Of overlapping attempts, the first to get through wins.
+                if self.is_greeting(to) || self.peers[to as usize].links != [None; 2] {
+                    return Err(ErrorKind::AlreadyExists.into());
+                } else if self.router.contacts[to as usize].has_a_choice() {
+                    self.router.fallbacks.connected(now);
+                }
             }
             self.links[link_id].greet(now, &self.directory)?;
         }
@@ -422,6 +445,7 @@ impl Peers {
         if self.router.contacts[hello.id as usize].kind == PeerKind::ViaHub {
             self.next_sweep = self.next_sweep.min(now + SWEEP_EVERY);
         }
+        self.router.begin_fallback(now, hello.id);
     }
 
     fn fail(&mut self, now: Time, link_id: usize, error: &io::Error) {
@@ -440,7 +464,9 @@ impl Peers {
             tracing::info!(peer = %self.directory.members[id as usize].name, %error, "lost a connection");
         }
         let gone = match (link.stage, error.kind()) {
-            (Stage::Connecting, ErrorKind::ConnectionRefused) => link.dialed,
+            (Stage::Connecting, ErrorKind::ConnectionRefused) => {
+                link.dialed.inspect(|&id| self.peers[id as usize].redial.refused())
+            }
             // The link of a direct fallback is also closed when it is no longer needed.
             (Stage::Open(id), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe) => {
                 Some(id).filter(|&id| self.router.contacts[id as usize].kind != PeerKind::ViaHub)

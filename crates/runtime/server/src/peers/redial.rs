@@ -1,18 +1,22 @@
 //! When a peer that has no link is dialed again.
 //!
 //! Attempts overlap, so that a healed network is noticed soon however long its round trip. But the more peers are out
-//! of reach, the longer each waits, so a node makes about 100 attempts a second at most, whatever has failed.
+//! of reach, the longer each waits, so a node makes about 100 attempts a second at most, whatever has failed. A peer that
+//! refuses is dialed ever more rarely, since it has no process, and one that starts calls the others itself.
 
-use becalm_node::{MILLISECOND, Micros, Time};
+use becalm_node::{MILLISECOND, Micros, SECOND, Time};
 
 use super::router::PeerKind;
 
 const SHORTEST_GAP: Micros = 100 * MILLISECOND;
 const GAP_FOR_EACH: Micros = 10 * MILLISECOND;
+/// Refusals double the gap up to this, in case they are a firewall's.
+const LONGEST_AFTER_REFUSALS: Micros = SECOND;
 
 #[derive(Default)]
 pub struct Redial {
     attempts: u32,
+    refusals: u32,
     last: Time,
 }
 
@@ -21,9 +25,13 @@ impl Redial {
         (self.attempts, self.last) = (self.attempts.saturating_add(1), now);
     }
 
+    pub fn refused(&mut self) {
+        self.refusals = self.refusals.saturating_add(1);
+    }
+
     /// A link that keeps failing as soon as it opens must not be dialed without a pause.
     pub fn opened(&mut self) {
-        self.attempts = self.attempts.min(1);
+        (self.attempts, self.refusals) = (self.attempts.min(1), 0);
     }
 
     /// `unreached` is how many peers this node is trying to reach.
@@ -32,7 +40,12 @@ impl Redial {
         let gap = match kind {
             _ if self.attempts == 0 => return Time::MIN,
             PeerKind::SameShard => SHORTEST_GAP,
-            PeerKind::Direct | PeerKind::HubLink => SHORTEST_GAP.max(share),
+            // A hub that starts calls nobody.
+            PeerKind::HubLink => SHORTEST_GAP.max(share),
+            PeerKind::Direct => {
+                let gap = SHORTEST_GAP.max(share);
+                (gap << self.refusals.saturating_sub(1).min(4)).min(LONGEST_AFTER_REFUSALS).max(gap)
+            }
             // Most likely it is dead or cut off, and when that ends the hubs will be the first to know.
             PeerKind::ViaHub => (SHORTEST_GAP << (self.attempts - 1).min(3)).max(2 * share),
         };

@@ -327,6 +327,19 @@ fn a_node_that_reaches_nobody_dials_everyone_but_not_often() {
 }
 
 #[test]
+fn a_peer_that_refuses_is_dialed_ever_more_rarely() {
+    let mut a = Host::new(0, None, ClusterIdentity::default(), None);
+    for now in (0..100).map(|step| Time(SECOND + step * 50 * MILLISECOND)) {
+        a.peers.send(now, 1, vec![]);
+        a.iteration(now);
+        while !a.peers.links.is_empty() {
+            a.iteration(now);
+        }
+    }
+    assert_eq!(a.peers.counts().dials, 8);
+}
+
+#[test]
 fn a_short_packet_finds_room_behind_long_ones() {
     let mut a = Host::new(0, None, ClusterIdentity::default(), None);
     (0..20).for_each(|_| a.peers.send(Time::MIN, 1, vec![0; QUEUE_BYTES / 8]));

@@ -1,7 +1,7 @@
 //! Works out a cluster's routing map, and again whenever its machines, its shards or its program change.
 //!
 //! While nothing changes, it asks one node at a time, so its cost does not grow with the cluster. Only weights are asked of
-//! every gateway.
+//! every gateway, over connections that stay open.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use becalm_agent::Agents;
 use becalm_cluster::{Cluster, Map, Node};
-use becalm_operate::admin::Admin;
+use becalm_operate::admin::{Admin, KeptConnections};
 use becalm_operate::routing::RoutingMap;
 
 use super::names::Names;
@@ -46,6 +46,7 @@ pub struct Follower<'a> {
     /// The program that most nodes serve, after its version.
     served: Option<(u64, Loaded)>,
     names: Names,
+    to_gateways: KeptConnections,
     looks: usize,
     last_heard: Instant,
 }
@@ -58,6 +59,7 @@ impl<'a> Follower<'a> {
             map: None,
             served: None,
             names: Names::default(),
+            to_gateways: KeptConnections::default(),
             looks: 0,
             last_heard: Instant::now(),
         }
@@ -99,7 +101,7 @@ impl<'a> Follower<'a> {
         let (version, layout) = (becalm_emit::version(loaded.to_emit()), loaded.layout_in(&cluster)?);
         let mut map = RoutingMap::of(&cluster, &loaded.program, version, &layout)?;
         if self.has_weights {
-            map.ask_for_weights(&Admin::new(&cluster, TIMEOUT_FOR_A_WEIGHT)?);
+            map.ask_for_weights(&Admin::keeping(&cluster, TIMEOUT_FOR_A_WEIGHT, &mut self.to_gateways)?);
         }
         self.names.resolve(&mut map.gateways);
         Ok(map)
