@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import signal
 import subprocess
 import sys
 import tempfile
@@ -88,6 +89,8 @@ class Machines:
 @contextmanager
 def planned(count: int, parent: Path, *options: str) -> Iterator[Machines]:
     """So many machines of eight cores, with nothing started. The options are those of `becalm cluster`."""
+    # The nodes have sessions of their own, and would outlive this process.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("ended"))
     with tempfile.TemporaryDirectory(prefix="loopback-", dir=parent) as folder:
         machines = Machines(Path(folder), [f"127.77.{1 + at // ZONES}.{1 + at % ZONES}" for at in range(count)])
         lines = [f"{host} zone-{at % ZONES} cores=8\n" for at, host in enumerate(machines.servers)]

@@ -9,7 +9,11 @@ import argparse
 import json
 import sys
 import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
+from urllib.request import urlopen
 
 from loopback import BECALM, GENERATOR, PROVIDER, ZONES, Json, Machines, call, p99s, planned
 
@@ -49,6 +53,21 @@ def restart_a_zone(machines: Machines, seconds: int, is_abrupt: bool) -> Json:
     return {**figures, "violations": report["violations"], "since_each_start": counts(machines)}
 
 
+def restart_a_replica(machines: Machines) -> float:
+    """Kills the first, and gives the seconds from the command that starts it until it is ready."""
+    host, node = machines.servers[0], tomllib.loads((machines.cluster / "cluster.toml").read_text())["node"][0]
+    call(BECALM, "stop", "--dir", machines.state(host), "--node", node["name"], "--kill")
+    time.sleep(1)
+    began = time.monotonic()
+    with ThreadPoolExecutor() as pool:
+        pool.submit(machines.step, "start", hosts=[host])
+        while time.monotonic() < began + 10:
+            with suppress(OSError), urlopen(f"http://{host}:{node['admin_port']}/ready", timeout=5):
+                break
+            time.sleep(0.01)
+        return round(time.monotonic() - began, 2)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--machines", type=int, default=69, help="each has nine nodes [default: 69]")
@@ -62,6 +81,7 @@ def main() -> None:
         print(json.dumps(started), flush=True)
         passes = started["ready_s"] <= READY_WITHIN and started["peer_dials"] < MOST_DIALS
         if args.seconds:
+            print(json.dumps({"one_replica_ready_s": [restart_a_replica(machines) for _ in range(2)]}), flush=True)
             restarted = restart_a_zone(machines, args.seconds, args.kill)
             print(json.dumps(restarted), flush=True)
             quick = [p99 for kind, p99 in restarted["p99_ms"].items() if kind != "checkout"]

@@ -96,11 +96,14 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=4, help="of the generator, each with its own connections [default: 4]")
     parser.add_argument("--write-every", type=int, default=1000, metavar="MICROSECONDS", help="[default: 1000]")
     parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="for the nodes' data [default: /dev/shm]")
+    parser.add_argument("--line", default="", help="for the cluster file, such as 'hubs_within_cells = true'")
     parser.epilog = "Other options go to `becalm cluster`, such as --combine."
     args, options = parser.parse_known_args()
     if args.round_trip:
         own_network()
     with planned(args.machines, args.dir, *options) as machines:
+        file = machines.cluster / "cluster.toml"
+        file.write_text(f"{args.line}\n{file.read_text()}")
         with delayed(machines, args.round_trip) if args.round_trip else nullcontext():
             machines.step("start")
             machines.step("fill", args.rate * (args.seconds + WARM_UP + 10) // 12, hosts=[GENERATOR])
