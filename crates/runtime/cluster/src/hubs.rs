@@ -51,15 +51,27 @@ impl Cluster {
         self.through_hubs.is_empty() || self.through_hubs.iter().any(fits)
     }
 
-    /// The nodes that this one talks to without hubs. They include its *cell*: its own machine, and those that share a
-    /// shard with that. Packets there are full already, so a hub would only add two hops.
-    pub fn direct_peers(&self, layout: &Layout, own: NodeId) -> Vec<NodeId> {
-        let own = &self.nodes[own as usize];
+    /// The machines of a node's *cell*: its own, and those that share a shard with that.
+    fn cell_around<'a>(&'a self, layout: &'a Layout, own: &'a Node) -> BTreeSet<&'a String> {
         let machines = |shard| layout.replicas(shard).iter().map(|&id| &self.nodes[id as usize].machine);
         let here = layout.shards().filter(|&shard| machines(shard).any(|machine| *machine == own.machine));
-        let cell = BTreeSet::from_iter(here.flat_map(machines).chain([&own.machine]));
+        here.flat_map(machines).chain([&own.machine]).collect()
+    }
+
+    /// The nodes that this one talks to without hubs. As a rule they include its cell, where a hub would add two hops to
+    /// every request.
+    pub fn direct_peers(&self, layout: &Layout, own: NodeId) -> Vec<NodeId> {
+        let own = &self.nodes[own as usize];
+        let cell = if self.hubs_within_cells { [&own.machine].into() } else { self.cell_around(layout, own) };
         let is_direct = |node: &Node| cell.contains(&node.machine) || !self.uses_hubs(own, node);
         self.nodes.iter().zip(0..).filter(|(node, _)| is_direct(node)).map(|(_, id)| id).collect()
+    }
+
+    /// The hubs for which this node holds no writes back, since they carry the traffic of its own cell.
+    pub fn hubs_of_the_cell(&self, layout: &Layout, own: NodeId) -> Vec<NodeId> {
+        let cell = self.cell_around(layout, &self.nodes[own as usize]);
+        let carries_it = |node: &Node| self.hubs_within_cells && node.is_hub() && cell.contains(&node.machine);
+        self.nodes.iter().zip(0..).filter(|(node, _)| carries_it(node)).map(|(_, id)| id).collect()
     }
 
     /// The nodes that this one should contact if it has the choice.

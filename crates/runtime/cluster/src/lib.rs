@@ -9,6 +9,7 @@
 //! batch_ms = 3                # optional: how long a busy node gathers input before it acts; 1 by default
 //! hub_batch_ms = 6            # optional: the same for what goes to and through hubs
 //! through_hubs = [["gateway", "store"]]   # optional: only these pairs of roles use the hubs; all by default
+//! hubs_within_cells = true    # optional: the machines of a cell use their hubs too
 //! secrets = "cluster.secrets" # optional: the file with the cluster's own keys and seed
 //! tls = "certificates"        # optional: a folder with ca.pem, and NODE.pem and NODE.key for each node
 //!
@@ -179,6 +180,13 @@ pub struct Cluster {
     /// tight limit. See `journal/real-machines.md`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub through_hubs: Vec<[String; 2]>,
+    /// Whether the machines of one cell talk through their hubs too. The replicas of a shard never do.
+    ///
+    /// On loopback that halved the packets between machines, for about 2 ms more in each round trip. It is off because
+    /// every request then depends on one thread of each machine, and the one trial on real machines saved no CPU. Turn it on
+    /// where packets are charged for or rationed. See `journal/packets.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hubs_within_cells: bool,
     /// The port of each machine's agent, if not 6999.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub agent_port: Option<u16>,

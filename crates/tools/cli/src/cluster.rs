@@ -168,6 +168,7 @@ pub fn run(args: Args) -> Result<()> {
         batch_ms: args.batch_ms,
         hub_batch_ms: args.hub_batch_ms,
         through_hubs: args.through_hubs.as_chunks().0.to_vec(),
+        hubs_within_cells: false,
         secrets: secrets.file_name().map(PathBuf::from),
         tls: (!args.trust_network).then(|| "certificates".into()),
         trust_network: args.trust_network,

@@ -36,6 +36,13 @@ const MOST_REPEATS: usize = 32;
 /// All are asked in the last round, and once in so many. That is still as often as the host probes a way through the hubs,
 /// so it goes around dead ones no later.
 const ALL_EVERY: u32 = 4;
+/// An operator's roll call pads its questions, since a path may lose only long packets. They share this many bytes, and each
+/// is longer than a packet of Ethernet. Up to a few dozen are longer than a jumbo frame too.
+const PADDING_OF_ALL: usize = 512 << 10;
+const LEAST_PADDING: usize = 1600;
+static PADDING: [u8; 10_000] = [0; _];
+/// It does so only for as many rounds as a command waits, since on such a path each long packet stalls its link.
+const PADDED_ROUNDS: u32 = 35;
 
 pub(super) struct Witnesses {
     /// Tells an answer to this process from a late one to an earlier process.
@@ -48,6 +55,7 @@ pub(super) struct Witnesses {
     ask_at: Time,
     /// The questions that have been sent in turn, or `None` until every witness has been asked once.
     repeats: Option<usize>,
+    padding: usize,
     /// Whether the questions have been sent anew since the replica began to serve.
     pub have_seen_it_serve: bool,
 }
@@ -63,11 +71,18 @@ impl Witnesses {
         let shuffled = |node: NodeId| xxh3_64_with_seed(&node.to_le_bytes(), nonce.into());
         silent.sort_by_key(|&(node, _)| (env.shard_and_index(node).is_some(), shuffled(node)));
         let (round, last_round, ask_at) = (0, ROUNDS, env.now);
-        Witnesses { nonce, silent, round, last_round, ask_at, repeats: None, have_seen_it_serve: false }
+        Witnesses { nonce, silent, round, last_round, ask_at, repeats: None, padding: 0, have_seen_it_serve: false }
     }
 
     fn are_awaited(&self) -> bool {
         self.round <= self.last_round && self.silent.iter().any(|&(_, hints)| hints < HINTS_OF_DEATH)
+    }
+
+    fn question(&self) -> Message<'static> {
+        match self.padding > 0 && self.round <= PADDED_ROUNDS {
+            true => Message::LongRecall(self.nonce, &PADDING[..self.padding]),
+            false => Message::Recall(self.nonce),
+        }
     }
 
     /// The witnesses to ask in this round. The replica's `peers` are the likeliest to remember, and are always among them.
@@ -98,7 +113,7 @@ impl Lifecycle {
             // The questions wait for the disk, so until its first sync none has gone out.
             *round = round.saturating_add(u32::from(disk.synced() > self.start));
             *ask_at = env.now + pause;
-            let question = Message::Recall(self.witnesses.nonce);
+            let question = self.witnesses.question();
             self.witnesses.take_turn(&self.peers).for_each(|node| env.outbox.send_durably(node, &question));
         }
         self.end_probation_if_due(env, disk);
@@ -109,6 +124,15 @@ impl Lifecycle {
         if self.is_serving() {
             let nonce = self.witnesses.nonce.wrapping_add(1);
             self.witnesses = Witnesses { have_seen_it_serve: true, ..Witnesses::new(env, nonce) };
+        }
+    }
+
+    /// The same with long questions, for an operator.
+    pub fn test_the_links(&mut self, env: &Env) {
+        if self.is_serving() {
+            self.call_the_roll(env);
+            let share = PADDING_OF_ALL / self.witnesses.silent.len().max(1);
+            self.witnesses.padding = share.clamp(LEAST_PADDING, PADDING.len());
         }
     }
 

@@ -50,6 +50,7 @@ impl Node {
             self.isolation.heard();
         }
         self.count_packet(node, &header, packet.len());
+        self.caller.receipts.count_packet(node, packet.len());
         if header.last_resort || header.lags {
             self.caller.peers.lagged(&self.env, node);
         }
@@ -128,7 +129,13 @@ impl Node {
             }
             (Message::VoidCut(_) | Message::CutVoided(_), ..) => {}
             (Message::Recall(nonce), ..) => env.outbox.send(node, &Message::Recalled(nonce)),
-            (Message::Recalled(nonce), _, Some(storage_node)) => storage_node.handle_recalled(env, node, nonce),
+            (Message::LongRecall(nonce, padding), _, Some(storage_node)) if storage_node.is_on_probation() => {
+                env.outbox.send_durably(node, &Message::LongRecalled(nonce, padding))
+            }
+            (Message::LongRecall(nonce, padding), ..) => env.outbox.send(node, &Message::LongRecalled(nonce, padding)),
+            (Message::Recalled(nonce) | Message::LongRecalled(nonce, _), _, Some(storage_node)) => {
+                storage_node.handle_recalled(env, node, nonce)
+            }
             (Message::Reopen(correlation_id, key, phase, decider), _, Some(_)) if phase.is_open() => {
                 if self.has_outlived(&decider) {
                     covered("reopening from an ended incarnation");
@@ -227,4 +234,5 @@ impl Node {
 /// Whether a message asks what a node remembers, or to void a cut, or answers that. It is heard whatever state the two nodes are in.
 fn is_recall(message: &Message) -> bool {
     matches!(message, Message::Recall(_) | Message::Recalled(_) | Message::VoidCut(_) | Message::CutVoided(_))
+        || matches!(message, Message::LongRecall(..) | Message::LongRecalled(..))
 }

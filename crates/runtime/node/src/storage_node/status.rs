@@ -50,7 +50,7 @@ impl StorageNode {
         if self.lifecycle.is_serving() {
             self.disk.log(&Record::Nothing);
         }
-        self.lifecycle.call_the_roll(env);
+        self.lifecycle.test_the_links(env);
     }
 
     pub fn acknowledge_rollback(&mut self, env: &Env) -> bool {

@@ -160,12 +160,30 @@ fn a_seal_does_not_give_up_on_a_shard_that_is_answering_others_late() {
     assert!(cluster.now < healed + SECOND);
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the key is still frozen")]
 fn a_seal_ends_on_a_path_that_loses_only_long_packets() {
     let mut cluster = with_a_large_key();
     cluster.send("buy k 1");
     cluster.wait(120 * SECOND);
     assert_eq!(cluster.figure(SETS[0], "frozen_keys"), 0, "the key is still frozen");
+}
+
+#[test]
+fn a_seal_whose_answers_are_dropped_goes_on_for_as_long_as_other_long_answers_arrive() {
+    let mut cluster = stocked(20);
+    let mut fill = |key: &str, filler: &str| {
+        assert_eq!(cluster.ask(&format!("add {key} {}", filler.repeat(2 * BULK_BYTES))), "Done");
+    };
+    fill("k", "x");
+    (0..12).for_each(|turn| fill(&format!("other{turn}"), "y"));
+    cluster.quiesce();
+    let is_unlucky = |packet: &[u8]| packet.windows(100).any(|bytes| bytes == [b'x'; 100]);
+    cluster.tamper = Some(Box::new(move |packet| packet.truncate(if is_unlucky(packet) { 0 } else { usize::MAX })));
+    cluster.send("buy k 1");
+    for turn in 0..12 {
+        assert!(cluster.ask(&format!("buy other{turn} 1")).starts_with("sealed y"));
+        cluster.wait(10 * SECOND);
+    }
+    cluster.tamper = None;
+    assert!(cluster.ask("buy k 1").starts_with("sealed x"));
 }

@@ -201,9 +201,7 @@ fn an_idle_link_that_is_cut_is_reported_with_no_roll_call() {
     assert!(problems.any(|it| it.1 > 0), "the cut is not reported");
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the link has passed")]
 fn a_roll_call_finds_a_link_that_loses_only_long_packets() {
     let mut cluster = Cluster::new();
     cluster.wait(SECOND);
