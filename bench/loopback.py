@@ -49,10 +49,10 @@ class Machines:
         return self.folder / "out" / host / "cluster"
 
     def separate_zones(self) -> None:
-        """Gives each zone cores of its own, as it has in life, and two to the generator and the provider."""
+        """Gives each zone cores of its own, as it has in life, and keeps two for the rest."""
         cores = sorted(os.sched_getaffinity(0))
         self.cores = {host: cores[2 + at % ZONES :: ZONES] for at, host in enumerate(self.servers)}
-        self.cores |= {GENERATOR: cores[:2], PROVIDER: cores[:2]}
+        self.cores |= {GENERATOR: cores[:1], PROVIDER: cores[1:2]}
 
     def step(self, *words: object, hosts: Sequence[str] = (), check: bool = True) -> None:
         """Has these machines, or all, take a step at once."""

@@ -39,8 +39,10 @@ def start(machines: Machines) -> Json:
 def restart_a_zone(machines: Machines, seconds: int, is_abrupt: bool) -> Json:
     zone = machines.servers[::ZONES]
     machines.step("start", hosts=[GENERATOR])
+    # What follows the routing map stays on its core, where it cannot delay the generator.
+    machines.cores[GENERATOR] = machines.cores[PROVIDER]
     machines.step("fill", RATE * seconds // 5, "--items", 20_000, "--threads", 1, hosts=[GENERATOR])
-    options = "--warm-up", WARM_UP, "--seconds", seconds, "--threads", 2, "--outside-fault", "a zone restarts"
+    options = "--warm-up", WARM_UP, "--seconds", seconds, "--threads", 1, "--outside-fault", "a zone restarts"
     with machines.loaded("restart", RATE, *options) as report:
         time.sleep(WARM_UP + 1)
         machines.step("stop" if is_abrupt else "drain", hosts=zone)
@@ -50,6 +52,7 @@ def restart_a_zone(machines: Machines, seconds: int, is_abrupt: bool) -> Json:
     by_second = [second["p99_ms"] and round(second["p99_ms"]) for second in report["timeline"]]
     failed = sum(second["refused"] + second["unknown"] for second in report["timeline"])
     figures = {"p99_ms": p99s(report), "p99_ms_by_second": by_second, "failed": failed}
+    figures["generator_lag_p99_ms"] = report["generator_lag"]["p99_ms"]
     return {**figures, "violations": report["violations"], "since_each_start": counts(machines)}
 
 

@@ -139,7 +139,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K94 | One bad sector makes a node exit at every start. | No fault | A failed read may strike all replicas and pass, so it must not cost the data. The node exits loudly, its shard goes on, and the manual has the cure. |
 | K95 | After a forced recovery, a request that is partly forgotten may never finish. If the founder dies in mid-recovery, groups that still worked stay stopped until the command is run again. | Open | Not tried. |
 | K96 | A held shard can deadlock on a forgotten take or a reservation. The only ways out are `--open-takes-are-sold` and `--keys-stay-frozen`. A counter that clients keep adding to cannot be lowered. | Open in part | 1467 removes the fold. The two waivers remain the way out of the rest. |
-| K97 | `status --ready` passes with a link that loses only long messages, or a stuck checkpoint with no backlog yet. | Open | Not attempted. It needs a long message in the roll call, and a checkpoint on demand. `a_roll_call_finds_a_link_that_loses_…` is expected to fail. |
+| K97 | `status --ready` passes with a link that loses only long messages, or a stuck checkpoint with no backlog yet. | Fixed in part | The roll call now [pads its questions and answers](slowness-adds-no-traffic.md#paths-that-lose-only-long-packets). The rest needs a checkpoint on demand. |
 | K98 | An export waits at some frozen keys, and gives up after 60 s. So one stuck payment or key in doubt can keep all orders from being exported. | Fixed in part | 1471. The frozen key itself is not exported, so FILE stays `.partial`. |
 | K99 | A workflow at a threshold that never comes, with no deadline, is never freed. In `becalm run` it stays in memory. | No fault | A wait with no deadline is what its program asks for. It is kept on disk, listed, and can be cancelled. |
 | K100 | With 672 nodes on eight cores, `init` gave up after two minutes. | No fault | By reading: `init` gives up when its `--wait` is over, says so, and is safe to run again. The limits on time assume machines that are not starved. |

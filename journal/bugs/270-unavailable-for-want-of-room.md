@@ -26,3 +26,8 @@ A tester of the fix still got `unavailable` on real processes: for up to 103 of 
 and one sub-request's six sends still counted as proof, although its shard was answering others. They no longer do while that receiver has answered some resent sub-request in the last 3 s.
 `a_seal_does_not_give_up_on_a_shard_that_is_answering_others_late` failed before that. One wave of each kind then had no `unavailable`. The price is waiting: on that link only 125 of the 1,200 had an answer within 40 s, and the rest kept their carts frozen.
 A wave of 200 on the same link had all its answers within 12 s.
+
+## A path that loses only long packets
+Where room is short, some long packet still gets through: in the slowest wave above, three a second. So a node's receipts now count for nothing once it has sent them for 30 s and no long packet of its has arrived.
+The step then gives up as it does at a shard that is down, and its key is reopened. `a_seal_ends_on_a_path_that_loses_only_long_packets` was expected to fail.
+`a_seal_whose_answers_are_dropped_goes_on_…` guards the other side for two minutes.

@@ -33,7 +33,7 @@ pub struct Args {
     /// How long a call must have been halted before `becalm resolve` takes an answer for it [default: 300]
     #[arg(long, value_name = "SECONDS")]
     quiet_seconds: Option<std::num::NonZeroU32>,
-    /// How long a busy node gathers input before it acts. Try 3 where packets are expensive [default: 1, or up to 2 in a tier with no Raft groups]
+    /// How long a busy node gathers input before it acts. Try 3 where packets are expensive [default: 1, or up to 2 in a tier with no Raft groups, or up to 3 on a slow network]
     #[arg(long, value_name = "MS")]
     batch_ms: Option<u8>,
     /// How long packets gather on their way to and through hubs, when these are busy [default: 4; with a hub on each machine, an eighth for each other machine]
