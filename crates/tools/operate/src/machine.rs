@@ -43,7 +43,9 @@ impl Starter {
         }
         own_folder(&self.dir)?;
         let mut children = Vec::new();
-        for &node in nodes {
+        // The others need their hub at once, and would go around one that was not listening yet.
+        let (hubs, others): (Vec<&Node>, _) = nodes.iter().partition(|node| node.is_hub());
+        for node in hubs.into_iter().chain(others) {
             let child = self.spawn(node).with_context(|| format!("cannot start `{}`", node.name))?;
             children.extend(child.map(|child| (node, child)));
         }
@@ -54,7 +56,8 @@ impl Starter {
                 bail!("`{}` stopped at once ({status}): {}", node.name, log.lines().next_back().unwrap_or_default());
             }
         }
-        Ok(children.iter().map(|(node, _)| node.name.as_str()).collect())
+        let was_started = |node: &&&Node| children.iter().any(|child| child.0.name == node.name);
+        Ok(nodes.iter().filter(was_started).map(|node| node.name.as_str()).collect())
     }
 
     fn log(&self, node: &Node) -> PathBuf {

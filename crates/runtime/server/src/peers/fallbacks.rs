@@ -1,10 +1,11 @@
-//! The budget for links that go around hubs which still answer.
+//! The budget for links that go around the hubs, in a cluster so large that those would be a burden.
 //!
 //! A silent way through the hubs may be broken, or only slow. If it is slow, a handshake with each peer would slow it
 //! further. So a leaf opens no such link while late packets keep coming through the hubs. Otherwise it opens only a few,
-//! until one of them proves to be needed: a probe that was sent through the hubs when it opened is still unanswered after a second.
+//! until one proves to be needed: a probe that was sent through the hubs when it opened is still unanswered after a second.
 //!
 //! A dial that nobody takes up is cheap, and costs nothing of the budget. So a dead zone hides no peer that is alive.
+//! `journal/slowness-adds-no-traffic.md` has the reasons.
 
 use std::collections::VecDeque;
 
@@ -13,17 +14,21 @@ use becalm_node::{MILLISECOND, Micros, NodeId, SECOND, Time};
 
 use super::DIAL_GAP;
 
+/// A leaf that reaches no more peers than this through the hubs has no budget.
+pub const FEW_PEERS: usize = 64;
 /// So many links open at once, and then one in each gap. A replica's probation goes on while its answers are that close.
-const BURST: u64 = 32;
+const BURST: u64 = 8;
 const GAP: Micros = 100 * MILLISECOND;
-/// After a late packet, no link is dialed for one gap, and then at most this many at once.
-const BURST_AFTER_A_LATE_PACKET: usize = 8;
 /// How long a link takes to prove that it is needed, and for how long that lifts the limit.
 const PROOF: Micros = SECOND;
 
 pub struct Fallbacks {
+    /// Whether the peers are few, or neither of this leaf's hubs even takes connections.
+    pub is_exempt: bool,
     links: TokenBucket,
-    not_before: Time,
+    /// When the latest dials began, and how many they are. They have yet to connect, and so to be paid for.
+    latest: (Time, usize),
+    held_until: Time,
     /// The links that have opened, each with the time at which it is judged.
     unproven: VecDeque<(Time, NodeId)>,
     unlimited_until: Time,
@@ -31,29 +36,33 @@ pub struct Fallbacks {
 
 impl Fallbacks {
     pub fn new() -> Fallbacks {
-        let links = TokenBucket::new(GAP, BURST);
-        Fallbacks { links, not_before: Time::MIN, unproven: VecDeque::new(), unlimited_until: Time::MIN }
-    }
-
-    /// Links are paid for only when they connect. So unless the budget is whole, dials go one by one.
-    pub fn next_dial(&self, now: Time) -> Time {
-        match now < self.unlimited_until || self.links.available(now) == BURST as usize {
-            true => Time::MIN,
-            false => self.links.next().max(self.not_before),
+        Fallbacks {
+            is_exempt: false,
+            links: TokenBucket::new(GAP, BURST),
+            latest: (Time::MIN, 0),
+            held_until: Time::MIN,
+            unproven: VecDeque::new(),
+            unlimited_until: Time::MIN,
         }
     }
 
-    pub fn dialed(&mut self, now: Time) {
-        self.not_before = self.not_before.max(now + DIAL_GAP);
+    fn is_limited(&self, now: Time) -> bool {
+        !self.is_exempt && now >= self.unlimited_until
     }
 
-    pub fn handle_late_packet(&mut self, now: Time) {
-        self.links.take_many(now, self.links.available(now).saturating_sub(BURST_AFTER_A_LATE_PACKET));
-        (self.not_before, self.unlimited_until) = (now + GAP, Time::MIN);
+    pub fn next_dial(&self, now: Time) -> Time {
+        let (began, count) = self.latest;
+        let after_the_latest = if count < self.links.available(now) { Time::MIN } else { began + DIAL_GAP };
+        if self.is_limited(now) { self.links.next().max(self.held_until).max(after_the_latest) } else { Time::MIN }
+    }
+
+    pub fn dialed(&mut self, now: Time) {
+        let (began, count) = self.latest;
+        self.latest = if now < began + DIAL_GAP { (began, count + 1) } else { (now, 1) };
     }
 
     pub fn connected(&mut self, now: Time) {
-        if now >= self.unlimited_until {
+        if self.is_limited(now) {
             self.links.take(now);
             self.links.forgive(now);
         }
@@ -61,6 +70,12 @@ impl Fallbacks {
 
     pub fn opened(&mut self, now: Time, peer: NodeId) {
         self.unproven.push_back((now + PROOF, peer));
+    }
+
+    /// Something that was taken for lost has answered after all.
+    pub fn handle_late_answer(&mut self, now: Time) {
+        (self.held_until, self.unlimited_until) = (now + GAP, Time::MIN);
+        self.unproven.clear();
     }
 
     pub fn judge(&mut self, now: Time, is_needed: impl Fn(NodeId) -> bool) {

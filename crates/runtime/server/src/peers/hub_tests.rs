@@ -147,11 +147,11 @@ impl Net {
     /// `A` asks those of the crowd that have not answered five times a second, as a probation does. Returns who have.
     fn ask_the_crowd(&mut self, time: Micros) -> HashSet<NodeId> {
         let mut answered = HashSet::new();
-        for step in 0..time / STEP {
-            if step % 10 == 0 {
+        for step in 0..time / BATCH {
+            if step % 50 == 0 {
                 CROWD.filter(|id| !answered.contains(id)).for_each(|id| self.send(A, id, QUESTION));
             }
-            self.step(STEP);
+            self.step(BATCH);
             answered.extend(self.received.drain(..).map(|it| it.0));
         }
         answered
@@ -299,7 +299,7 @@ fn slow_hubs_cost_a_leaf_few_handshakes_however_many_peers_it_has() {
     net.received.clear();
     assert_eq!(net.ask_the_crowd(2 * SECOND).len(), CROWD.len());
     let links = net.peers(A).counts().links_opened;
-    assert!(links <= DIAL_BURST + 12, "{links} links");
+    assert!(links <= 20, "{links} links");
 }
 
 #[test]
@@ -320,12 +320,23 @@ fn a_leaf_goes_around_broken_hubs_to_all_of_its_peers_once_its_first_links_prove
 }
 
 #[test]
-fn a_leaf_whose_own_hubs_are_lost_dials_with_no_budget() {
+fn a_leaf_whose_own_hubs_are_dead_dials_with_no_budget() {
+    let mut net = Net::of(CROWD.end);
+    net.dead = vec![A1, A2];
+    net.introduce();
+    let link_ids = Vec::from_iter(net.peers(A1).links.iter().map(|(link_id, _)| link_id));
+    link_ids.into_iter().for_each(|link_id| net.peers(A1).close(link_id));
+    net.received.clear();
+    assert_eq!(net.ask_the_crowd(1300 * MILLISECOND).len(), CROWD.len());
+}
+
+#[test]
+fn a_leaf_whose_own_hubs_stall_opens_few_links_unless_that_lasts() {
     let mut net = Net::of(CROWD.end);
     net.paused = vec![A1, A2];
     net.received.clear();
-    assert_eq!(net.ask_the_crowd(2 * SECOND).len(), CROWD.len());
-    assert_eq!(net.peers(A).router.fallbacks.next_dial(Time(3 * SECOND)), Time::MIN);
+    assert!((8..20).contains(&net.ask_the_crowd(1200 * MILLISECOND).len()));
+    assert_eq!(net.ask_the_crowd(1400 * MILLISECOND).len(), CROWD.len());
 }
 
 /// The last question is sent at 600 ms, which is when the way is found to be lost.

@@ -116,6 +116,10 @@ fn refusal(reason: impl Into<String>) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, reason.into())
 }
 
+fn is_greeting(links: &Slab<Link>, opening: &[usize], to: NodeId) -> bool {
+    opening.iter().map(|&link_id| &links[link_id]).any(|link| link.dialed == Some(to) && link.stage == Stage::Greeting)
+}
+
 impl Peers {
     pub fn start(
         setup: &NodeSetup,
@@ -233,7 +237,7 @@ impl Peers {
         self.announce_activation(now);
         self.announce_guards(now);
         self.ask_for_the_map(now);
-        self.router.judge_fallbacks(now);
+        self.router.judge_fallbacks(now, |hub| is_greeting(&self.links, &self.opening, hub));
         self.round_trip.measure_if_due(now, &mut self.links);
         let (mut waiting, mut unreached) = (std::mem::take(&mut self.router.waiting), 0);
         waiting.retain(|&to| {
@@ -349,8 +353,7 @@ impl Peers {
     }
 
     fn is_greeting(&self, to: NodeId) -> bool {
-        let mut opening = self.opening.iter().map(|&link_id| &self.links[link_id]);
-        opening.any(|link| link.dialed == Some(to) && link.stage == Stage::Greeting)
+        is_greeting(&self.links, &self.opening, to)
     }
 
     fn accept(&mut self, now: Time, registry: &Registry) {
@@ -442,6 +445,7 @@ impl Peers {
         let dead = [peer.links[rank].replace(link_id), peer.links[1 - rank].take_if(|_| restarted)];
         dead.into_iter().flatten().for_each(|link_id| self.close(link_id));
         self.router.set_linked(hello.id, true);
+        self.router.heard(now, hello.id);
         if self.router.contacts[hello.id as usize].kind == PeerKind::ViaHub {
             self.next_sweep = self.next_sweep.min(now + SWEEP_EVERY);
         }
