@@ -3,10 +3,7 @@
 //! Values sort as their bytes do, but for those that formats 20 and 21 stored with other tags. Only the program can read them, so it gives
 //! the node a function from such a value to the bytes that it has today. Every comparison of stored or received values goes through that.
 
-use std::rc::Rc;
-
-use crate::storage::key::{Space, split};
-use crate::{Fact, Table, TableId};
+use crate::Fact;
 
 /// Gives the present bytes of a fact's value, if they are not the ones that it has.
 type PresentBytes = fn(Fact) -> Option<Vec<u8>>;
@@ -37,34 +34,4 @@ impl ValueOrder {
 #[cold]
 fn rank(present: Option<Vec<u8>>, stored: &[u8]) -> (Vec<u8>, Option<&[u8]>) {
     present.map_or_else(|| (stored.to_vec(), None), |present| (present, Some(stored)))
-}
-
-/// The order under each stored key of a replica.
-#[derive(Clone, Default)]
-pub(crate) struct ValueOrders {
-    /// The states whose order is not that of their bytes. Most programs have none.
-    states: Rc<[(TableId, ValueOrder)]>,
-    /// Reservations are stored under this id, and have the order of the state whose id follows it.
-    reservations: TableId,
-}
-
-impl ValueOrders {
-    pub fn new(tables: &[Table], reservations: TableId) -> ValueOrders {
-        let states = tables.iter().filter(|it| it.order.present_bytes.is_some());
-        ValueOrders { states: states.map(|it| (it.id, it.order)).collect(), reservations }
-    }
-
-    #[inline]
-    pub fn at(&self, key: &[u8]) -> ValueOrder {
-        if self.states.is_empty() {
-            return ValueOrder::OF_BYTES;
-        }
-        let state = match split(Space::Lattice, key) {
-            Some((table, rest)) if table == self.reservations => {
-                rest.first_chunk().copied().map(TableId::from_be_bytes)
-            }
-            other => other.map(|it| it.0),
-        };
-        self.states.iter().find(|it| Some(it.0) == state).map_or(ValueOrder::OF_BYTES, |it| it.1)
-    }
 }

@@ -9,12 +9,11 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::StoredValue;
+use super::{StoredValue, ValueOrders};
 use crate::env::{Env, HashMap};
 use crate::sim_hooks::{Bug, planted};
 use crate::storage::key::Keys;
 use crate::storage::{Cache, HEAVY};
-use crate::value_order::ValueOrders;
 use crate::{Fact, Facts, FactsRef, ValueOrder, prefetch};
 
 /// Into how many runs one round of a search divides the facts that are left.

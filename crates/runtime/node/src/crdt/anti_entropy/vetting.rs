@@ -12,12 +12,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crate::crdt::{Replica, StoredValue, large};
+use crate::crdt::{Replica, StoredValue, ValueOrders, large};
 use crate::env::Env;
 use crate::sim_hooks::covered;
 use crate::storage::key::{Keys, Space, split};
 use crate::storage::{Disk, Record};
-use crate::value_order::ValueOrders;
 use crate::wire::{Phase, Pulled};
 use crate::{Bytes, Facts, FactsRef};
 
