@@ -71,7 +71,8 @@ pub fn listen(address: SocketAddr, registry: &Registry, source: Source) -> anyho
 /// A stream that remembers its readiness, which the system reports only when it changes. So it can be read a little
 /// at a time, taking turns with others, and no call is spent on learning that it is empty.
 pub struct Socket {
-    pub stream: TcpStream,
+    /// Shared only while another thread may write an answer to it.
+    pub stream: Arc<TcpStream>,
     readable: bool,
     hung_up: bool,
     writable: bool,
@@ -84,6 +85,7 @@ impl Socket {
     pub fn new(mut stream: TcpStream, registry: &Registry, token: Token) -> io::Result<Socket> {
         stream.set_nodelay(true)?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+        let stream = Arc::new(stream);
         Ok(Socket { stream, readable: false, hung_up: false, writable: true, unsent: Vec::new(), sent: 0 })
     }
 
@@ -117,7 +119,7 @@ impl Socket {
         if !self.readable {
             return Ok(&[]);
         }
-        let length = match self.stream.read(buffer) {
+        let length = match (&*self.stream).read(buffer) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(length) => length,
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(&[]),
@@ -130,14 +132,14 @@ impl Socket {
 
     /// Sends what it can, and keeps the rest for [`Socket::flush`].
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let taken = if self.unsent.is_empty() { offer(&mut self.stream, &mut self.writable, bytes)? } else { 0 };
+        let taken = if self.unsent.is_empty() { offer(&self.stream, &mut self.writable, bytes)? } else { 0 };
         self.unsent.extend_from_slice(&bytes[taken..]);
         Ok(())
     }
 
     /// Sends what it can of the unsent bytes, and returns whether all have now been sent.
     pub fn flush(&mut self) -> io::Result<bool> {
-        self.sent += offer(&mut self.stream, &mut self.writable, &self.unsent[self.sent..])?;
+        self.sent += offer(&self.stream, &mut self.writable, &self.unsent[self.sent..])?;
         if self.sent == self.unsent.len() {
             (self.unsent, self.sent) = (Vec::new(), 0);
         }
@@ -151,7 +153,7 @@ impl Socket {
 }
 
 /// Writes `bytes`, and returns how many of them the system took.
-fn offer(stream: &mut TcpStream, writable: &mut bool, bytes: &[u8]) -> io::Result<usize> {
+fn offer(mut stream: &TcpStream, writable: &mut bool, bytes: &[u8]) -> io::Result<usize> {
     let mut taken = 0;
     while *writable && taken < bytes.len() {
         match stream.write(&bytes[taken..]) {

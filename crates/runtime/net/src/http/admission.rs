@@ -48,7 +48,10 @@ impl Server {
         let was_away = now >= previous + STANDING;
         let mut ready = std::mem::take(&mut self.ready);
         for connection_id in ready.drain(..) {
-            let Some(Connection { socket, http2, .. }) = self.connections.get(connection_id) else { continue };
+            // One whose answer is deferred is looked at again when that is settled.
+            let connection = self.connections.get(connection_id).filter(|it| !it.is_deferred());
+            let Some(Connection { socket, http2, .. }) = connection else { continue };
+            becalm_node::prefetch(socket.stream());
             if socket.has_hung_up() {
                 self.refund_if_served(connection_id);
                 self.close(connection_id);

@@ -1,14 +1,17 @@
 //! One client's connection, and its time limits.
 
 use std::io;
+use std::sync::Arc;
 
 use becalm_node::{MILLISECOND, Micros, RequestId, SECOND, Time};
+use mio::net::TcpStream;
 
 use super::capacity::Shortage;
 use super::eviction::blame;
 use super::http2::{self, Http2, PREFACE_START, StreamId};
 use super::ids::ConnectionKey;
 use super::origins::Page;
+use super::outgoing::LONGEST_BODY;
 use super::parse::{Parsed, Parser, ResponseMode};
 use super::response::UnsentBody;
 use super::transport::Transport;
@@ -48,6 +51,8 @@ enum State {
     Idle,
     Receiving,
     Handling(ResponseMode),
+    /// The response is among the [outgoing](super::outgoing) ones, and nothing else may use the socket.
+    Deferred(ResponseMode),
     Sending(ResponseMode),
     /// The last response is sent, and the server waits for the client to close first. Closing now, with input unread,
     /// could destroy the response on its way.
@@ -157,7 +162,7 @@ impl Connection {
     pub fn advance(&mut self, now: Time, limit: usize, buffers: &mut Buffers, handler: &mut Handler) -> io::Result<()> {
         let outcome = match self.state {
             State::Idle | State::Receiving => self.receive(now, limit, buffers, handler),
-            State::Handling(_) => Ok(()),
+            State::Handling(_) | State::Deferred(_) => Ok(()),
             State::Sending(mode) => self.send(now, mode),
             State::Lingering => self.socket.read(&mut buffers.input[..limit]).map(drop),
         };
@@ -167,9 +172,7 @@ impl Connection {
 
     pub fn respond(&mut self, now: Time, output: &mut Vec<u8>, response: Response, is_spared: bool) -> io::Result<()> {
         let State::Handling(mode) = self.state else { return Ok(()) };
-        let mode = ResponseMode { close: mode.close || self.is_closing || response.is_bare(), ..mode };
-        self.answered = true;
-        self.pipelined_for += now.since(self.since);
+        let mode = self.begin_response(now, mode, &response);
         response.write(ResponseMode { head_only: mode.head_only || is_spared, ..mode }, output);
         self.spared = (is_spared && response.has_body() && !mode.head_only).then(|| UnsentBody::new(response.body));
         // The request has its answer even if the write fails, and must not then count as abandoned.
@@ -179,6 +182,37 @@ impl Connection {
         output.shrink_to(LONG_READ);
         outcome?;
         self.send(now, mode)
+    }
+
+    pub fn may_defer(&self, response: &Response) -> bool {
+        matches!(self.state, State::Handling(_)) && response.body.len() <= LONGEST_BODY && !self.socket.has_unsent()
+    }
+
+    /// Appends the response to `output`, and returns the stream to which that may be written until [`Connection::settle`].
+    pub fn defer(&mut self, now: Time, output: &mut Vec<u8>, response: Response) -> io::Result<Arc<TcpStream>> {
+        let State::Handling(mode) = self.state else { unreachable!("only a request's answer is deferred") };
+        let (mode, start) = (self.begin_response(now, mode, &response), output.len());
+        response.write(mode, output);
+        self.enter(now, State::Deferred(mode));
+        self.socket.prepare(output, start)
+    }
+
+    pub fn is_deferred(&self) -> bool {
+        matches!(self.state, State::Deferred(_))
+    }
+
+    /// Goes on with a deferred response, of which the `rest` has not been written.
+    pub fn settle(&mut self, now: Time, rest: &[u8]) -> io::Result<()> {
+        let State::Deferred(mode) = self.state else { unreachable!("a deferred answer is settled once") };
+        self.enter(now, State::Sending(mode));
+        self.socket.write_prepared(rest)?;
+        self.send(now, mode)
+    }
+
+    fn begin_response(&mut self, now: Time, mode: ResponseMode, response: &Response) -> ResponseMode {
+        self.answered = true;
+        self.pipelined_for += now.since(self.since);
+        ResponseMode { close: mode.close || self.is_closing || response.is_bare(), ..mode }
     }
 
     /// Writes what HTTP/2 has to say. If that is its last, the requests that are still `unanswered` are added there.
@@ -225,7 +259,7 @@ impl Connection {
         match self.state {
             State::Idle => self.socket.is_readable() || !self.input.is_empty(),
             State::Receiving => self.socket.is_readable() || self.socket.can_flush(),
-            State::Handling(_) => false,
+            State::Handling(_) | State::Deferred(_) => false,
             State::Sending(_) => self.socket.can_flush(),
             State::Lingering => self.socket.is_readable(),
         }
@@ -263,7 +297,7 @@ impl Connection {
             State::Idle if self.answered => Activity::KeepingAlive,
             State::Idle => Activity::Silent,
             State::Receiving | State::Sending(_) | State::Lingering => Activity::Transferring,
-            State::Handling(_) => Activity::Waiting,
+            State::Handling(_) | State::Deferred(_) => Activity::Waiting,
         }
     }
 
@@ -301,7 +335,7 @@ impl Connection {
             return may_go.then(|| http2.idle_since()).filter(|&since| now > since + IDLE_AFTER);
         }
         let idle = match self.state {
-            State::Handling(_) => false,
+            State::Handling(_) | State::Deferred(_) => false,
             State::Lingering => true,
             State::Idle | State::Receiving | State::Sending(_) => !self.queued && now > self.since + IDLE_AFTER,
         };
@@ -322,7 +356,7 @@ impl Connection {
             return is_blocked || now > http2.last_request + limit && !http2.owes_an_answer();
         }
         let limit = match self.state {
-            State::Handling(_) => return false,
+            State::Handling(_) | State::Deferred(_) => return false,
             State::Idle => IDLE_LIMIT,
             State::Receiving | State::Sending(_) | State::Lingering => TRANSFER_LIMIT,
         };

@@ -17,6 +17,7 @@ mod ids;
 mod long_answer;
 mod multiplexing;
 pub mod origins;
+mod outgoing;
 pub mod parse;
 mod prefetching;
 mod response;
@@ -48,6 +49,7 @@ use eviction::Eviction;
 use ids::{ConnectionKey, Origin, Requests};
 use long_answer::LongAnswer;
 use origins::{Origins, Page};
+use outgoing::Outgoing;
 pub use response::Response;
 use transport::Offer;
 pub use transport::{Privacy, configure as configure_tls};
@@ -129,6 +131,7 @@ pub struct Server {
     abandoned: Vec<RequestId>,
     buffered_bytes: usize,
     long_answers: Vec<LongAnswer>,
+    outgoing: Outgoing,
     session_bytes: usize,
     buffers: Buffers,
     next_sweep: Time,
@@ -165,6 +168,7 @@ impl Server {
             abandoned: Vec::new(),
             buffered_bytes: 0,
             long_answers: Vec::new(),
+            outgoing: Outgoing::default(),
             session_bytes: 0,
             buffers: Buffers::new(),
             next_sweep: Time::MIN,
@@ -206,9 +210,9 @@ impl Server {
     /// Returns when [`Server::receive`] must next be called even if no socket becomes ready.
     pub fn next_iteration(&self) -> Time {
         match !self.has_queued_work() && self.ready.is_empty() && self.abandoned.is_empty() {
-            true => {
-                self.next_sweep.min(self.next_accept).min(self.next_resumption()).min(self.next_iteration_for_streams())
-            }
+            true => (self.next_sweep.min(self.next_accept).min(self.next_resumption()))
+                .min(self.next_iteration_for_streams())
+                .min(self.next_settling()),
             false => Time::MIN,
         }
     }
@@ -220,6 +224,7 @@ impl Server {
             self.sweep(now);
         }
         let is_behind = self.has_queued_work();
+        self.settle_deferred(now);
         self.queue_arrivals(now);
         self.accept_newcomers(now, is_behind, registry);
         self.read_frames(now);
@@ -252,6 +257,9 @@ impl Server {
             return is_awaited.then_some(key);
         } else if connection.caller.id != id {
             return None;
+        } else if !is_spared && connection.may_defer(&response) {
+            self.defer(now, connection_id, response);
+            return Some(key);
         }
         let outcome = connection.respond(now, &mut self.buffers.output, response, is_spared);
         self.review(now, connection_id, outcome);
@@ -314,6 +322,9 @@ impl Server {
 
     fn close(&mut self, connection_id: usize) {
         let connection = self.connections.remove(connection_id);
+        if connection.is_deferred() {
+            self.outgoing.withdraw(connection_id);
+        }
         self.buffered_bytes -= connection.held;
         self.capacity.waiting -= connection.counted_as_waiting;
         self.session_bytes -= connection.charged_for_session;

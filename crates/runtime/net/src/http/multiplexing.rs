@@ -28,9 +28,10 @@ pub struct Batch {
 }
 
 impl Server {
-    /// Writes to each HTTP/2 connection that has been read or answered since the last time. Call it once in each
-    /// iteration, after the last [`Server::respond`].
+    /// Sends the short answers over HTTP/1.1, and writes to each HTTP/2 connection that has been read or answered since the
+    /// last time. Call it once in each iteration, after the last [`Server::respond`].
     pub fn flush(&mut self, now: Time) {
+        self.send_deferred(now);
         self.capacity.review(now, self.requests.unanswered());
         while let Some(connection_id) = self.unflushed.pop() {
             let Some(connection) = self.connections.get_mut(connection_id) else { continue };

@@ -13,6 +13,7 @@ mod long_answers;
 mod memory;
 mod neighbours;
 mod origins;
+mod outgoing;
 mod random;
 #[cfg(target_os = "linux")]
 mod surges;

@@ -128,6 +128,23 @@ impl Transport {
         tls.send(&mut self.socket)
     }
 
+    /// Prepares the bytes from `start` on to be written straight to the stream, which it returns. Whatever is not must go to
+    /// [`Transport::write_prepared`] before anything else is read or written.
+    pub fn prepare(&mut self, bytes: &mut Vec<u8>, start: usize) -> io::Result<Arc<TcpStream>> {
+        if let Some(Tls { session, .. }) = self.tls.as_deref_mut() {
+            session.writer().write_all(&bytes[start..])?;
+            bytes.truncate(start);
+            while session.wants_write() {
+                session.write_tls(bytes)?;
+            }
+        }
+        Ok(self.socket.stream.clone())
+    }
+
+    pub fn write_prepared(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.socket.write(bytes)
+    }
+
     /// Sends what it can of the unsent bytes, and returns whether all have now been sent.
     pub fn flush(&mut self) -> io::Result<bool> {
         self.socket.flush()
