@@ -35,7 +35,8 @@ impl Histogram {
 /// The keys come from the program and never from a client, so the tables stay small.
 #[derive(Default)]
 pub(crate) struct Timings {
-    requests: hashbrown::HashMap<(&'static str, u16), Histogram, foldhash::fast::FixedState>,
+    /// By the address and length of the request's name, which are quicker to hash than its text, and the status.
+    requests: hashbrown::HashMap<(usize, usize, u16), (&'static str, Histogram), foldhash::fast::FixedState>,
     steps: hashbrown::HashMap<StepId, Histogram, foldhash::fast::FixedState>,
 }
 
@@ -48,7 +49,8 @@ pub struct Latencies {
 
 impl Timings {
     pub fn record_request(&mut self, name: &'static str, status: u16, duration: Micros) {
-        self.requests.entry((name, status)).or_default().record(duration);
+        let entry = self.requests.entry((name.as_ptr().addr(), name.len(), status));
+        entry.or_insert_with(|| (name, Histogram::default())).1.record(duration);
     }
 
     pub fn record_step(&mut self, step: StepId, duration: Micros) {
@@ -61,7 +63,11 @@ impl Timings {
         for (id, name) in program.versions().flat_map(|it| it.schema.edition.steps) {
             unnamed.remove(id).into_iter().for_each(|histogram| steps.entry(*name).or_default().add(&histogram));
         }
-        Latencies { requests: self.requests.clone().into_iter().collect(), steps }
+        let mut requests = BTreeMap::<_, Histogram>::new();
+        for (&(.., status), (name, histogram)) in &self.requests {
+            requests.entry((*name, status)).or_default().add(histogram);
+        }
+        Latencies { requests, steps }
     }
 }
 

@@ -20,7 +20,7 @@ use super::peers::Need;
 use super::quorum::{Asking, Quorum, Sent, Stage};
 use super::sending::Sending;
 use super::work::account;
-use super::{Answer, Caller, Merger, Owner, Responder, Rpc, RpcId, Target, WhenHeld, Work};
+use super::{Answer, Caller, Merger, Owner, Peers, Responder, Rpc, RpcId, Target, WhenHeld, Work};
 use crate::env::{Env, HashMap};
 use crate::fatal::FatalOnPanic;
 use crate::flow_control::{Holder, credits_for};
@@ -106,12 +106,31 @@ impl Sends {
         Sends { moment: (env.iteration, env.now), by_kind: env.new_map() }
     }
 
+    /// Sends one stage of a row, as the `first` of its kind at this moment was sent. Gives `None` if the shard has a coordinator.
     #[inline]
-    fn get(&mut self, env: &Env, kind: (Shard, TableId, Kind)) -> Option<Rc<Sent>> {
+    fn send(
+        &mut self,
+        env: &mut Env,
+        peers: &mut Peers,
+        id: CorrelationId,
+        kind: (Shard, TableId, Kind),
+        (key, facts): (&[u8], FactsRef),
+        first: impl FnOnce(&Env) -> Quorum,
+    ) -> Option<Rc<Sent>> {
         if std::mem::replace(&mut self.moment, (env.iteration, env.now)) != (env.iteration, env.now) {
             self.by_kind.clear();
         }
-        self.by_kind.get(&kind).cloned()
+        if let Some(sent) = self.by_kind.get(&kind) {
+            covered("row joined a batch");
+            sent.send_too(env, id, key, facts);
+            return Some(sent.clone());
+        } else if peers.coordinator(env, kind.0).is_some() {
+            return None;
+        }
+        let first = first(env);
+        let sent = Rc::new(Sent::by(env, peers, id, first));
+        self.by_kind.insert(kind, sent.clone());
+        Some(sent)
     }
 }
 
@@ -141,51 +160,26 @@ impl Caller {
         }
         let (id, facts) = (CorrelationId::new(self.rpcs.next_id(), 0), op.facts.unwrap_or_default());
         let kind = (op.shard, op.table, if op.facts.is_some() { Kind::Merge } else { Kind::Read });
-        let sent = self.send_row(env, id, kind, (op.key, facts), |env| op.quorum(env))?;
+        let sent = self.sends.send(env, &mut self.peers, id, kind, (op.key, facts), |env| op.quorum(env))?;
         let sending = Sending::first(env.now, self.windows.of(op.target()).take(1));
-        let mut bytes = SmallVec::with_capacity(op.key.len() + facts.bytes().len());
-        [op.key, facts.bytes()].into_iter().for_each(|part| bytes.extend_from_slice(part));
-        let ((votes, open, counts, shown), key_length) = (Default::default(), op.key.len() as u32);
-        let began = env.now;
-        self.rpcs.insert_row(Row {
+        let row = self.rpcs.insert_row(|| Row {
             request,
             sent,
             sending,
-            began,
+            began: env.now,
             when_held,
-            votes,
-            open,
-            counts,
-            shown,
-            bytes,
-            key_length,
+            votes: 0,
+            open: Phase::default(),
+            counts: Default::default(),
+            shown: Facts::default(),
+            bytes: SmallVec::new(),
+            key_length: op.key.len() as u32,
         });
+        row.bytes.reserve_exact(op.key.len() + facts.bytes().len());
+        [op.key, facts.bytes()].into_iter().for_each(|part| row.bytes.extend_from_slice(part));
         self.rpcs.schedule(id, env.now + sending.backoff);
         env.counts.rows += 1;
         Some(id.rpc)
-    }
-
-    /// Sends one stage of a row, as the `first` of its kind at this moment was sent. Gives `None` if the shard has a coordinator.
-    #[inline]
-    fn send_row(
-        &mut self,
-        env: &mut Env,
-        id: CorrelationId,
-        kind: (Shard, TableId, Kind),
-        (key, facts): (&[u8], FactsRef),
-        first: impl FnOnce(&Env) -> Quorum,
-    ) -> Option<Rc<Sent>> {
-        if let Some(sent) = self.sends.get(env, kind) {
-            covered("row joined a batch");
-            sent.send_too(env, id, key, facts);
-            return Some(sent);
-        } else if self.peers.coordinator(env, kind.0).is_some() {
-            return None;
-        }
-        let first = first(env);
-        let sent = Rc::new(Sent::by(env, &mut self.peers, id, first));
-        self.sends.by_kind.insert(kind, sent.clone());
-        Some(sent)
     }
 
     /// Takes a usual reply to a row. Gives `None`, and changes nothing, if the reply is anything else.
@@ -247,14 +241,11 @@ impl Caller {
     /// Sends the merge of a row whose check has found room, under the credits that the check held.
     fn advance_row(&mut self, env: &mut Env, id: CorrelationId) -> Option<()> {
         let row = self.rpcs.row(id.rpc).expect("it has just been answered");
-        let (check, bytes, key_length) = (row.sent.clone(), std::mem::take(&mut row.bytes), row.key_length as usize);
-        let (key, facts) = (&bytes[..key_length], FactsRef::trusted(&bytes[key_length..]));
+        let (check, (key, facts)) = (&row.sent, row.key_and_facts());
         let kind = (check.shard(), check.table(), Kind::MergeAfterCheck);
-        let sent = self.send_row(env, id, kind, (key, facts), |env| check.merge_after_check(env, key, facts));
-        let row = self.rpcs.row(id.rpc).expect("it has just been answered");
-        row.bytes = bytes;
-        (row.sent, row.votes) = (sent?, 0);
-        let window = self.windows.of((check.shard(), Need::Majority));
+        let merge = |env: &Env| check.merge_after_check(env, key, facts);
+        (row.sent, row.votes) = (self.sends.send(env, &mut self.peers, id, kind, (key, facts), merge)?, 0);
+        let window = self.windows.of((kind.0, Need::Majority));
         row.sending.stop(window, env.now);
         row.sending = Sending::first(env.now, window.take(1));
         let due = env.now + row.sending.backoff;

@@ -3,10 +3,9 @@
 //! Nearly every RPC is over in a few milliseconds, long before it is due. So an RPC goes in the table entry that was
 //! last freed, which is still in the CPU's cache, and those that are due at the same moment share one timer.
 
-use std::collections::BTreeMap;
-
 use super::rows::Row;
 use super::sending::Sending;
+use super::timers::Timers;
 use super::work::SubRequest;
 use super::{Rpc, RpcId};
 use crate::Time;
@@ -25,7 +24,7 @@ pub struct Rpcs {
     free: Vec<usize>,
     pub serial: u64,
     /// The sub-requests that are due at each time. An entry is stale unless it matches its sub-request's `due`.
-    timers: BTreeMap<Time, Vec<CorrelationId>>,
+    timers: Timers,
 }
 
 enum Entry {
@@ -43,7 +42,7 @@ impl Entry {
 impl Rpcs {
     /// `serial` is random, so that replies to an earlier process match nothing.
     pub fn new(serial: u64) -> Rpcs {
-        Rpcs { ids: Vec::new(), entries: Vec::new(), free: Vec::new(), serial, timers: BTreeMap::new() }
+        Rpcs { ids: Vec::new(), entries: Vec::new(), free: Vec::new(), serial, timers: Timers::default() }
     }
 
     /// The id that the next RPC will get.
@@ -57,10 +56,15 @@ impl Rpcs {
         id
     }
 
+    /// The row is made where it will lie, since it is large.
     #[inline]
-    pub fn insert_row(&mut self, row: Row) {
+    pub fn insert_row(&mut self, row: impl FnOnce() -> Row) -> &mut Row {
         let (_, index) = self.allot();
-        self.entries[index] = Entry::Row(row);
+        let entry = &mut self.entries[index];
+        assert!(matches!(entry, Entry::Free), "only a free entry is allotted");
+        *entry = Entry::Row(row());
+        let Entry::Row(row) = entry else { unreachable!("it has just been put there") };
+        row
     }
 
     fn allot(&mut self) -> (RpcId, usize) {
@@ -133,10 +137,9 @@ impl Rpcs {
         }
     }
 
+    #[inline]
     pub fn prefetch(&self, id: RpcId) {
-        let index = (id % (1 << INDEX_BITS)) as usize;
-        self.ids.get(index).into_iter().for_each(prefetch);
-        self.entries.get(index).into_iter().for_each(prefetch);
+        self.index(id).into_iter().for_each(|index| prefetch(&self.entries[index]));
     }
 
     pub fn sub_request(&mut self, id: CorrelationId) -> Option<&mut SubRequest> {
@@ -169,29 +172,23 @@ impl Rpcs {
     }
 
     /// Sets a sub-request's timer, in place of any that it had.
+    #[inline]
     pub fn schedule(&mut self, id: CorrelationId, due: Time) {
         self.sending(id).expect("it is in flight").due = due;
-        self.timers.entry(due).or_default().push(id);
+        self.timers.add(due, id);
     }
 
     /// Takes the next sub-request that is due, if any. Stale timers before the first live one are dropped, so that
     /// [`Rpcs::next_timer`] wakes nobody in vain.
     pub fn take_due(&mut self, now: Time) -> Option<CorrelationId> {
-        loop {
-            let (at, mut ids) = self.timers.pop_first()?;
-            while let Some(&id) = ids.last() {
-                if self.sending(id).is_some_and(|it| it.due == at) {
-                    let due = ids.pop_if(|_| at <= now);
-                    self.timers.insert(at, ids);
-                    return due;
-                }
-                ids.pop();
-            }
-        }
+        let mut timers = std::mem::take(&mut self.timers);
+        let due = timers.take_due(now, |at, id| self.sending(id).is_some_and(|it| it.due == at));
+        self.timers = timers;
+        due
     }
 
     pub fn next_timer(&self) -> Time {
-        self.timers.first_key_value().map_or(Time::MAX, |(&at, _)| at)
+        self.timers.next()
     }
 
     pub fn len(&self) -> usize {

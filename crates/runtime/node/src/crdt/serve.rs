@@ -5,27 +5,26 @@ use crate::env::Env;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::storage::key::Key;
 use crate::storage::{Disk, Slot};
-use crate::wire::{CorrelationId, Count, FromReplica, KeyRef, Message, Nomination, Phase, SealPayload, ToReplica};
-use crate::{FencingToken, NodeId, Seen, TableKind};
+use crate::wire::{CorrelationId, Count, FromReplica, Message, Nomination, Phase, SealPayload, ToReplica};
+use crate::{FencingToken, NodeId, Seen, TableId, TableKind};
 
 impl Replica {
-    /// Handles a caller's request for one key. A replica that is catching up applies new writes, but acknowledges none.
+    /// Handles a caller's request for one stored key. A replica that is catching up applies new writes, but acknowledges none.
     pub fn serve(
         &mut self,
         env: &mut Env,
         disk: &mut Disk,
         is_catching_up: bool,
         (to, correlation_id): (NodeId, CorrelationId),
-        key: KeyRef,
+        (table, key): (TableId, &Key),
         request: ToReplica,
     ) {
-        let Some(TableKind::Lattice { limit }) = env.table(key.table).map(|table| table.kind) else { return };
-        let key = disk.keys.lattice(key.table, key.key);
-        if !disk.keys.owns(&key) {
+        let Some(TableKind::Lattice { limit }) = env.table(table).map(|table| table.kind) else { return };
+        if !disk.keys.owns(key) {
             return;
         }
         if disk.lacks_room_for(
-            &key,
+            key,
             !matches!(
                 request,
                 ToReplica::Read | ToReplica::Peek | ToReplica::Watch { .. } | ToReplica::Subscribe { .. }
@@ -33,12 +32,12 @@ impl Replica {
         ) {
             return covered("heavy value waited for a checkpoint");
         }
-        if !is_catching_up && request.shows_or_adds_facts() && !self.is_audited(disk, &key) {
-            return self.reply(env, &key, (to, correlation_id), FromReplica::Frozen(Phase::default()), false);
+        if !is_catching_up && request.shows_or_adds_facts() && !self.is_audited(disk, key) {
+            return self.reply(env, key, (to, correlation_id), FromReplica::Frozen(Phase::default()), false);
         }
         let (request, is_claim) = match request {
             ToReplica::Claim { founding, .. } | ToReplica::Reserve { forced: Some((_, founding)), .. }
-                if founding != self.reservations.founding_at(&key) =>
+                if founding != self.reservations.founding_at(key) =>
             {
                 return env.outbox.send_durably(to, &Message::FromReplica(correlation_id, FromReplica::Outdated));
             }
@@ -52,9 +51,9 @@ impl Replica {
                 | ToReplica::Reserve { .. }
                 | ToReplica::HasReserved { .. }
         ) {
-            self.large.write_back(&mut disk.cache, &key);
+            self.large.write_back(&mut disk.cache, key);
         }
-        let slot = &mut Slot::of(&key);
+        let slot = &mut Slot::of(key);
         let (mut full, mut merged, mut count) = (false, MergeResult::Unchanged, Count::default());
         match request {
             ToReplica::Merge { facts, limit: of_sender, suppliers } => {
@@ -62,7 +61,7 @@ impl Replica {
                     if of_sender == 0 || of_sender == own {
                         own
                     } else {
-                        of_sender.min(self.limit_at(&key).unwrap_or(own))
+                        of_sender.min(self.limit_at(key).unwrap_or(own))
                     }
                 });
                 // The last incarnation may have said that the key was full. It is full here again only once this
@@ -72,7 +71,7 @@ impl Replica {
                 merged = match (suppliers, limit) {
                     (Some(_), _) => self.merge_at(disk, slot, incoming, Source::Repair),
                     (None, None) => self.merge_at(disk, slot, incoming, NEW),
-                    (None, Some(limit)) => (self.meet_reservations(disk, &key, facts, limit, is_claim))
+                    (None, Some(limit)) => (self.meet_reservations(disk, key, facts, limit, is_claim))
                         .unwrap_or_else(|| self.merge_at(disk, slot, incoming, Source::Caller { limit })),
                 };
                 full = merged == MergeResult::Full;
@@ -80,15 +79,15 @@ impl Replica {
                 env.counts.duplicate_merges += u64::from(merged == MergeResult::Unchanged);
             }
             ToReplica::Check { facts, .. } => {
-                let (stored, added) = self.large.count(disk.cache.get_at(slot), &key, facts, self.large_bytes);
+                let (stored, added) = self.large.count(disk.cache.get_at(slot), key, facts, self.large_bytes);
                 full = added > 0 && limit.is_some_and(|limit| stored + added > limit);
                 count = Count { facts: stored as u32, new: added as u32 };
             }
             ToReplica::Reserve { facts, limit: asked, .. } | ToReplica::HasReserved { facts, limit: asked }
                 if !is_catching_up && limit.is_some() =>
             {
-                let reply = self.reserve(disk, &key, facts, asked, request);
-                return self.reply(env, &key, (to, correlation_id), reply, disk.is_durable(env.now, &key));
+                let reply = self.reserve(disk, key, facts, asked, request);
+                return self.reply(env, key, (to, correlation_id), reply, disk.is_durable(env.now, key));
             }
             ToReplica::Read | ToReplica::Peek if !is_catching_up => env.counts.reads += 1,
             ToReplica::Watch { .. } | ToReplica::Subscribe { .. } => {}
@@ -110,7 +109,7 @@ impl Replica {
                 if self.merge_at(disk, slot, value, Source::CatchUp) == MergeResult::Changed
                     && !planted(Bug::WriteBackDoesNotMute)
                 {
-                    self.frozen.mute(disk, &key);
+                    self.frozen.mute(disk, key);
                 }
             }
             // Without the fence, this replica cannot tell that it has acknowledged nothing which the seal would erase.
@@ -127,7 +126,7 @@ impl Replica {
                     let sealed = StoredValue { phase: Phase::SEALED, payload, facts: own.view() };
                     self.merge_at(disk, slot, sealed, Source::Repair);
                 } else if !is_catching_up {
-                    return self.reply(env, &key, (to, correlation_id), FromReplica::Differs, true);
+                    return self.reply(env, key, (to, correlation_id), FromReplica::Differs, true);
                 }
             }
             ToReplica::WriteSealBack { sealed_value: facts, payload, .. } => {
@@ -138,11 +137,11 @@ impl Replica {
         if is_catching_up {
             return;
         }
-        let as_full = if full { self.peers_as_full(disk, &key) } else { 0 };
+        let as_full = if full { self.peers_as_full(disk, key) } else { 0 };
         let is_read = matches!(request, ToReplica::Read);
-        let durable = disk.is_durable(env.now, &key) || is_read && planted(Bug::ReadShowsUnsynced);
+        let durable = disk.is_durable(env.now, key) || is_read && planted(Bug::ReadShowsUnsynced);
         let phase = StoredValue::decode(disk.cache.get_at(slot)).phase;
-        let (is_mute, is_stalled) = (self.frozen.is_mute(disk, &key, phase), disk.is_stalled(env.now));
+        let (is_mute, is_stalled) = (self.frozen.is_mute(disk, key, phase), disk.is_stalled(env.now));
         let stored @ StoredValue { payload, facts, .. } = StoredValue::decode(disk.cache.get_at(slot));
         let is_as_seen = |digest| digest == Seen::digest(facts, phase == Phase::SEALED) && !stored.is_gone();
         let reply = match request {
@@ -164,7 +163,7 @@ impl Replica {
             ToReplica::Watch { .. } => FromReplica::Changed,
             ToReplica::Subscribe { digest, workflow } => {
                 let Some((shard, _)) = env.shard_and_index(to) else { return };
-                return self.waiters.subscriptions.add(env, &key, shard.tier, workflow, !is_as_seen(digest));
+                return self.waiters.subscriptions.add(env, key, shard.tier, workflow, !is_as_seen(digest));
             }
             _ if phase == Phase::SEALED => FromReplica::Final(facts, payload),
             // The facts under a later fencing token are not the sealed value for this one.
@@ -178,7 +177,7 @@ impl Replica {
             ToReplica::Check { waits_for_thaw: false, .. } => FromReplica::Counted(phase, count),
             _ if is_mute => FromReplica::Frozen(phase),
             ToReplica::Merge { facts: new, .. } | ToReplica::Check { facts: new, .. }
-                if !phase.is_open() && !facts.covers(new, self.orders.at(&key)) =>
+                if !phase.is_open() && !facts.covers(new, self.orders.at(key)) =>
             {
                 FromReplica::Frozen(phase)
             }
@@ -195,9 +194,9 @@ impl Replica {
         match reply {
             // Callers pass an open phase on to other replicas, so one that may not be durable is left out.
             FromReplica::Counted(..) if !durable && !is_stalled => {
-                self.reply(env, &key, (to, correlation_id), FromReplica::Counted(Phase::default(), count), true)
+                self.reply(env, key, (to, correlation_id), FromReplica::Counted(Phase::default(), count), true)
             }
-            _ => self.reply(env, &key, (to, correlation_id), reply, durable),
+            _ => self.reply(env, key, (to, correlation_id), reply, durable),
         }
     }
 

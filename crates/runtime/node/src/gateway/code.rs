@@ -3,10 +3,11 @@
 //! Both ask for the same operation and give the same reply, so the gateway treats them alike. A flow is made only if the ends
 //! give up. It is made from the parameters with which the request was admitted, and so can refuse nothing.
 
+use std::mem::take;
 use std::rc::Rc;
 
 use crate::sim_hooks::covered;
-use crate::{Coroutine, Cx, Ends, FactsRef, Next, Op, Outcome, Parsed, Settings, Time};
+use crate::{Bytes, Coroutine, Cx, Ends, Facts, FactsRef, Next, Op, Outcome, Parsed, Settings, Time};
 
 pub enum Code {
     Flow(Coroutine),
@@ -21,10 +22,34 @@ pub struct Admitted {
     pub arrived: Time,
 }
 
+/// The buffers that compiled ends write into, for one request after another.
+#[derive(Default)]
+pub struct Scratch {
+    pub parameters: Vec<u8>,
+    parsed: Parsed,
+    /// The lists of an operation, which are empty here.
+    keys: Vec<Bytes>,
+    writes: Vec<(Bytes, Facts)>,
+}
+
+impl Scratch {
+    /// Keeps the buffers of an operation on one key that has been copied into a row.
+    #[inline]
+    pub fn recycle(&mut self, op: Op) {
+        match op {
+            Op::Read { mut keys, .. } => (self.parsed.key, self.keys) = (keys.pop().unwrap_or_default(), keys),
+            Op::Merge { mut writes, .. } => {
+                ((self.parsed.key, self.parsed.facts), self.writes) = (writes.pop().unwrap_or_default(), writes)
+            }
+            _ => unreachable!("a row reads or merges"),
+        }
+    }
+}
+
 impl Code {
     /// Runs to the next operation or the end. There is no outcome the first time. `scratch` only lends its buffers.
     #[inline]
-    pub fn resume(&mut self, outcome: Option<Outcome>, scratch: &mut Parsed) -> Next {
+    pub fn resume(&mut self, outcome: Option<Outcome>, scratch: &mut Scratch) -> Next {
         let admitted = match self {
             Code::Flow(flow) => return flow.resume(outcome),
             Code::Ends(admitted) => admitted,
@@ -70,14 +95,18 @@ impl Code {
 
 impl Admitted {
     #[inline]
-    fn resume(&self, outcome: Option<&Outcome>, parsed: &mut Parsed) -> Option<Next> {
+    fn resume(&self, outcome: Option<&Outcome>, scratch: &mut Scratch) -> Option<Next> {
         let &Ends { step, table, merges, parse, write, .. } = self.ends;
         let facts = match outcome {
             None => {
+                let Scratch { parsed, keys, writes, .. } = scratch;
                 parse(&self.settings, &self.parameters, parsed)?;
-                let op = match merges {
-                    true => Op::Merge { table, writes: vec![(parsed.key.clone(), parsed.facts.clone())] },
-                    false => Op::Read { table, keys: vec![parsed.key.clone()], may_give_up: false },
+                let op = if merges {
+                    writes.push((take(&mut parsed.key), take(&mut parsed.facts)));
+                    Op::Merge { table, writes: take(writes) }
+                } else {
+                    keys.push(take(&mut parsed.key));
+                    Op::Read { table, keys: take(keys), may_give_up: false }
                 };
                 return Some(Next::Perform(step, op));
             }

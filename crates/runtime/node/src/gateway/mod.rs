@@ -13,7 +13,8 @@ mod turns;
 use std::collections::BinaryHeap;
 use std::rc::Rc;
 
-use code::{Admitted, Code};
+use code::{Admitted, Code, Scratch};
+use hashbrown::hash_map::Entry;
 pub use isolation::Isolation;
 use reopenings::Reopenings;
 use turns::Turns;
@@ -25,8 +26,8 @@ use crate::flow_control::{Holder, LONGEST_WAIT};
 use crate::prefetch::{Group, prefetch};
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::{
-    Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Parsed, Program, Reply, Request, RequestId, RouteFn,
-    Routed, Run, SECOND, Settings, StepId, Time, Trace, Version, may_have_stored,
+    Coroutine, Cx, Effect, MILLISECOND, Micros, Next, Op, Outcome, Program, Reply, Request, RequestId, RouteFn, Routed,
+    Run, SECOND, Settings, StepId, Time, Trace, Version, may_have_stored,
 };
 
 const TIME_LIMIT: Micros = 1800 * MILLISECOND;
@@ -62,8 +63,7 @@ pub struct Gateway {
     /// `None` until every shard has been pinged once.
     turns: Option<Turns>,
     pub reopenings: Reopenings,
-    /// The buffers that compiled ends write into, for one request after another.
-    scratch: (Vec<u8>, Parsed),
+    scratch: Scratch,
 }
 
 struct Task {
@@ -169,7 +169,8 @@ impl Gateway {
     /// Finds a request's route, checks its token and validates it. Gives its name, its time limit and its code.
     #[inline]
     fn admit(&mut self, env: &Env, request: &Request) -> Result<(&'static str, Micros, Code), Reply> {
-        let (settings, arrived, parameters) = (self.settings.clone(), env.clocks.wall(env.now), &mut self.scratch.0);
+        let (settings, arrived, parameters) =
+            (self.settings.clone(), env.clocks.wall(env.now), &mut self.scratch.parameters);
         if let Some(ends) = (self.served.admit)(&settings, arrived, request, parameters).transpose()? {
             let admitted = Admitted { ends, parameters: parameters[..].into(), settings, arrived };
             return Ok((ends.name, TIME_LIMIT, Code::Ends(admitted)));
@@ -255,10 +256,11 @@ impl Gateway {
 
     /// Gives an RPC's outcome to the task that began it, and to no other that has had its id.
     pub fn finish_step(&mut self, env: &mut Env, caller: &mut Caller, id: RequestId, rpc: RpcId, outcome: Outcome) {
-        if self.tasks.get(&id).is_some_and(|(_, task)| task.rpc() != Some(rpc)) && !planted(Bug::NewcomerInheritsRpc) {
+        let Entry::Occupied(entry) = self.tasks.entry(id) else { return };
+        if entry.get().1.rpc() != Some(rpc) && !planted(Bug::NewcomerInheritsRpc) {
             return;
         }
-        let Some((_, mut task)) = self.tasks.remove(&id) else { return };
+        let (_, mut task) = entry.remove();
         let waited_for = std::mem::replace(&mut task.waits, TaskWait::Nothing);
         if outcome == Outcome::Unavailable
             && let TaskWait::Inquiry { work, .. } = waited_for
@@ -298,7 +300,7 @@ impl Gateway {
         task.has_stored |= outcome.as_ref().is_some_and(|outcome| may_have_stored(task.keys_merged, outcome));
         // A workflow knows nothing of what its request merged before the `once`.
         let is_denied = matches!(&outcome, Some(Outcome::Answer(reply)) if reply.denies_effects());
-        let next = task.code.resume(outcome, &mut self.scratch.1);
+        let next = task.code.resume(outcome, &mut self.scratch);
         let is_partly_done = task.has_stored && (is_denied || matches!(next, Next::RuntimeError(_)));
         let (step, op) = match next {
             // This may be the repeat of a request that has taken effect within a larger budget.
@@ -328,11 +330,12 @@ impl Gateway {
         task.is_erasable = op.table().is_some_and(|table| env.lifespans.is_erasable(table));
         let writes = !matches!(op, Op::Poll | Op::Read { .. } | Op::LeaderRead { .. });
         let when_held = if task.is_erasable && !writes { WhenHeld::GivesUp } else { WhenHeld::GoesOn };
-        if let Some(op) = OneKey::of(env, &op)
-            && (!writes || task.wrote || task.reachability(env, caller, [op.target()]) == Reachability::Yes)
-            && let Some(rpc) = caller.begin_row(env, id, &op, when_held)
+        if let Some(one) = OneKey::of(env, &op)
+            && (!writes || task.wrote || task.reachability(env, caller, [one.target()]) == Reachability::Yes)
+            && let Some(rpc) = caller.begin_row(env, id, &one, when_held)
         {
-            task.account = task.account.or(Some(op.account));
+            task.account = task.account.or(Some(one.account));
+            self.scratch.recycle(op);
             task.waits = if writes { TaskWait::Write(rpc) } else { TaskWait::Read(rpc) };
         } else {
             let work = match op {

@@ -33,13 +33,12 @@ impl StorageNode {
         cold
     }
 
-    /// The same for a group of a batch's rows.
-    pub(super) fn load_rows(&mut self, rows: &[Row]) -> ColdKeys {
-        let keys = Group::from_iter(rows.iter().map(|row| self.disk.keys.lattice(row.key.table, row.key.key)));
-        for (_, key) in rows.iter().zip(&keys).filter(|(row, _)| row.is_merge()) {
+    /// The same for a group of a batch's rows, which have these stored keys.
+    pub(super) fn load_rows(&mut self, rows: &[Row], keys: &[Key]) -> ColdKeys {
+        for (_, key) in rows.iter().zip(keys).filter(|(row, _)| row.is_merge()) {
             self.replica.prefetch_bucket(self.disk.keys.bucket(key));
         }
-        self.replica.load(&mut self.disk, &keys, |at| rows[at].is_merge())
+        self.replica.load(&mut self.disk, keys, |at| rows[at].is_merge())
     }
 
     fn add_keys_of(&self, message: &Message, keys: &mut Group<Key>) {

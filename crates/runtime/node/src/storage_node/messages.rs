@@ -5,13 +5,14 @@ use super::member::Gate;
 use crate::caller::{Caller, Owner, Responder, Work};
 use crate::clocks::Reading;
 use crate::env::Env;
-use crate::prefetch::in_groups;
+use crate::prefetch::{Group, in_groups};
 use crate::sim_hooks::{Bug, covered, planted};
+use crate::storage::key::Key;
 use crate::wire::{
-    CorrelationId, Forwarded, FromReplica, GroupMessage, Header, KeyRef, Message, PeerMessage, Pulled, Row, Scope,
-    ToLeader, ToReplica,
+    CorrelationId, Forwarded, FromReplica, GroupMessage, Header, Message, PeerMessage, Pulled, Row, Scope, ToLeader,
+    ToReplica,
 };
-use crate::{GroupId, Incarnation, NodeId};
+use crate::{GroupId, Incarnation, NodeId, TableId};
 
 impl StorageNode {
     /// Learns what a packet's header says, and returns whether to read the packet's messages.
@@ -98,7 +99,8 @@ impl StorageNode {
             }
             Message::ToReplica(correlation_id, key, request) => {
                 self.prepare_to_serve(env, caller);
-                self.serve(env, caller, (node, correlation_id), key, request);
+                let stored = self.disk.keys.lattice(key.table, key.key);
+                self.serve(env, caller, (node, correlation_id), (key.table, &stored), request);
             }
             Message::Rows(batch) => {
                 self.prepare_to_serve(env, caller);
@@ -171,7 +173,7 @@ impl StorageNode {
         env: &mut Env,
         caller: &mut Caller,
         to: (NodeId, CorrelationId),
-        key: KeyRef,
+        key: (TableId, &Key),
         request: ToReplica,
     ) {
         self.replica.serve(env, &mut self.disk, self.catch_up.is_some(), to, key, request);
@@ -180,7 +182,9 @@ impl StorageNode {
 
     /// Serves a group of a batch's rows. One that would wait for the disk comes back later, as a message of its own.
     fn serve_rows(&mut self, env: &mut Env, caller: &mut Caller, from: NodeId, header: &Header, rows: &[Row]) {
-        let (cold, is_for_clients) = (self.load_rows(rows), env.shard_and_index(from).is_none());
+        let mut stored = Group::new();
+        rows.iter().for_each(|row| stored.push(self.disk.keys.lattice(row.key.table, row.key.key)));
+        let (cold, is_for_clients) = (self.load_rows(rows, &stored), env.shard_and_index(from).is_none());
         let mut cold = cold.chunk_by(|a, b| a.0 == b.0).peekable();
         for (at, row) in rows.iter().enumerate() {
             if let Some(keys) = cold.next_if(|keys| keys[0].0 == at) {
@@ -189,7 +193,7 @@ impl StorageNode {
             } else if is_for_clients {
                 env.precedence.serve_client();
             }
-            self.serve(env, caller, (from, row.id), row.key, row.request());
+            self.serve(env, caller, (from, row.id), (row.key.table, &stored[at]), row.request());
         }
     }
 
