@@ -45,7 +45,7 @@ impl Gateway {
             work_per_iteration: WORK_PER_ITERATION,
         };
         let mut server = Server::listen(address, limits, registry, Source::Gateway)?;
-        server = server.open_to(Origins::new(&setup.cluster.allow_origins)).with_sender()?;
+        server = server.open_to(Origins::new(&setup.cluster.allow_origins)).with_send_thread()?;
         if let Some(https) = &setup.cluster.https {
             server = server.with_tls(https).context("cannot serve clients over TLS, as `[https]` asks")?;
         }

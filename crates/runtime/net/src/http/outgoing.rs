@@ -1,12 +1,12 @@
 //! The short answers of one iteration over HTTP/1.1, which are sent together at its end.
 //!
 //! Sending them is half of a gateway's work, all of it in the kernel, and the only part that needs none of its state. So when
-//! there are many, a second thread, the *sender*, works through them from the last while the server's works from the first.
-//! The sender has a low priority, and so turns other cores' idle moments into time for a gateway that is behind.
+//! there are many, the *send thread* works through them from the last, while the server's own works from the first. The send
+//! thread has a low priority, and so turns other cores' idle moments into time for a gateway that is behind.
 //!
-//! The server never waits for it. It sends whatever the sender has not begun, and an answer that the sender is in the middle of
-//! holds up only its own connection. Nor does the sender decide anything: it writes once, and the server deals with whatever
-//! is left, as after a write of its own. See `journal/sender.md`.
+//! The server does not wait for it. It sends whatever the send thread has not begun, and an answer which that is in the middle of
+//! holds up only its own connection. Nor does the send thread decide anything: it writes once, and the server deals with
+//! whatever is left, as after a write of its own. See `journal/send-thread.md`.
 
 use std::io::{self, Write};
 use std::ops::Range;
@@ -22,15 +22,15 @@ use crate::os;
 
 /// A longer answer is written at once, while it is still in the CPU's cache.
 pub const LONGEST_BODY: usize = 4 << 10;
-/// So many answers take about half of a batch interval, and waking the sender costs about as much as one of them.
+/// So many answers take about half of a batch interval, and waking the send thread costs about as much as one of them.
 pub const SHARED_FROM: usize = 40;
 
 #[derive(Default)]
 pub struct Outgoing {
     open: Batch,
-    /// The answers of ended batches that have yet to go back to their connections. Only one that the sender is writing stays here.
+    /// The answers of ended batches that have yet to go back to their connections. Only one that the send thread is writing stays here.
     unsettled: Vec<(Arc<Batch>, usize)>,
-    sender: Option<SyncSender<Arc<Batch>>>,
+    send_thread: Option<SyncSender<Arc<Batch>>>,
 }
 
 #[derive(Default)]
@@ -70,7 +70,7 @@ impl Outgoing {
         batch
     }
 
-    /// Plays a sender that has written the first `length` bytes of the last answer, and loses its core for as long as `meanwhile` takes.
+    /// Plays a send thread that has written the first `length` bytes of the last answer, and loses its core for as long as `meanwhile` takes.
     #[cfg(test)]
     pub fn stall_in_last_answer(&mut self, length: usize) -> impl FnOnce(&mut dyn FnMut()) + use<> {
         let batch = self.end_batch();
@@ -83,7 +83,7 @@ impl Outgoing {
         }
     }
 
-    /// Drops the answer of a connection that is being closed. Only this can wait for the sender, and only a shortage of memory
+    /// Drops the answer of a connection that is being closed. Only this can wait for the send thread, and only a shortage of memory
     /// closes such a connection.
     pub fn withdraw(&mut self, connection_id: usize) {
         let unsettled = self.unsettled.iter().map(|(batch, index)| &batch.answers[*index]);
@@ -94,16 +94,16 @@ impl Outgoing {
 }
 
 impl Server {
-    /// Starts the sender.
-    pub fn with_sender(mut self) -> io::Result<Server> {
+    /// Starts the send thread.
+    pub fn with_send_thread(mut self) -> io::Result<Server> {
         let (sender, batches) = mpsc::sync_channel::<Arc<Batch>>(1);
-        std::thread::Builder::new().name("sender".into()).spawn(move || {
+        std::thread::Builder::new().name("send".into()).spawn(move || {
             os::schedule(os::Urgency::Background);
             for batch in batches {
                 _ = batch.answers.iter().rev().all(|answer| batch.try_to_send(answer));
             }
         })?;
-        self.outgoing.sender = Some(sender);
+        self.outgoing.send_thread = Some(sender);
         Ok(self)
     }
 
@@ -125,8 +125,8 @@ impl Server {
             return;
         }
         let batch = self.outgoing.end_batch();
-        if let Some(sender) = self.outgoing.sender.as_ref().filter(|_| batch.answers.len() >= SHARED_FROM) {
-            // The channel is full if the sender has had no core since the last batch.
+        if let Some(sender) = self.outgoing.send_thread.as_ref().filter(|_| batch.answers.len() >= SHARED_FROM) {
+            // The channel is full if the send thread has had no core since the last batch.
             _ = sender.try_send(batch.clone());
         }
         batch.answers.iter().for_each(|answer| _ = batch.try_to_send(answer));
@@ -139,7 +139,7 @@ impl Server {
         }
     }
 
-    /// Gives back to their connections the answers that the sender is not writing.
+    /// Gives back to their connections the answers that the send thread is not writing.
     pub(super) fn settle_deferred(&mut self, now: Time) {
         let connection_ids = self.outgoing.unsettled.iter().map(|(batch, index)| batch.answers[*index].connection_id);
         connection_ids.filter_map(|id| self.connections.get(id)).for_each(prefetch);
@@ -159,7 +159,7 @@ impl Server {
         }
     }
 
-    /// When the server must next see whether the sender has finished.
+    /// When the server must next see whether the send thread has finished.
     pub(super) fn next_settling(&self) -> Time {
         if self.outgoing.unsettled.is_empty() { Time::MAX } else { self.last_iteration + MILLISECOND }
     }

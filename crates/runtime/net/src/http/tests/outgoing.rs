@@ -27,7 +27,7 @@ fn check_answer(rig: &mut Rig, client: &TcpStream, body: &str) {
 #[test]
 fn each_client_gets_its_own_answer_once_whichever_thread_writes_it() {
     let mut rig = Rig::new(1000, 1 << 20);
-    rig.server = rig.server.with_sender().unwrap();
+    rig.server = rig.server.with_send_thread().unwrap();
     let clients = pool(&mut rig, 4 * SHARED_FROM);
     for round in 0..20 {
         answer_each(&mut rig, &clients, round);
@@ -38,7 +38,7 @@ fn each_client_gets_its_own_answer_once_whichever_thread_writes_it() {
 }
 
 #[test]
-fn a_sender_that_stalls_within_an_answer_holds_up_only_that_connection() {
+fn a_send_thread_that_stalls_within_an_answer_holds_up_only_that_connection() {
     let mut rig = Rig::new(8, 1 << 20);
     let clients = pool(&mut rig, 2);
     answer_each(&mut rig, &clients, 0);
@@ -55,7 +55,7 @@ fn a_sender_that_stalls_within_an_answer_holds_up_only_that_connection() {
 }
 
 #[test]
-fn neither_a_hang_up_nor_a_time_limit_nor_a_drain_closes_a_socket_that_the_sender_is_writing() {
+fn neither_a_hang_up_nor_a_time_limit_nor_a_drain_closes_a_socket_that_the_send_thread_is_writing() {
     let mut rig = Rig::new(8, 1 << 20);
     let mut clients = pool(&mut rig, 1);
     answer_each(&mut rig, &clients, 0);
