@@ -46,6 +46,7 @@ def arguments():
     add("--name", default=time.strftime("%Y%m%d-%H%M%S"), help="results go to bench/results/NAME-SYSTEM.json")
     add("--checkout", type=Path, default=ROOT, help="run the service of another, which is built, with this generator")
     add("--program", type=Path, help="for Becalm: an edited copy of Quillmart, such as one with other lifetimes")
+    add("--timeline", type=int, metavar="SECONDS", help="print what threads and the disk did, in rows of so long")
     add("--commit", help="what to call the checkout in the results")
     add("run_options", nargs="*", help=argparse.SUPPRESS)
     args = parser.parse_args()

@@ -12,6 +12,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from services import ADMIN_TOKEN, PAYMENTS_KEY, SERVICES, TARGET, free_port, stat
+from timeline import recording
 
 LOAD = TARGET / "release" / "quillmart-load"
 VERDICTS = (0, 3, 4)  # the exit codes of a run that came to its end
@@ -49,6 +50,8 @@ def trial(system, rate, args):
             # The history must not compete with the service for its disk.
             runs.append(stack.enter_context(running(command, shares[index] + spare_cores, {"TMPDIR": "/dev/shm"})))
         outside = {provider.pid: "provider", **{run.pid: "generator" for run in runs}}
+        if step := vars(args).get("timeline"):
+            recorder = stack.enter_context(recording(lambda: service.roles(up.pid), args.service_cores, folder, spare_cores))
         samples = sample(runs, lambda: {**service.roles(up.pid), **outside})
         if any(run.returncode not in VERDICTS for run in runs):
             sys.exit("the run failed")
@@ -57,6 +60,8 @@ def trial(system, rate, args):
                 if merge.wait() not in VERDICTS:
                     sys.exit("the merge failed")
         result = json.loads((folder / "run.json").read_text())
+    if step:
+        print(recorder.table(result, step), flush=True)
     return {"system": system, **costs(samples, result), **result}
 
 
