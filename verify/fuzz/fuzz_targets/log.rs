@@ -55,7 +55,8 @@ fuzz_target!(|incarnations: Vec<(Vec<Write>, Vec<Damage>)>| {
             }
             if commit && release {
                 checkpoint = log.mark(anchor.position);
-                log.release(checkpoint.position).unwrap();
+                log.release(checkpoint.position);
+ while log.has_surplus() { log.delete_surplus_segment(|_| ()).unwrap(); }
             }
         }
         let old_copies = copies.clone();

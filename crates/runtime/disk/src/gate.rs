@@ -6,6 +6,7 @@
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, ThreadId};
 
@@ -78,6 +79,8 @@ impl State {
 pub struct Merge {
     pub gate: Arc<Gate>,
     pub throttle: Throttle,
+    /// In bytes a second.
+    pub rate: Arc<AtomicU64>,
 }
 
 impl Factory for Merge {
@@ -93,7 +96,7 @@ impl Factory for Merge {
 
 impl CompactionFilter for Merge {
     fn filter_item(&mut self, item: ItemAccessor, _: &Context) -> lsm_tree::Result<Verdict> {
-        self.throttle.spend(item.key().len() + item.value()?.len());
+        self.throttle.spend(item.key().len() + item.value()?.len(), || self.rate.load(Relaxed));
         Ok(Verdict::Keep)
     }
 

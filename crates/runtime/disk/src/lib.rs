@@ -147,6 +147,8 @@ pub struct Owner<'a> {
     pub storage: Storage,
     pub share: Share,
     pub memory: usize,
+    /// The most that the node logs between two checkpoints.
+    pub log_bytes: usize,
     /// Whether anything in the program expires.
     pub has_lifetimes: bool,
     /// How soon erased bytes must leave the files, if the node can have any.
@@ -159,6 +161,7 @@ pub(crate) struct Options {
     identity: Identity,
     share: Share,
     memory: usize,
+    log_bytes: u64,
     /// How many of the process's files the store may keep open.
     open_tables: usize,
     nodes_on_disk: u64,
@@ -209,6 +212,7 @@ impl Disk {
             },
             share: owner.share,
             memory: owner.memory,
+            log_bytes: owner.log_bytes as u64,
             open_tables,
             nodes_on_disk: space::nodes_on_disk(owner.cluster, owner.node),
             has_lifetimes: owner.has_lifetimes,
@@ -250,7 +254,7 @@ impl Disk {
         let (anchors, found) =
             AnchorFile::open_as(&options.storage.anchor, [options.identity.anchor_seed(), owner], here)
                 .with_context(|| format!("cannot use the anchor {}", options.storage.anchor.display()))?;
-        let (tree, log) = folder.recover(found.as_ref(), |path| {
+        let (tree, mut log) = folder.recover(found.as_ref(), |path| {
             let tree = Tree::open_within(&path.join("store"), options.memory, options.open_tables)?;
             format::check_store(&tree)?;
             let checkpoint = Mark::of_store(&tree, owner)?;
@@ -259,6 +263,7 @@ impl Disk {
             Leftovers::of(path).settle(&mut chain, found.as_ref())?;
             Ok((tree, Log::resume(&path.join("log"), chain, options.segment_bytes)?))
         })?;
+        log.keep_spare(options.log_bytes);
         let (checkpoint, anchor) = (tree.position(), found.map(|found| found.anchor_for(&log, tree.position())));
         tracing::info!(%checkpoint, log = %log.last(), ?anchor, "opened the data folder");
 

@@ -24,7 +24,7 @@ use super::segment::{HEADER, Patch, Segment};
 /// A segment is filled ahead by as much as it already holds, within these bounds, so a small log stays small.
 const LEAST_FILL: u64 = 64 << 10;
 const MOST_FILL: u64 = 1 << 20;
-const MAX_SPARE_SEGMENTS: usize = 16;
+const SPARE_SEGMENTS: usize = 16;
 /// A [`Lease`] lapses once the log is this many segments ahead of it, so that a reader which hangs cannot fill the disk.
 pub const MAX_LEASED_SEGMENTS: usize = 64;
 
@@ -41,6 +41,8 @@ impl Lease {
 pub struct Log {
     folder: PathBuf,
     segment_bytes: u64,
+    /// How many segments are kept for use again.
+    most_spare: usize,
     /// The segments, oldest first. The last is being written.
     segments: VecDeque<Segment>,
     file: BlockFile,
@@ -85,6 +87,7 @@ impl Log {
         Ok(Log {
             folder: folder.into(),
             segment_bytes,
+            most_spare: SPARE_SEGMENTS,
             segments: kept.into_iter().chain([next]).collect(),
             file,
             offset: 0,
@@ -97,6 +100,12 @@ impl Log {
             block: Vec::new(),
             unwritten: Vec::new(),
         })
+    }
+
+    /// Keeps spare segments for at least this many bytes. A log that has enough for all that comes between two checkpoints
+    /// neither deletes files nor fills new ones.
+    pub fn keep_spare(&mut self, bytes: u64) {
+        self.most_spare = SPARE_SEGMENTS.max(bytes.div_ceil(self.segment_bytes) as usize);
     }
 
     pub fn file(&self) -> &BlockFile {
@@ -173,15 +182,26 @@ impl Log {
     }
 
     /// Records that the batches up to `position` are no longer needed.
-    pub fn release(&mut self, position: Position) -> io::Result<()> {
+    pub fn release(&mut self, position: Position) {
         self.released = position;
-        while self.spare() > if self.segments[0].first <= self.cut { 0 } else { MAX_SPARE_SEGMENTS } {
-            fs::remove_file(self.segments[0].path(&self.folder))?;
-            self.segments.pop_front();
-            // A power cut must leave no gap, or the files before it would seem to be of another history.
-            sync(&self.folder)?;
+    }
+
+    /// Whether the oldest segment is spare, and is not to be used again.
+    pub fn has_surplus(&self) -> bool {
+        self.spare() > if self.segments[0].first <= self.cut { 0 } else { self.most_spare }
+    }
+
+    /// Deletes the oldest segment if it is surplus. `hold` is given its path first.
+    pub fn delete_surplus_segment(&mut self, hold: impl FnOnce(&Path)) -> io::Result<()> {
+        if !self.has_surplus() {
+            return Ok(());
         }
-        Ok(())
+        let path = self.segments[0].path(&self.folder);
+        hold(&path);
+        fs::remove_file(path)?;
+        self.segments.pop_front();
+        // A power cut must leave no gap, or the files before it would seem to be of another history.
+        sync(&self.folder)
     }
 
     /// Makes the batches so far leave the files once a later one is released. A file that is used again would keep some.

@@ -1,4 +1,4 @@
-//! Gives the space of dead tables back a little at a time.
+//! Gives the space of dead tables and segments back a little at a time.
 //!
 //! A compaction ends by deleting hundreds of megabytes. A file system that tells its device about freed blocks then
 //! keeps it busy for a good part of a second, and the log's syncs wait. A deleted file keeps its blocks for as long as it

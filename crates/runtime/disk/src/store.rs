@@ -92,7 +92,7 @@ impl Tree {
         manifest::make_safe_to_open(path)?;
         let compaction_rate = Arc::<AtomicU64>::default();
         let gate = Arc::<Gate>::default();
-        let merge = Merge { gate: gate.clone(), throttle: Throttle::new(path, compaction_rate.clone()) };
+        let merge = Merge { gate: gate.clone(), throttle: Throttle::new(path), rate: compaction_rate.clone() };
         let files = Arc::new(DescriptorTable::new(open_tables));
         // A `TableReader` holds the filter, and a smaller index of its own. So the library's index is partitioned, and only
         // the list of its partitions stays in memory. For the rest there is the system's page cache.
@@ -218,13 +218,23 @@ impl Tree {
         entries: impl Iterator<Item = io::Result<(Slice, Slice)>>,
         rate: u64,
     ) -> io::Result<()> {
-        let mut throttle = Throttle::new(self.path(), Arc::new(rate.into()));
+        self.put_paced(position, entries, || rate)
+    }
+
+    /// The same, at a rate that may change meanwhile.
+    pub fn put_paced(
+        &self,
+        position: Position,
+        entries: impl Iterator<Item = io::Result<(Slice, Slice)>>,
+        rate: impl Fn() -> u64,
+    ) -> io::Result<()> {
+        let mut throttle = Throttle::new(self.path());
         let mut last = None;
         let values = entries.map(|entry| {
             let (key, value) = entry?;
             // The library would write the table all the same, and its reads would then give wrong values.
             assert!(last.replace(key.clone()).is_none_or(|last| last < key), "a table's keys must ascend");
-            throttle.spend(key.len() + value.len());
+            throttle.spend(key.len() + value.len(), &rate);
             let kind = if value.is_empty() { ValueType::Tombstone } else { ValueType::Value };
             Ok(InternalValue::from_components(key, value, position.0, kind))
         });
@@ -325,7 +335,7 @@ impl Tree {
         let mut retired = self.retired.lock().expect("no holder panics");
         let version = self.tree.current_version();
         let overdue = (self.tree.l0_run_count() as u64 + 1).saturating_sub(self.first_level_tables().into());
-        self.compaction_rate.store(RATE_PER_RUN * overdue, Relaxed);
+        self.compaction_rate.store(RATE_PER_RUN * overdue.max(1), Relaxed);
         let sizes: Vec<_> = version.iter_levels().map(|level| level.size()).collect();
         let deeper = sizes[1..].iter().sum::<u64>().min(DEEPER_TABLES * self.table_bytes);
         self.largest_compaction.store(sizes[0] + deeper, Relaxed);

@@ -10,6 +10,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Mutex;
+use std::time::Duration;
 
 use lsm_tree::{Table, TableId};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
@@ -18,6 +19,9 @@ use super::files::write_durably;
 
 /// An entry is a table's id, its sum, and a checksum of those two.
 const ENTRY: usize = 8 + 16 + 8;
+/// A file is read this much at a time, with a rest in between, so that no node's loop waits long for the core.
+const BURST_BYTES: usize = 512 << 10;
+const REST: Duration = Duration::from_micros(50);
 
 pub struct Sums {
     file: File,
@@ -59,9 +63,12 @@ pub fn save(store: &Path, sums: impl Iterator<Item = (TableId, u128)>) -> io::Re
 }
 
 pub fn of_file(path: &Path) -> io::Result<u128> {
-    let (mut file, mut hasher, mut buffer) = (File::open(path)?, Xxh3Default::new(), vec![0; 256 << 10]);
+    let (mut file, mut hasher, mut buffer) = (File::open(path)?, Xxh3Default::new(), vec![0; BURST_BYTES]);
     while let length @ 1.. = file.read(&mut buffer)? {
         hasher.update(&buffer[..length]);
+        if length == buffer.len() {
+            std::thread::sleep(REST);
+        }
     }
     Ok(hasher.digest128())
 }

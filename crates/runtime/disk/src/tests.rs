@@ -24,6 +24,7 @@ pub fn options(root: &Path) -> Options {
         identity: Identity { cluster_identity: Default::default(), node: "a".into(), id: 0 },
         share: Share { partitions: 0..becalm_node::PARTITIONS as u16, replica_index: 0 },
         memory: 4000,
+        log_bytes: 0,
         open_tables: OPEN_TABLES,
         nodes_on_disk: 3,
         detects_copies: false,
@@ -121,7 +122,10 @@ fn recycled_segments_show_nothing_of_their_past() {
     let mut log = recover(folder.path(), ORIGIN);
     for position in 1..100u64 {
         let checkpoint = log.mark(Position(position.saturating_sub(5)));
-        log.release(checkpoint.position).unwrap();
+        log.release(checkpoint.position);
+        while log.has_surplus() {
+            log.delete_surplus_segment(|_| ()).unwrap();
+        }
         extend(&mut log, position);
         let copy = scratch();
         for (path, bytes) in snapshot(folder.path()) {

@@ -5,14 +5,17 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use becalm_net::os;
+use becalm_node::Pressure;
 
 /// The lowest rate that writes are held to, in bytes a second.
-const SLOWEST: u64 = 32 << 20;
+const SLOWEST: u64 = 16 << 20;
+/// A checkpoint is to be written by the time that the node is this far towards its next one.
+const CHECKPOINT_SHARE: f64 = 0.3;
+/// It takes no longer than the first of these, or than the second once something waits for it.
+const LONGEST_CHECKPOINT: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(3)];
 /// Time that is lost within a step is made up, and then what it has written is sent to the disk.
 const STEP_BYTES: u64 = 1 << 20;
 /// The thread rests after this many bytes, which take about 0.2 ms. A low priority is not enough: once it has a core, the
@@ -22,26 +25,38 @@ const BURST_BYTES: u64 = 32 << 10;
 /// The library does not say which tables it is writing, but they are among the newest.
 const NEWEST_TABLES: usize = 6;
 
+/// The bytes a second at which to go on with a checkpoint that has taken `elapsed` so far. The time that the node took to
+/// gather it foretells how long it may take, and the pressure corrects that if the node's writes have sped up since.
+pub fn checkpoint_rate(bytes: usize, gathered_in: Duration, elapsed: Duration, pressure: &Pressure) -> u64 {
+    let longest = LONGEST_CHECKPOINT[usize::from(pressure.is_awaited())];
+    let foretold = gathered_in.mul_f64(CHECKPOINT_SHARE).min(longest).as_secs_f64();
+    let seconds = match pressure.used_share() / CHECKPOINT_SHARE {
+        1.0.. => 0.0,
+        0.0 => foretold,
+        due => foretold.min(elapsed.as_secs_f64() / due),
+    };
+    (bytes as f64 / seconds) as u64
+}
+
 /// Limits the rate of the store's writes.
 #[derive(Clone)]
 pub struct Throttle {
     tables: PathBuf,
-    /// The rate that writes are held to, in bytes a second.
-    rate: Arc<AtomicU64>,
     step_began: Instant,
     bytes: u64,
 }
 
 impl Throttle {
-    pub fn new(store: &Path, rate: Arc<AtomicU64>) -> Throttle {
-        Throttle { tables: store.join("tables"), rate, step_began: Instant::now(), bytes: 0 }
+    pub fn new(store: &Path) -> Throttle {
+        Throttle { tables: store.join("tables"), step_began: Instant::now(), bytes: 0 }
     }
 
-    pub fn spend(&mut self, bytes: usize) {
+    /// `rate` gives the bytes a second that writes are now held to.
+    pub fn spend(&mut self, bytes: usize, rate: impl FnOnce() -> u64) {
         let bursts = self.bytes / BURST_BYTES;
         self.bytes += bytes as u64;
         if self.bytes / BURST_BYTES > bursts {
-            let allowed = Duration::from_micros(self.bytes * 1_000_000 / self.rate.load(Relaxed).max(SLOWEST));
+            let allowed = Duration::from_micros(self.bytes * 1_000_000 / rate().max(SLOWEST));
             std::thread::sleep(allowed.saturating_sub(self.step_began.elapsed()));
         }
         if self.bytes >= STEP_BYTES {
@@ -66,8 +81,8 @@ mod tests {
     #[test]
     fn writing_rests_long_before_a_step_is_over() {
         let began = Instant::now();
-        let mut throttle = Throttle::new(Path::new("nowhere"), Arc::new(SLOWEST.into()));
-        (0..512).for_each(|_| throttle.spend(1 << 10));
+        let mut throttle = Throttle::new(Path::new("nowhere"));
+        (0..512).for_each(|_| throttle.spend(1 << 10, || 32 << 20));
         assert!(began.elapsed() >= Duration::from_millis(15));
     }
 
@@ -75,8 +90,23 @@ mod tests {
     #[test]
     fn writing_goes_no_faster_than_its_rate() {
         let began = Instant::now();
-        let mut throttle = Throttle::new(Path::new("nowhere"), Arc::new((1 << 40).into()));
-        (0..4).for_each(|_| throttle.spend(1 << 37));
+        let mut throttle = Throttle::new(Path::new("nowhere"));
+        (0..4).for_each(|_| throttle.spend(1 << 37, || 1 << 40));
         assert!(began.elapsed() >= Duration::from_millis(500));
+    }
+
+    #[test]
+    fn a_checkpoint_is_slow_until_the_node_fills_up_or_something_waits_for_it() {
+        let seconds = |gathered_in, elapsed, used_per_mille, is_awaited| {
+            let pressure = Pressure::default();
+            pressure.set_used(used_per_mille);
+            if is_awaited {
+                pressure.mark_awaited();
+            }
+            let [gathered_in, elapsed] = [gathered_in, elapsed].map(Duration::from_secs);
+            (1e9 / checkpoint_rate(1_000_000_000, gathered_in, elapsed, &pressure) as f64).round() as u64
+        };
+        assert_eq!([seconds(40, 0, 0, false), seconds(40, 4, 100, false), seconds(3600, 4, 0, false)], [12, 12, 15]);
+        assert_eq!([seconds(3600, 1, 150, false), seconds(3600, 9, 300, false), seconds(40, 1, 0, true)], [2, 0, 3]);
     }
 }

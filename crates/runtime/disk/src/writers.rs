@@ -1,11 +1,12 @@
 //! The three threads that write: the log's, the checkpoints' and compaction's.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
-use becalm_node::{Anchor, Checkpoint, Position};
+use becalm_node::{Anchor, Checkpoint, Position, Pressure};
 
 use super::anchor::AnchorFile;
 use super::chain::{MARK_KEY, Mark};
@@ -13,10 +14,8 @@ use super::format::{FORMAT_KEY, TAG};
 use super::image::{self, Leased, Request};
 use super::log::Log;
 use super::purge::{LOOK_EVERY, Purges, has_room};
-use super::{DiskEvent, DiskState};
-
-/// Writing a checkpoint is spread over a third of the time since the one before it, but over no more than this.
-const LONGEST_CHECKPOINT: Duration = Duration::from_secs(3);
+use super::throttle::checkpoint_rate;
+use super::{DiskEvent, DiskState, long_keys};
 
 pub enum LogJob {
     Append(Vec<(Anchor, Vec<u8>)>),
@@ -39,6 +38,10 @@ pub trait Changes: Send + 'static {
     fn position(&self) -> Position;
     fn bytes(&self) -> usize;
     fn entries(&self) -> Box<dyn Iterator<Item = (&[u8], &[u8])> + '_>;
+
+    fn pressure(&self) -> Arc<Pressure> {
+        Arc::default()
+    }
 }
 
 impl Changes for Checkpoint {
@@ -52,6 +55,10 @@ impl Changes for Checkpoint {
 
     fn entries(&self) -> Box<dyn Iterator<Item = (&[u8], &[u8])> + '_> {
         Box::new(Checkpoint::entries(self))
+    }
+
+    fn pressure(&self) -> Arc<Pressure> {
+        self.pressure.clone()
     }
 }
 
@@ -70,9 +77,14 @@ impl DiskState {
             self.post(DiskEvent::Synced(anchor.position));
             io::Result::Ok(())
         };
-        while let Ok(first) = jobs.recv() {
+        let mut last_checkpoint = Arc::<Pressure>::default();
+        loop {
+            let first = if log.has_surplus() { None } else { jobs.recv().ok() };
+            if first.is_none() && !log.has_surplus() {
+                return Ok(());
+            }
             let mut latest = None;
-            for job in std::iter::once(first).chain(jobs.try_iter()) {
+            for job in first.into_iter().chain(jobs.try_iter()) {
                 match job {
                     LogJob::Append(batches) => {
                         for (anchor, mut batch) in batches {
@@ -82,12 +94,10 @@ impl DiskState {
                         }
                     }
                     LogJob::Checkpoint(changes) => {
+                        last_checkpoint = changes.pressure();
                         _ = store.send(StoreJob::Checkpoint(log.mark(changes.position()), changes))
                     }
-                    LogJob::Release(position) => {
-                        self.retry_while_full(|| log.release(position))?;
-                        self.first_in_log.store(log.first().0, Relaxed);
-                    }
+                    LogJob::Release(position) => log.release(position),
                     LogJob::Cut(purge) => {
                         commit(&mut log, &mut anchors, latest.take())?;
                         log.cut();
@@ -97,13 +107,18 @@ impl DiskState {
                     LogJob::Image(request) => {
                         // An image must have no batch that a power cut could take from the node itself.
                         commit(&mut log, &mut anchors, latest.take())?;
+                        last_checkpoint.mark_awaited();
                         image::lease(request, &mut log, store);
                     }
                 }
             }
             commit(&mut log, &mut anchors, latest)?;
+            // Each deletion takes a sync, so a commit waits for one at most.
+            if log.has_surplus() {
+                self.retry_while_full(|| log.delete_surplus_segment(|path| self.tree.reaper.adopt(path)))?;
+            }
+            self.first_in_log.store(log.first().0, Relaxed);
         }
-        Ok(())
     }
 
     pub fn write_checkpoints(&self, jobs: Receiver<StoreJob>, wake: &SyncSender<()>) -> io::Result<()> {
@@ -116,14 +131,15 @@ impl DiskState {
                     continue;
                 }
             };
-            let span = (std::mem::replace(&mut last, Instant::now()).elapsed() / 3).min(LONGEST_CHECKPOINT);
-            let rate = (checkpoint.bytes() as f64 / span.as_secs_f64()) as u64;
+            let gathered_in = std::mem::replace(&mut last, Instant::now()).elapsed();
+            let (bytes, pressure) = (checkpoint.bytes(), checkpoint.pressure());
+            let rate = || checkpoint_rate(bytes, gathered_in, last.elapsed(), &pressure);
             while self.tree.compaction_is_behind() {
                 std::thread::sleep(Duration::from_millis(20));
             }
             let encoded = mark.encode(self.folder.owner());
             let entries = || checkpoint.entries().chain([(FORMAT_KEY, &[TAG][..]), (MARK_KEY, &encoded[..])]);
-            self.retry_while_full(|| self.tree.put(mark.position, entries(), rate))?;
+            self.retry_while_full(|| self.tree.put_paced(mark.position, long_keys::fold(entries()).map(Ok), rate))?;
             drop(checkpoint);
             self.metrics.checkpoints.fetch_add(1, Relaxed);
             self.post(DiskEvent::Checkpointed(self.tree.position()));

@@ -55,6 +55,7 @@ impl NodeSetup {
             storage: Storage { data, anchor },
             share: self.share(),
             memory: self.memory,
+            log_bytes: self.log_bytes(),
             has_lifetimes: !self.program.schema.lifetimes.is_empty(),
             erased_within: self.erased_within(),
         };
@@ -152,17 +153,26 @@ impl NodeSetup {
         if self.node().is_front() { budget / 2 } else { budget }
     }
 
+    /// Makes a size that suits the default budget suit this node's.
+    fn scale(&self, size: usize) -> usize {
+        (size as u128 * self.memory as u128 / u128::from(DEFAULT_MEMORY)) as usize
+    }
+
+    /// A longer log means fewer checkpoints, each of which rewrites every key in use. But a restart must replay it.
+    fn log_bytes(&self) -> usize {
+        let default = Tuning::default().log_bytes;
+        self.scale(default).min(2 * default)
+    }
+
     /// `sockets` is how many files the process has for its clients and its external calls.
     /// The `data` folder must be known to be this node's.
     pub fn config(&self, sockets: usize, data: Option<&Path>) -> Config {
-        // The default sizes suit the default budget.
-        let scale = |size: usize| (size as u128 * self.memory as u128 / u128::from(DEFAULT_MEMORY)) as usize;
+        let scale = |size: usize| self.scale(size);
         let default = Tuning::default();
         let shrink = |size: usize| scale(size).min(size);
         let tuning = Tuning {
             cache_bytes: scale(default.cache_bytes),
-            // A longer log means fewer checkpoints, each of which rewrites every key in use. But a restart must replay it.
-            log_bytes: scale(default.log_bytes).min(2 * default.log_bytes),
+            log_bytes: self.log_bytes(),
             retained_bytes: shrink(default.retained_bytes),
             max_calls: max_calls(shrink(default.max_calls), self.for_clients(sockets)),
             // Requests and workflows each have this much, and a front runs both.

@@ -287,6 +287,7 @@ impl StorageNode {
             return false;
         }
         let is_heedless = planted(Bug::WritesAfterVote) || planted(Bug::RestartForgetsCommit);
+        self.disk.pressure.mark_awaited();
         // A witness may yet show that the data has been rolled back.
         if self.is_on_probation()
             || self.disk.is_checkpointing()

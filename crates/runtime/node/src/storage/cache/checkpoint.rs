@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use super::{Cache, Generation, ITEM_OVERHEAD, Item, Table};
 use crate::Position;
@@ -20,6 +21,7 @@ const TABLES_AT_ONCE: usize = 32;
 /// The changes since the previous checkpoint.
 pub struct Checkpoint {
     pub position: Position,
+    pub pressure: Arc<Pressure>,
     meta: Entries,
     generation: Arc<Generation>,
     changed_bytes: usize,
@@ -29,6 +31,33 @@ pub struct Checkpoint {
     parts: Vec<(Key, Key, Range<usize>)>,
     /// What has not returned of the generation before. It is here only to be freed, by whichever thread drops the checkpoint.
     _retired: Arc<Generation>,
+}
+
+/// What the node tells the writer of a checkpoint, who can then be as slow as the node allows.
+#[derive(Default)]
+pub struct Pressure {
+    used_per_mille: AtomicUsize,
+    is_awaited: AtomicBool,
+}
+
+impl Pressure {
+    /// How far the node has come towards its next checkpoint, which is due at about 1.
+    pub fn used_share(&self) -> f64 {
+        self.used_per_mille.load(Relaxed) as f64 / 1000.0
+    }
+
+    pub fn set_used(&self, per_mille: usize) {
+        self.used_per_mille.store(per_mille, Relaxed);
+    }
+
+    /// Whether something, such as a purge or a recut, cannot go on until the checkpoint has been written.
+    pub fn is_awaited(&self) -> bool {
+        self.is_awaited.load(Relaxed)
+    }
+
+    pub fn mark_awaited(&self) {
+        self.is_awaited.store(true, Relaxed);
+    }
 }
 
 impl Checkpoint {
@@ -78,7 +107,16 @@ impl Cache {
         parts.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         let generation = Arc::new(generation);
         let retired = std::mem::replace(&mut self.old, generation.clone());
-        Checkpoint { position, meta, generation, changed_bytes, heads, parts, _retired: retired }
+        Checkpoint {
+            position,
+            pressure: Arc::default(),
+            meta,
+            generation,
+            changed_bytes,
+            heads,
+            parts,
+            _retired: retired,
+        }
     }
 }
 
