@@ -10,17 +10,18 @@
 
 use std::fs;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use becalm_cluster::ANCHOR_BYTES;
+use becalm_net::os::aio::Write;
 use becalm_node::{Anchor, Continuity, Incarnation, Position};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::adoption;
-use super::blocks::BlockFile;
-use super::files::{make_private, sync_parents, unless_missing};
+use super::adoption::{self, WordEraser};
+use super::blocks::{BlockFile, write_both, write_one};
+use super::files::{make_private, sync_parents};
 use super::log::Log;
-use super::memory_anchor::{MemoryAnchor, Progress, forget_originals, path_of_word};
+use super::memory_anchor::{MemoryAnchor, Progress, forget_originals};
 use super::origin::Origin;
 use super::segment::{Patch, Segment};
 
@@ -38,8 +39,11 @@ pub struct AnchorFile {
     /// Up to this many writes, each fills the rest of its copy with zeros.
     clears_until: u64,
     memory: Option<MemoryAnchor>,
-    /// Where an operator's word for this anchor would be. One may be given while the node runs, so every commit deletes it.
-    word: Option<PathBuf>,
+    word: Option<WordEraser>,
+    /// Whether the log's write and the anchor's go to the device in one call. That saves a seventh of a commit's CPU, but a
+    /// process that has made such a call takes 0.1 s longer to die, with its sockets open. So it is for nodes whose death
+    /// starts no election. See `journal/store-costs.md`.
+    pub writes_jointly: bool,
     /// What was known of the anchor when the file was opened.
     pub continuity: Continuity,
 }
@@ -96,12 +100,21 @@ impl AnchorFile {
         let unwritten = here.filter(|_| origin.is_none() || is_copy);
         let writes = found.as_ref().map_or(0, |found| found.writes);
         let (file, continuity) = (BlockFile::open(path)?, Continuity::Unknown);
-        let mut anchors =
-            AnchorFile { file, owner, writes, unwritten, clears_until: 0, memory: None, word: None, continuity };
+        let mut anchors = AnchorFile {
+            file,
+            owner,
+            writes,
+            unwritten,
+            clears_until: 0,
+            memory: None,
+            word: None,
+            writes_jointly: false,
+            continuity,
+        };
         if let Some(here) = here {
             let warn = |error: &io::Error| tracing::warn!(%error, "cannot keep an anchor in /dev/shm, so each start will wait for the node's peers");
             anchors.memory = MemoryAnchor::open(path, former, &here).inspect_err(warn).ok();
-            anchors.word = path_of_word(&here).ok().filter(|_| anchors.memory.is_some());
+            anchors.word = WordEraser::new(&here).ok().filter(|_| anchors.memory.is_some());
             let is_vouched = anchors.word.is_some() && adoption::is_vouched(&here, &bytes);
             anchors.compare_with_memory(former, found.as_mut(), is_vouched)?;
         }
@@ -155,13 +168,13 @@ impl AnchorFile {
     /// covers the anchor's file, and the anchor can carry a copy of the log's last write. Otherwise the log is synced
     /// first, and then the anchor. If the disk is full, this may be called again.
     pub fn commit(&mut self, log: &mut Log, anchor: Anchor) -> io::Result<()> {
-        self.word.iter().try_for_each(|word| unless_missing(fs::remove_file(word)).map(drop))?;
         self.memory.iter_mut().try_for_each(|memory| memory.note_writing(anchor))?;
         self.commit_to_one_copy(log, anchor)?;
         // An idle node might not write the other copy for a long time.
         if self.writes < self.clears_until {
             self.commit_to_one_copy(log, anchor)?;
         }
+        self.word.iter_mut().try_for_each(WordEraser::after_write)?;
         self.note_synced(anchor)
     }
 
@@ -170,9 +183,20 @@ impl AnchorFile {
     }
 
     fn commit_to_one_copy(&mut self, log: &mut Log, anchor: Anchor) -> io::Result<()> {
-        let patch = log.write()?;
         // The patch is empty if an earlier attempt wrote the log, and then there is no copy to carry.
-        if self.file.is_synced_by(log.file()) && (1..=COPY_BYTES - HEADER).contains(&patch.bytes.len()) {
+        let is_one_sync = self.file.is_synced_by(log.file());
+        let can_carry = |bytes: &[u8]| is_one_sync && (1..=COPY_BYTES - HEADER).contains(&bytes.len());
+        // A power cut may keep either write without the other, so they need no order. One that makes a file grow goes first,
+        // since it may find the disk full.
+        let is_joint = self.writes_jointly && self.writes > 0;
+        if let Some((segment, offset, bytes)) = log.next_overwrite().filter(|it| is_joint && can_carry(it.2)) {
+            let copy = self.prepare(anchor, segment, offset, bytes);
+            log.write_by(|records| write_both([copy, records]))?;
+            self.writes += 1;
+            return log.file().sync();
+        }
+        let patch = log.write()?;
+        if can_carry(&patch.bytes) {
             self.write(anchor, &patch)?;
             log.file().sync()
         } else {
@@ -191,6 +215,15 @@ impl AnchorFile {
         if self.writes == 0 {
             self.fill(&[])?;
         }
+        write_one(self.prepare(anchor, *segment, *offset, bytes))?;
+        // The write is counted only once it has succeeded. Otherwise a retry would overwrite the copy that is still
+        // good.
+        self.writes += 1;
+        Ok(())
+    }
+
+    /// The write of the next copy, which carries this write of the log.
+    fn prepare(&mut self, anchor: Anchor, segment: Segment, offset: u64, bytes: &[u8]) -> Write<'_> {
         let writes = self.writes + 1;
         let numbers = [
             writes,
@@ -199,18 +232,14 @@ impl AnchorFile {
             segment.first.0,
             segment.salt,
             segment.previous,
-            *offset,
+            offset,
             bytes.len() as u64,
         ];
         let numbers = numbers.map(u64::to_le_bytes);
         let checksum = checksum(self.owner, numbers.as_flattened(), bytes);
         let start = writes % 2 * COPY_BYTES as u64;
         let end = if writes <= self.clears_until { start + COPY_BYTES as u64 } else { 0 };
-        self.file.write(start, &[&checksum, numbers.as_flattened(), bytes], end)?;
-        // The write is counted only once it has succeeded. Otherwise a retry would overwrite the copy that is still
-        // good.
-        self.writes = writes;
-        Ok(())
+        self.file.prepare(start, &[&checksum, numbers.as_flattened(), bytes], end)
     }
 }
 

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use super::errors::failed_sync;
 use becalm_net::os;
+use becalm_net::os::aio::{self, Write};
 
 pub const BLOCK: u64 = 4096;
 
@@ -26,6 +27,11 @@ impl BlockFile {
 
     /// Writes `parts` at `offset`, which starts a block, and then zeros up to the end of a block at or after `end`.
     pub fn write(&mut self, offset: u64, parts: &[&[u8]], end: u64) -> io::Result<()> {
+        write_one(self.prepare(offset, parts, end))
+    }
+
+    /// The same write, yet to be made.
+    pub fn prepare(&mut self, offset: u64, parts: &[&[u8]], end: u64) -> Write<'_> {
         let length = parts.iter().map(|part| part.len() as u64).sum::<u64>().max(end.saturating_sub(offset));
         let length = length.next_multiple_of(BLOCK) as usize;
         // A direct write must also be aligned in memory.
@@ -36,7 +42,7 @@ impl BlockFile {
         self.buffer.resize(start, 0);
         parts.iter().for_each(|part| self.buffer.extend_from_slice(part));
         self.buffer.resize(start + length, 0);
-        self.file.write_all_at(&self.buffer[start..], offset)
+        (&self.file, offset, &self.buffer[start..])
     }
 
     pub fn size(&self) -> io::Result<u64> {
@@ -52,4 +58,13 @@ impl BlockFile {
     pub fn is_synced_by(&self, other: &BlockFile) -> bool {
         self.direct_to.is_some() && self.direct_to == other.direct_to
     }
+}
+
+pub fn write_one((file, offset, bytes): Write) -> io::Result<()> {
+    file.write_all_at(bytes, offset)
+}
+
+/// Makes two direct writes in no order, with one wait for the device.
+pub fn write_both(writes: [Write; 2]) -> io::Result<()> {
+    aio::write_both(writes).unwrap_or_else(|| writes.into_iter().try_for_each(write_one))
 }

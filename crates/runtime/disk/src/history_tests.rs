@@ -357,6 +357,27 @@ fn a_word_for_a_running_node_does_not_outlast_its_next_write() {
 }
 
 #[test]
+fn a_word_for_a_busy_node_does_not_outlast_a_write_that_follows_it() {
+    let mut machine = Machine::new(&becalm_net::os::random().to_string());
+    machine.1.detects_copies = true;
+    let path = &machine.1.storage.anchor;
+    let origin = super::origin::Origin::of(path).unwrap();
+    machine.run(|node| {
+        for _ in 0..10 {
+            node.commit(1, 10);
+            std::thread::scope(|scope| {
+                let adoption = scope.spawn(|| adopt_anchor(path).unwrap());
+                while super::memory_anchor::read_word(&origin).is_none() && !adoption.is_finished() {
+                    std::thread::yield_now();
+                }
+                node.commit(1, 10);
+            });
+            assert_eq!(super::memory_anchor::read_word(&origin), None);
+        }
+    });
+}
+
+#[test]
 fn an_original_is_no_longer_proven_once_its_copy_has_been_adopted_on_the_same_machine() {
     let [mut original, mut moved] = ["a", "a"].map(Machine::new);
     (original.1.detects_copies, moved.1.detects_copies) = (true, true);

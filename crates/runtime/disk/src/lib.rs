@@ -331,6 +331,11 @@ impl Disk {
         self.shared.ages().within = within;
     }
 
+    /// Makes commits cheaper, and the process slower to die. See [`AnchorFile::writes_jointly`].
+    pub fn write_jointly(&self) {
+        let _ = self.log.send(LogJob::WriteJointly);
+    }
+
     /// Appends these batches to the log, and syncs them together.
     pub fn append(&self, batches: Vec<(Anchor, Vec<u8>)>) {
         let _ = self.log.send(LogJob::Append(batches));

@@ -13,9 +13,10 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use becalm_net::os::aio::Write;
 use becalm_node::Position;
 
-use super::blocks::{BLOCK, BlockFile};
+use super::blocks::{BLOCK, BlockFile, write_one};
 use super::chain::{Chain, Mark};
 use super::errors::{damage, failed_sync};
 use super::files::sync;
@@ -150,6 +151,11 @@ impl Log {
 
     /// Appends a batch in memory. It is not durable until [`Log::write`] and a sync of [`Log::file`].
     pub fn append(&mut self, position: Position, batch: &[u8]) -> io::Result<()> {
+        self.append_parts(position, [batch, &[]])
+    }
+
+    /// The same for a batch that is given in two parts.
+    pub fn append_parts(&mut self, position: Position, parts: [&[u8]; 2]) -> io::Result<()> {
         assert_eq!(position, self.last + 1, "positions have no gaps");
         let is_cut = self.segments[self.segments.len() - 1].first <= self.cut;
         if is_cut || self.offset + self.unwritten.len() as u64 >= self.segment_bytes {
@@ -158,21 +164,36 @@ impl Log {
             self.roll()?;
         }
         let segment = self.segments[self.segments.len() - 1];
-        self.unwritten.extend_from_slice(&u32::try_from(batch.len()).map_err(io::Error::other)?.to_le_bytes());
-        self.unwritten.extend_from_slice(&segment.checksum(position, batch));
-        self.unwritten.extend_from_slice(batch);
+        let length = u32::try_from(parts[0].len() + parts[1].len()).map_err(io::Error::other)?;
+        let start = self.unwritten.len();
+        self.unwritten.reserve(HEADER + length as usize);
+        [&[0; HEADER][..], parts[0], parts[1]].iter().for_each(|part| self.unwritten.extend_from_slice(part));
+        let (header, batch) = self.unwritten[start..].split_at_mut(HEADER);
+        header[..4].copy_from_slice(&length.to_le_bytes());
+        header[4..].copy_from_slice(&segment.checksum(position, batch));
         self.last = position;
         Ok(())
     }
 
+    /// The segment, the offset and the bytes of the next write, if that only overwrites blocks which the file has.
+    pub fn next_overwrite(&self) -> Option<(Segment, u64, &[u8])> {
+        let fits = self.offset + self.unwritten.len() as u64 <= self.size;
+        fits.then(|| (self.segments[self.segments.len() - 1], self.offset, &self.unwritten[..]))
+    }
+
     pub fn write(&mut self) -> io::Result<Patch> {
+        self.write_by(write_one)
+    }
+
+    /// Has `write` make the write of what has been appended.
+    pub fn write_by(&mut self, write: impl FnOnce(Write) -> io::Result<()>) -> io::Result<Patch> {
         let offset = self.offset;
         let mut end = offset + self.unwritten.len() as u64;
         if end > self.size {
             end = (end + end.clamp(LEAST_FILL, MOST_FILL)).min(self.segment_bytes).max(end).next_multiple_of(BLOCK);
         }
         // The earlier records in the block are written again unchanged, which not even a torn write can harm.
-        self.file.write(offset - offset % BLOCK, &[&self.block, &self.unwritten], end)?;
+        write(self.file.prepare(offset - offset % BLOCK, &[&self.block, &self.unwritten], end))?;
         let bytes = std::mem::take(&mut self.unwritten);
         (self.offset, self.size) = (offset + bytes.len() as u64, self.size.max(end));
         let kept = (self.offset % BLOCK) as usize;

@@ -10,14 +10,14 @@ use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use becalm_node::{Anchor, Incarnation, Position};
 use ring::digest::{SHA256, digest};
 
 use super::files::unless_missing;
 use super::origin::Origin;
-use becalm_net::os;
+use becalm_net::os::{self, mapped::MappedNumbers};
 
 const FOLDER: &str = "/dev/shm";
 const PREFIX: &str = "becalm-anchor-";
@@ -28,6 +28,8 @@ const PROGRESS_BYTES: usize = 32;
 const PATH_AT: usize = 64;
 /// A file whose anchor has gone is kept for this long after its last write, since that may only have been renamed.
 const KEEP_FOR: Duration = Duration::from_secs(600);
+/// A write through the mapping does not date the file, so one in this time is a system call.
+const DATE_EVERY: Duration = Duration::from_secs(1);
 
 /// The anchor on a disk that has only been used here is one of these two.
 #[derive(Clone, Copy)]
@@ -39,6 +41,8 @@ pub struct Progress {
 
 pub struct MemoryAnchor {
     file: File,
+    /// The start of the file, and when the last system call wrote there.
+    mapped: Option<(MappedNumbers<4>, Instant)>,
     pub progress: Option<Progress>,
 }
 
@@ -57,7 +61,7 @@ impl MemoryAnchor {
         let anchor = std::path::absolute(anchor)?;
         file.write_all_at(&[&origin.encode(), anchor.as_os_str().as_bytes()].concat(), PROGRESS_BYTES as u64)?;
         file.set_len((PATH_AT + anchor.as_os_str().len()) as u64)?;
-        Ok(MemoryAnchor { file, progress: decode(&bytes) })
+        Ok(MemoryAnchor { file, mapped: None, progress: decode(&bytes) })
     }
 
     /// Must be called before `anchor` is written to the disk.
@@ -78,9 +82,19 @@ impl MemoryAnchor {
 
     fn write(&mut self, progress: Progress) -> io::Result<()> {
         self.progress = Some(progress);
-        let numbers =
-            [progress.synced, progress.writing].map(|it| [it.incarnation.0, it.position.0].map(u64::to_le_bytes));
-        self.file.write_all_at(numbers.as_flattened().as_flattened(), 0)
+        let Progress { synced, writing } = progress;
+        let numbers = [synced.incarnation.0, synced.position.0, writing.incarnation.0, writing.position.0];
+        if self
+            .mapped
+            .as_ref()
+            .is_some_and(|(mapped, dated)| dated.elapsed() < DATE_EVERY && mapped.set_if_one_differs(numbers))
+        {
+            return Ok(());
+        }
+        self.file.write_all_at(numbers.map(u64::to_le_bytes).as_flattened(), 0)?;
+        let mapped = self.mapped.take().map_or_else(|| MappedNumbers::of(&self.file), |(mapped, _)| Ok(mapped))?;
+        self.mapped = Some((mapped, Instant::now()));
+        Ok(())
     }
 }
 
@@ -112,7 +126,7 @@ pub fn forget_originals(owner: u64, copy: Anchor) -> io::Result<()> {
         let Ok((file, bytes)) = open_own(&path, false) else { continue };
         let Some((progress, origin)) = decode(&bytes).zip(origin_in(&bytes)) else { continue };
         if (progress.synced..=progress.writing).contains(&copy) && path == path_of(owner, &origin)? {
-            MemoryAnchor { file, progress: None }.forget()?;
+            MemoryAnchor { file, mapped: None, progress: None }.forget()?;
         }
     }
     Ok(())

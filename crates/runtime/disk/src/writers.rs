@@ -25,6 +25,8 @@ pub enum LogJob {
     /// Begins a [purge](super::purge), and tells it the last position before that.
     Cut(Sender<Position>),
     Image(Request),
+    /// See [`AnchorFile::writes_jointly`].
+    WriteJointly,
 }
 
 pub enum StoreJob {
@@ -87,9 +89,8 @@ impl DiskState {
             for job in first.into_iter().chain(jobs.try_iter()) {
                 match job {
                     LogJob::Append(batches) => {
-                        for (anchor, mut batch) in batches {
-                            batch.insert(0, TAG);
-                            self.retry_while_full(|| log.append(anchor.position, &batch))?;
+                        for (anchor, batch) in batches {
+                            self.retry_while_full(|| log.append_parts(anchor.position, [&[TAG], &batch]))?;
                             latest = Some(anchor);
                         }
                     }
@@ -98,6 +99,7 @@ impl DiskState {
                         _ = store.send(StoreJob::Checkpoint(log.mark(changes.position()), changes))
                     }
                     LogJob::Release(position) => log.release(position),
+                    LogJob::WriteJointly => anchors.writes_jointly = true,
                     LogJob::Cut(purge) => {
                         commit(&mut log, &mut anchors, latest.take())?;
                         log.cut();

@@ -1,6 +1,8 @@
 //! What the standard library lacks: signals, limits and priorities. All of this crate's `unsafe` is here or in
 //! `allocator`.
 
+pub mod aio;
+pub mod mapped;
 pub mod memory;
 pub mod tcp;
 

@@ -19,6 +19,8 @@ pub enum Mount {
     Buffered,
     /// One ext4 device, where the log and its anchor share a flush.
     Direct,
+    /// The same, for a node that sends both writes in one call.
+    Joint,
     /// An ext4 device each.
     Apart,
 }
@@ -64,6 +66,7 @@ pub const TRAPPED: &[c_long] = &[
     libc::SYS_pread64,
     libc::SYS_write,
     libc::SYS_pwrite64,
+    libc::SYS_io_submit,
     libc::SYS_ftruncate,
     libc::SYS_fsync,
     libc::SYS_fdatasync,
@@ -114,6 +117,7 @@ impl Kernel {
             libc::SYS_unlinkat => (Kind::Delete, at()),
             libc::SYS_read | libc::SYS_pread64 | libc::SYS_getdents64 => (Kind::Read, open()),
             libc::SYS_write | libc::SYS_pwrite64 | libc::SYS_ftruncate => (Kind::Write, open()),
+            libc::SYS_io_submit => (Kind::Write, path_at(first_request(args[2]).aio_fildes.into(), 0)),
             libc::SYS_fsync | libc::SYS_fdatasync => (Kind::Sync, open()),
             libc::SYS_statfs => (Kind::Other, path_at(here, a)),
             _ => (Kind::Other, open()),
@@ -126,6 +130,9 @@ impl Kernel {
         if step.number == libc::SYS_fcntl && (b as i32, c as i32) == (libc::F_SETFL, libc::O_DIRECT) {
             self.direct.insert(fd);
             return 0;
+        }
+        if step.number == libc::SYS_io_submit {
+            return self.submit_first(call, step);
         }
         let (existed, result) = (self.inode(&path), call.perform());
         if result < 0 {
@@ -173,6 +180,20 @@ impl Kernel {
         result
     }
 
+    /// Takes only the first of a call's writes, as the system may. So each is a step of its own, which can fail alone.
+    fn submit_first(&mut self, call: &Call, step: &Step) -> i64 {
+        let (request, mut first) = (first_request(step.args[2]), call.clone());
+        let (fd, length) = (u64::from(request.aio_fildes), request.aio_nbytes as usize);
+        first.args[1] = 1;
+        assert_eq!(first.perform(), 1);
+        // SAFETY: the waiting thread gave these bytes to the system. The real file is not direct, so it has them by now.
+        let bytes = unsafe { std::slice::from_raw_parts(request.aio_buf as *const u8, length) }.to_vec();
+        let (file, offset) = (self.inode(&descriptor(fd)).unwrap(), request.aio_offset as usize);
+        let in_device = self.direct.contains(&fd).then_some(self.device(&step.path));
+        self.volume.change(Change::Write { file, offset, bytes, in_device });
+        1
+    }
+
     /// Makes the call fail. With `partly`, a write stores half of its bytes instead, as the last before a full disk does.
     pub fn fail(&mut self, call: &mut Call, step: &Step, error: i32, partly: bool) -> i64 {
         if partly && matches!(step.number, libc::SYS_write | libc::SYS_pwrite64) && call.args[2] > 1 {
@@ -209,6 +230,11 @@ impl Kernel {
         };
         self.volume.change(Change::Names(names.iter().map(entry).collect()));
     }
+}
+
+fn first_request(list: u64) -> libc::iocb {
+    // SAFETY: the waiting thread gave this to the system as a list of pointers to requests.
+    unsafe { **(list as *const *const libc::iocb) }
 }
 
 fn descriptor(fd: u64) -> PathBuf {

@@ -41,6 +41,16 @@ fn the_power_is_cut_at_every_step_with_one_flush_for_log_and_anchor() {
 }
 
 #[test]
+fn the_power_is_cut_at_every_step_with_one_call_for_log_and_anchor() {
+    let run = cut_the_power_at_every_step(Mount::Joint);
+    let writes = Vec::from_iter(run.sites.iter().filter(|it| it.thread == "log" && it.kind != Kind::Look));
+    let is_anchor_first = |steps: &[&Site]| {
+        steps[0].path.ends_with("anchor") && steps[1].kind == Kind::Write && steps[1].path.starts_with("data/log")
+    };
+    assert!(writes.windows(2).filter(|it| it[0].kind == Kind::Write).any(is_anchor_first), "no write was joint");
+}
+
+#[test]
 fn the_power_is_cut_at_every_step_with_the_anchor_on_another_device() {
     cut_the_power_at_every_step(Mount::Apart);
 }
@@ -71,7 +81,7 @@ fn the_power_is_cut_while_checkpoints_race_with_compaction_and_spare_segments_ar
 
 #[test]
 fn the_power_is_cut_at_every_step_of_a_purge() {
-    for mount in [Mount::Buffered, Mount::Direct] {
+    for mount in [Mount::Buffered, Mount::Direct, Mount::Joint] {
         let run = scenario(1, mount).live(&CrashPoint::first(), |node| {
             node.work(2);
             node.disk.log.send(super::writers::LogJob::Cut(std::sync::mpsc::channel().0)).unwrap();
@@ -89,7 +99,7 @@ fn the_power_is_cut_at_every_step_of_a_purge() {
 /// What a killed process left unsynced is still unsynced when the next one relies on it.
 #[test]
 fn the_process_is_killed_at_every_step_and_the_power_is_cut_in_its_next_run() {
-    for mount in [Mount::Buffered, Mount::Direct] {
+    for mount in [Mount::Buffered, Mount::Direct, Mount::Joint] {
         in_parallel(&short_lives(mount).map(|run| run.crash_points).concat(), |killed| go_on_from(killed, mount));
     }
 }
@@ -119,7 +129,7 @@ fn the_disk_fills_up_at_every_write_and_the_work_goes_on_when_there_is_space() {
 
 #[test]
 fn every_call_fails_in_turn_and_nothing_is_lost_or_made_up() {
-    for mount in [Mount::Buffered, Mount::Direct] {
+    for mount in [Mount::Buffered, Mount::Direct, Mount::Joint] {
         // Only writing differs between the two.
         let is_new = |site: &Site| mount == Mount::Buffered || site.thread == "log";
         with_each_fault(

@@ -156,6 +156,9 @@ impl Scenario {
             assert!(self.fault.is_some(), "{error:#}");
             (options.end)(Ending::Fail)
         });
+        if self.mount == Mount::Joint {
+            disk.write_jointly();
+        }
         let before = lock(world).contract.clone();
         let after = before.after(&mut recovered, root.join("data/damaged").exists());
         lock(world).contract = after;

@@ -11,6 +11,7 @@ use libc::{c_long, sock_filter};
 pub struct Trap(OwnedFd);
 
 /// A call whose thread is waiting for the answer. It is in this process, so its pointers and files are good here too.
+#[derive(Clone)]
 pub struct Call {
     id: u64,
     pub thread: u32,

@@ -11,10 +11,13 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <limits.h>
+#include <linux/aio_abi.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #define REAL(name) ((__typeof__(name) *)dlsym(RTLD_NEXT, #name))
@@ -46,6 +49,20 @@ ssize_t write(int fd, const void *bytes, size_t size) {
 
 ssize_t pwrite64(int fd, const void *bytes, size_t size, off64_t offset) {
   return suffers(fd, "full") ? (errno = ENOSPC, -1) : REAL(pwrite64)(fd, bytes, size, offset);
+}
+
+/* The log and its anchor are mostly written together, by a call that the C library does not name. */
+long syscall(long number, ...) {
+  static __typeof__(syscall) *real;
+  long args[6];
+  va_list list;
+  va_start(list, number);
+  for (int at = 0; at < 6; at++) args[at] = va_arg(list, long);
+  va_end(list);
+  for (int at = 0; number == SYS_io_submit && at < args[1]; at++)
+    if (suffers(((struct iocb **)args[2])[at]->aio_fildes, "full")) return errno = ENOSPC, -1;
+  if (!real) real = REAL(syscall);
+  return real(number, args[0], args[1], args[2], args[3], args[4], args[5]);
 }
 
 int fdatasync(int fd) {
