@@ -1,11 +1,13 @@
 """What the service's threads, the kernel and the disk did in each second of a trial, beside that second's p99."""
 
+import json
 import os
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -16,11 +18,24 @@ HELPERS = ["log", "calls", "checkpoint", "compact", "reaper", "prefault", "scrub
 LEGEND = """\
 p99, checkout: ms. Under a role or a thread's name: % of a core, and after a slash, % of the time spent waiting for one.
 idle, steal: % of a core. faults: page faults, in thousands. huge: of huge pages. read, written, freed: MB on the disk.
-flush: the mean time of the disk's flushes, in microseconds."""
+flushes: of the disk, a second. flush: their mean time, in microseconds.
+stalls: for iterations of each role's loop and for syncs, how many took over 10 ms, and the longest."""
+# What makes Becalm's nodes log their stalls.
+ENVIRONMENT = {"BECALM_LOG": "json,stalls"}
 
 
 def numbers(path: Path) -> list[int]:
     return [int(word) for word in path.read_text().rpartition(")")[2].split() if word.lstrip("-").isdigit()]
+
+
+def stalls_in(logs: Path) -> Iterator[tuple[float, str, int]]:
+    """When each ended, whose it was, and its milliseconds."""
+    for log in logs.glob("*.log"):
+        for line in log.read_text().splitlines():
+            if line.startswith("{") and '"stalled"' in line:
+                stall = json.loads(line)
+                whose = log.name.split("-")[0] + ("-sync" if stall["step"] == "sync" else "")
+                yield datetime.fromisoformat(stall["timestamp"].replace("Z", "+00:00")).timestamp(), whose, stall["ms"]
 
 
 class Recorder:
@@ -33,6 +48,8 @@ class Recorder:
         self.threads: dict[Path, dict[str, int]] = {}
         self.loops: set[str] = set()
         self.samples: list[Sample] = []
+        self.logs = folder / "logs"
+        self.stalls: list[tuple[float, str, int]] = []
 
     def sample(self) -> None:
         for pid, role in self.roles().items():
@@ -61,6 +78,13 @@ class Recorder:
         )
         return {name: (after[name] - before[name]) / max(end - begin, SAMPLE_SECONDS) for name in after}
 
+    def stalls_within(self, start: float, seconds: int) -> str:
+        lengths: dict[str, list[int]] = {}
+        for at, whose, milliseconds in self.stalls:
+            if start <= at < start + seconds:
+                lengths.setdefault(whose, []).append(milliseconds)
+        return " ".join(f"{whose}:{len(each)},{max(each)}" for whose, each in sorted(lengths.items()))
+
     def table(self, result: dict[str, Any], step: int) -> str:
         """A row for each `step` seconds, with the p99 of the worst of them."""
         rows = []
@@ -74,7 +98,9 @@ class Recorder:
                 row[kind] = f"{rates[kind] / 1e7:.0f}{waits}"
             units = {"idle": 1, "steal": 1, "faults": 1000, "huge": 1, "read": 1953, "written": 1953, "freed": 1953}
             row |= {name: f"{rates[name] / unit:.0f}" for name, unit in units.items()}
+            row["flushes"] = f"{rates['flushes']:.0f}"
             row["flush"] = f"{1000 * rates['flush_ms'] / max(1, rates['flushes']):.0f}"
+            row["stalls"] = self.stalls_within(result["started_unix_s"] + second, step)
             rows.append(row)
         names = [name for name in rows[0] if any(row[name] != "0" for row in rows)]
         widths = {name: max(len(name), *(len(row[name]) for row in rows)) for name in names}
@@ -98,3 +124,4 @@ def recording(roles: Roles, cores: list[int], folder: Path, spare_cores: list[in
     finally:
         done.set()
         thread.join()
+        recorder.stalls = list(stalls_in(recorder.logs))

@@ -12,7 +12,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from services import ADMIN_TOKEN, PAYMENTS_KEY, SERVICES, TARGET, free_port, stat
-from timeline import recording
+from timeline import ENVIRONMENT, recording
 
 LOAD = TARGET / "release" / "quillmart-load"
 VERDICTS = (0, 3, 4)  # the exit codes of a run that came to its end
@@ -30,7 +30,9 @@ def trial(system, rate, args):
 
         service = SERVICES[system](folder, f"http://{listen}", args)
         stack.callback(service.clean_up)
-        up = stack.enter_context(running(service.command, args.service_cores, service.environment))
+        step = vars(args).get("timeline")
+        environment = {**service.environment, **(ENVIRONMENT if step else {})}
+        up = stack.enter_context(running(service.command, args.service_cores, environment))
         wait_until_healthy(service.address, up)
 
         target = [*service.target, "--admin-token", ADMIN_TOKEN]
@@ -50,7 +52,7 @@ def trial(system, rate, args):
             # The history must not compete with the service for its disk.
             runs.append(stack.enter_context(running(command, shares[index] + spare_cores, {"TMPDIR": "/dev/shm"})))
         outside = {provider.pid: "provider", **{run.pid: "generator" for run in runs}}
-        if step := vars(args).get("timeline"):
+        if step:
             recorder = stack.enter_context(recording(lambda: service.roles(up.pid), args.service_cores, folder, spare_cores))
         samples = sample(runs, lambda: {**service.roles(up.pid), **outside})
         if any(run.returncode not in VERDICTS for run in runs):

@@ -85,7 +85,7 @@ impl DiskState {
             if first.is_none() && !log.has_surplus() {
                 return Ok(());
             }
-            let mut latest = None;
+            let (began, mut latest) = (Instant::now(), None);
             for job in first.into_iter().chain(jobs.try_iter()) {
                 match job {
                     LogJob::Append(batches) => {
@@ -120,6 +120,7 @@ impl DiskState {
                 self.retry_while_full(|| log.delete_surplus_segment(|path| self.tree.reaper.adopt(path)))?;
             }
             self.first_in_log.store(log.first().0, Relaxed);
+            becalm_net::output::log_if_stall("sync", began.elapsed());
         }
     }
 

@@ -192,6 +192,16 @@ fn write_line(sink: &mut impl Write, mut line: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
+/// The target of the lines that [`log_if_stall`] writes.
+pub const STALLS: &str = "stalls";
+
+/// Logs a step that requests wait for, if it has taken long enough to show in their p99.
+pub fn log_if_stall(step: &str, took: Duration) {
+    if took > Duration::from_millis(10) {
+        tracing::debug!(target: STALLS, step, ms = took.as_millis() as u64, "stalled");
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::AtomicUsize;

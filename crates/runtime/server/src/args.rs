@@ -19,7 +19,8 @@ Runs one node of a Becalm cluster.
   --version        print the release of Becalm, with its disk format and its wire format
 
 A node does not start without DIR and its anchor, and makes neither: `becalm prepare` does.
-Logs go to standard error, as JSON if BECALM_LOG=json.";
+Logs go to standard error, as JSON if BECALM_LOG=json. With BECALM_LOG=stalls, or json,stalls, they name
+each iteration of the loop and each sync that takes over 10 ms.";
 
 #[derive(Default)]
 pub struct Args {

@@ -32,6 +32,7 @@ use becalm_net::output::{self, Output};
 use becalm_net::{allocator, os};
 use becalm_node::{Program, Release};
 use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::args::Args;
@@ -93,10 +94,15 @@ fn check_memory(budget: usize) {
 fn start_logging() -> std::io::Result<()> {
     output::never_wait(|lines| tracing::warn!(lines, "dropped lines that standard error did not take"))?;
     let logs = tracing_subscriber::fmt().with_writer(|| Output::Stderr).with_target(false).log_internal_errors(false);
-    let heard = LevelFilter::INFO;
+    let wishes = std::env::var("BECALM_LOG").unwrap_or_default();
+    let is_wished = |wish| wishes.split(',').any(|it| it == wish);
+    // A line for each stall shows which thread is behind a bad p99. It is off because a starved machine would write a
+    // hundred a second. Turn it on to trace slow requests, as in `journal/slow-seconds.md`.
+    let stalls = if is_wished("stalls") { LevelFilter::DEBUG } else { LevelFilter::OFF };
+    let heard = Targets::new().with_default(LevelFilter::INFO).with_target(output::STALLS, stalls);
     // JSON lets a collector of logs read each field. It is off because people read plain lines more easily. Turn it on
     // when a program reads the logs. Nothing was measured, and the journal has no entry on it.
-    if std::env::var_os("BECALM_LOG").is_some_and(|format| format == "json") {
+    if is_wished("json") {
         logs.json().flatten_event(true).finish().with(heard).init();
     } else {
         logs.finish().with(heard).init();
