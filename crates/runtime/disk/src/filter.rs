@@ -25,6 +25,8 @@ pub struct Question<'a, T> {
     bits_per_key: u64,
     hash: u64,
     stride: u64,
+    /// The bit to test next, which takes a division to find.
+    bit: usize,
 }
 
 impl Filter {
@@ -44,23 +46,21 @@ impl<'a, T> Question<'a, T> {
     /// With no filter, any key may be there.
     pub fn new(asker: T, filter: Option<&'a Filter>, hash: u64) -> Question<'a, T> {
         let (bits, bits_per_key) = filter.map_or((&[0][..], 0), |it| (&it.block[HEADER..], it.bits_per_key));
-        Question { asker, bits, bits_per_key, hash, stride: (hash >> 32).wrapping_mul(0x517c_c1b7_2722_0a95) }
-    }
-
-    fn next_bit(&self) -> (&u8, u8) {
-        let bit = self.hash % (8 * self.bits.len() as u64);
-        (&self.bits[bit as usize / 8], 0x80 >> (bit % 8))
+        Question { asker, bits, bits_per_key, hash, stride: (hash >> 32).wrapping_mul(0x517c_c1b7_2722_0a95), bit: 0 }
     }
 }
 
 /// Keeps the questions whose answer is yes, in their order.
 pub fn ask<T: Copy>(questions: &mut Vec<Question<T>>) {
     for round in 1..=questions.iter().map(|it| it.bits_per_key).max().unwrap_or(0) {
-        questions.iter().for_each(|question| becalm_node::prefetch(question.next_bit().0));
+        for question in questions.iter_mut() {
+            question.bit = (question.hash % (8 * question.bits.len() as u64)) as usize;
+            becalm_node::prefetch(&question.bits[question.bit / 8]);
+        }
         let mut kept = 0;
         for at in 0..questions.len() {
-            let question @ Question { hash, stride, .. } = questions[at];
-            let (byte, mask) = question.next_bit();
+            let question @ Question { hash, stride, bits, bit, .. } = questions[at];
+            let (byte, mask) = (bits[bit / 8], 0x80 >> (bit % 8));
             questions[kept] =
                 Question { hash: hash.wrapping_add(stride), stride: stride.wrapping_mul(round), ..question };
             kept += usize::from((byte & mask != 0) | (round > question.bits_per_key));

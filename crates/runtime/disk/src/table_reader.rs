@@ -7,7 +7,7 @@
 //! tables for whose array and filter there is no memory.
 
 use std::fs::File;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use becalm_node::prefetch;
 use lsm_tree::table::{Block, BlockHandle, BlockOffset, DataBlock, IndexBlock};
@@ -30,6 +30,8 @@ pub struct TableReader {
     pub filter: Option<Filter>,
     /// `None` in the same cases. The library then tries for itself, and reports any damage.
     blocks: Option<Arc<Blocks>>,
+    /// The first file that the library was found to have open for the table, until it closes that.
+    pub file: OnceLock<Weak<File>>,
 }
 
 struct Blocks {
@@ -54,7 +56,14 @@ impl TableReader {
     /// A reader that keeps nothing in memory, and goes through the library's index for every key.
     pub fn paged(table: &Table) -> TableReader {
         let bounds = [table.metadata.key_range.min(), table.metadata.key_range.max()].map(|key| prefix(key));
-        TableReader { table: table.clone(), is_resident: false, bounds, filter: None, blocks: None }
+        TableReader {
+            table: table.clone(),
+            is_resident: false,
+            bounds,
+            filter: None,
+            blocks: None,
+            file: OnceLock::new(),
+        }
     }
 
     /// A reader that keeps the table's filter, and where its blocks end, in memory.

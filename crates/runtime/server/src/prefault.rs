@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::mpsc::{self, SyncSender};
+use std::time::{Duration, Instant};
 
 use becalm_net::os;
 
@@ -12,6 +13,9 @@ const AHEAD: usize = 64 << 20;
 /// Memory is prefaulted each time that this many bytes have been received, so that a quiet node stays small.
 const EVERY: usize = 4 << 20;
 const HUGE_PAGE: usize = 2 << 20;
+/// After a touch that takes longer than the first of these, the thread rests for as long, up to the second.
+const LEAST_FAULT: Duration = Duration::from_micros(200);
+const LONGEST_REST: Duration = Duration::from_millis(5);
 
 pub struct Prefaulter {
     wake: SyncSender<()>,
@@ -26,8 +30,14 @@ impl Prefaulter {
             for () in wakeups {
                 // The allocator keeps this, and hands it out next. If it has as much to spare already, this is quick.
                 let mut block = Vec::<u8>::with_capacity(AHEAD);
-                block.spare_capacity_mut().iter_mut().step_by(HUGE_PAGE).for_each(|byte| _ = byte.write(1));
-                std::hint::black_box(&mut block);
+                for byte in block.spare_capacity_mut().iter_mut().step_by(HUGE_PAGE) {
+                    let began = Instant::now();
+                    std::hint::black_box(byte.write(1));
+                    // A node's loop may be waiting for this core.
+                    if began.elapsed() > LEAST_FAULT {
+                        std::thread::sleep(began.elapsed().min(LONGEST_REST));
+                    }
+                }
             }
         })?;
         Ok(Prefaulter { wake, received: 0 })

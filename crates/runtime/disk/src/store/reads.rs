@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::fs::File;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use becalm_net::os;
 use becalm_node::Position;
@@ -107,7 +107,11 @@ impl Tree {
 
     /// A table's file, if the library has it open.
     fn file_of(&self, reader: &TableReader) -> Option<Arc<File>> {
-        self.files.access_for_table(&(self.tree.id(), reader.table.id()).into())
+        reader.file.get().and_then(Weak::upgrade).or_else(|| {
+            let file = self.files.access_for_table(&(self.tree.id(), reader.table.id()).into())?;
+            _ = reader.file.set(Arc::downgrade(&file));
+            Some(file)
+        })
     }
 
     pub fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use super::{Cache, Generation, Item};
+use super::{Cache, Generation, Item, Table};
 use crate::fatal::FatalOnPanic;
 use crate::sim_hooks::covered;
 
@@ -14,6 +14,8 @@ use crate::sim_hooks::covered;
 const LEAST_WORK: usize = 512;
 /// It may also make as many rounds of all tables as this, times the share of its room by which the cache has grown.
 const ROUNDS_PER_ROOM: usize = 16;
+/// How far ahead tables are prefetched. One of a small cache is passed in less time than a wait for memory takes.
+const TABLES_AHEAD: usize = 3;
 
 #[derive(Default)]
 pub struct Eviction {
@@ -59,6 +61,7 @@ impl Generation {
     /// Takes over a table of the generation before, whose changes are all in the store. Its heavy values and those with
     /// parts stay behind, and leave with the next checkpoint.
     fn take_back(&mut self, old: &mut Generation, table: usize) -> usize {
+        [&*self, old].iter().flat_map(|it| it.tables.get(table + TABLES_AHEAD)).for_each(Table::prefetch);
         let (grid, newer) = (self.grid, std::mem::take(&mut self.tables[table]));
         let mut older = std::mem::take(&mut old.tables[table]);
         let stays = |item: &Item| item.is_heavy() || !old.parted.is_empty() && old.parted.contains_key(item.key());
@@ -81,7 +84,7 @@ impl Generation {
     }
 
     fn evict_from(&mut self, table: usize) -> usize {
-        self.tables.get(table + 1).into_iter().for_each(|next| next.prefetch());
+        self.tables.get(table + TABLES_AHEAD).into_iter().for_each(Table::prefetch);
         self.tables[table].filter_map(self.grid, |mut item| {
             if item.take_use() || item.evictable_size() == 0 {
                 return Some(item);
