@@ -89,6 +89,27 @@ fn recover(folder: &Path, checkpoint: Mark) -> Log {
 }
 
 #[test]
+fn a_log_that_keeps_enough_spare_segments_makes_no_file_after_its_first_checkpoint() {
+    let files_made = |spare_bytes| {
+        let folder = scratch();
+        let mut log = Log::recover(folder.path(), Mark::origin(1), 1000).unwrap();
+        log.keep_spare(spare_bytes);
+        let files = || fs::read_dir(folder.path()).unwrap().count();
+        [(); 3].map(|()| {
+            let before = files();
+            (0..30).for_each(|_| log.append(log.last() + 1, &[1; 1000]).unwrap());
+            let made = files() - before;
+            log.release(log.last());
+            while log.has_surplus() {
+                log.delete_surplus_segment(|_| ()).unwrap();
+            }
+            made
+        })
+    };
+    assert_eq!([files_made(0), files_made(30_000)], [[29, 13, 13], [29, 0, 0]]);
+}
+
+#[test]
 fn a_damaged_log_is_refused_untouched_unless_its_last_segment_can_be_cut_and_then_the_rest_never_returns() {
     for checkpoint in [0, 2, 3, 4] {
         let folder = scratch();

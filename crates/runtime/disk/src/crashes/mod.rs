@@ -112,9 +112,18 @@ fn the_power_is_cut_at_every_step_and_again_in_the_next_run() {
 
 #[test]
 fn the_disk_fills_up_at_every_write_and_the_work_goes_on_when_there_is_space() {
+    fill_the_disk_at_each_write(Mount::Direct, |_| true);
+}
+
+#[test]
+fn the_disk_fills_up_at_either_half_of_a_joint_write() {
+    fill_the_disk_at_each_write(Mount::Joint, |site| site.thread == "log");
+}
+
+fn fill_the_disk_at_each_write(mount: Mount, is_tried: fn(&Site) -> bool) {
     with_each_fault(
-        Mount::Direct,
-        |site| (site.kind == Kind::Write).then_some(Fault::Full(site, 3)),
+        mount,
+        |site| (site.kind == Kind::Write && is_tried(&site)).then_some(Fault::Full(site, 3)),
         |run, healthy| {
             let (end, story) = (run.last(), &run.last().story);
             assert!(run.ending.is_none() && !run.has_failed, "it gave up:{story}");
