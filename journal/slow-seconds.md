@@ -26,6 +26,7 @@ These two runs are of `49f1eb608` with a line of log added for each stall, one a
 2. **A checkpoint is as slow as the node allows.** It is to end when the node is 30% of the way to its next, by its cache or by its log, and within 15 s. The limit was 3 s.
    The node tells the writer how far it is, so a surge speeds the checkpoint up at once. A purge, an image or a recut that waits for it brings back the 3 s.
 3. **Taking a new table's checksum rests after each 512 KiB.** It used to read hundreds of megabytes without a pause.
+4. **Prefaulting rests after each slow fault,** for as long as that took. It used to make 16 in a row.
 
 | Other option | Why not |
 | --- | --- |

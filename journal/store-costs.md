@@ -49,7 +49,58 @@ So sending the log's write and the anchor's together saves about 28 µs of a com
 **It was then reverted.** A process that has made such a call takes 70 to 100 ms longer to die, in six trials of six, and its sockets stay open meanwhile. That would delay every failover after a crash.
 The commit is "Send the log's write and the anchor's to the device together". It would suit a tier with no groups, whose callers do not wait to learn of a death.
 
-The rest of the gap to the floor is the number of logs: two tiers have six, and the floor three.
+It has since come back for such a tier, as the next section says. The rest of the gap to the floor is the number of logs: two tiers have six, and the floor three.
+
+## A cheaper commit, with the anchor's rule kept
+In [a long run](slow-seconds.md) the six logs took 4.4 µs a request. About half of that was entering the hypervisor and switching threads, and 7% was copying.
+Another small C program took turns at each way of making a commit of 12 KiB, 500 times, on a host at a load of 70. These are medians of CPU time.
+
+| | µs | Kept |
+| --- | --- | --- |
+| As it was | 167 | |
+| With no system call for the memory anchor or the operator's word | 146 | Yes |
+| With `access` for the word, in place of `unlink` | 162 | No |
+| With `fstat` of a file in its place. The rows below have this too | 182 | No |
+| Both writes in one `io_submit` | 156 | For a tier with no groups |
+| Both in one `io_uring_enter` | 156 | No |
+| The log's write with `RWF_DSYNC`, and no `fdatasync` | 185 | No |
+| No write of the anchor | 137 | No |
+
+1. **The memory anchor is mapped.** A commit changes one number at a time, so each change is one store, which a kill cannot tear. Any other change, and one in each second, is still a write.
+2. **A busy node deletes the operator's word every 20 ms,** and not at every commit. The rule is still that a word does not outlast an acknowledged write which follows it.
+   The node decides after its write, and before the acknowledgement. If it deletes nothing, that write ended within 20 ms of a deletion from before the word. `prepare --moved` waits for as long, reads the anchor again, and takes its word back if that has changed.
+   A `prepare` that is killed in that wait leaves its word until the node's next deletion.
+3. **A replica with no groups and no public port sends both writes in one call.** Its death starts no election, so 0.1 s more to die costs only some hedged reads.
+4. **A batch is copied once less.**
+
+**`io_uring` was turned down on paper.** A killed process need not wait for its writes, so an old anchor could land after the next process had begun. `io_submit` makes the exit wait, which is also why that is slow.
+
+**Two designs have one write for a commit, and both weaken a promise.** With one write, a last record that has rotted or was rolled back looks just like one that a power cut tore.
+
+| Design | What it loses |
+| --- | --- |
+| The anchor on the disk lags, and the memory anchor has the rest | After a boot, a log that lacks its last acknowledged writes passes for whole |
+| The anchor carries several commits, and the log is written for each few | The data folder alone lacks acknowledged writes, even after a mere kill. It also writes more bytes |
+
+Either would save at most a quarter of a commit, or 1 µs a request.
+
+A wrong guess: that `fstat` would be cheaper than `unlink`. We think that looking at a file's times makes Linux give the next write a finer one, after which the log's and the anchor's times change at every commit too.
+
+## `cold`, with 64 MiB a node
+This is one run of `49f1eb608` under `perf`, on a shared host that overloaded it: 80,000/s, with 3.15 million carts. The figures are µs a request, for the three replicas of the carts.
+
+| | µs | Of that |
+| --- | --- | --- |
+| The loops | 21.4 | The kernel's reads of blocks about 6.5, filters 1.4, finding the block and its file 1.8, its checksum and entries 1.3, eviction 1.3 |
+| Compaction and deleting | 10.7 | No function has a tenth. The store wrote about 13 times what it was given |
+| Checkpoints | 2.9 | The digests are about two fifths of their bytes |
+| The logs | 1.2 | |
+
+Four small things were changed, which by this profile can save 1.5 µs at most: eviction prefetches three tables ahead, a table remembers its file, a filter's bit takes one division and not two, and keys are compared as slices.
+**Compaction is the largest single item, and is still uneven:** the three replicas together took between 50% and 143% of a core.
 
 ## Not done
+Tiers were worked out on paper for that run. They would write each entry about five times, and save about 4.5 µs of 80. The library can merge only two whole levels at a time, which comes to seven times.
+Several runs in one level would do better, but an earlier build of this format would then compact them in the wrong order.
+
 No new disk format was tried. What it could gain is in the last column of the rooflines: tiers, and tables that we write ourselves.
