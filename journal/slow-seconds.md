@@ -13,9 +13,9 @@ These two runs are of `49f1eb608` with a line of log added for each stall, one a
 | 160,000 | **pass** | 41.2 | 10 to 13 | 18, 17, 16 |
 
 - **The store did not cause the miss.** In seconds 39 to 42 no checkpoint was being written, no page was faulted in, and syncs were as ever. Gateways had 72 iterations of 8 to 23 ms.
-- **A gateway had run out of its core.** At one rate the four took between 265% and 343% of a core, changing from second to second, while the storage threads' share hardly moved. Every second with a p99 over 30 ms, but for the run's start, was one near 340% or followed one. What makes the same requests dearer for a while was not found: the host reported no stolen time, so we suspect its other tenants' use of caches or of sibling threads.
+- **A gateway had run out of its core.** At one rate the four took between 265% and 343% of a core, changing from second to second, while the storage threads' share hardly moved. Every second with a p99 over 40 ms was one near 340%, or followed one. What makes the same requests dearer for a while was not found: the host reported no stolen time, so we suspect its other tenants' use of caches or of sibling threads.
 - **No compaction ran.** A replica of the carts wrote two checkpoints in 90 s, and one of the second tier wrote one.
-- **A checkpoint of the carts took a third of a core for 3 s,** and added 2 to 3 ms to the p99. Five of them overlapped at one time, since replicas that start together differ by only a quarter in when they are due.
+- **A checkpoint of the carts took a third of a core for 3 s,** and added 2 to 3 ms to the p99. Up to three overlapped, since replicas that start together differ by only a quarter in when they are due.
 - **Every checkpoint ended with a stall of the log, of 14 to 58 ms.** Its thread deleted up to 14 files, with a sync for each, and later filled as many with zeros. In the second tier that took the checkouts' p99 from 50 ms to between 71 and 106, where the limit is 100.
 - **Storage threads wait for a core two thirds as long as they run,** and the logs' threads longer than they run. Only 1.2 of the 8 cores are idle.
 - **The first run on a machine pays about 0.6 µs for prefaulting,** since the host backs memory lazily. The second paid none.
@@ -30,9 +30,30 @@ These two runs are of `49f1eb608` with a line of log added for each stall, one a
 
 | Other option | Why not |
 | --- | --- |
-| Replicas take turns | It needs messages, and a replica that waits for its turn fills its cache. Three slow checkpoints at once cost less than one did |
+| Replicas take turns | It needs messages, and a replica that waits for its turn fills its cache. Three slow checkpoints at once cost little more than one did |
 | Only raise the limit of 3 s | After a quiet hour, a surge would fill the cache while the checkpoint dawdled, and writes would be refused |
 | `sched_yield` in place of a rest | As we read Linux's scheduler, a thread that yields gives up its whole slice, which at this priority would starve it. It was not tried |
+
+## What it gave
+One run each of the new build and then of `49f1eb608`, at 160,000/s for 60 s after 30, on another quiet machine. The new build also has [the cheaper commit](store-costs.md#a-cheaper-commit-with-the-anchors-rule-kept).
+**Both missed, and no rate is claimed.** Neither broke a promise. The new build ran first, and paid about 0.7 µs for prefaulting.
+
+| | `49f1eb608` | With these changes |
+| --- | --- | --- |
+| Adds' p99 over the run, ms | 72 | 79 |
+| µs a request, of which gateways | 43.6, 21.3 | 44.1, 21.4 |
+| The logs' threads in seconds 26 to 40, when neither was overloaded, % of a core | 69 to 72 | 58 to 61 |
+| Checkpoints at their peak in the warm-up, and afterwards, % of a core | 69, 57 | 52, 36 |
+| The disk's discards at their peak, MB/s | 181 | 0 |
+| Checkouts' p99 in seconds 46 to 56, when the second tier's checkpoints came, ms | 64 to 212 | 74 to 82 |
+
+The changes were not run one by one. The first row of threads is the commit's doing, and is 0.65 µs a request. The discards are the first change's, and the peaks the second's. The last two were not measured.
+
+**Again the gateways made both misses.** For most of the last 34 s of each run they took 350% to 390% of their four cores, and the p99 was from 60 ms to 1.9 s, whether or not a checkpoint was being written.
+The old build had such a spell in its first 18 s too, mostly with no work of the store's. In healthy seconds the same traffic took them 280% to 340%. A checkpoint takes up to a tenth of a core from the four, so it can tip one over, but the spells outlast it by far.
+So a rate of full length needs gateways with more to spare, and less of [a cliff](saturated-gateways.md#the-cliff).
+
+Two runs of `cold`, one of each build, were lost to a limit of 90 s that was too short for them. So what the changes do for `cold` is not known.
 
 ## Wrong guesses
 - **That the store's work made the slow seconds.** It made the checkouts' bad seconds, and no others.

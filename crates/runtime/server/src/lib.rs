@@ -94,6 +94,8 @@ fn check_memory(budget: usize) {
 fn start_logging() -> std::io::Result<()> {
     output::never_wait(|lines| tracing::warn!(lines, "dropped lines that standard error did not take"))?;
     let logs = tracing_subscriber::fmt().with_writer(|| Output::Stderr).with_target(false).log_internal_errors(false);
+    // The filter that is added below decides what is logged.
+    let logs = logs.with_max_level(LevelFilter::DEBUG);
     let wishes = std::env::var("BECALM_LOG").unwrap_or_default();
     let is_wished = |wish| wishes.split(',').any(|it| it == wish);
     // A line for each stall shows which thread is behind a bad p99. It is off because a starved machine would write a
