@@ -182,6 +182,7 @@ class Fleet:
         secrets=(),
         agent_port=AGENT_PORT,
         before=None,
+        memory="128MiB",
     ):
         (self.op / "v1").mkdir()
         (self.op / "v1/pads.calm").write_text(program)
@@ -197,7 +198,7 @@ class Fleet:
             *self.listing(machines),
             "--separate",
             "--memory",
-            "128MiB",
+            memory,
             "--trust-network",
             "--first-port",
             FIRST_PORT,
