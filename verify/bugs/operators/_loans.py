@@ -131,12 +131,10 @@ class Library(Shop):
             rows = [[f"f{n % FUNDS}", f"{self.files}-{n}", 1 + n % 9] for n in range(ROWS)]
             words = "send", "cluster.toml", "pledge", self.sheet("pledges.csv", ["fund", "id", "cents"], rows)
             self.f.run(*words, limit=random.uniform(0.1, 1))
-            for _ in range(5):
-                code, said = self.f.run(*words, "--at-once", 8)
-                self.counts[f"send gave {code}"] += 1
-                self.expect(code == 0, "`send` fails", said[-600:])
-                if code == 0:
-                    break
+            while (done := self.f.run(*words, "--at-once", 8))[0] != 0:
+                self.counts["`send` refused"] += 1
+                self.expect("finish the upgrade or the rollback first" in done[1], "`send` fails", done[1][-600:])
+                time.sleep(1)
             self.files += 1
             until(lambda: not self.is_open, 15)
 

@@ -1,11 +1,11 @@
 //! A service whose queue of connections is full. It keeps the connections that it has, but takes few new ones, or none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_node::{CONNECT_LIMIT, CallId, CallResponse, Input, MILLISECOND, Micros, NoResponse, SECOND};
 
 use crate::admission::with_few_places;
-use crate::cluster::{Cluster, FLOWS};
+use crate::cluster::{Cluster, FLOWS, SETS};
 use crate::edits::run;
 
 const TICK: Micros = 10 * MILLISECOND;
@@ -118,4 +118,35 @@ fn a_slower_service_hears_of_each_call_of_a_first_burst_within_ten_seconds() {
     }
     let longest = service.heard_after.into_values().max().unwrap();
     assert!(longest < 10 * SECOND, "a key is frozen for too long: a call took {longest} µs to reach the service");
+}
+
+/// How many of a wave of 120 workflows, which were admitted at once, reach a service of 4 s a call within ten seconds.
+fn called_of_a_wave(changes_leader: bool) -> usize {
+    let mut cluster = with_few_places(200);
+    cluster.disconnect(&FLOWS, &SETS);
+    (0..120).for_each(|n| _ = cluster.send(&format!("buy k{n} 1")));
+    cluster.wait(SECOND / 2);
+    cluster.cut_links.clear();
+    cluster.wait(SECOND / 2);
+    if changes_leader {
+        let leader = cluster.leader(FLOWS);
+        cluster.kill(leader);
+        cluster.hanging.clear();
+        cluster.start(leader);
+    }
+    for _ in 0..2 {
+        cluster.wait(TIME_TO_ANSWER);
+        cluster.answer_calls();
+    }
+    cluster.wait(SECOND);
+    BTreeSet::from_iter(&cluster.calls).len()
+}
+
+// Expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the new leader has called")]
+fn a_new_leader_makes_the_first_calls_of_a_wave_within_ten_seconds() {
+    assert_eq!(called_of_a_wave(false), 120);
+    let called = called_of_a_wave(true);
+    assert!(called == 120, "the new leader has called for only {called} of 120 frozen keys");
 }

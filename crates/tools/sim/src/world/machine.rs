@@ -41,7 +41,7 @@ pub struct Machine {
     /// When its latest process began to work, or was last seen on probation.
     pub started_at: Micros,
     pub disk: Disk,
-    /// Whether it, or a source of which it is the heir, has ever lost its memory anchor.
+    /// Whether it, or a source of which it is the heir, has ever lost its memory anchor, or had an older anchor mounted.
     pub has_rebooted: bool,
     /// `None` if work takes no time, as it does in all but an overload scenario.
     pub cpu: Option<Cpu>,

@@ -45,13 +45,16 @@ impl World<'_> {
             let back = self.fault_phase_ends.min(self.now + random.span(MILLISECOND, SECOND));
             self.crash_until(random, node, back);
             let (data, anchor) = self.unmounted.remove(&node).expect("it was unmounted");
-            let disk = &mut self.machines[node as usize].disk;
+            let machine = &mut self.machines[node as usize];
+            let disk = &mut machine.disk;
             if volume != Volume::Anchor {
                 disk.restore(data);
             }
             if volume != Volume::Data {
                 disk.anchor = anchor;
             }
+            // The data is as the node left it, so the operator can vouch for it, as after a boot.
+            machine.has_rebooted |= volume == Volume::Anchor && disk.anchor != disk.memory_anchor;
         }
     }
 
