@@ -142,11 +142,8 @@ fn called_of_a_wave(changes_leader: bool) -> usize {
     BTreeSet::from_iter(&cluster.calls).len()
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the new leader has called")]
 fn a_new_leader_makes_the_first_calls_of_a_wave_within_ten_seconds() {
     assert_eq!(called_of_a_wave(false), 120);
-    let called = called_of_a_wave(true);
-    assert!(called == 120, "the new leader has called for only {called} of 120 frozen keys");
+    assert_eq!(called_of_a_wave(true), 120);
 }

@@ -56,8 +56,8 @@ pub struct Calling {
     /// Whether the journal says that the workflow is halted.
     is_halted: bool,
     pub attempt: Attempt,
-    /// Whether no leader has sent any attempt yet.
-    is_unsent: bool,
+    /// Whether the service may have yet to hear of the call, so that its next attempt counts as the first.
+    may_be_unsent: bool,
     /// Whether an attempt may have been sent, if only in what a forced recovery forgot.
     is_in_doubt: bool,
 }
@@ -128,7 +128,8 @@ impl Workflow {
                 || self.was_released == Some(true),
             is_halted: self.obligations.is_halted,
             attempt,
-            is_unsent,
+            // The last leader may have queued it. It would not have suspended it then.
+            may_be_unsent: is_unsent || !self.journal.suspended,
             is_in_doubt: (!is_unsent || may_have_run_before) && !planted(Bug::InheritedCallIsNotInDoubt),
         })
     }
@@ -171,14 +172,14 @@ impl Workflow {
             && cx.env.services.has_never_sent(calling.id)
         {
             covered("unsent attempt made again as the first");
-            calling.is_unsent = true;
+            calling.may_be_unsent = true;
         }
         let must_probe_before_call = self.must_probe_before_call(shared);
         let State::Calling(step, calling) = &mut self.state else { return };
         let (env, id) = (&mut *cx.env, shared.call_id(self.id, *step));
         let has_a_client = self.obligations.early_answer.is_none();
         let has_holds = has_a_client && self.obligations.holds().next().is_some();
-        let is_holding_up = has_holds && calling.is_unsent;
+        let is_holding_up = has_holds && calling.may_be_unsent;
         let urgency = match calling.attempt {
             _ if is_holding_up => Urgency::First,
             // Calls that follow an answer leave at least half of their window's places to other services.
@@ -245,7 +246,7 @@ impl Workflow {
 
     /// Whether the workflow has holds, and its call has yet to be sent. Were it suspended, that would count as a retry.
     pub(super) fn is_holding_up(&self) -> bool {
-        let is_first = |calling: &Calling| calling.is_unsent && calling.attempt == Attempt::Queued;
+        let is_first = |calling: &Calling| calling.may_be_unsent && calling.attempt == Attempt::Queued;
         matches!(&self.state, State::Calling(_, calling) if is_first(calling))
             && self.obligations.holds().next().is_some()
             && self.obligations.early_answer.is_none()
@@ -377,7 +378,7 @@ impl Calling {
         assert!(!env.services.is_in_flight(id), "a call has one attempt in flight at a time");
         assert!(!shared.responses.has_one_for(workflow), "no attempt follows an accepted response");
         let idempotency_key = if planted(Bug::NewKeyOnRetry) { env.random().to_string() } else { self.key.clone() };
-        (self.attempt, self.is_unsent) = (Attempt::Sent, false);
+        (self.attempt, self.may_be_unsent) = (Attempt::Sent, false);
         let headers = env.services.mark_sent(env.now, id, std::mem::replace(&mut self.is_in_doubt, true));
         env.counts.calls += 1;
         env.effects.push_back(Effect::Call { id, idempotency_key, call: self.call.clone(), headers });
