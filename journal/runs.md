@@ -2,6 +2,18 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## New drivers, and the scripts of earlier bugs
+These shared 32 cores with builds, at loads of 70 to 155. [The tester's account](testers-processes.md) says what each tries.
+
+| On 49f1eb608 | Seed | Outcome |
+| --- | --- | --- |
+| `_rows.py`, with surges of under twice what was served | 3000 | Held, in 1,067,404 attempts |
+| `_rows.py`, with one tier, fronts and two tiers | 3001 to 3003 | Held, in 5,408,027 attempts. Of the adds, 1,049,919 got 503 or a refused stream, and 313,381 got 413. In most of the 24 surges, over three times as much was asked as served |
+| `_loans.py` | 3000, 3002 | Held, with 5,451 loans and 36,000 rows |
+| `_loans.py` | 3001 | **Failed:** the driver gave up on a file that `send` refused during an upgrade, and counted it as sent. With that mended it held, with 3,023 loans |
+| `_calls.py` | 3000 | Held, with 24,000 payments over 621 connections. The provider refused 780 attempts that it had charged before |
+| The 275 scripts of earlier bugs | | 248 were gone, **3 showed** and 24 could not tell. [Each was traced](testers-processes.md#the-scripts-of-earlier-bugs), and one was a bug: [2370](bugs/2370-new-leader-queues-first-calls-as-retries.md) |
+
 ## The independent check, with batches and two tiers
 **`verify/check 92000`** ran in part on 2ee0dfb5, by a checker who wrote none of it. Of 48 runs, **45 held, three were timed, and none had a wrong answer,** in 4,119,009 attempts. Every seeded violation that had a place was found.
 Each ran once, with the seed that it has in the whole check. They shared 32 cores with builds, and at the end with CI, at loads of up to 135.

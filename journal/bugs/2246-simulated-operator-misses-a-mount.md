@@ -8,4 +8,6 @@ But `vouch_for_disks` looks only at machines that have rebooted.
 
 **Tried.** In a copy, `mount` also set `has_rebooted` if the two anchors differ. The operator then vouched for both, they caught up within 3 s, and the shrunk seed passed.
 
-**Open.** That changes what a fault test does, and nobody else has read it, so it is not applied. No other seed was run with it.
+**Fix.** An independent reader checked that, and narrowed it to a mount of the anchor alone. Only then is the data as the node left it, which is what `trust-disk` states.
+The test is as strict: the operator still vouches only for a replica that says it is unconfirmed, while a peer lacks its data or is off for good, and no check has changed.
+The anchors differ only if the replica wrote one while its volume was missing, for which a majority must have had its data. So a shard whose majority lacked anchors must still go on by itself.

@@ -507,5 +507,6 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 2243 | [A backfill copied one key's data to another](2243-backfill-trims-a-key.md) | Fixed |
 | 2244 | [A test saw a body that no client gets](2244-test-sees-the-body-of-a-204.md) | Fixed |
 | 2245 | [A machine with a wrong clock gave its time to `from now`](2245-machine-confirms-its-own-clock.md) | Fixed |
-| 2246 | [The simulated operator does not vouch for a disk after a mount](2246-simulated-operator-misses-a-mount.md) | Open, in the simulator |
+| 2246 | [The simulated operator does not vouch for a disk after a mount](2246-simulated-operator-misses-a-mount.md) | Fixed, in the simulator |
+| 2370 | [A new leader queued first calls as retries](2370-new-leader-queues-first-calls-as-retries.md) | Fixed |
 | | [A reconciliation took any well-formed key on trust](reconcile-takes-any-key.md) | Fixed |

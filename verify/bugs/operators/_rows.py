@@ -32,7 +32,7 @@ LAYOUTS = [
 ]
 STEPS = "upgrade rollback split merge blank revert blank revert power_cut power_cut backup".split()
 PROCESSES, RATE, SURGE_RATE = 2, 2500, 30_000  # Requests a second, from each process.
-EDITIONS = 2
+EDITIONS, METRICS = 2, "rows|rows_handed_over|fetches|store_checkpoints"
 
 
 def run_clients(name: str, site: Site, orders: Connection) -> None:
@@ -62,7 +62,7 @@ class Depot(Site):
         super().__init__(fleet)
         self.chance, self.is_troubled = random.Random(seed), True
         self.faults: collections.Counter[str] = collections.Counter()
-        self.ordering = threading.Lock()
+        self.ordering, self.most = threading.Lock(), collections.Counter()
         fleet.found(program(1), options=LAYOUTS[seed % len(LAYOUTS)].split(), before=self.hurry, memory="16MiB")
         self.pipes = []
         for n in range(PROCESSES):
@@ -93,6 +93,13 @@ class Depot(Site):
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
+
+    def note_metrics(self) -> None:
+        """Keeps the most that any one process has counted, to show that the run has come to these cases."""
+        names = [file.stem for m in self.serving for file in self.f.dir(m).glob("pids/*")]
+        for _, said in self.f.each(lambda name: self.f.run("metrics", "cluster.toml", name, limit=2), names):
+            for metric, count in re.findall(rf"(?m)^becalm_({METRICS})_total\S* (\d+)", said):
+                self.most[metric] = max(self.most[metric], int(count))
 
     # ---- Faults that last a moment
     def some_nodes(self) -> list[int]:
@@ -258,13 +265,14 @@ def case(fleet: Fleet) -> None:
     try:
         for step in steps:
             time.sleep(3)
+            depot.note_metrics()
             say("----", step)
             getattr(depot, step)()
             need(fleet.ready(), f"not ready after `{step}`: {fleet.status()[1][-1500:]}")
     finally:
         depot.is_troubled = False
         troubler.join()
-        say(dict(depot.faults), *map(dict, depot.order("rate", 0)))
+        say(dict(depot.faults), dict(depot.most), *map(dict, depot.order("rate", 0)))
     need(fleet.ready(), f"not ready at the end: {fleet.status()[1][-1500:]}")
     for m in depot.serving[:2]:
         fleet.kill(m)
