@@ -21,6 +21,7 @@ No loss or wrong answer was found.
 | Overload and lag | All nodes share a quarter of a core for 5 s, and half of the surges ignore the limit on streams. Nodes also stutter, and one add in a hundred is hung up on |
 | Layouts | Two tiers, one tier and fronts, each split into 2 or 4 shards and merged again. A backup under load is restored, and read |
 | Calls over HTTP/2 | Resets, `GOAWAY` for streams that were charged, a refusal's body followed by a reset, hangs, long responses, limits on streams down to 0, and refusals that are not saved |
+| Live reads and pages | 120 streams on 30 keys that are written and erased, amid the same faults, an upgrade and a split. No event may go back, and no stream stay stale |
 | Time, ids, `wait` and flows | An upgrade adds them to a request that had none, and is rolled back and made again. Another moves steps into a flow. `send` is killed and run again throughout |
 
 ## The tester's own mistakes
@@ -34,7 +35,7 @@ Unsynced writes were lost only in the audit's `power-cuts`: the drivers' boots k
 ## The scripts of earlier bugs
 There are 275, written against earlier releases. They ran on 49f1eb608, with `--separate` for new clusters. Those that could not tell, or that showed, were traced:
 
-| Scripts | Cause | With the changelog's step |
+| Scripts | Cause | Afterwards |
 | --- | --- | --- |
 | 8, of which one showed | They read `/metrics` with no token | Gone |
 | 5 | `resume` now needs more files or waivers | Gone |
@@ -43,6 +44,7 @@ There are 275, written against earlier releases. They ran on 49f1eb608, with `--
 | 1 each | It needs `--no-old-data`; it ran without `--separate`; it lacked `faketime`; the disk was full | Gone |
 | 1 | It counted on views to bring on a checkpoint, and now makes adds instead | Gone |
 | 1 | It found no leader in one look at a busy cluster | Gone, unchanged |
-| 1, which showed | Bug 2370 | FIXED_RESULT |
-| 2 | They need a quieter machine to reach their cases | QUIET_RESULT |
+| 1, which showed | Bug 2370 | Gone in three runs of three, at loads of up to 210 |
+| 1 | The busy machine made too few reservations in time | Gone, unchanged |
+| 1 | The busy machine began too few checkouts, in two runs: at most 215,000, with the replicas at 62 MiB | **No verdict** |
 | 1 | It needs a build of 0.1.0 | Not run |
