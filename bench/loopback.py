@@ -23,7 +23,7 @@ Json = dict[str, Any]
 
 
 def call(*command: object, check: bool = True) -> str:
-    # Each machine's sampler would read the whole computer.
+    # Samples of the machines would take the cores of what they measure.
     environment = {**os.environ, "BECALM_BENCH_UNSAMPLED": "1"}
     done = subprocess.run(list(map(str, command)), env=environment, capture_output=True, text=True, check=False)
     if check and done.returncode:

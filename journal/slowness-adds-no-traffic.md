@@ -16,7 +16,7 @@
    - The limit is lifted for a second once a link has been open that long, and a probe through the hubs is still unanswered.
    - There is none while neither of the leaf's own hubs takes connections. A slow process still takes them, and a dead one does not.
 4. **A link that opens carries the last packet that wanted it,** so that nobody must repeat a question to use it.
-5. **A peer that refuses is dialed ever more rarely,** up to once a second. Hubs and a shard's own replicas are exempt.
+5. **A peer that refuses is dialed ever more rarely,** up to once in 0.8 s. A leaf's own hubs and a shard's own replicas are exempt.
 6. **`becalm start` starts a machine's hub first,** and `routes --follow` keeps its connections. It made a handshake with every gateway twice a second.
 
 ## The probation keeps its strength

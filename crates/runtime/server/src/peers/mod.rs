@@ -335,7 +335,8 @@ impl Peers {
             PeerKind::Direct | PeerKind::ViaHub => self.dials.next(),
             PeerKind::SameShard | PeerKind::HubLink => Time::MIN,
         };
-        self.peers[to as usize].redial.next(contact.kind, self.unreached).max(next_token)
+        let kind = if self.router.is_hub(self.directory.hello.id) { PeerKind::Direct } else { contact.kind };
+        self.peers[to as usize].redial.next(kind, self.unreached).max(next_token)
     }
 
     /// Closes the links of direct fallbacks that have ended.

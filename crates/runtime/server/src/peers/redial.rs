@@ -4,14 +4,14 @@
 //! of reach, the longer each waits, so a node makes about 100 attempts a second at most, whatever has failed. A peer that
 //! refuses is dialed ever more rarely, since it has no process, and one that starts calls the others itself.
 
-use becalm_node::{MILLISECOND, Micros, SECOND, Time};
+use becalm_node::{MILLISECOND, Micros, Time};
 
 use super::router::PeerKind;
 
 const SHORTEST_GAP: Micros = 100 * MILLISECOND;
 const GAP_FOR_EACH: Micros = 10 * MILLISECOND;
-/// Refusals double the gap up to this, in case they are a firewall's.
-const LONGEST_AFTER_REFUSALS: Micros = SECOND;
+/// Refusals may be a firewall's, so they double the gap only up to this, unless many peers are out of reach.
+const LONGEST_AFTER_REFUSALS: Micros = 800 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Redial {
@@ -40,11 +40,12 @@ impl Redial {
         let gap = match kind {
             _ if self.attempts == 0 => return Time::MIN,
             PeerKind::SameShard => SHORTEST_GAP,
-            // A hub that starts calls nobody.
+            // A hub that starts calls none of its leaves.
             PeerKind::HubLink => SHORTEST_GAP.max(share),
             PeerKind::Direct => {
-                let gap = SHORTEST_GAP.max(share);
-                (gap << self.refusals.saturating_sub(1).min(4)).min(LONGEST_AFTER_REFUSALS).max(gap)
+                let doublings = self.refusals.min(4);
+                let gap = (SHORTEST_GAP << doublings.saturating_sub(1)).max(share << doublings);
+                gap.min(LONGEST_AFTER_REFUSALS.max(2 * share))
             }
             // Most likely it is dead or cut off, and when that ends the hubs will be the first to know.
             PeerKind::ViaHub => (SHORTEST_GAP << (self.attempts - 1).min(3)).max(2 * share),

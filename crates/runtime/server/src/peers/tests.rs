@@ -336,7 +336,7 @@ fn a_peer_that_refuses_is_dialed_ever_more_rarely() {
             a.iteration(now);
         }
     }
-    assert_eq!(a.peers.counts().dials, 8);
+    assert_eq!(a.peers.counts().dials, 9);
 }
 
 #[test]
