@@ -28,8 +28,14 @@ These have a round trip of 10 ms between any two machines, through a device that
 | | Packets a request | The nodes' CPU, µs | Median, ms: view, add, checkout | p99 |
 | --- | --- | --- | --- | --- |
 | An interval of 1 ms | 1.13 | 64 | 22, 36, 171 | 69, 100, 285 |
-| **An interval that follows the round trip** | 0.87 | 49 | 24, 38, 171 | 52, 82, 255 |
+| **An interval that follows the round trip** | 0.87; 0.84 | 49; 48 | 24, 38, 171; 23, 38, 170 | 52, 82, 255; 36, 55, 217 |
+| That, with `hubs_within_cells` | 0.49 | 54 | 24, 40, 183 | 51, 78, 248 |
+| That interval, with two gateways on a machine and not four | 0.68 | 42 | 23, 37, 164 | 31, 48, 201 |
+| That interval, with one tier | 0.84 | 47 | 24, 40, 174 | 78, 112, 287 |
 | 1 ms, and all traffic through the hubs, a shard's own too | 0.40 | 60 | 23, 39, 189 | 80, 107, 330 |
+
+A run of one tier at 1 ms is left out: it fell seconds behind while the host was busy. With no delay, the new build sent 1.43 packets a request where the old had sent 1.32, and a view's median was 3.5 ms against 4.1.
+That is the difference between a quiet minute and a busy one, since the interval does not change there.
 
 ## The choice
 **A busy node's batch interval is a quarter of the round trip, from 1 to 3 ms.** That is what operators were told to set by hand. It saves wake-ups, syncs and writes to clients as well as packets, which holding only the writes would not.
@@ -39,10 +45,12 @@ These have a round trip of 10 ms between any two machines, through a device that
 - It counts for at most 32 times the link's least round trip. TCP's estimate includes the time for which a peer holds its acknowledgement, and a quick network must not be taken for a slow one. Under 125 µs nothing changes.
 - Nodes on one machine, as under `becalm up`, have no such link.
 
-**`hubs_within_cells` is there, and off.** It sends far fewer packets, but saves the nodes no CPU, and puts every request through one thread of each machine. [On real machines](cells.md#within-a-cell) the tunnel once cost the same with half of the packets.
+**`hubs_within_cells` is there, and off.** It sends two fifths fewer packets, but costs the nodes an eighth more CPU, and puts every request through one thread of each machine. [On real machines](cells.md#within-a-cell) the tunnel once cost the same with half of the packets.
 A shard's replicas still talk directly, so that no election depends on a hub.
 
-Neither has been measured on real machines in this form. `breakdown` now gives each machine's packets.
+**The default still has four gateways on eight cores.** Two are cheaper at this rate. But at the target's 66,000 a second for each machine, its gateways' loops took 1.5 cores, and more when a zone is lost. `--nodes gateway=N` sets the number.
+
+None of this has been measured on real machines in this form. `breakdown` now gives each machine's packets.
 
 ## Not done
 - **Bare acknowledgements** are a fifth of the packets. Linux sends one for every second full segment, and has no lasting option against that.

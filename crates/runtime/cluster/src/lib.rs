@@ -182,7 +182,7 @@ pub struct Cluster {
     pub through_hubs: Vec<[String; 2]>,
     /// Whether the machines of one cell talk through their hubs too. The replicas of a shard never do.
     ///
-    /// On loopback that halved the packets between machines, for about 2 ms more in each round trip. It is off because
+    /// On loopback that cut the packets between machines by two fifths, for 1 ms more in each round trip. It is off because
     /// every request then depends on one thread of each machine, and the one trial on real machines saved no CPU. Turn it on
     /// where packets are charged for or rationed. See `journal/packets.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
