@@ -157,7 +157,7 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K112 | A checkout got 504 in a rolling restart, where clients are promised only a delay. It was not traced. `courtesy-fronts` was late in both of the last whole checks. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K113 | In a rolling restart, a request over HTTP/1.1 can meet a connection that is closing. So can one that comes at the idle limit of five minutes. | Open | It is among the known issues, with an expected failure. |
 | K114 | A pipelined request can be answered after its deadline. | Open | It is among the known issues, with an expected failure. |
-| K115 | Among 648 nodes, a restarted replica was ready after 1.2 s. The promise is 1 s. Another layout gave 0.89 to 0.96 s, with nothing changed. | Open | It is among the known issues. No fix was tried, and no test shows it. |
+| K115 | Among 648 nodes, a restarted replica was ready after 1.2 s. The promise is 1 s. Another layout gave 0.89 to 0.96 s, with nothing changed. | Fixed, or never so | `bench/many_nodes.py` finds 0.11 to 0.15 s among 621, once [slowness adds no traffic](slowness-adds-no-traffic.md#measured). The old figure was not reproduced. |
 | K116 | Checkouts must resume 1.5 s after a leader is cut off. The margin was 0.1 to 0.3 s, and it was not timed on 0.4.0. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K117 | A starved machine's gateways still get requests, and set the p99. Two starved machines in one cell leave it no quick majority. | Open | It is among the known issues. No fix was tried, and no test shows it. |
 | K118 | While over 100,000 calls wait for a service, each is retried less than once a minute. | Impossible | Any number of calls can wait and each attempt costs a place and time, so at any finite rate r more than 60 r calls cannot each be retried in a minute. Since 1422 that backlog delays only other calls; `status` lists them as stuck. |
