@@ -56,7 +56,7 @@ So the detector of paths stays, against the first plan.
 | Rules 1, 2 and 4, and a budget of 64 links | 10.1 s; 9.9 s | 34,740; 37,368 | 22,476; 20,982 | 1.05 million | 118 s |
 | With rule 5, and the hold after a late answer | 9.4 s; 9.6 s | 30,465; 31,687 | 20,388; 20,096 | 1.05 million | 104 s; 109 s |
 | With rules 3 and 6 as they are | 10.8 s | 34,849 | 18,764 | 1.10 million | 130 s |
-| Hubs too back off from those that refuse | 9.4 s; 9.9 s | 25,132; 24,206 | 18,130; 18,238 | 1.07 million | 109 s; 112 s |
+| Hubs too back off from those that refuse | 9.4 s; 9.9 s; 9.4 s | 25,132; 24,206; 24,462 | About 18,300 | 1.07 million | About 110 s |
 
 No packet went around the hubs in any start but the first, so rules 1 and 2 made most of that gain. The budget shows when a zone of 207 nodes is stopped, and started again 2 s later, at 2,000 requests a second:
 
@@ -68,10 +68,13 @@ No packet went around the hubs in any start but the first, so rules 1 and 2 made
 | With the hold after a late answer | 114 | 19,413 | |
 | With rules 3 and 6 as they are | 52 | 2,723 | Spoilt: the rig ran `status` on the generator's core |
 | The last build | 37; 57 | 1,687; 484 | **4, 7, 5, 75; 3, 7, 5, 92** |
+| The same, with the zone killed and not drained | 91 | 896 | **3, 8, 5, 67** |
 
-**So the row passes over its 60 s, but not in each second.** The zone's six cores are full for about 3 s, since each of its 207 processes needs about 0.1 s to start. No attempt failed in any run.
+**So the row passes over its 60 s, but not in each second.** The zone's six cores are full for about 3 s, since each of its 207 processes needs about 0.1 s to start. No attempt failed, but for 13 at the kill.
 
-A replica that was killed among the 621 was ready again in 0.11 to 0.15 s, eight times. An earlier run had found 1.2 s among 648. That may have been the old script, which spent half a second on each node of the machine in turn.
+A replica that was killed among the 621 was ready again in 0.11 to 0.15 s, ten times. An earlier run had found 1.2 s among 648. That may have been the old script, which spent half a second on each node of the machine in turn.
+
+The audit's run `hubs` had no wrong answer in 174,908 attempts. It had 55 findings of time, on a host so busy that the recorder itself stalled for up to 7 s, so it says little about the time limits. Its cluster is too small to have a budget.
 
 ## Paths that lose only long packets
 `status --ready` passed beside such a path, since its roll call had only short messages. An operator's roll call now pads each question, and each answer, to 1,600 bytes or more: 10,000 among up to 52 nodes, which is over a jumbo frame.
