@@ -49,7 +49,7 @@ One run each of the new build and then of `49f1eb608`, at 160,000/s for 60 s aft
 
 The changes were not run one by one. The first row of threads is the commit's doing, and is 0.65 µs a request. The discards are the first change's, and the peaks the second's. The last two were not measured.
 
-**Again the gateways made both misses.** For most of the last 34 s of each run they took 350% to 390% of their four cores, and the p99 was from 60 ms to 1.9 s, whether or not a checkpoint was being written.
+**Again the gateways made both misses.** For most of the last 34 s of each run they took 340% to 390% of their four cores, and the p99 was from 60 ms to 1.9 s, whether or not a checkpoint was being written.
 The old build had such a spell in its first 18 s too, mostly with no work of the store's. In healthy seconds the same traffic took them 280% to 340%. A checkpoint takes up to a tenth of a core from the four, so it can tip one over, but the spells outlast it by far.
 So a rate of full length needs gateways with more to spare, and less of [a cliff](saturated-gateways.md#the-cliff).
 
