@@ -8,7 +8,8 @@ use std::{env, fs};
 
 use becalm_emit::{Passes, Source};
 
-const PROGRAMS: [(&str, &str); 12] = [
+const PROGRAMS: [(&str, &str); 13] = [
+    ("pages", "programs/pages.calm"),
     ("ends", "programs/ends.calm"),
     ("settings", "programs/settings.calm"),
     ("costs", "programs/costs.calm"),

@@ -22,6 +22,8 @@ put{n}
   |> last value into last{n}[key] as now ordered "the last one wins"
   |> reply now
 get{n} |> read all{n}[key] as all |> reply so far {{ all: all.each{n}, greatest: all.greatest }}
+request page{n}(key: Int, cursor: Option<Text>) = POST "/{n}/{{key}}/page"
+page{n} |> read all{n}[key] as all ordered "it is only shown" |> reply page_ascending(all.each{n}, cursor, 1)
 request look{n}(key: Int) = PUT "/{n}/{{key}}"
 look{n} |> once key at Shelf[key] |> read all{n}[key] as all ordered "it is only shown" |> reply {{ all: all.each{n} }}
 "#

@@ -16,6 +16,7 @@ mod identities;
 mod marks;
 mod merge;
 mod misuse;
+mod queries;
 mod ranges;
 mod repeated_calls;
 mod retry;
@@ -27,6 +28,7 @@ mod stops;
 mod stream;
 mod values;
 mod warnings;
+mod webhooks;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -147,6 +149,7 @@ impl<'a> Checker<'a> {
             }
         }
         self.expiries();
+        self.errors.extend(webhooks::errors(program).chain(queries::errors(program)));
         let recursive_rules = self.rules();
         let Checker { mut errors, streams, values, locks, .. } = self;
         let global = locks.iter().filter(|(_, lock)| lock.sealed_at().is_none());

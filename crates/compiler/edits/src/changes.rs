@@ -76,7 +76,8 @@ fn of_request((old, before): (&Edition, &Request), (new, after): (&Edition, &Req
         let (signed, mut meanings) = (request.token.map(|id| &program.tokens[id]), Meanings::new(program));
         let secret = request.bearer.or(signed.map(|it| it.keys)).map(|id| program.settings[id].name.clone());
         let claims = request.claims.iter().map(|(id, claim)| format!("{} {claim}", program.first_name_of_param(*id)));
-        (secret, signed.map(|it| [&it.issuer, &it.audience].map(|it| meanings.expr(it))), Vec::from_iter(claims))
+        let parties = signed.map(|it| [&it.issuer, &it.audience].map(|it| meanings.expr(it)));
+        (secret, parties, Vec::from_iter(claims))
     };
     let mut onces = after.flow.all_steps().into_iter().filter(|it| matches!(it.op, Op::Once { .. }));
     let is_edited = onces.any(|once| old.workflows.get(&once.id).is_some_and(|it| *it != new.workflows[&once.id]));
@@ -84,6 +85,8 @@ fn of_request((old, before): (&Edition, &Request), (new, after): (&Edition, &Req
         (before.name != after.name, "has a new name, and keeps its answers"),
         (!same_route(before, after), "has another route: clients of the old one will get 404"),
         (token(old.program, before) != token(new.program, after), "has another token"),
+        (before.signature != after.signature && after.signature.is_some(), "needs another signature of its body"),
+        (before.signature.is_some() && after.signature.is_none(), "no longer checks a signature of its body"),
         (
             params(old.program, before) != params(new.program, after),
             "has other parameters: a request that does not fit them will get 400, even if it is a repeat",

@@ -252,6 +252,7 @@ impl<'a> Emitter<'a> {
                     args.iter().map(|it| if let Type::Int(_) = it.ty { self.owned(it) } else { self.borrowed(it) });
                 return quote!(::becalm_data::library::#name(#(#args),*)?);
             }
+            Builtin::Page | Builtin::PageAscending => return self.page(builtin == Builtin::PageAscending, args, ty),
             Builtin::Count => quote!(count()),
             Builtin::Sum => quote!(sum()),
             Builtin::Max => quote!(greatest()),
@@ -282,6 +283,13 @@ impl<'a> Emitter<'a> {
         let receiver = self.receiver(&args[0]);
         let fault = (builtin != Builtin::Count).then(|| quote!(?));
         quote!(#receiver.#call #fault)
+    }
+
+    fn page(&mut self, is_ascending: bool, args: &[Expr], ty: &Type) -> TokenStream {
+        let (all, cursor, length) = (self.receiver(&args[0]), self.borrowed(&args[1]), self.owned(&args[2]));
+        let Named { name, members } = self.types.named(ty);
+        let page = self.types.held(ty, quote!(#name { #(#members),* }));
+        quote!(#all.page(#cursor, #length, #is_ascending).map(|(#(#members),*)| #page)?)
     }
 
     fn comprehension(&mut self, item: &Expr, clauses: &[Clause]) -> TokenStream {

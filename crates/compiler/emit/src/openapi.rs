@@ -40,8 +40,16 @@ fn path<'a>(request: &Request, name: impl Fn(VarId) -> &'a str) -> String {
 }
 
 fn schemes(program: &Program) -> Value {
-    let tokens = program.requests.iter().filter_map(|request| request.bearer);
-    let plain = tokens.map(|setting| (&program.settings[setting].name, json!({ "type": "http", "scheme": "bearer" })));
+    let shown = |request: &Request| match request.signature {
+        Some(scheme) => json!({
+            "type": "apiKey",
+            "in": "header",
+            "name": scheme.header(),
+            "description": "An HMAC-SHA256 that covers the bytes of the body.",
+        }),
+        None => json!({ "type": "http", "scheme": "bearer" }),
+    };
+    let plain = program.requests.iter().filter_map(|it| Some((&program.settings[it.bearer?].name, shown(it))));
     let signed = json!({ "type": "http", "scheme": "bearer", "bearerFormat": "JWT" });
     plain.chain(program.tokens.iter().map(|token| (&token.name, signed.clone()))).collect()
 }

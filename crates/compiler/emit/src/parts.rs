@@ -148,6 +148,8 @@ impl<'a> Emitter<'a> {
             Segment::Param(id) => [quote!(Segment::Param), checked(id)].into_iter().collect(),
         });
         let (method, bearer) = (request.method.name(), option(request.bearer.map(|id| self.constants.setting(id))));
+        let scheme = request.signature.map(|scheme| quote::format_ident!("{}", format!("{scheme:?}")));
+        let signature = option(scheme.map(|scheme| quote!(becalm_data::Scheme::#scheme)));
         let durable = any_operation(&body.operations, &|it| matches!(it.action, Action::Once { .. }));
         let args = params.iter().map(|_| quote!(input.given(&cx)));
         let (name, takes_any_body) =
@@ -160,6 +162,7 @@ impl<'a> Emitter<'a> {
                 fields: &[#(#fields),*],
                 takes_any_body: #takes_any_body,
                 bearer: #bearer,
+                signature: #signature,
                 token: #token,
                 durable: #durable,
                 start: |cx, input| flow::start(#budget, self::#function(cx.clone(), #(#args),*)),

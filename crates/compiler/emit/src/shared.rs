@@ -93,6 +93,8 @@ impl<'a> Emitter<'a> {
         let is_a_key_set = self.program.tokens.iter().any(|token| token.keys == id);
         let check = if is_a_key_set {
             quote!(becalm_data::SignedToken::check_keys)
+        } else if self.program.signs_a_webhook(id) {
+            quote!(becalm_data::Scheme::check_secrets)
         } else if self.program.services.iter().any(|service| service.sends_in_a_header(id)) {
             quote!(|value| #shape.check_word(value).and(becalm_node::CallHeaders::check_value(value.as_bytes())))
         } else {
@@ -103,7 +105,7 @@ impl<'a> Emitter<'a> {
             quote!(Rule)
         } else if self.program.services.iter().any(|service| service.bearer == Some(id)) {
             quote!(Call)
-        } else if is_a_key_set {
+        } else if is_a_key_set || self.program.signs_a_webhook(id) {
             quote!(Token)
         } else if *ty == Type::Secret {
             quote!(Route)

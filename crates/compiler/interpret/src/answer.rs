@@ -74,6 +74,7 @@ impl From<Fault> for Answer {
             Fault::DivisionByZero => "A number was divided by zero.",
             Fault::NegativeAmount => "An amount is negative.",
             Fault::BadAddress => "A text in this request cannot be part of the address of an external call.",
+            Fault::BadCursor => "The cursor is not the `next` of a page.",
             Fault::OverBudget => "This request needs more work or memory than one request may use.",
             Fault::Expired => "What this request names has expired, and cannot be used again.",
         };

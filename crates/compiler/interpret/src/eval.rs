@@ -15,6 +15,7 @@ pub enum Fault {
     NegativeAmount,
     OverBudget,
     BadAddress,
+    BadCursor,
     /// The event has met a key or an answer that is gone, at a step with no `expired` arm.
     Expired,
 }
@@ -125,6 +126,10 @@ impl<'p> Scope<'p> {
                 self.pass(&function.params, args)?;
                 self.turn(Expr::size_of([&function.body]))?;
                 self.eval(&function.body)?
+            }
+            ExprKind::Builtin(which @ (Builtin::Page | Builtin::PageAscending), args) => {
+                let values = self.eval_all(args)?;
+                self.page(&values, &args[0].ty, *which == Builtin::PageAscending)?
             }
             ExprKind::Builtin(which, args) => {
                 let args = self.eval_all(args)?;

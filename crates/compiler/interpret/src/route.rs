@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use becalm_ir::{Expr, ExprKind, Request, Segment, Token, TokenId, VarId};
+use becalm_ir::{Expr, ExprKind, Request, Scheme, Segment, Token, TokenId, VarId};
 use percent_encoding::percent_decode_str;
 use serde_json::json;
 
@@ -36,6 +36,17 @@ pub struct Routed {
     pub args: Vec<Value>,
 }
 
+/// What a request must have signed. The interpreter leaves cryptography to its caller.
+#[derive(Clone, Copy, Debug)]
+pub enum Signed<'p> {
+    Token(TokenId),
+    /// The body, by any one of these secrets, each of which is on a line of its own.
+    Body {
+        scheme: Scheme,
+        secrets: &'p str,
+    },
+}
+
 impl<'p> Context<'p> {
     /// The set of keys, the issuer and the audience of a kind of signed token.
     pub fn terms_of(&self, token: TokenId) -> [&'p str; 3] {
@@ -48,17 +59,18 @@ impl<'p> Context<'p> {
         [self.settings[*keys].text(), text(issuer), text(audience)]
     }
 
-    /// Like [`Context::route_with`], for a request that has no valid signed token.
+    /// Like [`Context::route_with`], for a request that has no valid signed token and no signature.
     pub fn route(&self, http: HttpRequest) -> Result<Routed, Answer> {
         self.route_with(http, |_| Err("This route needs a signed token.".into()))
     }
 
     /// Gives an answer instead if the request never becomes an event: 404, 401, 413 or 400, tested in that order.
-    /// `verify` gives the JSON of the claims if the request has a valid token of some kind, and otherwise says what is wrong.
+    /// A body that is too large cannot be verified, so a webhook's 413 comes first.
+    /// `verify` says what is wrong with a token or a signature. For a valid token it gives the JSON of the claims.
     pub fn route_with(
         &self,
         http: HttpRequest,
-        verify: impl FnOnce(TokenId) -> Result<String, String>,
+        verify: impl Fn(Signed<'p>) -> Result<String, String>,
     ) -> Result<Routed, Answer> {
         let (path, query) = http.target.split_once('?').unwrap_or((http.target, ""));
         if http.gets("/healthz") {
@@ -70,13 +82,17 @@ impl<'p> Context<'p> {
         let Some((index, request, in_path)) = found else {
             return Err(Answer::problem(404, "not_found", "There is no such route. Check the method and the path."));
         };
-        if request.bearer.is_some_and(|secret| !admits(self.settings[secret].text(), http.authorization)) {
+        let secret = request.bearer.map(|secret| self.settings[secret].text());
+        if request.signature.is_none() && secret.is_some_and(|token| !admits(token, http.authorization)) {
             return Err(Answer::problem(401, "unauthorized", "Send the right token as `Authorization: Bearer TOKEN`."));
         }
-        let claims = request.token.map(|token| self.claims(request, &verify(token)?)).transpose();
+        let claims = request.token.map(|token| self.claims(request, &verify(Signed::Token(token))?)).transpose();
         let claims = claims.map_err(|detail| Answer::problem(401, "unauthorized", &detail))?.unwrap_or_default();
         if http.body.len() > MAX_BODY_BYTES {
             return Err(Answer::problem(413, "too_large", "The body is over 64 KiB."));
+        }
+        if let Some((scheme, secrets)) = request.signature.zip(secret) {
+            verify(Signed::Body { scheme, secrets }).map_err(|detail| Answer::problem(401, "unauthorized", &detail))?;
         }
         match self.arguments(request, &claims, &in_path, query, http.body) {
             Ok(args) => Ok(Routed { request: index, args }),

@@ -19,8 +19,7 @@ impl Program {
     ///
     /// Only a request that does nothing but read is given that, since the budget also bounds what is stored and logged.
     pub fn free_in_reply(&self, body: &Expr) -> BTreeSet<VarId> {
-        let only_reads =
-            |step: &&Step| matches!(step.op, Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } | Op::Read { .. });
+        let only_reads = |step: &&Step| step.op.only_reads();
         let of_a_large_key = |step: &Step| {
             let Op::Read { state, clauses, name, .. } = &step.op else { return None };
             let StateKind::Lattice { lattice, limit: None, .. } = &self.states[*state].kind else { return None };

@@ -117,6 +117,14 @@ pub enum Builtin {
     Concat,
     /// `tail(list, n)`: its last `n` elements, or all if there are fewer; none if `n` is negative.
     Tail,
+    /// `page(xs, cursor, n)` of a set or of a map's keys: `{ items, next }`. The items are the first `n` beyond the cursor,
+    /// from the greatest down, and `n` counts as at least 1. `next` is the cursor between them and the rest, if there are more.
+    ///
+    /// A cursor is hexadecimal: the shortest start of an element's encoding that is greater than the encoding of the element
+    /// below it. Any other text is a fault, but that an empty one counts as `none`. Only a request that just reads may use this.
+    Page,
+    /// The same, from the least up.
+    PageAscending,
     /// No arguments: the empty set or map that the context asks for, written `[]`.
     Empty,
     /// A text, percent-encoded but for letters, digits and `-._~`; and its dots too, if it has nothing else. It cannot

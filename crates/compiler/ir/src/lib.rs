@@ -13,6 +13,7 @@ mod injective;
 mod library;
 mod old_tags;
 mod past;
+mod signature;
 mod suite;
 mod types;
 mod walk;
@@ -23,6 +24,7 @@ pub use flow::*;
 pub use history::*;
 pub use library::Library;
 pub use past::Past;
+pub use signature::Scheme;
 pub use suite::*;
 pub use types::*;
 pub use walk::{entry_keys, expressions, expressions_after};
@@ -198,7 +200,11 @@ pub struct Request {
     pub params: Vec<VarId>,
     pub method: Method,
     pub path: Vec<Segment>,
+    /// The secret that its clients must know.
     pub bearer: Option<SettingId>,
+    /// `signed by secret as scheme` makes it a webhook, whose sender signs the body with that secret and does not send it.
+    /// Every parameter is then a field of the body, and nothing else uses the secret.
+    pub signature: Option<Scheme>,
     /// The signed token that it needs in place of a secret.
     pub token: Option<TokenId>,
     /// The parameters that come from that token alone, each with the name of its claim. One for `sub` is a `Text`.

@@ -64,6 +64,11 @@ impl Op {
         matches!(self, Op::Read { until: Some(_), .. } | Op::Close { .. })
     }
 
+    /// Whether this is a `read`, a `let` or an `if`.
+    pub fn only_reads(&self) -> bool {
+        matches!(self, Op::Let { .. } | Op::Narrow { .. } | Op::If { .. } | Op::Read { .. })
+    }
+
     /// Whether this is the `let` of a parameter `from now`.
     pub fn reads_the_clock(&self) -> bool {
         matches!(self, Op::Let { value: Expr { kind: ExprKind::Builtin(crate::Builtin::Now, _), .. }, .. })

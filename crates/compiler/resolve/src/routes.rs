@@ -22,7 +22,7 @@ impl Resolver {
             items.iter().filter(|item| self.declare(Kind::Stream, &item.endpoint.name).is_ok()).collect();
         let lines = self.splice(&items, pipelines);
         let mut routes = Vec::new();
-        for (ast::Request { endpoint, bearer, span }, line) in items.into_iter().zip(lines) {
+        for (ast::Request { endpoint, bearer, signature, span }, line) in items.into_iter().zip(lines) {
             let request = self.scoped(|resolver| {
                 let distinct = resolver.distinct("parameter", endpoint.params.iter().map(|param| &param.name));
                 let (arrival, endpoint) = &mut crate::flow::Arrival::of(endpoint);
@@ -34,7 +34,10 @@ impl Resolver {
                 let first_names = first_names.filter_map(|(&id, param)| Some((id, param.was.as_ref()?.text.clone())));
                 resolver.program.history.params.extend(first_names);
                 let path = params.clone().and_then(|params| resolver.route(endpoint, &params, &mut routes));
-                let credential = resolver.credential(bearer.as_ref());
+                let credential = match signature {
+                    Some(_) => resolver.bearer(bearer.as_ref()).map(|secret| (secret, None)),
+                    None => resolver.credential(bearer.as_ref()),
+                };
                 let (flow, uses) = resolver.flow(&line?)?;
                 let (name, method) = (endpoint.name.text.clone(), endpoint.method);
                 let (params, path, (bearer, token)) = (params?, path?, credential?);
@@ -48,6 +51,7 @@ impl Resolver {
                     method,
                     path,
                     bearer,
+                    signature: *signature,
                     token,
                     claims,
                     claim_marks,

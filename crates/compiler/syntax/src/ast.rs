@@ -3,7 +3,7 @@
 //! The tree admits more than the language does (an `else` on any step, a step after `reply`), so that `resolve` can
 //! say why such a thing is wrong, where the parser could only say that it was unexpected.
 
-use becalm_ir::{BinaryOp, Encoding, ItemKind, Mark, Method, Span, Unit};
+use becalm_ir::{BinaryOp, Encoding, ItemKind, Mark, Method, Scheme, Span, Unit};
 
 #[derive(Clone, Debug, Default)]
 pub struct Module {
@@ -200,7 +200,9 @@ pub struct Endpoint {
 #[derive(Clone, Debug)]
 pub struct Request {
     pub endpoint: Endpoint,
+    /// The name after `bearer` or `signed by`.
     pub bearer: Option<Name>,
+    pub signature: Option<Scheme>,
     pub span: Span,
 }
 

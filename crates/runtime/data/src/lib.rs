@@ -17,6 +17,7 @@ pub mod lattice;
 pub mod library;
 mod macros;
 pub mod optional;
+mod page;
 mod parse;
 pub mod projection;
 mod route;
@@ -28,6 +29,7 @@ mod state;
 mod text;
 mod token;
 
+pub use becalm_token::Scheme;
 pub use collections::{Collection, List, Map, Set, is_in};
 pub use encoding::{Decoder, Encoder, Value};
 pub use flow::{Closing, Fault};

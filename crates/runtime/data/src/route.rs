@@ -1,11 +1,12 @@
 //! From an HTTP request to the start of its flow.
 //!
-//! Refusals come in this order: 404 `not_found`, 401 `unauthorized`, 413 `too_large`, 400 `invalid`.
+//! Refusals come in this order: 404 `not_found`, 401 `unauthorized`, 413 `too_large`, 400 `invalid`. A body that is too large
+//! cannot be verified, so a webhook's 413 comes first.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use becalm_node::{Cx, Ends, Flow, MAX_BODY, Reply, Request, Routed, Settings, Time};
+use becalm_node::{Cx, Ends, Flow, MAX_BODY, Reply, Request, Routed, SECOND, Settings, Time};
 use constant_time_eq::constant_time_eq;
 use percent_encoding::percent_decode_str;
 
@@ -13,7 +14,7 @@ use crate::flow::problem;
 use crate::parse::transcode;
 use crate::scan::split_before;
 use crate::shape::Fields;
-use crate::{Decoder, Shape, SignedToken, Value};
+use crate::{Decoder, Scheme, Shape, SignedToken, Value};
 
 /// One `request` of a program.
 pub struct Route {
@@ -24,8 +25,10 @@ pub struct Route {
     pub fields: Fields,
     /// Whether the request has no fields in another version of the build, and so takes any body there.
     pub takes_any_body: bool,
-    /// The index of the setting that holds the token.
+    /// The index of the setting that holds the token, or the secrets of a webhook.
     pub bearer: Option<usize>,
+    /// How the body is signed, if this is a webhook.
+    pub signature: Option<Scheme>,
     pub token: Option<&'static SignedToken>,
     /// Whether some path of the flow has a `once`.
     pub durable: bool,
@@ -150,7 +153,8 @@ impl Route {
         [path, query]: [&str; 2],
         params: &mut Vec<u8>,
     ) -> Result<(), Reply> {
-        if self.bearer.is_some_and(|setting| !authorized(request.authorization, &settings[setting])) {
+        let secret = self.bearer.map(|setting| &settings[setting]);
+        if secret.is_some_and(|token| self.signature.is_none() && !authorized(request.authorization, token)) {
             return Err(problem(401, "unauthorized", b"This route needs the right token in `Authorization: Bearer`."));
         }
         if let Some(Err(detail)) = self.token.map(|it| it.admit(settings, arrived, request.authorization, params)) {
@@ -159,6 +163,13 @@ impl Route {
         let Some(body) = request.body else {
             return Err(problem(413, "too_large", format!("The body must be at most {MAX_BODY} bytes.").as_bytes()));
         };
+        if let Some(scheme) = self.signature {
+            let secrets = secret.expect("a webhook has a secret");
+            // A forged body costs its sender nothing, so its digests must end the gateway's iteration as other work does.
+            becalm_node::count_work(body.len() * secrets.lines().count());
+            let verdict = scheme.verify(secrets, request.signature, body, arrived.0 / SECOND);
+            verdict.map_err(|detail| problem(401, "unauthorized", detail.as_bytes()))?;
+        }
         let parsed = self.parse_path(path, params).and_then(|()| self.parse_fields(query, body, params));
         parsed.map_err(|detail| problem(400, "invalid", detail.as_bytes()))
     }

@@ -28,6 +28,7 @@ const OPEN: Route = Route {
     fields: &[],
     takes_any_body: false,
     bearer: None,
+    signature: None,
     token: None,
     durable: false,
     start: echo::<bool>,
@@ -78,7 +79,13 @@ fn answer(request: Request) -> String {
 fn check(request: &str, expected: &str) {
     let mut words = request.splitn(3, ' ');
     let [method, target, body] = [(); 3].map(|()| words.next().unwrap_or_default());
-    let answer = answer(Request { method, target, authorization: Some(b"bearer secret"), body: Some(body.as_bytes()) });
+    let answer = answer(Request {
+        method,
+        target,
+        authorization: Some(b"bearer secret"),
+        body: Some(body.as_bytes()),
+        ..Request::default()
+    });
     assert!(answer.starts_with(expected), "{answer}");
 }
 
@@ -136,7 +143,8 @@ fn depth_is_the_programs_and_not_the_senders() {
 #[test]
 fn refusals_come_in_order() {
     let status = |target, authorization: &[u8], body| {
-        answer(Request { method: "PUT", target, authorization: Some(authorization), body })[..3].to_owned()
+        answer(Request { method: "PUT", target, authorization: Some(authorization), body, ..Request::default() })[..3]
+            .to_owned()
     };
     assert_eq!(status("/nowhere", b"", None), "404");
     for wrong in ["", "secret", "Bearer ", "Bearer secre", "Bearer secrets", "Bearer Secret", "Digest secret"] {
@@ -165,7 +173,13 @@ fn a_body_of_empty_records_is_decoded_within_one_iteration_of_a_gateway() {
     let body = format!(r#"{{"items": [{}]}}"#, vec!["{}"; 21_000].join(","));
     let start = |_, _: &mut Decoder| flow::start(becalm_data::budget::EVENT, async { flow::reply(200, &true) });
     let routes = [Route { path: &[Segment::Literal("a")], fields: vec![("items", records)].leak(), start, ..OPEN }];
-    let request = Request { method: "POST", target: "/a", authorization: None, body: Some(body.as_bytes()) };
+    let request = Request {
+        method: "POST",
+        target: "/a",
+        authorization: None,
+        body: Some(body.as_bytes()),
+        ..Request::default()
+    };
     let (_, work) = becalm_node::metered(|| route(&routes, Cx::new(Rc::from([])), &request));
     assert!(work <= 4 << 20, "one body takes longer than a whole iteration");
 }
@@ -178,7 +192,7 @@ fn each_check_of_a_forged_signature_is_reported_as_work() {
         let keys = vec![r#"{"kty": "EC", "crv": "P-384", "x": "AQ", "y": "AQ"}"#; keys].join(",");
         // The token's header is `{"alg":"ES384"}`.
         let authorization = Some(&b"Bearer eyJhbGciOiJFUzM4NCJ9.e30.AQ"[..]);
-        let request = Request { method: "POST", target: "/a", authorization, body: Some(b"{}") };
+        let request = Request { method: "POST", target: "/a", authorization, body: Some(b"{}"), ..Request::default() };
         let routes = [Route { path: &[Segment::Literal("a")], token: Some(&TOKEN), ..OPEN }];
         let cx = Cx::new(Rc::from([format!(r#"{{"keys": [{keys}]}}"#)]));
         let (routed, work) = becalm_node::metered(|| route(&routes, cx, &request));
@@ -204,7 +218,8 @@ fn a_version_reads_more_of_a_request_only_if_the_other_would_refuse_it_or_ignore
         ("/eur", "{}", true),
         ("/EUR", "{}", false),
     ] {
-        let request = Request { method: "POST", target, authorization: None, body: Some(body.as_bytes()) };
+        let request =
+            Request { method: "POST", target, authorization: None, body: Some(body.as_bytes()), ..Request::default() };
         assert_eq!(new.reads_more_than(&old, &request), is_newer, "{target} {body}");
     }
 }

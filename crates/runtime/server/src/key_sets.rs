@@ -1,4 +1,4 @@
-//! Reads the files of tokens' keys again while a gateway runs, so that a key which is withdrawn stops working.
+//! Reads the files of tokens' keys and of webhooks' secrets again while a gateway runs, so that one which is withdrawn stops working.
 //!
 //! Replicas read them too, but only for their [digests](crate::setting_digests), which may have to speak for a dead gateway.
 
@@ -17,6 +17,7 @@ const READ_EVERY: Duration = Duration::from_secs(1);
 struct KeySet {
     index: usize,
     name: &'static str,
+    check: fn(&str) -> Result<(), String>,
     source: &'static SettingValue,
     last_read: Option<Result<String, String>>,
     is_unusable: bool,
@@ -28,7 +29,7 @@ pub fn follow(setup: &'static NodeSetup, mailbox: Mailbox) -> std::io::Result<()
     let settings = schema.settings.iter().enumerate().filter(|(_, setting)| setting.reader == Reader::Token);
     let mut sets = Vec::from_iter(settings.filter_map(|(index, setting)| {
         let source = setup.cluster.settings.get(setting.name)?;
-        Some(KeySet { index, name: setting.name, source, last_read: None, is_unusable: false })
+        Some(KeySet { index, name: setting.name, check: setting.check, source, last_read: None, is_unusable: false })
     }));
     if sets.is_empty() {
         return Ok(());
@@ -49,18 +50,23 @@ pub fn follow(setup: &'static NodeSetup, mailbox: Mailbox) -> std::io::Result<()
 }
 
 impl KeySet {
-    /// A set with no keys withdraws them all. What is no set, such as half of a download, withdraws none.
+    /// A set with no keys withdraws them all. What is no set, such as half of a download, withdraws none, and nor does a
+    /// webhook's empty file.
     fn new_value(&mut self) -> Option<String> {
         let read = self.source.read();
         if self.last_read.replace(read.clone()).is_some_and(|last| last == read) {
             return None;
         }
-        let keys = read.clone().and_then(|text| Keys::parse(&text));
-        match &keys {
-            Ok(keys) => tracing::info!(setting = self.name, places_left_out = ?keys.left_out, "read a token's keys"),
-            Err(problem) => tracing::warn!("the setting `{}` {problem}", self.name),
+        let (checked, keys) = (read.clone().and_then(|text| (self.check)(&text)), read.as_deref().map(Keys::read));
+        let is_a_key_set = matches!(keys, Ok(Ok(_)));
+        match (&checked, keys) {
+            (Err(problem), _) => tracing::warn!("the setting `{}` {problem}", self.name),
+            (_, Ok(Ok(keys))) => {
+                tracing::info!(setting = self.name, places_left_out = ?keys.left_out, "read a token's keys")
+            }
+            _ => tracing::info!(setting = self.name, "read a webhook's secrets"),
         }
-        self.is_unusable = keys.is_err();
-        read.ok().filter(|text| Keys::read(text).is_ok())
+        self.is_unusable = checked.is_err();
+        read.ok().filter(|_| checked.is_ok() || is_a_key_set)
     }
 }

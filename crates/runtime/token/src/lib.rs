@@ -1,10 +1,11 @@
-//! Verifies JSON Web Tokens (RFC 7519) against a JSON Web Key Set (RFC 7517).
+//! Verifies JSON Web Tokens (RFC 7519) against a JSON Web Key Set (RFC 7517), and the signatures of webhooks.
 //!
 //! The key decides the algorithm, and nothing in a token can add a key. The time is an argument, so that a simulated run can be repeated.
 
 mod keys;
 mod parts;
 mod signatures;
+mod webhooks;
 
 use std::cell::Cell;
 use std::collections::HashMap;
@@ -17,6 +18,7 @@ use serde_json::value::RawValue;
 
 pub use keys::Keys;
 use parts::{Audience, Claims, Header, decode};
+pub use webhooks::Scheme;
 
 /// As long as the head of a request may be.
 const LONGEST_TOKEN: usize = 16 << 10;

@@ -45,6 +45,7 @@ mod served_errors;
 mod settings;
 mod shape;
 mod show;
+mod signatures;
 mod sim;
 mod start;
 mod status;

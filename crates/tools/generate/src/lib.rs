@@ -17,10 +17,12 @@ mod items;
 mod lifetimes;
 mod names;
 mod ordered;
+mod pages;
 mod shared;
 mod time;
 mod tokens;
 mod types;
+mod webhooks;
 
 use becalm_ir::{Lattice, RoleId, StateId, Type};
 
@@ -31,9 +33,11 @@ pub use declarations::edit_a_declaration;
 pub use early::with_early_answers;
 pub use edit::{Edit, edit};
 pub use lifetimes::{with_an_erasure, with_lifetimes};
+pub use pages::with_pages;
 pub use shared::with_flows;
 pub use time::with_time;
 pub use tokens::with_tokens;
+pub use webhooks::with_webhooks;
 
 /// The same seed always gives the same program. Every setting but a secret has a default.
 pub fn generate(seed: u64) -> String {

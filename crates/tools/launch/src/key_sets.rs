@@ -1,4 +1,4 @@
-//! Keeps the folder's copy of a token's keys the same as the file that `--set-file` named. Gateways follow that copy.
+//! Keeps the folder's copy of a token's keys, or of a webhook's secrets, the same as the file that `--set-file` named. Gateways follow that copy.
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
@@ -43,7 +43,9 @@ impl KeySets {
             };
             Ok((copy, original))
         };
-        program.tokens.iter().map(|token| pair(&program.settings[token.keys].name)).collect::<Result<_>>().map(KeySets)
+        let of_webhooks = (0..program.settings.len()).filter(|&id| program.signs_a_webhook(id));
+        let followed = program.tokens.iter().map(|token| token.keys).chain(of_webhooks);
+        followed.map(|id| pair(&program.settings[id].name)).collect::<Result<_>>().map(KeySets)
     }
 
     /// An original may be deleted once `up` has read it, and its copy then stays.

@@ -8,8 +8,8 @@ use crate::demo::Request;
 
 /// The first that needs no token, if there is one.
 pub fn request(program: &Program) -> Request {
-    let Some(request) = program.requests.iter().filter(|it| it.token.is_none()).min_by_key(|it| it.bearer.is_some())
-    else {
+    let unsigned = program.requests.iter().filter(|it| it.token.is_none() && it.signature.is_none());
+    let Some(request) = unsigned.min_by_key(|it| it.bearer.is_some()) else {
         return Request::get("/healthz");
     };
     let word = |id: VarId| match value(program, &program.variables[id].ty) {

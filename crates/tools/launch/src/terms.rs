@@ -105,6 +105,10 @@ pub fn credentials(source: Source) -> Vec<Credential> {
         _ => unreachable!("an issuer or an audience is a literal or a setting"),
     };
     let signed = |token: &becalm_ir::Token| vec![setting(token.keys), part(&token.audience.kind)];
+    let secret = |request: &Request| {
+        let scheme = request.signature.map(|it| CredentialPart { setting: None, text: Some(it.name().into()) });
+        Vec::from_iter(request.bearer.map(setting).into_iter().chain(scheme))
+    };
     let credential = |request: &Request| Credential {
         version: becalm_emit::version(source),
         request: request.name.clone(),
@@ -116,7 +120,7 @@ pub fn credentials(source: Source) -> Vec<Credential> {
             .map(|&id| (program.first_name_of_param(id).into(), request.claim_of(id).map(Into::into)))
             .collect(),
         fields: fields_of(program, request),
-        parts: request.token.map_or(Vec::from_iter(request.bearer.map(setting)), |id| signed(&program.tokens[id])),
+        parts: request.token.map_or(secret(request), |id| signed(&program.tokens[id])),
     };
     program.requests.iter().map(credential).collect()
 }

@@ -1,15 +1,17 @@
-//! Signed tokens: the simulated clients', good and bad, and what the reference is told of them.
+//! Signed tokens and webhooks: the simulated clients', good and bad, and what the reference is told of them.
 //!
-//! The reference verifies nothing as a gateway does. For it, a token is valid if it is just what [`sound`] makes of its claims.
+//! The reference verifies nothing as a gateway does. For it, a token is valid if it is just what [`sound`] makes of its claims,
+//! and a webhook if it has just the signature that [`signature`] makes of its body.
 
 use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
-use becalm_interpret::{Answer, Context, HttpRequest, Routed};
-use becalm_ir::{Program, SettingId, TokenId};
+use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD as BASE64};
+use becalm_interpret::{Answer, Context, HttpRequest, Routed, Signed};
+use becalm_ir::{Program, Scheme, SettingId, TokenId};
 use ring::hmac;
 use serde_json::{Map, Value as Json, json};
 
 use crate::random::Random;
+use crate::scenario::Http;
 
 /// Seconds since 1970 that are far from any simulated clock, however wrong.
 const LONG_AGO: u64 = 1;
@@ -42,14 +44,43 @@ pub fn draw(random: &mut Random, context: Context, token: TokenId, claims: Map<S
     sign(algorithm, &claims, &secret)
 }
 
+/// The header that signs the body of a webhook. One in ten has a flaw, unless that is an age which its scheme does not sign.
+pub fn draw_signature(random: &mut Random, scheme: Scheme, secret: &str, body: &str) -> Option<String> {
+    match random.below(40) {
+        0 => None,
+        1 => Some(signature(scheme, "another secret", FAR_AHEAD, body)),
+        2 => Some(signature(scheme, secret, FAR_AHEAD, "{ }")),
+        3 => Some(signature(scheme, secret, LONG_AGO, body)),
+        _ => Some(signature(scheme, secret, FAR_AHEAD, body)),
+    }
+}
+
+fn signature(scheme: Scheme, secret: &str, time: u64, body: &str) -> String {
+    let digest = |text: &str| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes()), text.as_bytes());
+    let hex = |text: &str| String::from_iter(digest(text).as_ref().iter().map(|byte| format!("{byte:02x}")));
+    match scheme {
+        Scheme::Stripe => format!("t={time},v1={}", hex(&format!("{time}.{body}"))),
+        Scheme::GitHub => format!("sha256={}", hex(body)),
+        Scheme::Shopify => STANDARD.encode(digest(body)),
+    }
+}
+
 /// Routes a request in the reference.
-pub fn route(context: Context, http: HttpRequest) -> Result<Routed, Answer> {
+pub fn route(context: Context, sent: &Http) -> Result<Routed, Answer> {
+    let Http { method, target, authorization, body, .. } = sent;
+    let http = HttpRequest { method, target, authorization: authorization.as_deref(), body: body.as_bytes() };
     let claims = |token| {
         let given = serde_json::from_slice(&BASE64.decode(http.authorization?.split('.').nth(1)?).ok()?).ok()?;
         let (claims, secret) = sound(context, token, given);
         (sign("HS256", &claims, &secret) == http.authorization?).then(|| claims.to_string())
     };
-    context.route_with(http, |token| claims(token).ok_or_else(String::new))
+    let verify = |signed| match signed {
+        Signed::Token(token) => claims(token),
+        Signed::Body { scheme, secrets } => {
+            (sent.signature == Some(signature(scheme, secrets, FAR_AHEAD, body))).then(String::new)
+        }
+    };
+    context.route_with(http, |signed| verify(signed).ok_or_else(String::new))
 }
 
 /// These claims with those that make a token valid, and the secret with which to sign them.

@@ -128,6 +128,7 @@ impl<'a> Amounts<'a> {
             ExprKind::Builtin(Builtin::Count, _) => true,
             ExprKind::Builtin(Builtin::Get, args) => self.is_natural(&args[0], fields, tests),
             ExprKind::Builtin(Builtin::Keys | Builtin::Put | Builtin::Library(_) | Builtin::Now, _) => false,
+            ExprKind::Builtin(Builtin::Page | Builtin::PageAscending, _) => false,
             ExprKind::Binary(Add | Multiply | Divide | OrElse, ..)
             | ExprKind::Builtin(..)
             | ExprKind::List(_)

@@ -103,6 +103,7 @@ pub fn builtin(builtin: Builtin, args: &[Operand], at: Span) -> Shape {
         }
         Builtin::Tail if selector_is_fixed && keeps_positions => Shape::collection(members, item),
         Builtin::Tail => opaque("later items push earlier ones out"),
+        Builtin::Page | Builtin::PageAscending => opaque("later items push others off the page"),
         Builtin::Escaped => opaque("a text is replaced when its parts change"),
         Builtin::Library(_) | Builtin::Now | Builtin::Random => unreachable!("these are opaque"),
     }

@@ -6,6 +6,7 @@ mod early;
 mod examples;
 mod expiry;
 mod hidden_races;
+mod queries;
 mod records;
 mod rejected_coordination;
 mod rejected_disguises;
@@ -17,6 +18,7 @@ mod stream_types;
 mod time;
 mod tokens;
 mod warnings;
+mod webhooks;
 
 use becalm_check::Checked;
 use becalm_ir::Program;

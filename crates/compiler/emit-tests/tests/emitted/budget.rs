@@ -198,7 +198,13 @@ fn a_logged_call_with_dots_is_left_to_an_operator_and_a_harmless_one_is_sent_as_
     {
         let (cx, body) = (Cx::new(Rc::from(["hello".to_owned()])), json!({"a": "a", "b": "b", "c": "0", "d": d}));
         let body = body.to_string();
-        let request = Request { method: "POST", target: "/erases", authorization: None, body: Some(body.as_bytes()) };
+        let request = Request {
+            method: "POST",
+            target: "/erases",
+            authorization: None,
+            body: Some(body.as_bytes()),
+            ..Request::default()
+        };
         let flow = route(cx.clone(), &request).unwrap().flow;
         let Next::Perform(step, Op::Once { event, .. }) = Coroutine::new(cx.clone(), flow).resume(None) else {
             panic!()
@@ -216,7 +222,13 @@ fn a_logged_call_with_dots_is_left_to_an_operator_and_a_harmless_one_is_sent_as_
 fn a_wait_costs_the_same_however_often_it_reads() {
     let (Part::Gateway { route }, Part::Role { workflows, .. }) = (GATEWAY.part, ROLES[0].part) else { panic!() };
     let (cx, body) = (Cx::new(Rc::from(["hello".to_owned()])), numbers(350).to_string());
-    let request = Request { method: "POST", target: "/repeats", authorization: None, body: Some(body.as_bytes()) };
+    let request = Request {
+        method: "POST",
+        target: "/repeats",
+        authorization: None,
+        body: Some(body.as_bytes()),
+        ..Request::default()
+    };
     let flow = route(cx.clone(), &request).unwrap().flow;
     let Next::Perform(step, Op::Once { event, .. }) = Coroutine::new(cx.clone(), flow).resume(None) else { panic!() };
     let left_after = |repeats| {

@@ -17,7 +17,10 @@ fn ballots(choices: &[&str]) -> Facts {
 fn result(reads: &[&[&str]]) -> u16 {
     let (Part::Gateway { route }, cx) = (GATEWAY.part, Cx::new([].into())) else { unreachable!() };
     let body = Some(&br#"{"roll": ["ada"]}"#[..]);
-    let routed = route(cx.clone(), &Request { method: "POST", target: "/polls/p/result", authorization: None, body });
+    let routed = route(
+        cx.clone(),
+        &Request { method: "POST", target: "/polls/p/result", authorization: None, body, ..Request::default() },
+    );
     let (mut flow, mut reads, mut outcome) = (Coroutine::new(cx, routed.unwrap().flow), reads.iter(), None);
     loop {
         outcome = Some(match flow.resume(outcome) {

@@ -9,6 +9,7 @@ mod former_tags;
 mod ids;
 mod largest_carts;
 mod library;
+mod pages;
 mod requests;
 mod responses;
 mod round_trips;

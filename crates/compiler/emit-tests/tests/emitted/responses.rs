@@ -49,7 +49,8 @@ fn a_response_that_fits_only_the_wider_range_of_a_later_answer_can_be_read_from_
 fn a_later_answer_ends_a_call_at_an_old_address_only_if_its_workflow_began_with_that_answer() {
     let (Part::Gateway { route }, Part::Role { workflows, .. }) = (GATEWAY.part, ROLES[0].part) else { panic!() };
     let at = |url: &str| Cx::new([url.to_owned()].into());
-    let request = Request { method: "POST", target: "/pay/a", authorization: None, body: Some(b"{}") };
+    let request =
+        Request { method: "POST", target: "/pay/a", authorization: None, body: Some(b"{}"), ..Request::default() };
     let gateway = at("http://old");
     let flow = route(gateway.clone(), &request).unwrap().flow;
     let Next::Perform(_, Op::Once { event: with, .. }) = Coroutine::new(gateway, flow).resume(None) else { panic!() };

@@ -39,6 +39,18 @@ fn a_value_comes_back_from_an_event_a_fold_a_set_and_a_maximum() {
 }
 
 #[test]
+fn a_set_of_any_type_has_the_same_cursors_as_in_the_reference_and_its_pages_have_all_of_it() {
+    for_each_value(|twins, (n, ty), (number, value)| {
+        let path = format!("/{n}/{}", number / 25);
+        twins.post(&path, json!({ "value": value.to_json(ty, twins.reference.context.program) }));
+        if number % 25 == 24 {
+            let paged = crate::pages::walk(twins, &format!("{path}/page"), json!(null), 1);
+            assert_eq!(json!(paged), twins.send("GET", &path, None, b"").body["all"]);
+        }
+    });
+}
+
+#[test]
 fn an_identity_has_the_bytes_that_format_21_gave_it() {
     for_each_value(|twins, (n, ty), (number, value)| {
         let program = twins.reference.context.program;

@@ -16,7 +16,13 @@ fn a_workflow_and_its_fold_take_only_secrets_from_their_own_node() {
         panic!()
     };
     let gateway = with_settings(["1", "100", "http://old", "usd", "hello", "old key"]);
-    let request = Request { method: "POST", target: "/pay/a", authorization: None, body: Some(br#"{"amount":70}"#) };
+    let request = Request {
+        method: "POST",
+        target: "/pay/a",
+        authorization: None,
+        body: Some(br#"{"amount":70}"#),
+        ..Request::default()
+    };
     let flow = route(gateway.clone(), &request).unwrap().flow;
     let Next::Perform(_, Op::Once { event, .. }) = Coroutine::new(gateway, flow).resume(None) else { panic!() };
 

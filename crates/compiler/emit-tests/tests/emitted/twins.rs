@@ -149,7 +149,8 @@ impl Emitted {
         let Part::Gateway { route } = self.gateway.part else { unreachable!() };
         let (authorization, body) = (authorization.map(str::as_bytes), Some(body).filter(|it| it.len() <= MAX_BODY));
         let (cx, mut spent) = (Cx::new(self.settings.clone()), Vec::new());
-        let (request, earlier) = (Request { method, target, authorization, body }, self.performed.len());
+        let (request, earlier) =
+            (Request { method, target, authorization, body, ..Request::default() }, self.performed.len());
         let forecast = Forecast::of(self.gateway, &self.settings, &request, &mut self.parsed, |table, parsed| {
             let key = (table, parsed.key.clone());
             let is_sealed = self.notes.as_ref().is_some_and(|notes| notes.contains_key(&key));

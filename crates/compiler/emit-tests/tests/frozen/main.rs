@@ -118,7 +118,13 @@ fn transcript(source: &str, gateway: &Program, roles: &'static [&'static Program
     for &(method, target, body) in requests {
         let Part::Gateway { route, .. } = gateway.part else { unreachable!() };
         let (cx, bearer) = (Cx::new(settings.clone()), format!("Bearer {SECRET}"));
-        let request = Request { method, target, authorization: Some(bearer.as_bytes()), body: Some(body.as_bytes()) };
+        let request = Request {
+            method,
+            target,
+            authorization: Some(bearer.as_bytes()),
+            body: Some(body.as_bytes()),
+            ..Request::default()
+        };
         world.lines.push(format!("{method} {target}"));
         world.drive(cx.clone(), route(cx, &request).unwrap().flow);
     }

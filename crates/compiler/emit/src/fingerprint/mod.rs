@@ -285,10 +285,21 @@ impl<'a> Digester<'a> {
         list([self.bearer(Some(*keys)), self.expr(issuer), self.expr(audience), claims])
     }
 
-    fn request(
-        &mut self,
-        Request { name, params, method, path, bearer, token, claims, claim_marks: _, flow, uses: _, span: _ }: &Request,
-    ) -> u64 {
+    fn request(&mut self, request: &Request) -> u64 {
+        let Request {
+            name,
+            params,
+            method,
+            path,
+            bearer,
+            signature,
+            token,
+            claims,
+            claim_marks: _,
+            flow,
+            uses: _,
+            span: _,
+        } = request;
         (self.steps, self.binding) = (1, (1, 0));
         let params = list(params.iter().map(|&id| node(&self.program.variables[id].name, [self.bind(id)])));
         let path = list(path.iter().map(|segment| match segment {
@@ -297,6 +308,7 @@ impl<'a> Digester<'a> {
         }));
         let program = self.program;
         let credential = token.map(|id| self.token(&program.tokens[id], claims)).unwrap_or(self.bearer(*bearer));
+        let credential = signature.map_or(credential, |scheme| node(scheme.name(), [credential]));
         node(name, [params, text(method.name()), path, credential, self.flow(flow, false)])
     }
 

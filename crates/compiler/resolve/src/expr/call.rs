@@ -24,6 +24,8 @@ const BUILTINS: [(&str, Builtin, &[&str]); 12] = [
     ("tail", Builtin::Tail, &["list", "n"]),
 ];
 
+const PAGES: [(&str, Builtin); 2] = [("page", Builtin::Page), ("page_ascending", Builtin::PageAscending)];
+
 pub(crate) fn is_builtin(name: &str) -> bool {
     BUILTINS.iter().any(|(builtin, ..)| *builtin == name)
 }
@@ -73,7 +75,12 @@ impl Resolver {
             let args = self.all(args.iter().zip(&params), |resolver, (arg, (_, ty))| resolver.check(arg, ty))?;
             return Ok((ExprKind::Builtin(Builtin::Library(function), args), ty));
         }
-        let built_in = [&BUILTINS.map(|row| row.0)[..], &Library::ALL.map(Library::name)].concat();
+        if let Some(&(_, builtin)) = PAGES.iter().find(|(builtin, _)| *builtin == name.text) {
+            self.arity(name, &["xs", "cursor", "n"], args, span)?;
+            return self.page(builtin, args);
+        }
+        let built_in =
+            [&BUILTINS.map(|row| row.0)[..], &PAGES.map(|row| row.0), &Library::ALL.map(Library::name)].concat();
         let error = self.unknown("function", name, self.names.of_kind(Kind::Function).chain(built_in.iter().copied()));
         if let Some(hint) = instead_of(&name.text) {
             return self.fail(error.hint(hint));
@@ -162,6 +169,16 @@ impl Resolver {
         let mut args = self.all(args[1..].iter().zip(rest), |resolver, (arg, ty)| resolver.check(arg, ty))?;
         args.insert(0, first);
         Ok((args, ty))
+    }
+
+    fn page(&mut self, builtin: Builtin, args: &[ast::Expr]) -> Resolved<Typed> {
+        let (all, cursor) = (self.infer(&args[0])?, Type::Option(Box::new(Type::Text(None))));
+        let (Type::Set(item) | Type::Map(item, _)) = all.ty.clone() else {
+            return Err(self.unsuitable(&all, "a set or a map"));
+        };
+        let args = vec![all, self.check(&args[1], &cursor)?, self.check(&args[2], &INT)?];
+        let fields = vec![("items".into(), Type::List(item)), ("next".into(), cursor)];
+        Ok((ExprKind::Builtin(builtin, args), Type::Record(fields)))
     }
 
     fn concat(&mut self, left: &ast::Expr, right: &ast::Expr, expected: Option<&Type>) -> Resolved<(Vec<Expr>, Type)> {

@@ -4,7 +4,7 @@ use super::{Parsed, Parser};
 use crate::Diagnostic;
 use crate::ast::*;
 use crate::lexer::Kind;
-use becalm_ir::{Encoding, ItemKind, Mark, Method};
+use becalm_ir::{Encoding, ItemKind, Mark, Method, Scheme};
 
 const ITEMS: &str = "a program is made of setting, token, type, enum, role, state, request, service, fn, flow, stream \
     and watch items, and of pipelines such as `name |> reply {}`";
@@ -128,7 +128,20 @@ impl Parser<'_> {
 
     fn request(&mut self, start: usize) -> Parsed<Request> {
         let endpoint = self.endpoint(|parser| parser.after("from", Self::claim))?;
-        Ok(Request { endpoint, bearer: self.after("bearer", Self::name)?, span: self.since(start) })
+        let (bearer, signature) = match self.ahead(1).text == "by" && self.eat("signed") {
+            true => (Some(self.name_after("by")?), Some(self.scheme()?)),
+            false => (self.after("bearer", Self::name)?, None),
+        };
+        Ok(Request { endpoint, bearer, signature, span: self.since(start) })
+    }
+
+    fn scheme(&mut self) -> Parsed<Scheme> {
+        let scheme = self.eat("as").then(|| Scheme::ALL.into_iter().find(|scheme| self.eat(scheme.name())));
+        match scheme {
+            Some(Some(scheme)) => Ok(scheme),
+            Some(None) => self.expected("`stripe`, `github` or `shopify`"),
+            None => self.expected("`as stripe`, `as github` or `as shopify`"),
+        }
     }
 
     fn claim(&mut self) -> Parsed<Claim> {

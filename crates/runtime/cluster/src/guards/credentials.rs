@@ -22,7 +22,7 @@ pub struct Credential {
     pub first_name: String,
     pub route: String,
     pub pattern: Pattern,
-    /// Nothing; or a secret; or the keys and the audience of a signed token.
+    /// Nothing; or a secret, with the scheme if it is a webhook's; or the keys and the audience of a signed token.
     pub parts: Vec<CredentialPart>,
     pub issuer: Option<CredentialPart>,
     /// The first name of each parameter, and the claim that gives it, if one does.

@@ -167,7 +167,7 @@ impl Cluster {
                 front,
                 Input::Request {
                     id,
-                    request: Request { method: "POST", target, authorization: None, body },
+                    request: Request { method: "POST", target, authorization: None, body, ..Request::default() },
                     waited: 0,
                 },
             );

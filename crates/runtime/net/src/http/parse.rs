@@ -48,6 +48,7 @@ struct Partial {
     method: String,
     target: String,
     authorization: Option<Vec<u8>>,
+    signature: Option<Vec<u8>>,
     mode: ResponseMode,
     has_a_bad_host: bool,
     page: Page,
@@ -98,9 +99,9 @@ impl Parser {
 
     pub fn held(&self) -> usize {
         let size = |bytes: &Option<Vec<u8>>| bytes.as_ref().map_or(0, Vec::capacity);
-        self.partial
-            .as_ref()
-            .map_or(0, |it| it.method.len() + it.target.len() + size(&it.authorization) + it.body.capacity())
+        self.partial.as_ref().map_or(0, |it| {
+            it.method.len() + it.target.len() + size(&it.authorization) + size(&it.signature) + it.body.capacity()
+        })
     }
 
     fn try_parse<T>(
@@ -131,9 +132,10 @@ impl Parser {
             self.partial = Some(partial);
             return Ok(Parsed::Unfinished { expects_continue });
         }
-        let Partial { method, target, authorization, mode, body, .. } = &*partial;
+        let Partial { method, target, authorization, signature, mode, body, .. } = &*partial;
         let body = Some(&body[..]).filter(|_| !partial.is_too_large());
-        let request = Request { method, target, authorization: authorization.as_deref(), body };
+        let request =
+            Request { method, target, authorization: authorization.as_deref(), signature: signature.as_deref(), body };
         // The rest of a body that is too large may take long, or never come, so no request can follow it.
         let mode = ResponseMode { close: mode.close || body.is_none(), ..*mode };
         Ok(Parsed::Request(mode, handle(request, (partial.has_a_bad_host, partial.page))))
@@ -178,6 +180,7 @@ fn interpret<'a>(head: &httparse::Request<'_, 'a>, origins: Origins) -> Result<H
     let (method, old) = (head.method.unwrap_or_default(), head.version == Some(0));
     let (mut authorization, mut host, mut framing, mut page) = (None, None, None, Page::Absent);
     let (mut close, mut keep_alive, mut expects_continue) = (false, false, false);
+    let mut signature = None;
     for &httparse::Header { name, value } in head.headers.iter() {
         let is = |known: &str| name.eq_ignore_ascii_case(known);
         if is("content-length") {
@@ -203,10 +206,18 @@ fn interpret<'a>(head: &httparse::Request<'_, 'a>, origins: Origins) -> Result<H
             expects_continue |= !old && items(value).any(|it| it.eq_ignore_ascii_case(b"100-continue"));
         } else if is("origin") {
             page = origins.page_after(page, value);
+        } else if Request::is_a_signature(name.as_bytes()) {
+            signature = Some(value);
         }
     }
     Ok(Head {
-        request: Request { method, target: origin_form(head.path.unwrap_or_default())?, authorization, body: None },
+        request: Request {
+            method,
+            target: origin_form(head.path.unwrap_or_default())?,
+            authorization,
+            signature,
+            body: None,
+        },
         mode: ResponseMode { close: close || (old && !keep_alive), old, head_only: method == "HEAD" },
         has_a_bad_host: !host.map_or(old, is_a_host),
         page,
@@ -260,6 +271,7 @@ impl Partial {
             method: head.request.method.into(),
             target: head.request.target.into(),
             authorization: head.request.authorization.map(Vec::from),
+            signature: head.request.signature.map(Vec::from),
             mode: head.mode,
             has_a_bad_host: head.has_a_bad_host,
             page: head.page,

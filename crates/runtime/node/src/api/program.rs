@@ -59,7 +59,8 @@ pub enum Reader {
     Gateway,
     /// Only a gateway reads the setting, which is a secret that a route's clients must send.
     Route,
-    /// Only a gateway reads the setting, which has the keys of a signed token. It may change while the node runs.
+    /// Only a gateway reads the setting, which has the keys of a signed token or the secrets of a webhook. It may change
+    /// while the node runs.
     Token,
     /// An external call reads the setting, which is a service's secret.
     Call,
@@ -297,14 +298,25 @@ pub struct Derived {
 /// Given the facts that a key has, gives those that are to be merged into it.
 pub type Retag = std::rc::Rc<dyn Fn(&Facts) -> Facts>;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Request<'a> {
     pub method: &'a str,
     /// The path and query, as sent.
     pub target: &'a str,
     pub authorization: Option<&'a [u8]>,
+    /// The value of the last header that [is a signature](Request::is_a_signature).
+    pub signature: Option<&'a [u8]>,
     /// The body, or `None` if it was over [`MAX_BODY`].
     pub body: Option<&'a [u8]>,
+}
+
+impl Request<'_> {
+    /// Whether the sender of a webhook signs its body in a header of this name.
+    #[inline]
+    pub fn is_a_signature(name: &[u8]) -> bool {
+        let is = |known: &str| name.eq_ignore_ascii_case(known.as_bytes());
+        is("stripe-signature") || is("x-hub-signature-256") || is("x-shopify-hmac-sha256")
+    }
 }
 
 pub const MAX_BODY: usize = 64 * 1024;
@@ -316,6 +328,8 @@ pub enum Fault {
     OutOfRange,
     OverBudget,
     BadAddress,
+    /// Only a request that just reads can meet this, so no workflow stores its answer.
+    BadCursor,
     /// The role that ran a fold's update does not say which of the others it met.
     InUpdate,
     /// The event has met a key or an answer that is gone, at a step with no `expired` arm.
@@ -331,6 +345,7 @@ impl Fault {
             Fault::OutOfRange => "A number in this request, or one computed from it, is out of range.",
             Fault::OverBudget => "This request needs more work or memory than one request may use.",
             Fault::BadAddress => "A text in this request cannot be part of the address of an external call.",
+            Fault::BadCursor => "The cursor is not the `next` of a page.",
             Fault::InUpdate => "This request would put a number out of range, or make a stored value too large.",
             Fault::Expired => {
                 let detail = "What this request names has expired, and cannot be used again.";

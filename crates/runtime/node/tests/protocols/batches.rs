@@ -16,7 +16,7 @@ fn has_batches() -> bool {
 fn send_together(cluster: &mut Cluster, targets: &[&str]) -> Vec<RequestId> {
     let (mut gateway, ids) = (cluster.swap(GATE, None).unwrap(), Vec::from_iter((1 << 32..).take(targets.len())));
     for (&id, target) in ids.iter().zip(targets) {
-        let request = Request { method: "POST", target, authorization: None, body: None };
+        let request = Request { method: "POST", target, authorization: None, body: None, ..Request::default() };
         gateway.handle(Time(cluster.now), Input::Request { id, request, waited: 0 });
     }
     cluster.swap(GATE, Some(gateway));

@@ -402,7 +402,7 @@ impl Cluster {
 
     pub fn send_to(&mut self, node: NodeId, target: &str) -> RequestId {
         self.requests += 1;
-        let request = Request { method: "POST", target, authorization: None, body: None };
+        let request = Request { method: "POST", target, authorization: None, body: None, ..Request::default() };
         self.input(node, Input::Request { id: self.requests, request, waited: self.queueing });
         self.requests
     }

@@ -117,7 +117,7 @@ fn the_id_of_a_write_whose_client_hung_up_during_a_probe_can_be_used_again() {
         let id = cluster.send("add k a");
         cluster.input(GATE, Input::HungUp { id });
         assert_eq!(cluster.answer(id), "504");
-        let request = Request { method: "POST", target, authorization: None, body: None };
+        let request = Request { method: "POST", target, authorization: None, body: None, ..Request::default() };
         cluster.input(GATE, Input::Request { id, request, waited: 0 });
         cluster.wait(SECOND / 10);
         cluster.cut_off.clear();
@@ -133,7 +133,7 @@ fn a_request_that_takes_the_id_of_an_unanswered_one_gets_its_own_answer_and_no_o
     cluster.ask("add bob b");
     for (target, answer) in [("read bob", "open b"), ("count u", "Units([0])")] {
         let id = cluster.send("read alice");
-        let request = Request { method: "POST", target, authorization: None, body: None };
+        let request = Request { method: "POST", target, authorization: None, body: None, ..Request::default() };
         cluster.input(GATE, Input::Request { id, request, waited: 0 });
         assert_eq!(cluster.answer(id), answer);
         cluster.wait(SECOND);

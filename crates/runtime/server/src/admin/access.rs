@@ -41,7 +41,13 @@ mod tests {
 
     fn refusal(privacy: Privacy, target: &str, token: &str) -> Option<u16> {
         let header = format!("Bearer {token}");
-        let request = Request { method: "GET", target, authorization: Some(header.as_bytes()), body: Some(b"") };
+        let request = Request {
+            method: "GET",
+            target,
+            authorization: Some(header.as_bytes()),
+            body: Some(b""),
+            ..Request::default()
+        };
         Access::new(Key("key".into())).refusal(privacy, &request).map(|response| response.status)
     }
 

@@ -109,7 +109,10 @@ mod tests {
         let mut admits = |key: &Key, signed: AdminRequest| {
             let header = format!("Bearer {}", key.sign(&signed.parts()));
             let authorization = Some(header.as_bytes());
-            guard.admits(Time::MIN, &Request { method: "POST", target: "/x", authorization, body: Some(b"1") })
+            guard.admits(
+                Time::MIN,
+                &Request { method: "POST", target: "/x", authorization, body: Some(b"1"), ..Request::default() },
+            )
         };
         for other in [
             AdminRequest { node: "b", ..signed() },
@@ -132,7 +135,13 @@ mod tests {
         let challenge = &guard.challenge(Time(SECOND)).to_owned();
         let signed = AdminRequest { node: "a", challenge, method: "GET", target: "/x", body: b"" };
         let header = format!("Bearer {}", key.sign(&signed.parts()));
-        let request = Request { method: "GET", target: "/x", authorization: Some(header.as_bytes()), body: Some(b"") };
+        let request = Request {
+            method: "GET",
+            target: "/x",
+            authorization: Some(header.as_bytes()),
+            body: Some(b""),
+            ..Request::default()
+        };
         let expiry = Time(SECOND) + CHALLENGE_LIFETIME;
         assert_eq!([Time(expiry.0 - 1), expiry].map(|now| guard.admits(now, &request)), [true, false]);
         assert_ne!(guard.challenge(expiry), challenge);
@@ -148,7 +157,8 @@ mod tests {
             let signed = AdminRequest { node: "a", challenge, method: "POST", target: "/x", body };
             let header = format!("Bearer {}.{nonce}.{challenge}", key.sign(&signed.parts()));
             let authorization = Some(header.as_bytes());
-            let request = Request { method: "POST", target: "/x", authorization, body: Some(body) };
+            let request =
+                Request { method: "POST", target: "/x", authorization, body: Some(body), ..Request::default() };
             (!guard.admits(Time(SECOND), &request)).then(|| guard.refuse(&request).header.is_some())
         };
         let first = guard.challenge(Time(SECOND)).to_owned();

@@ -107,7 +107,7 @@ impl Shop {
             let began = Instant::now();
             for Ask(method, target, body) in asks.iter().filter(|_| own == GATEWAY) {
                 let (authorization, body) = (Some(&b"Bearer key"[..]), Some(body.as_bytes()));
-                let request = Request { method, target, authorization, body };
+                let request = Request { method, target, authorization, body, ..Request::default() };
                 node.handle(now, Input::Request { id: self.next_id, request, waited: 0 });
                 self.next_id += 1;
             }

@@ -54,7 +54,7 @@ fn nanoseconds(cases: &[Case], mut serve: impl FnMut(&Case) -> Option<Reply>) ->
 
 fn serve_by_ends(settings: &Settings, case: &Case, params: &mut Vec<u8>, parsed: &mut Parsed) -> Option<Reply> {
     let Case { method, target, body, stored } = case;
-    let request = Request { method, target, authorization: None, body: Some(body.as_bytes()) };
+    let request = Request { method, target, authorization: None, body: Some(body.as_bytes()), ..Request::default() };
     let ends = (shared::GATEWAY.schema.edition.admit)(settings, Time::MAX, &request, params)?.ok()?;
     (ends.parse)(settings, params, parsed)?;
     (ends.write)(settings, params, stored.view())
@@ -68,7 +68,7 @@ fn serve(settings: &Rc<Settings>, case: &Case, merged: &mut dyn FnMut(&Facts)) -
     let Part::Gateway { route } = shared::GATEWAY.part else { unreachable!() };
     let Case { method, target, body, stored } = case;
     let (cx, request) =
-        (Cx::new(settings.clone()), Request { method, target, authorization: None, body: Some(body.as_bytes()) });
+        (Cx::new(settings.clone()), Request { method, target, authorization: None, body: Some(body.as_bytes()), ..Request::default() });
     let (mut flow, mut outcome) = (Coroutine::new(cx.clone(), route(cx, &request).unwrap().flow), None);
     loop {
         outcome = Some(match flow.resume(outcome) {

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use becalm_interpret::{
-    Action, Anomaly, Answer, Arrival, Context, Event, HttpRequest, Next, Resumed, Routed, Schedule, World,
+    Action, Anomaly, Answer, Arrival, Context, Event, HttpRequest, Next, Resumed, Routed, Schedule, Signed, World,
 };
 use becalm_token::{Keys, Verifier};
 use tokio::sync::{Notify, oneshot};
@@ -43,12 +43,19 @@ impl Events {
         }
     }
 
-    pub fn route(&self, http: HttpRequest) -> Result<Routed, Answer> {
-        self.context.route_with(http, |token| {
-            let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-            let mut verifiers = self.verifiers.lock().expect("a verifier does not panic");
-            let claims = verifiers[token].claims(http.authorization.map(str::as_bytes), now);
-            claims.map(String::from).map_err(|refusal| refusal.to_string())
+    /// `signature` is that of a webhook.
+    pub fn route(&self, http: HttpRequest, signature: Option<&[u8]>) -> Result<Routed, Answer> {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        self.context.route_with(http, |signed| match signed {
+            Signed::Token(token) => {
+                let mut verifiers = self.verifiers.lock().expect("a verifier does not panic");
+                let claims = verifiers[token].claims(http.authorization.map(str::as_bytes), now);
+                claims.map(String::from).map_err(|refusal| refusal.to_string())
+            }
+            Signed::Body { scheme, secrets } => {
+                crate::signatures::signer(scheme).verify(secrets, signature, http.body, now)?;
+                Ok(String::new())
+            }
         })
     }
 

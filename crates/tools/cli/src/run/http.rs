@@ -57,7 +57,8 @@ async fn respond(
             if own.body.is_empty() { response } else { response.header("content-type", "application/problem+json") };
         return Ok(response.body(Full::from(own.body)).expect("the status and headers are well formed"));
     }
-    let answer = match events.route(http) {
+    let signatures = head.headers.iter().filter(|(name, _)| becalm_node::Request::is_a_signature(name.as_ref()));
+    let answer = match events.route(http, signatures.last().map(|(_, value)| value.as_bytes())) {
         _ if !is_unambiguous(&head) => {
             Answer::problem(400, "invalid", "Send one valid Host header, and at most one Authorization.")
         }

@@ -42,9 +42,18 @@ pub struct Destination {
     /// A gateway serves a busy connection of HTTP/2 after others, so there an import yields to the service's own clients.
     pub speaks_http2: bool,
     pub method: Method,
-    pub authorization: Option<HeaderValue>,
+    pub credential: Option<Credential>,
     pub at_once: usize,
     pub patience: Duration,
+}
+
+pub enum Credential {
+    Authorization(HeaderValue),
+    /// Each attempt is signed anew, since a signature can grow too old.
+    Signature {
+        scheme: becalm_ir::Scheme,
+        secrets: String,
+    },
 }
 
 struct Sender {
@@ -214,7 +223,14 @@ impl Sender {
     async fn attempt(&self, worker: &Worker, gateway: usize, call: &Call) -> Result<(u16, String)> {
         let request = Request::builder().method(&self.to.method).uri([&*self.to.bases[gateway], &call.target].concat());
         let request = request.header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-        let request = self.to.authorization.iter().fold(request, |request, it| request.header(AUTHORIZATION, it));
+        let request = match &self.to.credential {
+            Some(Credential::Authorization(value)) => request.header(AUTHORIZATION, value),
+            Some(Credential::Signature { scheme, secrets }) => {
+                let now = std::time::UNIX_EPOCH.elapsed()?.as_secs();
+                request.header(scheme.header(), crate::signatures::signer(*scheme).sign(secrets, &call.body, now))
+            }
+            None => request,
+        };
         let (head, mut body) = worker.client.request(request.body(Full::new(call.body.clone()))?).await?.into_parts();
         let status = head.status.as_u16();
         if head.status.is_success() {

@@ -28,7 +28,7 @@ use becalm_operate::admin::{Admin, TIMEOUT};
 use crate::cluster::Existing;
 use crate::load::load_leniently;
 use crate::rollout::Running;
-use delivery::Destination;
+use delivery::{Credential, Destination};
 use report::Report;
 use rows::Rows;
 
@@ -57,7 +57,7 @@ pub struct Args {
     /// Send to this address, such as that of `becalm run` or a balancer. CLUSTER is then the program
     #[arg(long, value_name = "URL")]
     url: Option<hyper::Uri>,
-    /// A file with the request's bearer token [default: the cluster's own setting]
+    /// A file with the request's bearer token, or with the secret that signs a webhook [default: the cluster's own setting]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// The file's encoding, such as windows-1252 [default: UTF-8, or UTF-16 with a byte order mark]
@@ -110,22 +110,36 @@ impl Args {
             }
         };
         let setting = request.bearer.and_then(|id| cluster?.settings.get(&program.settings[id].name)).cloned();
-        let token = match self.token_file.clone().map(|file| SettingValue::File { file }).or(setting) {
-            None if request.bearer.is_some() || request.token.is_some() => {
-                bail!("`{}` needs a bearer token: give --token-file", request.name)
-            }
-            source => source.map(|it| becalm_cluster::token(&it.read()?)).transpose(),
-        };
-        let token = token.map_err(|problem| anyhow::anyhow!("the token {problem}. Give --token-file"))?;
+        let source = self.token_file.clone().map(|file| SettingValue::File { file }).or(setting);
         Ok(Destination {
             bases,
             speaks_http2: cluster.is_some(),
             method: request.method.name().parse()?,
-            authorization: token.map(|token| format!("Bearer {token}").try_into()).transpose()?,
+            credential: credential(request, source)?,
             at_once: self.at_once.map_or(if cluster.is_some() { 2048 } else { 64 }, NonZeroUsize::get),
             patience: Duration::from_secs(self.wait.into()),
         })
     }
+}
+
+fn credential(request: &Request, source: Option<SettingValue>) -> Result<Option<Credential>> {
+    let unusable = |problem| anyhow::anyhow!("the token {problem}. Give --token-file");
+    Ok(match (source, request.signature) {
+        (None, Some(_)) => bail!("`{}` needs the secret that signs it: give --token-file", request.name),
+        (None, None) if request.bearer.is_some() || request.token.is_some() => {
+            bail!("`{}` needs a bearer token: give --token-file", request.name)
+        }
+        (None, None) => None,
+        (Some(source), Some(scheme)) => {
+            let secrets = source.read().map_err(unusable)?;
+            becalm_token::Scheme::check_secrets(&secrets).map_err(unusable)?;
+            Some(Credential::Signature { scheme, secrets })
+        }
+        (Some(source), None) => {
+            let token = source.read().and_then(|text| becalm_cluster::token(&text)).map_err(unusable)?;
+            Some(Credential::Authorization(format!("Bearer {token}").try_into()?))
+        }
+    })
 }
 
 fn served_program(cluster: &Cluster) -> Result<Program> {

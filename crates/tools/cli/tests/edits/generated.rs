@@ -81,3 +81,19 @@ fn a_generated_program_may_gain_times_ids_and_waits() {
     }
     assert!(waits > 50, "only {waits} waits were added");
 }
+
+#[test]
+fn a_generated_program_may_gain_pages_and_may_have_webhooks() {
+    let (mut pages, mut webhooks) = (0, 0);
+    for seed in 0..60 {
+        let text = program(seed);
+        let paged = random::with_pages(&text, &becalm_resolve::resolve(&text).unwrap(), seed, compiles);
+        assert_eq!(refusals(&text, &paged, Terms::default()), "", "seed {seed}:\n{paged}");
+        let signed = random::with_webhooks(&paged, &becalm_resolve::resolve(&paged).unwrap(), seed, compiles);
+        assert!(compiles(&becalm_syntax::format(&signed).unwrap()));
+        assert_eq!(refusals(&signed, &signed, Terms::default()), "", "seed {seed}:\n{signed}");
+        pages += paged.matches("request paged_").count();
+        webhooks += signed.matches("signed by hook_secret").count();
+    }
+    assert!(pages > 60 && webhooks > 60, "only {pages} pages and {webhooks} webhooks were added");
+}

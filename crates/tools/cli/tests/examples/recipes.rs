@@ -23,7 +23,8 @@ fn follow(section: &str) {
         if tag == "calm" {
             drop(cluster.take());
             std::fs::write(dir.path().join("app.calm"), text).unwrap();
-            let settings = Vec::from_iter(text.contains("admin_token").then(|| "admin_token=test".into()));
+            let settings = ["admin_token", "hook_secret"].into_iter().filter(|name| text.contains(name));
+            let settings = Vec::from_iter(settings.map(|name| format!("{name}=test")));
             cluster = Some(Cluster::up(dir.path(), &dir.path().join(".becalm"), &settings));
         }
         for step in format!("\n{text}").split("\n$ ").skip(1).filter(|_| tag == "console") {

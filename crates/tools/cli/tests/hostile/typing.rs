@@ -277,6 +277,9 @@ fn builtin(function: Builtin, args: &[Type], result: &Type) -> bool {
             let (_, params, gives) = function.signature();
             params.iter().map(|it| &it.1).eq(args) && gives == *result
         }
+        (Builtin::Page | Builtin::PageAscending, [Set(item) | Map(item, _), cursor, INT], Type::Record(fields)) => {
+            *cursor == Type::Option(Box::new(TEXT)) && fields.iter().map(|it| &it.1).eq([&List(item.clone()), cursor])
+        }
         (Builtin::Sum, [List(item) | Set(item)], &INT) => **item == INT,
         (Builtin::Max | Builtin::Min, [List(from) | Set(from)], Type::Option(to))
         | (Builtin::Set, [List(from) | Set(from)], Set(to))

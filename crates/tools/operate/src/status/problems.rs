@@ -147,8 +147,8 @@ fn describe(name: &str) -> (&'static str, &'static str) {
              Say which it was, as the list of promises tells you, and restart the nodes with that build.",
         ),
         "unusable_key_sets" => (
-            "The file of a token's keys cannot be read, or has no key",
-            "Mend that file; the node's log names the cause. While it is no JSON Web Key Set, the keys from before still work.",
+            "The file of a token's keys or of a webhook's secrets cannot be read, or has no key",
+            "Mend that file; the node's log names the cause. While it is empty, or a token's is no JSON Web Key Set, the keys from before still work.",
         ),
         "stuck_calls" => (
             "Calls are stuck",

@@ -93,8 +93,13 @@ impl Shop {
     pub fn serve(&mut self, asks: &[Ask]) {
         for batch in asks.chunks(BATCH) {
             for (Ask { method, target, body, .. }, id) in batch.iter().zip(0..) {
-                let request =
-                    Request { method, target, authorization: Some(b"Bearer key"), body: Some(body.as_bytes()) };
+                let request = Request {
+                    method,
+                    target,
+                    authorization: Some(b"Bearer key"),
+                    body: Some(body.as_bytes()),
+                    ..Request::default()
+                };
                 self.nodes[GATE as usize].handle(self.now, Input::Request { id, request, waited: 0 });
             }
             while self.replies.len() < batch.len() {

@@ -107,6 +107,7 @@ impl<'s> World<'s> {
             method: http.method,
             target: &http.target,
             authorization: http.authorization.as_deref().map(str::as_bytes),
+            signature: http.signature.as_deref().map(str::as_bytes),
             body: Some(http.body.as_bytes()).filter(|body| body.len() <= MAX_BODY),
         };
         self.handle(gateway, Input::Request { id: attempt, request, waited });

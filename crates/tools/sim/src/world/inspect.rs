@@ -62,7 +62,7 @@ impl World<'_> {
             for ((table, key), id) in some.iter().zip(first..) {
                 let is_lattice = matches!(declared(table).kind, TableKind::Lattice { .. });
                 let (method, target) = (if is_lattice { READ } else { PEEK }, &table.to_string());
-                let request = Request { method, target, authorization: None, body: Some(key) };
+                let request = Request { method, target, authorization: None, body: Some(key), ..Request::default() };
                 self.handle(gateway, Input::Request { id, request, waited: 0 });
             }
             let replies = |world: &World| {

@@ -42,9 +42,18 @@ pub struct Recording {
 
 #[derive(Clone)]
 pub enum Step {
-    Flush { delay: Micros },
+    Flush {
+        delay: Micros,
+    },
     HungUp(RequestId),
-    Request { id: RequestId, method: String, target: String, authorization: Option<Vec<u8>>, body: Option<Vec<u8>> },
+    Request {
+        id: RequestId,
+        method: String,
+        target: String,
+        authorization: Option<Vec<u8>>,
+        signature: Option<Vec<u8>>,
+        body: Option<Vec<u8>>,
+    },
     CheckpointWritten,
     Packet(NodeId, Vec<u8>),
     Fetched(Vec<u8>, Option<Vec<u8>>),
@@ -153,6 +162,7 @@ impl Step {
                 method: request.method.to_owned(),
                 target: request.target.to_owned(),
                 authorization: request.authorization.map(<[u8]>::to_vec),
+                signature: request.signature.map(<[u8]>::to_vec),
                 body: request.body.map(<[u8]>::to_vec),
             },
             Input::HungUp { id } => Step::HungUp(*id),
@@ -190,9 +200,10 @@ impl Step {
                 node.flush(now)
             }
             Step::HungUp(id) => node.handle(now, Input::HungUp { id }),
-            Step::Request { id, method, target, authorization, body } => {
+            Step::Request { id, method, target, authorization, signature, body } => {
                 let (authorization, body) = (authorization.as_deref(), body.as_deref());
-                let request = Request { method: &method, target: &target, authorization, body };
+                let request =
+                    Request { method: &method, target: &target, authorization, signature: signature.as_deref(), body };
                 node.handle(now, Input::Request { id, request, waited: 0 })
             }
             Step::CheckpointWritten => disk.finish_checkpoint(),

@@ -17,6 +17,7 @@ pub struct Incoming {
     method: Cow<'static, str>,
     target: String,
     authorization: Option<Vec<u8>>,
+    signature: Option<Box<[u8]>>,
     /// This is dropped once it is too large. The rest is then read and dropped too.
     body: Vec<u8>,
     received: u64,
@@ -141,6 +142,7 @@ impl Fields {
             b"expect" => request.expects_continue = value.eq_ignore_ascii_case(b"100-continue"),
             b"origin" => request.page = self.origins.page_after(request.page, value),
             b"te" => self.is_malformed |= !value.eq_ignore_ascii_case(b"trailers"),
+            _ if Request::is_a_signature(name) => request.signature = Some(value.into()),
             _ => {}
         }
         Ok(())
@@ -177,13 +179,15 @@ impl Incoming {
 
     pub fn as_request(&self) -> Request<'_> {
         let body = Some(&self.body[..]).filter(|_| !self.is_too_large());
-        Request { method: &self.method, target: &self.target, authorization: self.authorization.as_deref(), body }
+        let (authorization, signature) = (self.authorization.as_deref(), self.signature.as_deref());
+        Request { method: &self.method, target: &self.target, authorization, signature, body }
     }
 
     /// The memory that the request takes.
     pub fn held(&self) -> usize {
-        let authorization = self.authorization.as_ref().map_or(0, Vec::capacity);
-        size_of::<Incoming>() + self.method.len() + self.target.capacity() + authorization + self.body.capacity()
+        let credentials =
+            self.authorization.as_ref().map_or(0, Vec::capacity) + self.signature.as_ref().map_or(0, |it| it.len());
+        size_of::<Incoming>() + self.method.len() + self.target.capacity() + credentials + self.body.capacity()
     }
 }
 

@@ -4,7 +4,7 @@ use becalm_interpret::{Event, Next};
 use becalm_ir::{self as ir, Lattice};
 use becalm_node::{Op, Run};
 
-use super::{Replay, answer_of, is_fault, request};
+use super::{Replay, answer_of, is_fault};
 use crate::Violation;
 use crate::history::is_refusal;
 use crate::oracle::require;
@@ -21,7 +21,7 @@ impl Replay<'_, '_, '_> {
     pub(super) fn attempts_under_the_other_version(mut self) -> Result<(), Violation> {
         for (id, Attempt { http, release, steps, .. }) in &self.runs.attempts {
             let context = self.judge.variant.context(Release { serves_edited: !release.serves_edited, ..*release });
-            let Ok(routed) = crate::tokens::route(context, request(http)) else {
+            let Ok(routed) = crate::tokens::route(context, http) else {
                 require!(steps.is_empty(), EITHER_VERSION, "{} is valid for only one", name(Run::Request(*id)));
                 continue;
             };
@@ -45,8 +45,7 @@ impl Replay<'_, '_, '_> {
                 variant.versions().enumerate().filter(|(number, _)| number.abs_diff(release.served()) == 1)
             {
                 let [own, context] = [variant.context(*release), other.context(Release::FIRST)];
-                let (Ok(first), Ok(routed)) =
-                    (crate::tokens::route(own, request(http)), crate::tokens::route(context, request(http)))
+                let (Ok(first), Ok(routed)) = (crate::tokens::route(own, http), crate::tokens::route(context, http))
                 else {
                     continue;
                 };
@@ -86,7 +85,7 @@ impl Replay<'_, '_, '_> {
         }
         let [served, newest] = [false, true].map(|serves_edited| {
             let context = self.judge.variant.context(Release { serves_edited, ..*release });
-            crate::tokens::route(context, request(http))
+            crate::tokens::route(context, http)
                 .map(|routed| values_found(context, &routed))
                 .map_err(|answer| answer.status)
         });

@@ -5,7 +5,7 @@ mod edits;
 use std::collections::BTreeMap;
 
 use super::expiry::{FOR_GOOD, NEVER_EARLY};
-use becalm_interpret::{self as reference, Action, Answer, Event, Fault, HttpRequest, Next, Resumed};
+use becalm_interpret::{self as reference, Action, Answer, Event, Fault, Next, Resumed};
 use becalm_ir as ir;
 use becalm_node::{Bytes, Op, Outcome, Reply, RequestId, Run, StepId, Verdict};
 
@@ -15,7 +15,6 @@ use super::tally::Tally;
 use super::translate::{is_same_answer, translation};
 use super::{Judge, require};
 use crate::history::{Moment, is_definite, is_refusal};
-use crate::scenario::Http;
 use crate::trace::name;
 use crate::under_test::state_of;
 use crate::{Counts, Violation};
@@ -122,7 +121,7 @@ impl<'r, 's, 'h> Replay<'r, 's, 'h> {
         if self.is_for_a_newer_version(attempt)? {
             return Ok(());
         }
-        let routed = match crate::tokens::route(context, request(http)) {
+        let routed = match crate::tokens::route(context, http) {
             Ok(routed) => routed,
             Err(answer) => {
                 self.counts.add("answer: not a valid request", 1);
@@ -540,10 +539,6 @@ impl<'s> Replayed<'s> {
         }
         Ok(())
     }
-}
-
-fn request(Http { method, target, authorization, body }: &Http) -> HttpRequest<'_> {
-    HttpRequest { method, target, authorization: authorization.as_deref(), body: body.as_bytes() }
 }
 
 fn is_fault(answer: &Answer) -> bool {

@@ -36,6 +36,7 @@ pub struct Http {
     pub method: &'static str,
     pub target: String,
     pub authorization: Option<String>,
+    pub signature: Option<String>,
     pub body: String,
 }
 
@@ -293,8 +294,12 @@ fn http(random: &mut Random, domains: &Domains, version: &Variant, request: &ir:
         }
         target = format!("{target}?{}", query.finish());
     }
-    let authorization = request.bearer.map(|secret| format!("Bearer {}", version.settings(Release::FIRST)[secret]));
-    Http { method: request.method.name(), target, authorization: authorization.or(signed), body }
+    let secret = request.bearer.map(|secret| version.settings(Release::FIRST)[secret].clone());
+    let (authorization, signature) = match (secret, request.signature) {
+        (Some(secret), Some(scheme)) => (None, crate::tokens::draw_signature(random, scheme, &secret, &body)),
+        (secret, _) => (secret.map(|secret| format!("Bearer {secret}")).or(signed), None),
+    };
+    Http { method: request.method.name(), target, authorization, signature, body }
 }
 
 /// Makes a request invalid, most likely. Whether it is, is for the reference to say.

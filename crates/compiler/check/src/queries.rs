@@ -1,0 +1,44 @@
+//! What only a request that just reads may do.
+//!
+//! A cursor of `page` is kept out of stored data and of workflows, so that a later release is free to spell it otherwise.
+
+use becalm_ir::{Builtin, Expr, ExprKind, Program, Span, StateKind, expressions};
+use becalm_syntax::Diagnostic;
+
+pub(crate) fn errors(program: &Program) -> Vec<Diagnostic> {
+    let mut errors = Vec::new();
+    for request in &program.requests {
+        let Some(effect) = request.flow.all_steps().into_iter().find(|step| !step.op.only_reads()) else { continue };
+        let pages = pages(expressions(&request.flow.steps, &request.flow.end));
+        errors.extend(pages.map(|at| misplaced(at).also(effect.span, "this is no read").in_flows(&request.uses)));
+    }
+    errors.extend(pages(outside_requests(program)).map(misplaced));
+    errors
+}
+
+fn outside_requests(program: &Program) -> Vec<&Expr> {
+    let mut all = Vec::from_iter(program.functions.iter().map(|function| &function.body));
+    all.extend(program.rules.iter().flat_map(|rule| rule.merge.expressions()));
+    for state in &program.states {
+        if let StateKind::Ordered { initial, .. } = &state.kind {
+            all.push(initial);
+        }
+    }
+    for service in &program.services {
+        all.extend(service.sent());
+        for answer in &service.answers {
+            all.extend(answer.condition.iter().chain(answer.tests().flat_map(|test| &test.condition)));
+        }
+    }
+    all
+}
+
+fn pages(within: Vec<&Expr>) -> impl Iterator<Item = Span> {
+    let is_page = |it: &&Expr| matches!(it.kind, ExprKind::Builtin(Builtin::Page | Builtin::PageAscending, _));
+    within.into_iter().flat_map(Expr::subexpressions).filter(is_page).map(|it| it.span)
+}
+
+fn misplaced(page: Span) -> Diagnostic {
+    Diagnostic::new("a page can be taken only by a request that just reads", page, "")
+        .hint("write it in the steps of a request that has only `read`, `let` and `if`, or of a flow that ends one")
+}

@@ -1,0 +1,37 @@
+//! What only a request that just reads may do.
+
+/// The titles of the errors of a program with these items.
+fn errors(items: &str) -> String {
+    let (_, checked) = crate::check(&format!(
+        r#"role Desk by id: Text, replicas 3  state notes at Desk: Set<Int>  state latest at Desk: Set<Int>
+        request go(id: Text, cursor: Option<Text>) = GET "/go/{{id}}"
+        {items}"#
+    ));
+    Vec::from_iter(checked.err().into_iter().flatten().map(|error| error.title)).join("; ")
+}
+
+const READ: &str = r#"go |> read notes[id] as all ordered "one moment""#;
+
+#[test]
+fn a_page_needs_a_marked_read_since_later_items_push_others_off_it() {
+    assert_eq!(errors(&format!("{READ} |> reply page(all, cursor, 20)")), "");
+    assert_ne!(errors("go |> read notes[id] as all |> reply so far page(all, cursor, 20)"), "");
+    assert_ne!(errors("go |> read notes[id] as all |> reply so far page_ascending(all, none, 20).items"), "");
+}
+
+#[test]
+fn no_cursor_can_be_stored() {
+    for items in [
+        format!(r#"go |> once id, cursor at Desk[id] |> read notes[id] as all ordered "a race" |> reply page(all, cursor, 1)"#),
+        "go |> merge count(page(set([1]), cursor, 1).items) into latest[id] |> reply {}".into(),
+        "fn top(all: Set<Int>) -> List<Int> = page(all, none, 1).items  go |> reply top(set([1]))".into(),
+        "go |> reply {}  watch notes[id] as all |> each n in all |> each m in page(set([n]), none, 1).items |> merge m into latest[id]".into(),
+    ] {
+        assert_eq!(errors(&items), "a page can be taken only by a request that just reads", "{items}");
+    }
+}
+
+#[test]
+fn a_programs_own_function_called_page_hides_the_built_in_one() {
+    assert_eq!(errors("fn page(n: Int) -> Int = n  go |> merge page(1) into latest[id] |> reply {}"), "");
+}
