@@ -22,7 +22,7 @@ class Clients:
         body = "" if method in ("GET", "DELETE") else json.dumps(args)
         token = self.program.token(op, args) or ADMIN_TOKEN
         return (f"{method} {path.format(**args)} HTTP/1.1\r\nHost: audit\r\nAuthorization: Bearer {token}\r\n"
-                f"Content-Length: {len(body)}\r\n\r\n{body}").encode()
+                f"{self.program.headers(op, args, body)}Content-Length: {len(body)}\r\n\r\n{body}").encode()
 
     async def attempt(self, op, args, patience=13, is_last=False):
         """Sends one request once, and says whether the answer was final."""

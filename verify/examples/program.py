@@ -26,6 +26,10 @@ class Program:
     def token(self, op: str, args: dict[str, Any]) -> str | None:
         """The bearer token of a request, if that is not the administrator's."""
 
+    def headers(self, op: str, args: dict[str, Any], body: str) -> str:
+        """More lines of a request's head."""
+        return ""
+
     def other_body(self, op, args):
         """Another request under the same identity."""
         return op, args

@@ -37,6 +37,9 @@ const PROGRAMS: [(&str, &str); 22] = [
 const FALSE_ALARMS: [(&str, &str); 3] =
     [("many_steps", "many_steps.calm"), ("many_checks", "many_checks.calm"), ("first_erase", "first_erase.calm")];
 
+/// Examples that have a test of their own, and that the tests of all programs leave out too.
+const APART: [(&str, &str); 1] = [("trials", "../../../examples/trials/trials.calm")];
+
 /// What the edit of `first_erase.calm` puts in the place of its state's `= 0`.
 const FIRST_ERASE: &str = r#"= 0 expires after 100 years at Desk ordered "never in practice"
     request forget(user: Text) = DELETE "/users/{user}"
@@ -174,7 +177,7 @@ const MISCOMPILED: [(&str, &str, Mistake); 5] = [
 
 fn main() {
     let mut code = String::new();
-    let listed = || PROGRAMS.into_iter().chain(PINNED).chain(FALSE_ALARMS);
+    let listed = || PROGRAMS.into_iter().chain(PINNED).chain(FALSE_ALARMS).chain(APART);
     let correct = listed().map(|(name, _)| (name, name, Mistake::None));
     for (module, name, mistake) in correct.chain(MISCOMPILED) {
         let path = listed().find(|program| program.0 == name).expect("it is listed").1;

@@ -71,14 +71,19 @@ impl Client {
         }
     }
 
+    /// A request may also follow a line `Header NAME: VALUE`.
     pub fn exchange(&self, request: &str) -> io::Result<String> {
+        let (header, request) = match request.strip_prefix("Header ").and_then(|rest| rest.split_once('\n')) {
+            Some((header, request)) => (format!("{header}\r\n"), request),
+            None => (String::new(), request),
+        };
         let (token, request) =
             request.strip_prefix("Bearer ").and_then(|rest| rest.split_once('\n')).unwrap_or((TOKEN, request));
         let mut words = request.splitn(3, ' ');
         let [method, target, body] = [(); 3].map(|()| words.next().unwrap_or_default());
         let mut stream = TcpStream::connect(self.0)?;
         stream.set_read_timeout(Some(TIMEOUT))?;
-        let headers = format!("Host: test\r\nConnection: close\r\nAuthorization: Bearer {token}");
+        let headers = format!("{header}Host: test\r\nConnection: close\r\nAuthorization: Bearer {token}");
         let request =
             format!("{method} {target} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
         stream.write_all(request.as_bytes())?;

@@ -78,6 +78,7 @@ mod storefront;
 mod surroundings;
 #[cfg(target_os = "linux")]
 mod tiers;
+mod trials;
 #[cfg(target_os = "linux")]
 mod upgrades;
 mod watching;
