@@ -1,19 +1,24 @@
-"""Only a signed event counts, and only once. No trial lapses early, or despite a payment. Pages skip and repeat nothing."""
+"""Only a signed event counts, and only once. No trial lapses early, or despite a payment. Pages and events skip nothing."""
 
+import asyncio
 import hmac
+import json
 import random
 import time
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from math import inf
 from typing import Any
 
+from client import ADMIN_TOKEN
 from pads import Request
 from program import EXAMPLES, Program
 from record import NEVER_SENT, NOT_FINAL, REFUSED, Attempt, Record
 
 SECRET = "whsec_of_the_audit"
 PAGE = 20
+WATCHERS = 40
 FLAWS = ["other secret", "other body", "stale", "unsigned"]
 
 Entry = tuple[int, str, str]
@@ -38,6 +43,35 @@ class Trials(Program):
     def __init__(self, rng: random.Random) -> None:
         super().__init__(rng)
         self.next_pages: list[dict[str, Any]] = []
+        self.watchers: list[asyncio.Task[None]] = []
+
+    async def trial(self, cluster: Any, clients: Any) -> None:
+        self.watchers = [asyncio.create_task(self.watch(clients)) for _ in range(WATCHERS)]
+
+    def releases(self, record: Record) -> list[Request]:
+        for watcher in self.watchers:
+            watcher.cancel()
+        return []
+
+    async def watch(self, clients: Any) -> None:
+        """Records each event as a read that began when its stream did, and that must show all that the event before it did."""
+        while True:
+            args: dict[str, Any] = {"account": self.recent("a", 6, 60), "cursor": "", "before": []}
+            began, writer = time.monotonic(), None
+            with suppress(OSError, asyncio.IncompleteReadError):
+                async with asyncio.timeout(8):
+                    reader, writer = await asyncio.open_connection(*self.rng.choice(clients.doors))
+                    head = f"Host: audit\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\nAccept: text/event-stream\r\nConnection: close"
+                    writer.write(f"GET /accounts/{args['account']}/log HTTP/1.1\r\n{head}\r\n\r\n".encode())
+                    await reader.readuntil(b"\r\n\r\n")
+                    while event := await reader.readuntil(b"\n\n"):
+                        if event.startswith(b"data: "):
+                            reply = json.loads(event.removeprefix(b"data: "))
+                            clients.attempts.append(Attempt("history", args, began, time.monotonic(), 200, reply))
+                            args = args | {"before": reply["items"]}
+            if writer:
+                writer.close()
+            await asyncio.sleep(0.1)
 
     def request(self) -> Request:
         """An account is in use for 12 s, so payments fall on both sides of a trial's end."""
@@ -92,12 +126,15 @@ class Trials(Program):
             record.need(len(page) == PAGE if "next" in a.reply else len(page) <= PAGE, "a page has the wrong length", a)
             due = [it for it, flow in known.items() if bottom <= it < top and flow.t1 < a.args.get("since", a.t0)]
             record.need(set(due) <= set(page), "a page skips what was acknowledged", a)
+            shown_before = {it for it in map(entry_of, a.args.get("before", [])) if bottom <= it}
+            record.need(shown_before <= set(page), "an event lacks what the one before it showed", a)
             for it in page:
                 is_sent = it[2] in ("started", "lapsed") or (it in known and known[it].t0 < a.t1)
                 record.need(is_sent, "a page has what was forged, refused or never sent", it, a)
             if a.is_last:
                 record.need(last_pages.setdefault(a.args["account"], a.reply) == a.reply, "a restart changed a page", a)
         record.need(sum("below" in a.args for a in record.successes("history")) > 100, "too few cursors were followed")
+        record.need(sum(bool(a.args.get("before")) for a in record.successes("history")) > 100, "too few events came")
 
     def check_trials(self, record: Record) -> None:
         trials, sent, paid = record.workflows("start", "account"), set(), defaultdict(lambda: inf)

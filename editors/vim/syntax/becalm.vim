@@ -10,6 +10,7 @@ syntax match becalmType /\<\u\w*/
 syntax match becalmNumber /\<\d[0-9_]*/
 syntax match becalmOperator /|>\|=>\|->\|??/
 syntax match becalmItem /^\(setting\|token\|type\|enum\|role\|state\|request\|service\|fn\|flow\|stream\|watch\)\ze\s\+\w/
+syntax match becalmKeyword /\s\zslive\ze\s*$/
 syntax match becalmKeyword /\.\@1<!\<\(as\|at\|by\|into\|from\|to\|until\|within\|signed by\|with\|expecting\|replicas\|limit\|bearer\|header\|answer\|unless\|when in doubt needs\|when in doubt counts\|retry\|form\|json\|tally\)\ze\s\+-\=[[:alnum:]_"{[(]/
 syntax match becalmKeyword /\<sealed\ze\s\+with\>/
 syntax match becalmKeyword /\<\(was\|later\|retired\)\ze\s\+\w/

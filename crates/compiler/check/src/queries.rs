@@ -1,14 +1,24 @@
-//! What only a request that just reads may do.
+//! What only a request that just reads may do: be `live`, and take a `page`.
 //!
 //! A cursor of `page` is kept out of stored data and of workflows, so that a later release is free to spell it otherwise.
 
-use becalm_ir::{Builtin, Expr, ExprKind, Program, Span, StateKind, expressions};
+use becalm_ir::{Builtin, Expr, ExprKind, Method, Program, Span, StateKind, expressions};
 use becalm_syntax::Diagnostic;
 
 pub(crate) fn errors(program: &Program) -> Vec<Diagnostic> {
     let mut errors = Vec::new();
     for request in &program.requests {
+        if request.is_live && request.method != Method::Get {
+            let error = Diagnostic::new("a live request must be a GET", request.span, "");
+            errors.push(error.explain("A browser's `EventSource` sends no other."));
+        }
         let Some(effect) = request.flow.all_steps().into_iter().find(|step| !step.op.only_reads()) else { continue };
+        if request.is_live {
+            let error =
+                Diagnostic::new("a live request may only read", effect.span, "this is no `read`, `let` or `if`")
+                    .also(request.span, "this is made again at every change");
+            errors.push(error.in_flows(&request.uses));
+        }
         let pages = pages(expressions(&request.flow.steps, &request.flow.end));
         errors.extend(pages.map(|at| misplaced(at).also(effect.span, "this is no read").in_flows(&request.uses)));
     }

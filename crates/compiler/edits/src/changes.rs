@@ -86,6 +86,7 @@ fn of_request((old, before): (&Edition, &Request), (new, after): (&Edition, &Req
         (!same_route(before, after), "has another route: clients of the old one will get 404"),
         (token(old.program, before) != token(new.program, after), "has another token"),
         (before.signature != after.signature && after.signature.is_some(), "needs another signature of its body"),
+        (before.is_live && !after.is_live, "is no longer live: a client that asks for events will get one plain reply"),
         (before.signature.is_some() && after.signature.is_none(), "no longer checks a signature of its body"),
         (
             params(old.program, before) != params(new.program, after),

@@ -11,6 +11,9 @@ use crate::parts::parameters;
 const LOWER_BOUND: &str = "A lower bound: what had arrived so far. Nothing in it is taken back, but later a collection \
                            can have more items, a count or maximum can be higher, a minimum lower, and a flag true.";
 
+const EVENTS: &str = "Server-sent events. The data of each is the JSON of a reply that differs from the one before. \
+                      An error is the last event, and is named `problem`.";
+
 pub fn openapi(Source { name, program, .. }: Source) -> Value {
     let mut paths = json!({ "/healthz": { "get": { "responses": {
         "200": { "description": "The gateway can serve." },
@@ -72,6 +75,11 @@ fn operation(program: &Program, request: &Request, spelled: &[VarId]) -> Value {
         operation["requestBody"] = json!({ "required": is_required, "content": content });
     }
     operation["parameters"] = params.into();
+    if request.is_live {
+        let reply = operation["responses"].as_object_mut().expect("it is a map").entry("200");
+        let reply = reply.or_insert(json!({ "description": "The replies." }));
+        reply["content"]["text/event-stream"] = json!({ "schema": { "type": "string", "description": EVENTS } });
+    }
     if let Some(scheme) = scheme_of(program, request) {
         operation["security"] = json!([{ scheme: [] }]);
     }

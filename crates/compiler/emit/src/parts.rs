@@ -150,6 +150,7 @@ impl<'a> Emitter<'a> {
         let (method, bearer) = (request.method.name(), option(request.bearer.map(|id| self.constants.setting(id))));
         let scheme = request.signature.map(|scheme| quote::format_ident!("{}", format!("{scheme:?}")));
         let signature = option(scheme.map(|scheme| quote!(becalm_data::Scheme::#scheme)));
+        let is_live = request.is_live;
         let durable = any_operation(&body.operations, &|it| matches!(it.action, Action::Once { .. }));
         let args = params.iter().map(|_| quote!(input.given(&cx)));
         let (name, takes_any_body) =
@@ -164,6 +165,7 @@ impl<'a> Emitter<'a> {
                 bearer: #bearer,
                 signature: #signature,
                 token: #token,
+                is_live: #is_live,
                 durable: #durable,
                 start: |cx, input| flow::start(#budget, self::#function(cx.clone(), #(#args),*)),
                 ends: #ends,

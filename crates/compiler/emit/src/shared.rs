@@ -74,6 +74,7 @@ impl<'a> Emitter<'a> {
                     global_seals: &[#(#global_seals),*],
                     values_read: |request| becalm_data::values_read(gateway::ROUTES, request),
                     admit: |settings, at, request, params| becalm_data::admit(gateway::ROUTES, settings, at, request, params),
+                    is_live: |request| becalm_data::is_live(gateway::ROUTES, request),
                     source: #text,
                     steps: &[#(#steps),*],
                 },

@@ -211,6 +211,9 @@ pub struct Request {
     pub claims: Vec<(VarId, String)>,
     /// The claims whose author accepts that a retry may find them changed.
     pub claim_marks: Vec<(VarId, Mark)>,
+    /// `live`: a client may ask to have it made again and again, and to be sent each reply that differs. It is a GET that just
+    /// reads, and each run means what any other request does.
+    pub is_live: bool,
     pub flow: Flow,
     /// The shared flows that have been written out in `flow`. They matter only to messages.
     pub uses: Vec<FlowUse>,

@@ -22,7 +22,7 @@ impl Resolver {
             items.iter().filter(|item| self.declare(Kind::Stream, &item.endpoint.name).is_ok()).collect();
         let lines = self.splice(&items, pipelines);
         let mut routes = Vec::new();
-        for (ast::Request { endpoint, bearer, signature, span }, line) in items.into_iter().zip(lines) {
+        for (ast::Request { endpoint, bearer, signature, is_live, span }, line) in items.into_iter().zip(lines) {
             let request = self.scoped(|resolver| {
                 let distinct = resolver.distinct("parameter", endpoint.params.iter().map(|param| &param.name));
                 let (arrival, endpoint) = &mut crate::flow::Arrival::of(endpoint);
@@ -55,6 +55,7 @@ impl Resolver {
                     token,
                     claims,
                     claim_marks,
+                    is_live: *is_live,
                     flow,
                     uses,
                     span: *span,

@@ -203,6 +203,7 @@ pub struct Request {
     /// The name after `bearer` or `signed by`.
     pub bearer: Option<Name>,
     pub signature: Option<Scheme>,
+    pub is_live: bool,
     pub span: Span,
 }
 

@@ -41,7 +41,7 @@ pub use lattice::{FactPath, FactReader, Write};
 #[doc(hidden)]
 pub use macros::is_empty;
 pub use parse::parse_json;
-pub use route::{Route, Segment, admit, route, values_read};
+pub use route::{Route, Segment, admit, is_live, route, values_read};
 pub use rule::Rounds;
 pub use service::{Answer, Form, Headers, NewerAnswers, Service, parse_response, parse_status};
 pub use shape::Shape;

@@ -30,6 +30,8 @@ pub struct Route {
     /// How the body is signed, if this is a webhook.
     pub signature: Option<Scheme>,
     pub token: Option<&'static SignedToken>,
+    /// Whether a client may ask for its replies as events.
+    pub is_live: bool,
     /// Whether some path of the flow has a `once`.
     pub durable: bool,
     /// Is given the token's claims, the path's parameters and then the fields.
@@ -67,6 +69,10 @@ pub fn admit(
     let ends = route.ends?;
     params.clear();
     Some(route.judge(settings, arrived, request, [path, query], params).map(|()| ends))
+}
+
+pub fn is_live(routes: &[Route], request: &Request) -> bool {
+    find(routes, request.method, split_before(request.target, b'?').0).is_some_and(|route| route.is_live)
 }
 
 /// The route of a request. Fixed segments may be percent-encoded, which is so rare that it is only tried second.

@@ -30,6 +30,7 @@ const OPEN: Route = Route {
     bearer: None,
     signature: None,
     token: None,
+    is_live: false,
     durable: false,
     start: echo::<bool>,
     ends: None,

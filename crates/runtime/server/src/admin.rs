@@ -158,6 +158,7 @@ impl Admin {
             let ((cpu, peak_memory), shed) = (os::usage(), gateway.map_or(0, |gateway| gateway.shed));
             status.counters.extend([("cpu_microseconds".into(), cpu), ("requests_shed".into(), shed)]);
             status.gauges.push(("peak_memory_bytes".into(), peak_memory));
+            status.gauges.push(("live_requests".into(), gateway.map_or(0, |gateway| gateway.live.count() as u64)));
             let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             status.gauges.push(("clock_seconds".into(), wall_clock.as_secs()));
             status.gauges.extend(peers.gauges().map(|(name, size)| (name.into(), size)));

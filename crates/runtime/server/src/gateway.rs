@@ -5,6 +5,7 @@ use becalm_node::flow_control::Holder;
 use becalm_node::{Input, Node, Reply, Request, RequestId, Time};
 use mio::Registry;
 
+use crate::live::LiveRequests;
 use crate::setup::NodeSetup;
 use becalm_net::http::origins::Origins;
 use becalm_net::http::{Limits, Response, Server, WORK_PER_ITERATION};
@@ -16,6 +17,7 @@ pub struct Gateway {
     pub server: Server,
     /// How many requests were refused without the node seeing them.
     pub shed: u64,
+    pub live: LiveRequests,
     openapi: Option<&'static str>,
 }
 
@@ -49,7 +51,7 @@ impl Gateway {
         if let Some(https) = &setup.cluster.https {
             server = server.with_tls(https).context("cannot serve clients over TLS, as `[https]` asks")?;
         }
-        Ok(Some(Gateway { server, shed: 0, openapi }))
+        Ok(Some(Gateway { server, shed: 0, live: LiveRequests::new(limits.connections), openapi }))
     }
 
     /// Hands the node the requests that have come and those whose clients have gone. Returns the number that came.
@@ -58,7 +60,11 @@ impl Gateway {
         let mut requests = 0;
         self.server.receive(now, registry, &mut |caller, request| {
             // The server leaves out the body of the answer to a HEAD.
-            let request = if request.method == "HEAD" { Request { method: "GET", ..request } } else { request };
+            let request = if request.method == "HEAD" {
+                Request { method: "GET", accepts_events: false, ..request }
+            } else {
+                request
+            };
             let gets = |path| request.method == "GET" && has_path(request.target, path);
             match self.openapi {
                 _ if caller.has_a_bad_host => Some(Response::problem(400, "invalid", "Send one valid Host header.")),
@@ -68,6 +74,7 @@ impl Gateway {
                     self.shed += 1;
                     Some(Response::problem(503, "refused", OVERLOADED))
                 }
+                _ if request.accepts_events && node.is_live(&request) => self.live.begin(now, node, caller, request),
                 _ => {
                     requests += 1;
                     node.handle(now, Input::Request { id: caller.id, request, waited: caller.waited });
@@ -75,13 +82,23 @@ impl Gateway {
                 }
             }
         });
-        self.server.take_abandoned().for_each(|id| node.handle(now, Input::HungUp { id }));
+        for id in self.server.take_abandoned() {
+            self.live.hang_up(id);
+            node.handle(now, Input::HungUp { id });
+        }
+        self.live.advance(now, &mut self.server, node);
         self.server.report_backlog(node.backlog());
-        node.memory().set(Holder::Sockets, self.server.buffered_bytes() + self.server.session_bytes());
+        node.memory().set(
+            Holder::Sockets,
+            self.server.buffered_bytes() + self.server.session_bytes() + self.live.unsent_bytes(),
+        );
         requests
     }
 
     pub fn respond(&mut self, now: Time, id: RequestId, reply: Reply) {
+        if self.live.has(id) {
+            return self.live.respond(now, &mut self.server, id, &reply);
+        }
         self.server.respond(now, id, Response::json(reply.status, reply.body.0));
     }
 }

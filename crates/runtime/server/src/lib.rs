@@ -20,6 +20,7 @@ mod gateway;
 mod guards;
 mod hub;
 mod key_sets;
+mod live;
 mod peers;
 mod prefault;
 mod setting_digests;

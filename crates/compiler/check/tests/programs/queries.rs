@@ -22,7 +22,7 @@ fn a_page_needs_a_marked_read_since_later_items_push_others_off_it() {
 #[test]
 fn no_cursor_can_be_stored() {
     for items in [
-        format!(r#"go |> once id, cursor at Desk[id] |> read notes[id] as all ordered "a race" |> reply page(all, cursor, 1)"#),
+        r#"go |> once id, cursor at Desk[id] |> read notes[id] as all ordered "a race" |> reply page(all, cursor, 1)"#.to_owned(),
         "go |> merge count(page(set([1]), cursor, 1).items) into latest[id] |> reply {}".into(),
         "fn top(all: Set<Int>) -> List<Int> = page(all, none, 1).items  go |> reply top(set([1]))".into(),
         "go |> reply {}  watch notes[id] as all |> each n in all |> each m in page(set([n]), none, 1).items |> merge m into latest[id]".into(),
@@ -34,4 +34,18 @@ fn no_cursor_can_be_stored() {
 #[test]
 fn a_programs_own_function_called_page_hides_the_built_in_one() {
     assert_eq!(errors("fn page(n: Int) -> Int = n  go |> merge page(1) into latest[id] |> reply {}"), "");
+}
+
+#[test]
+fn a_live_request_is_a_get_that_just_reads() {
+    let with = |route: &str, steps: &str| {
+        errors(&format!("go |> reply {{}}  request view(id: Text) = {route}  view |> {steps}"))
+    };
+    let (live, read) = (r#"GET "/view/{id}" live"#, "read notes[id] as all |> reply so far all");
+    assert_eq!(with(live, read), "");
+    assert_eq!(with(r#"POST "/view/{id}" live"#, read), "a live request must be a GET");
+    for steps in ["merge 1 into notes[id] |> reply 0", r#"if id == "" => once id at Desk[id] |> reply 0 |> reply 1"#] {
+        assert_eq!(with(live, steps), "a live request may only read");
+    }
+    assert_eq!(errors(r#"go |> reply {}  request live() = POST "/live"  live |> reply 1"#), "");
 }

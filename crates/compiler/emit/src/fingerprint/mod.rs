@@ -296,6 +296,7 @@ impl<'a> Digester<'a> {
             token,
             claims,
             claim_marks: _,
+            is_live: _,
             flow,
             uses: _,
             span: _,

@@ -132,7 +132,8 @@ impl Parser<'_> {
             true => (Some(self.name_after("by")?), Some(self.scheme()?)),
             false => (self.after("bearer", Self::name)?, None),
         };
-        Ok(Request { endpoint, bearer, signature, span: self.since(start) })
+        let is_live = self.ahead(1).text != "|>" && self.eat("live");
+        Ok(Request { endpoint, bearer, signature, is_live, span: self.since(start) })
     }
 
     fn scheme(&mut self) -> Parsed<Scheme> {

@@ -10,6 +10,7 @@ mod admission;
 mod browsers;
 mod capacity;
 mod connection;
+pub mod events;
 mod eviction;
 mod heads;
 mod http2;

@@ -49,6 +49,7 @@ struct Partial {
     target: String,
     authorization: Option<Vec<u8>>,
     signature: Option<Vec<u8>>,
+    accepts_events: bool,
     mode: ResponseMode,
     has_a_bad_host: bool,
     page: Page,
@@ -134,8 +135,14 @@ impl Parser {
         }
         let Partial { method, target, authorization, signature, mode, body, .. } = &*partial;
         let body = Some(&body[..]).filter(|_| !partial.is_too_large());
-        let request =
-            Request { method, target, authorization: authorization.as_deref(), signature: signature.as_deref(), body };
+        let request = Request {
+            method,
+            target,
+            authorization: authorization.as_deref(),
+            signature: signature.as_deref(),
+            accepts_events: partial.accepts_events,
+            body,
+        };
         // The rest of a body that is too large may take long, or never come, so no request can follow it.
         let mode = ResponseMode { close: mode.close || body.is_none(), ..*mode };
         Ok(Parsed::Request(mode, handle(request, (partial.has_a_bad_host, partial.page))))
@@ -180,7 +187,7 @@ fn interpret<'a>(head: &httparse::Request<'_, 'a>, origins: Origins) -> Result<H
     let (method, old) = (head.method.unwrap_or_default(), head.version == Some(0));
     let (mut authorization, mut host, mut framing, mut page) = (None, None, None, Page::Absent);
     let (mut close, mut keep_alive, mut expects_continue) = (false, false, false);
-    let mut signature = None;
+    let (mut signature, mut accepts_events) = (None, false);
     for &httparse::Header { name, value } in head.headers.iter() {
         let is = |known: &str| name.eq_ignore_ascii_case(known);
         if is("content-length") {
@@ -206,6 +213,8 @@ fn interpret<'a>(head: &httparse::Request<'_, 'a>, origins: Origins) -> Result<H
             expects_continue |= !old && items(value).any(|it| it.eq_ignore_ascii_case(b"100-continue"));
         } else if is("origin") {
             page = origins.page_after(page, value);
+        } else if is("accept") {
+            accepts_events |= Request::names_events(value);
         } else if Request::is_a_signature(name.as_bytes()) {
             signature = Some(value);
         }
@@ -216,6 +225,7 @@ fn interpret<'a>(head: &httparse::Request<'_, 'a>, origins: Origins) -> Result<H
             target: origin_form(head.path.unwrap_or_default())?,
             authorization,
             signature,
+            accepts_events,
             body: None,
         },
         mode: ResponseMode { close: close || (old && !keep_alive), old, head_only: method == "HEAD" },
@@ -272,6 +282,7 @@ impl Partial {
             target: head.request.target.into(),
             authorization: head.request.authorization.map(Vec::from),
             signature: head.request.signature.map(Vec::from),
+            accepts_events: head.request.accepts_events,
             mode: head.mode,
             has_a_bad_host: head.has_a_bad_host,
             page: head.page,

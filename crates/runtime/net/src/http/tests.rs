@@ -4,6 +4,7 @@ mod admission;
 mod capacity;
 mod client;
 mod draining;
+mod events;
 mod fairness;
 mod http2;
 mod http2_errors;

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use crate::{Bytes, Facts, Flow, LastRead, Micros, Op, Outcome, Reply, SECOND, Seen, Settings, StepId, Time};
+use crate::{Bytes, Facts, Flow, LastRead, Micros, Op, Outcome, Reply, SECOND, Settings, StepId, Time};
 
 /// What the optimiser has proved that a workflow need not wait for at one operation. It changes when journal entries are
 /// written and awaited, and never what they say. The default waits for everything.
@@ -326,11 +326,9 @@ impl Coroutine {
         self.cx.may_hold(decoded);
         crate::count_work(decoded);
         match &outcome {
-            Some(Outcome::Facts(values)) => self.last_read.saw(values.iter().map(|it| Seen::digest(it.view(), false))),
-            Some(Outcome::Final { facts, .. }) => self.last_read.saw([Seen::digest(facts.view(), true)]),
-            Some(Outcome::Reduced(keys)) => self.last_read.saw(keys.iter().map(|key| key.digest)),
             Some(Outcome::NoteLost(_)) => return Next::RuntimeError(Reply::note_lost()),
-            _ => {}
+            Some(outcome) => self.last_read.note(outcome),
+            None => {}
         }
         self.cx.0.outcome.set(outcome);
         self.cx.0.schedule.take();

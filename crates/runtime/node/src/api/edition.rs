@@ -16,6 +16,8 @@ pub struct Edition {
     pub values_read: fn(&Request) -> Option<Places>,
     /// Judges the requests that have compiled ends.
     pub admit: crate::AdmitFn,
+    /// Whether a request comes to a route that is `live`.
+    pub is_live: fn(&Request) -> bool,
     /// The program's text.
     pub source: &'static str,
     /// Each step that the runtime carries out.
@@ -43,6 +45,7 @@ impl Edition {
         global_seals: &[],
         values_read: |_| None,
         admit: |_, _, _, _| None,
+        is_live: |_| false,
         source: "",
         steps: &[],
     };

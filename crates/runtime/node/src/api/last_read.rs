@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Bytes, FactsRef, Op, TableId};
+use crate::{Bytes, FactsRef, Op, Outcome, TableId};
 
 #[derive(Default)]
 pub struct LastRead {
@@ -39,7 +39,18 @@ impl LastRead {
         }
     }
 
-    pub fn saw(&mut self, digests: impl IntoIterator<Item = u64>) {
+    /// Notes the outcome of the flow's operation.
+    #[inline]
+    pub fn note(&mut self, outcome: &Outcome) {
+        match outcome {
+            Outcome::Facts(values) => self.saw(values.iter().map(|it| Seen::digest(it.view(), false))),
+            Outcome::Final { facts, .. } => self.saw([Seen::digest(facts.view(), true)]),
+            Outcome::Reduced(keys) => self.saw(keys.iter().map(|key| key.digest)),
+            _ => {}
+        }
+    }
+
+    fn saw(&mut self, digests: impl IntoIterator<Item = u64>) {
         self.repeats = self.repeats.saturating_add(1);
         for (seen, digest) in self.seen.iter_mut().zip(digests) {
             if std::mem::replace(&mut seen.digest, digest) != digest {

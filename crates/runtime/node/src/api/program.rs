@@ -306,11 +306,21 @@ pub struct Request<'a> {
     pub authorization: Option<&'a [u8]>,
     /// The value of the last header that [is a signature](Request::is_a_signature).
     pub signature: Option<&'a [u8]>,
+    /// Whether its `Accept` [names server-sent events](Request::names_events).
+    pub accepts_events: bool,
     /// The body, or `None` if it was over [`MAX_BODY`].
     pub body: Option<&'a [u8]>,
 }
 
 impl Request<'_> {
+    /// Whether the value of an `Accept` header names server-sent events.
+    #[inline]
+    pub fn names_events(accept: &[u8]) -> bool {
+        const EVENTS: &[u8] = b"text/event-stream";
+        accept.len() >= EVENTS.len()
+            && accept.split(|byte| b",;".contains(byte)).any(|it| it.trim_ascii().eq_ignore_ascii_case(EVENTS))
+    }
+
     /// Whether the sender of a webhook signs its body in a header of this name.
     #[inline]
     pub fn is_a_signature(name: &[u8]) -> bool {

@@ -12,6 +12,7 @@ use crate::{Bytes, Coroutine, Cx, Ends, Facts, FactsRef, Next, Op, Outcome, Pars
 pub enum Code {
     Flow(Coroutine),
     Ends(Admitted),
+    Recorded(Box<super::live::Recorded>),
 }
 
 /// A request with compiled ends, as it was when it came.
@@ -53,6 +54,7 @@ impl Code {
         let admitted = match self {
             Code::Flow(flow) => return flow.resume(outcome),
             Code::Ends(admitted) => admitted,
+            Code::Recorded(recorded) => return recorded.resume(outcome, scratch),
         };
         if let Some(next) = admitted.resume(outcome.as_ref(), scratch) {
             return next;
@@ -74,13 +76,18 @@ impl Code {
 
     /// `None` while the ends stand in for it, since those never wait for a change or read several keys.
     pub fn flow(&self) -> Option<&Coroutine> {
-        if let Code::Flow(flow) = self { Some(flow) } else { None }
+        match self {
+            Code::Flow(flow) => Some(flow),
+            Code::Ends(_) => None,
+            Code::Recorded(recorded) => recorded.code.flow(),
+        }
     }
 
     pub fn memory_estimate(&self) -> usize {
         match self {
             Code::Flow(flow) => flow.memory_estimate(),
             Code::Ends(admitted) => admitted.parameters.len(),
+            Code::Recorded(recorded) => recorded.code.memory_estimate(),
         }
     }
 
@@ -89,6 +96,7 @@ impl Code {
         match self {
             Code::Flow(flow) => flow.prefetch(),
             Code::Ends(admitted) => crate::prefetch(&*admitted.parameters),
+            Code::Recorded(_) => {}
         }
     }
 }

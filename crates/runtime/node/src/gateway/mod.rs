@@ -7,6 +7,7 @@
 mod clock;
 mod code;
 mod isolation;
+mod live;
 mod reopenings;
 mod turns;
 
@@ -63,6 +64,7 @@ pub struct Gateway {
     /// `None` until every shard has been pinged once.
     turns: Option<Turns>,
     pub reopenings: Reopenings,
+    pub live: live::LiveRequests,
     scratch: Scratch,
 }
 
@@ -131,6 +133,7 @@ impl Gateway {
             ready: false,
             turns: None,
             reopenings: Reopenings::default(),
+            live: Default::default(),
             scratch: Default::default(),
         };
         gateway.follow_later_versions(&[]);
@@ -204,7 +207,7 @@ impl Gateway {
         }
         let task = Task {
             name,
-            code,
+            code: if request.accepts_events { self.live.record(id, code) } else { code },
             step: 0,
             arrived: env.now,
             queued_for: waited,

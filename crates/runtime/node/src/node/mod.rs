@@ -6,6 +6,7 @@ mod echoes;
 mod inspect;
 mod key_sets;
 mod layouts;
+mod live;
 mod packets;
 mod prefetching;
 mod restraints;
@@ -197,6 +198,7 @@ impl Node {
         while let Some((rpc, owner, outcome)) = caller.poll_done() {
             match (owner, &mut self.gateway, &mut self.storage_node) {
                 (Owner::Request(id), Some(gateway), _) => gateway.finish_step(env, caller, id, rpc, outcome),
+                (Owner::Live(id), Some(gateway), _) => gateway.live.wake(id, rpc),
                 (Owner::Reopening, Some(gateway), _) => gateway.reopenings.finish(env, caller, rpc),
                 (Owner::Export, ..) if self.lookups.awaits(rpc) => self.lookups.finish(rpc, outcome),
                 (Owner::Export, ..) => self.exports.finish(env, caller, rpc, outcome),

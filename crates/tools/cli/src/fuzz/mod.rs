@@ -13,8 +13,8 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use becalm_generate::{
-    Coverage, generate, with_an_erasure, with_deadlines, with_early_answers, with_flows, with_lifetimes, with_pages,
-    with_time, with_tokens, with_webhooks,
+    Coverage, generate, with_an_erasure, with_deadlines, with_early_answers, with_flows, with_lifetimes,
+    with_live_requests, with_pages, with_time, with_tokens, with_webhooks,
 };
 use becalm_launch::Simulated;
 
@@ -61,8 +61,9 @@ fn program_with_number(number: u64) -> String {
         (number % 4 == 3, with_an_erasure),
         (number % 5 == 2, with_tokens),
         (number >= 16 && number % 5 < 3, with_time),
-        (number >= 32 && number % 3 != 0, with_webhooks),
+        (number >= 32 && !number.is_multiple_of(3), with_webhooks),
         (number >= 32, with_pages),
+        (number >= 32, with_live_requests),
         (number >= 16 && number.is_multiple_of(2), with_flows),
     ];
     additions.iter().fold(generate(number), |text, &(is_wanted, add)| match becalm_resolve::resolve(&text) {

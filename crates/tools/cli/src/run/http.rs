@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use becalm_interpret::{Answer, HttpRequest, MAX_BODY_BYTES};
+use becalm_interpret::{Answer, HttpRequest, MAX_BODY_BYTES, Routed};
 use becalm_ir::Op;
+use becalm_net::http::events::{CONTENT_TYPE, UNBUFFERED};
 use becalm_net::http::origins::{Origins, Page};
-use http_body_util::{BodyExt, Full};
+use http_body_util::{BodyExt, Channel, Either, Full};
 use hyper::body::{Body, Bytes, Incoming};
 use hyper::http::request::Parts;
 use hyper::server::conn::http1;
@@ -40,7 +41,7 @@ async fn respond(
     openapi: &Value,
     origins: Origins,
     request: Request<Incoming>,
-) -> hyper::Result<Response<Full<Bytes>>> {
+) -> hyper::Result<Response<Either<Full<Bytes>, Channel<Bytes>>>> {
     let (head, body) = request.into_parts();
     let http = HttpRequest {
         // The library leaves out the body of the answer to a HEAD.
@@ -55,7 +56,7 @@ async fn respond(
         let response = begin(own.status, own.page);
         let response =
             if own.body.is_empty() { response } else { response.header("content-type", "application/problem+json") };
-        return Ok(response.body(Full::from(own.body)).expect("the status and headers are well formed"));
+        return Ok(response.body(Either::Left(Full::from(own.body))).expect("the status and headers are well formed"));
     }
     let signatures = head.headers.iter().filter(|(name, _)| becalm_node::Request::is_a_signature(name.as_ref()));
     let answer = match events.route(http, signatures.last().map(|(_, value)| value.as_bytes())) {
@@ -64,24 +65,42 @@ async fn respond(
         }
         _ if http.gets("/openapi.json") => Answer::new(200, openapi.clone()),
         Err(answer) => answer,
-        Ok(routed) => {
-            let flow = &events.context.program.requests[routed.request].flow;
-            let has_once = flow.all_steps().iter().any(|step| matches!(step.op, Op::Once { .. }));
-            let time_limit = if has_once { TIMEOUT_WITH_ONCE } else { TIMEOUT };
-            let (client, answer) = tokio::sync::oneshot::channel();
-            // As a task of its own, an event that is past its `once` outlives both this wait and the connection.
-            tokio::spawn(events.run(routed, Instant::now() + time_limit, client));
-            match timeout(time_limit, answer).await {
-                Ok(Ok(answer)) => answer,
-                _ => Answer::unknown(),
+        Ok(routed) if accepts_events(&head) && events.context.program.requests[routed.request].is_live => {
+            match super::live::stream(events, http).await {
+                Ok(stream) => {
+                    let response =
+                        begin(200, page).header("content-type", CONTENT_TYPE).header(UNBUFFERED.0, UNBUFFERED.1);
+                    let response = response.header("connection", "close").body(Either::Right(stream));
+                    return Ok(response.expect("the status and headers are well formed"));
+                }
+                Err(answer) => answer,
             }
         }
+        Ok(routed) => answer_to(events, routed).await,
     };
     let response = begin(answer.status, page);
     let response = answer.headers().iter().fold(response, |response, (name, value)| response.header(*name, *value));
     let response = if http.body.len() > MAX_BODY_BYTES { response.header("connection", "close") } else { response };
     let body = if answer.has_content() { answer.body.to_string() } else { String::new() };
-    Ok(response.body(Full::from(body)).expect("the status and headers are well formed"))
+    Ok(response.body(Either::Left(Full::from(body))).expect("the status and headers are well formed"))
+}
+
+pub async fn answer_to(events: &'static Events, routed: Routed) -> Answer {
+    let flow = &events.context.program.requests[routed.request].flow;
+    let has_once = flow.all_steps().iter().any(|step| matches!(step.op, Op::Once { .. }));
+    let time_limit = if has_once { TIMEOUT_WITH_ONCE } else { TIMEOUT };
+    let (client, answer) = tokio::sync::oneshot::channel();
+    // As a task of its own, an event that is past its `once` outlives both this wait and the connection.
+    tokio::spawn(events.run(routed, Instant::now() + time_limit, client));
+    match timeout(time_limit, answer).await {
+        Ok(Ok(answer)) => answer,
+        _ => Answer::unknown(),
+    }
+}
+
+fn accepts_events(head: &Parts) -> bool {
+    let mut accepted = head.headers.get_all("accept").iter();
+    head.method == Method::GET && accepted.any(|it| becalm_node::Request::names_events(it.as_bytes()))
 }
 
 fn begin(status: u16, page: Page) -> hyper::http::response::Builder {

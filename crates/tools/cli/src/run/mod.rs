@@ -4,6 +4,7 @@ mod connector;
 mod events;
 mod external;
 mod http;
+mod live;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

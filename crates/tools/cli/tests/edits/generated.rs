@@ -97,3 +97,17 @@ fn a_generated_program_may_gain_pages_and_may_have_webhooks() {
     }
     assert!(pages > 60 && webhooks > 60, "only {pages} pages and {webhooks} webhooks were added");
 }
+
+#[test]
+fn a_request_may_become_live_and_cease_to_be_with_no_change_to_any_workflow() {
+    let mut live = 0;
+    for seed in 0..100 {
+        let (text, resolve) = (program(seed), |text: &str| becalm_resolve::resolve(text).unwrap());
+        let edited = random::with_live_requests(&text, &resolve(&text), seed, compiles);
+        assert!(compiles(&becalm_syntax::format(&edited).unwrap()), "seed {seed}:\n{edited}");
+        assert_eq!(refusals(&text, &edited, Terms::default()) + &refusals(&edited, &text, Terms::default()), "");
+        assert_eq!(becalm_emit::workflow_versions(&resolve(&text)), becalm_emit::workflow_versions(&resolve(&edited)));
+        live += resolve(&edited).requests.iter().filter(|request| request.is_live).count();
+    }
+    assert!(live > 10, "only {live} requests were made live");
+}

@@ -42,6 +42,7 @@ mod key_sets;
 mod late_fault;
 mod launcher;
 #[cfg(target_os = "linux")]
+mod live;
 mod live_edits;
 mod loans;
 mod monitoring;

@@ -66,6 +66,7 @@ fn scenario(start: fn(&str, &[String], &[&str]) -> Service) {
     browser.await_that(&first, &shows("#items", "$9.00"));
     let second = browser.open(&format!("http://{site_at}/"));
     browser.await_that(&second, &shows("#items", "$9.00"));
+    browser.await_that(&second, "events?.readyState == EventSource.OPEN");
     browser.await_that(&first, &click("[data-sku=ink] button"));
     browser.await_that(&second, &shows("#lines", "ink"));
     browser.await_that(&second, &click("#lines button"));

@@ -1,13 +1,15 @@
-//! `examples/trials`: a webhook and pages, through a change of secrets, an edit, an erasure and a restore.
+//! `examples/trials`: a webhook, pages and live reads, through a change of secrets, an edit, an erasure and a restore.
 
 use std::fs;
 use std::time::UNIX_EPOCH;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use becalm_token::Scheme;
 use serde_json::{Value, json};
 
 use crate::client::{Client, TOKEN};
-use crate::cluster::{Cluster, up_command};
+use crate::cluster::{Cluster, signal, up_command};
+use crate::live::{self, Watcher};
 use crate::operations::wait_for;
 use crate::restored_folders::Desk;
 use crate::service::{Service, example};
@@ -81,6 +83,14 @@ fn play(client: &Client) {
 
     let schemes = client.ok("GET /openapi.json")["components"]["securitySchemes"].take();
     assert_eq!(schemes["stripe_secret"]["name"], "Stripe-Signature");
+    let history = client.ok("GET /openapi.json")["paths"]["/accounts/{account}/log"]["get"].take();
+    assert!(history["responses"]["200"]["content"]["text/event-stream"].is_object());
+    live::events_follow_changes(client, false);
+}
+
+fn user_keys() -> String {
+    let key = json!({ "kty": "oct", "k": BASE64_URL_SAFE_NO_PAD.encode(live::USER_SECRET) });
+    format!("user_keys={}", json!({ "keys": [key] }))
 }
 
 fn desk() -> Desk {
@@ -92,9 +102,13 @@ fn desk() -> Desk {
 }
 
 #[test]
-fn the_reference_checks_signatures_and_gives_pages() {
-    let service = Service::run("trials", &[format!("admin_token={TOKEN}"), format!("stripe_secret={SECRET}")]);
-    let (client, desk) = (Client(service.address), desk());
+fn the_reference_checks_signatures_and_gives_pages_and_events() {
+    let (desk, origin) = (desk(), format!("--allow-origin={}", live::ORIGIN));
+    fs::write(desk.path("trials.calm"), fs::read_to_string(desk.path("trials.calm")).unwrap() + live::MORE).unwrap();
+    let settings = [format!("admin_token={TOKEN}"), format!("stripe_secret={SECRET}"), user_keys()];
+    let service = Service::run_with(desk.0.path().to_str().unwrap(), &settings, &[&origin]);
+    let client = Client(service.address);
+    live::a_count_is_followed_until_its_token_expires(&client);
     play(&client);
     let send = format!("send trials.calm stripe events.jsonl --url http://{}", service.address);
     assert!(desk.fails(&send).contains("needs the secret that signs it"));
@@ -103,16 +117,22 @@ fn the_reference_checks_signatures_and_gives_pages() {
 }
 
 #[test]
-fn a_cluster_keeps_a_webhook_and_a_cursor_through_new_secrets_an_edit_and_a_restore() {
+fn a_cluster_keeps_a_webhook_a_cursor_and_live_reads_through_new_secrets_an_edit_and_a_restore() {
     let desk = desk();
     let up = |dir: &str| {
-        let mut up = up_command(&desk.path("trials.calm"), &desk.path(dir), &[format!("admin_token={TOKEN}")]);
+        let has_users = fs::read_to_string(desk.path("trials.calm")).unwrap().contains("user_keys");
+        let settings = Vec::from_iter(has_users.then(user_keys).into_iter().chain([format!("admin_token={TOKEN}")]));
+        let mut up = up_command(&desk.path("trials.calm"), &desk.path(dir), &settings);
+        up.arg(format!("--allow-origin={}", live::ORIGIN));
         up.args(["--quiet-seconds", "1", &format!("--set-file=stripe_secret={}", desk.path("secret").display())]);
         Cluster::start(&mut up, &desk.path(dir))
     };
     let cluster = up("old");
     let client = Client(cluster.address);
     play(&client);
+    live::events_follow_changes(&client, true);
+    let gateway = cluster.nodes.iter().find_map(|node| node["http"].as_str()).unwrap().parse().unwrap();
+    live::a_full_gateway_refuses_only_live_requests_until_some_leave(gateway);
     desk.ok("send old stripe events.jsonl");
     assert_eq!(ids_from(&client, "dee", ""), ["evt_sent"]);
     notes(&client, "eve", 30);
@@ -131,14 +151,22 @@ fn a_cluster_keeps_a_webhook_and_a_cursor_through_new_secrets_an_edit_and_a_rest
     wait_for(|| desk.says("status old").contains("a webhook's secrets").then_some(()));
     assert_eq!(statuses(&client), [401, 201], "an empty file withdraws nothing");
     fs::write(desk.path("secret"), "whsec_second").unwrap();
-    drop(cluster);
+
+    let watchers = [false, true].map(|speaks_http2| Watcher::new(gateway, speaks_http2));
+    let streams = watchers.each_ref().map(|watcher| watcher.open("/accounts/eve/log", TOKEN));
+    signal("TERM", &cluster.nodes.iter().find(|node| node["http"].is_string()).unwrap()["pid"]);
+    for (watcher, mut stream) in watchers.iter().zip(streams) {
+        assert_eq!(watcher.end(&mut stream), 503, "a drain ends each stream with a word");
+    }
+    drop((watchers, cluster));
 
     let first = fs::read_to_string(desk.path("trials.calm")).unwrap();
     let edited = first.replace("as stripe", "as github").replace("what: Text }", "what: Text, detail?: Text }");
-    fs::write(desk.path("trials.calm"), edited).unwrap();
+    fs::write(desk.path("trials.calm"), edited + live::MORE).unwrap();
     let cluster = up("old");
     let client = Client(cluster.address);
     assert_eq!(statuses(&client), [401, 401]);
+    live::a_count_is_followed_until_its_token_expires(&client);
     let signature = Scheme::GitHub.sign("whsec_second", paid.to_string().as_bytes(), 0);
     client.ok(&format!("Header x-hub-signature-256: {signature}\nPOST /stripe {paid}"));
     assert_eq!((ids_from(&client, "ada", "").len(), ids_from(&client, "eve", &cursor)), (2, rest.clone()));
@@ -148,10 +176,14 @@ fn a_cluster_keeps_a_webhook_and_a_cursor_through_new_secrets_an_edit_and_a_rest
     desk.ok("restore folder --from place --dir new");
     let cluster = up("new");
     let client = Client(cluster.address);
+    let watcher = Watcher::new(cluster.address, true);
+    assert_eq!(watcher.attempt("/accounts/eve/log", TOKEN).response.status(), 503, "a held shard may lack an erasure");
     desk.says("reconcile calls new");
     let listed = desk.ok("reconcile list new");
     desk.ok(&format!("{} --waive erase:Account", listed.split_once("run: becalm ").unwrap().1.trim()));
     assert_eq!(statuses(&client), [401, 201]);
     assert_eq!((ids_from(&client, "ada", "").len(), ids_from(&client, "eve", &cursor)), (2, rest));
-    assert_eq!(client.send("GET /accounts/cy/log").0, 410);
+    assert_eq!(watcher.open("/accounts/cy/log", TOKEN).response.status(), 410);
+    let first_event = watcher.next(&mut watcher.open("/accounts/eve/log", TOKEN));
+    assert_eq!(first_event, Some(Ok(client.ok("GET /accounts/eve/log"))));
 }

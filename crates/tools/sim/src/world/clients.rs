@@ -107,6 +107,7 @@ impl<'s> World<'s> {
             method: http.method,
             target: &http.target,
             authorization: http.authorization.as_deref().map(str::as_bytes),
+            accepts_events: false,
             signature: http.signature.as_deref().map(str::as_bytes),
             body: Some(http.body.as_bytes()).filter(|body| body.len() <= MAX_BODY),
         };

@@ -202,8 +202,14 @@ impl Step {
             Step::HungUp(id) => node.handle(now, Input::HungUp { id }),
             Step::Request { id, method, target, authorization, signature, body } => {
                 let (authorization, body) = (authorization.as_deref(), body.as_deref());
-                let request =
-                    Request { method: &method, target: &target, authorization, signature: signature.as_deref(), body };
+                let request = Request {
+                    method: &method,
+                    target: &target,
+                    authorization,
+                    signature: signature.as_deref(),
+                    accepts_events: false,
+                    body,
+                };
                 node.handle(now, Input::Request { id, request, waited: 0 })
             }
             Step::CheckpointWritten => disk.finish_checkpoint(),

@@ -7,6 +7,7 @@
 //! must decide which errors end it. `journal/bugs/09-http2-connection-takes-all-memory.md` has the reasons.
 
 mod debt;
+mod events;
 mod frame;
 mod hpack;
 mod huffman;

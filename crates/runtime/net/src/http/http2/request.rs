@@ -18,6 +18,7 @@ pub struct Incoming {
     target: String,
     authorization: Option<Vec<u8>>,
     signature: Option<Box<[u8]>>,
+    accepts_events: bool,
     /// This is dropped once it is too large. The rest is then read and dropped too.
     body: Vec<u8>,
     received: u64,
@@ -142,6 +143,7 @@ impl Fields {
             b"expect" => request.expects_continue = value.eq_ignore_ascii_case(b"100-continue"),
             b"origin" => request.page = self.origins.page_after(request.page, value),
             b"te" => self.is_malformed |= !value.eq_ignore_ascii_case(b"trailers"),
+            b"accept" => request.accepts_events |= Request::names_events(value),
             _ if Request::is_a_signature(name) => request.signature = Some(value.into()),
             _ => {}
         }
@@ -180,7 +182,14 @@ impl Incoming {
     pub fn as_request(&self) -> Request<'_> {
         let body = Some(&self.body[..]).filter(|_| !self.is_too_large());
         let (authorization, signature) = (self.authorization.as_deref(), self.signature.as_deref());
-        Request { method: &self.method, target: &self.target, authorization, signature, body }
+        Request {
+            method: &self.method,
+            target: &self.target,
+            authorization,
+            signature,
+            accepts_events: self.accepts_events,
+            body,
+        }
     }
 
     /// The memory that the request takes.

@@ -16,7 +16,7 @@ use crate::http::response::UnsentBody;
 use crate::http::{Caller, Handler, Response};
 
 /// The most that is written of bodies to one connection in one iteration. The rest stays with its streams.
-const MAX_OUTPUT: usize = 256 << 10;
+pub const MAX_OUTPUT: usize = 256 << 10;
 
 pub struct Streams {
     pub table: Table,

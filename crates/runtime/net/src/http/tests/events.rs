@@ -1,0 +1,116 @@
+//! Streams of events, and clients that leave them or do not read them.
+
+use super::client::*;
+use super::http2::{connected, rig, waiting};
+use super::*;
+use crate::http::events::{EventStreams, Feed, Told};
+
+/// Lets this many milliseconds pass, in steps of ten.
+fn pass(rig: &mut Rig, streams: &mut EventStreams, milliseconds: u64) {
+    for _ in 0..milliseconds / 10 {
+        rig.now += 10 * MILLISECOND;
+        streams.advance(rig.now, &mut rig.server);
+        rig.iterate();
+    }
+}
+
+fn send(rig: &mut Rig, streams: &mut EventStreams, request: usize, event: &str, is_last: bool) {
+    streams.send(rig.now, &mut rig.server, rig.later[request], event.into(), is_last);
+}
+
+#[test]
+fn only_a_reply_that_differs_is_an_event_and_an_error_is_the_last() {
+    let (mut feed, at) = (Feed::default(), |seconds| Time(seconds * SECOND));
+    assert_eq!(Feed::default().tell(at(0), 404, b"{}"), Told::Error(404, b"{}".into()));
+    assert_eq!(feed.tell(at(0), 200, b"[]"), Told::Event(b"data: []\n\n".into()));
+    assert_eq!(feed.tell(at(1), 200, b"[]"), Told::Nothing);
+    assert_eq!(feed.tell(at(5), 200, b"[]"), Told::Event(b":\n\n".into()));
+    assert_eq!(feed.tell(at(5), 201, b"[1]"), Told::Event(b"data: [1]\n\n".into()));
+    assert_eq!(feed.tell(at(6), 410, b"{}\n"), Told::LastEvent(b"event: problem\ndata: {}\n\n".into()));
+    assert!(matches!(Feed::default().tell(at(0), 200, &vec![b'1'; (1 << 20) + 1]), Told::Error(422, _)));
+}
+
+#[test]
+fn over_http1_the_last_event_ends_the_connection_and_no_pipelined_request_is_answered() {
+    let (mut rig, mut streams) = (rig(), EventStreams::default());
+    let client = rig.client("GET /later HTTP/1.1\r\n\r\nGET /next HTTP/1.1\r\n\r\n");
+    rig.run_until(|rig| !rig.later.is_empty());
+    send(&mut rig, &mut streams, 0, "first\n\n", false);
+    let head = rig.read(&client, "\r\n\r\nfirst\n\n");
+    assert!(head.contains("content-type: text/event-stream\r\n") && !head.contains("length"), "{head}");
+    rig.now += 1000 * SECOND;
+    rig.iterate();
+    send(&mut rig, &mut streams, 0, "last\n\n", true);
+    assert_eq!(rig.read(&client, CLOSED), "last\n\n");
+    assert_eq!((rig.handled.len(), rig.server.take_abandoned().count()), (1, 0));
+}
+
+#[test]
+fn over_http2_an_event_waits_for_room_beside_other_requests() {
+    let (mut rig, mut streams) = (rig(), EventStreams::default());
+    let mut client = Client::silent(&rig).greeting(1000);
+    let (stream, long) = (waiting(&mut rig, &mut client, 1)[0], "x".repeat(40_000));
+    send(&mut rig, &mut streams, 0, &long, false);
+    client.assert_served(&mut rig);
+    assert!(streams.is_behind(rig.later[0]) && streams.unsent_bytes == long.len());
+    client.frame(WINDOW_UPDATE, 0, stream, &100_000u32.to_be_bytes());
+    client.catch_up(&mut rig);
+    pass(&mut rig, &mut streams, 20);
+    assert!(!streams.is_behind(rig.later[0]) && streams.unsent_bytes == 0);
+    send(&mut rig, &mut streams, 0, "end", true);
+    assert!(client.answer(&mut rig, stream) == long + "end");
+    client.assert_served(&mut rig);
+}
+
+#[test]
+fn a_client_that_leaves_is_reported_and_its_successor_is_sent_nothing() {
+    let (mut rig, mut streams) = (rig(), EventStreams::default());
+    let (gone, mut multiplexing) = (rig.client("GET /later HTTP/1.1\r\n\r\n"), connected(&mut rig));
+    rig.run_until(|rig| rig.later.len() == 1);
+    let stream = waiting(&mut rig, &mut multiplexing, 1)[0];
+    (0..2).for_each(|request| send(&mut rig, &mut streams, request, "first\n\n", false));
+    drop(gone);
+    multiplexing.reset(stream);
+    multiplexing.until(&mut rig, |_, rig| rig.server.abandoned.len() == 2);
+    let successor = rig.client("GET /later HTTP/1.1\r\n\r\n");
+    rig.run_until(|rig| rig.later.len() == 3);
+    (0..2).for_each(|request| send(&mut rig, &mut streams, request, "private\n\n", false));
+    send(&mut rig, &mut streams, 2, "own\n\n", true);
+    assert!(!rig.read(&successor, CLOSED).contains("private"));
+    multiplexing.assert_served(&mut rig);
+    assert_eq!(streams.unsent_bytes, 0);
+}
+
+#[test]
+fn a_client_that_takes_no_event_is_cut_off_in_time_or_when_memory_is_short() {
+    let (mut rig, mut streams) = (rig(), EventStreams::default());
+    let (mut client, most) = (Client::silent(&rig).greeting(0), rig.server.limits.buffered_bytes / 2);
+    let opened = waiting(&mut rig, &mut client, 3);
+    (0..3).for_each(|request| send(&mut rig, &mut streams, request, &"x".repeat(most / 2), false));
+    assert_eq!((streams.unsent_bytes, &rig.server.abandoned[..]), (most, &rig.later[..1]));
+    rig.now += 9 * SECOND;
+    pass(&mut rig, &mut streams, 10);
+    assert_eq!(streams.unsent_bytes, most);
+    rig.now += SECOND;
+    pass(&mut rig, &mut streams, 10);
+    assert_eq!((streams.unsent_bytes, &rig.server.abandoned), (0, &rig.later));
+    client.until(&mut rig, |client, _| client.resets.keys().eq(&opened));
+    client.frame(SETTINGS, 0, 0, &[0, 4, 0, 1, 0, 0]);
+    client.assert_served(&mut rig);
+}
+
+#[test]
+fn over_http1_a_client_that_stops_reading_is_cut_off() {
+    let (mut rig, mut streams) = (rig(), EventStreams::default());
+    let _client = rig.client("GET /later HTTP/1.1\r\n\r\n");
+    rig.run_until(|rig| !rig.later.is_empty());
+    while rig.server.abandoned.is_empty() {
+        if !streams.is_behind(rig.later[0]) {
+            send(&mut rig, &mut streams, 0, &"x".repeat(60_000), false);
+        }
+        assert!(rig.server.buffered_bytes() <= 2 * 60_000);
+        rig.now += SECOND;
+        pass(&mut rig, &mut streams, 10);
+    }
+    assert!(rig.server.connections.is_empty());
+}
