@@ -137,7 +137,8 @@ class Trials(Program):
         record.need(sum(bool(a.args.get("before")) for a in record.successes("history")) > 100, "too few events came")
 
     def check_trials(self, record: Record) -> None:
-        trials, sent, paid = record.workflows("start", "account"), set(), defaultdict(lambda: inf)
+        trials, sent = record.workflows("start", "account"), set()
+        paid: dict[str, float] = defaultdict(lambda: inf)
         for a in record.by_op["stripe"]:
             sent |= set() if a.status in (NEVER_SENT, REFUSED) else {a.args["account"]}
             paid[a.args["account"]] = min(paid[a.args["account"]], a.t1 if a.succeeded else inf)

@@ -131,7 +131,8 @@ fn a_cluster_keeps_a_webhook_a_cursor_and_live_reads_through_new_secrets_an_edit
     let client = Client(cluster.address);
     play(&client);
     live::events_follow_changes(&client, true);
-    let gateway = cluster.nodes.iter().find_map(|node| node["http"].as_str()).unwrap().parse().unwrap();
+    let gateway =
+        cluster.nodes.iter().find_map(|node| node["http"].as_str()?.strip_prefix("http://")).unwrap().parse().unwrap();
     live::a_full_gateway_refuses_only_live_requests_until_some_leave(gateway);
     desk.ok("send old stripe events.jsonl");
     assert_eq!(ids_from(&client, "dee", ""), ["evt_sent"]);
