@@ -22,3 +22,16 @@
 | Whether every GET is live | Yes, on request; only with `live` | With `live`. A stream holds a place for as long as its client likes, so the author must offer that. |
 
 **Not done.** Streams of one key share nothing, so 10,000 of them make 10,000 reads. A stranger can take all of a gateway's places for streams, as it can connections; limit each client at the balancer.
+
+## What it costs
+One gateway and three replicas, on a shared host, in one run.
+
+| | |
+| --- | --- |
+| From sending a write to its event, on a small key and on one of 20,000 elements | 2.3 ms and 4.2 ms at the median |
+| 8,000 idle streams of different keys | 6% of a core at the gateway, and 15% in all |
+| One write to a key with 8,000 streams | All had it within 0.80 s, which is the pace. Another client's reads took 1.9 ms meanwhile, against 0.4 |
+
+## Wrong guesses
+- Runs were first served strictly by their due time. Streams that are opened together come due together, so a change waited up to 302 ms behind 8,000 timers. It now has a head start.
+- A stream was first taken out of the server's count of requests at its first event. HAProxy goes on counting it, so in a surge the streams alone would have filled the limit that a gateway gives it. This was found by reading.

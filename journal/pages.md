@@ -20,3 +20,14 @@ The reference interpreter had no encoding, and now has its own for this, so the 
 
 `page` may stand only in a request that just reads. So no cursor is ever stored or replayed, and a release may spell them otherwise.
 A map gives its keys, since `get` is cheap, and a list of entries would need a record type that nobody declared.
+
+## What it costs
+These are the median milliseconds of one client's reads, in two runs on a shared host. An element has about 45 bytes.
+
+| Elements | A page of 20, from a cursor | `count` of the set | `tail` of a comprehension |
+| --- | --- | --- | --- |
+| 100 | 1.1, 0.4 | 0.4, 0.3 | 0.4, 0.4 |
+| 20,000 | 4.0, 4.0 | 3.9, 3.9 | 4.6, 4.2 |
+| 100,000 | 13.6, 14.1 | 13.0, 14.8 | 422 |
+
+So a page costs what fetching its key does, and the key's size is the limit. To do better, replicas would have to answer for a range, which is a new read protocol.

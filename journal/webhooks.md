@@ -14,3 +14,11 @@
 
 **What it cannot do.** GitHub and Shopify put the kind of an event in a header that is not signed, so a program must tell kinds apart by the body. A body over 64 KiB gets 413, which a large push can reach.
 An edit may take the signature from a route, as it may a `bearer` secret, and `check --against` says so.
+
+## What it costs
+One client sent 1,000 requests in turn to a route that only replies, on a shared host. These are the gateway's µs of CPU for each, in two runs. Most of that is waking for one request.
+
+| Body | Unsigned | Signed | Forged |
+| --- | --- | --- | --- |
+| 200 bytes | 52, 48 | 57, 55 | 57, 51 |
+| 60 KB | 76, 77 | 116, 118 | 94, 98 |

@@ -82,8 +82,8 @@ impl Gateway {
                 }
             }
         });
-        for id in self.server.take_abandoned() {
-            self.live.hang_up(id);
+        for id in Vec::from_iter(self.server.take_abandoned()) {
+            self.live.hang_up(&mut self.server, id);
             node.handle(now, Input::HungUp { id });
         }
         self.live.advance(now, &mut self.server, node);

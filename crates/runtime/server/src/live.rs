@@ -16,6 +16,8 @@ const WATCHED_REST: Micros = 5 * SECOND;
 const UNWATCHED_REST: Micros = SECOND;
 /// A request rests for at least this many times as long as its last run took. So a large key or a busy cluster slows it down.
 const REST_PER_RUN: Micros = 4;
+/// A run for a change goes before the runs on a timer that have waited for less than this. Streams that began together come due together.
+const HEAD_START: Micros = SECOND;
 const WAIT_FOR_CLIENT: Micros = 20 * MILLISECOND;
 /// All live requests together make at most 10,000 runs a second, so that a key with many watchers holds up no other request.
 const GAP: Micros = 100;
@@ -114,8 +116,8 @@ impl LiveRequests {
     }
 
     /// Forgets a request, live or not, whose client has gone.
-    pub fn hang_up(&mut self, id: RequestId) {
-        self.streams.forget(id);
+    pub fn hang_up(&mut self, server: &mut Server, id: RequestId) {
+        self.streams.forget(server, id);
         if self.has(id) {
             self.remove(id);
             self.answered.push(id);
@@ -147,7 +149,8 @@ impl LiveRequests {
         }
         for id in std::mem::take(node.woken_live()) {
             if let Some(&Live { due: Some(due), rested_at, .. }) = self.all.get(&id) {
-                self.rest_until(id, due.min(rested_at.max(now)));
+                let earliest = if rested_at <= now { Time(now.0.saturating_sub(HEAD_START)) } else { rested_at };
+                self.rest_until(id, due.min(earliest));
             }
         }
         if server.is_draining() {

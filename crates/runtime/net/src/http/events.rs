@@ -1,7 +1,7 @@
 //! Server-sent events: responses that stay open, and carry the replies of a live request.
 //!
-//! To the rest of the server such a request is still being handled, so it is told of a hang-up like any other. A stream is given
-//! an event only when the one before has left. So it holds at most one, which its client must take as it would any response.
+//! To the rest of the server such a request is still being handled, so its hang-up is reported like any other, and a limit that
+//! is given to a balancer leaves room for it. A stream is given an event only when the one before has left. So it holds at most one, which its client must take as it would any response.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -81,7 +81,11 @@ struct Stream {
 impl EventStreams {
     /// Sends an event, or a comment, to a request that the handler has not answered. The first begins its response.
     pub fn send(&mut self, now: Time, server: &mut Server, id: RequestId, mut event: Vec<u8>, is_last: bool) {
-        if let Some(origin) = server.requests.take_origin(id).filter(|&origin| server.awaits(id, origin)) {
+        if let Some(&origin) = server.requests.origin(id).filter(|_| !self.open.contains_key(&id)) {
+            if !server.awaits(id, origin) {
+                server.requests.take_origin(id);
+                return;
+            }
             event = server.begin_events(origin, event);
             self.open.insert(id, Stream { origin, unsent: Vec::new(), sent: 0, is_behind: false, is_ending: false });
         }
@@ -105,8 +109,10 @@ impl EventStreams {
     }
 
     /// Forgets a request whose client has gone.
-    pub fn forget(&mut self, id: RequestId) {
-        self.unsent_bytes -= self.open.remove(&id).map_or(0, |stream| stream.unsent.len());
+    pub fn forget(&mut self, server: &mut Server, id: RequestId) {
+        let Some(stream) = self.open.remove(&id) else { return };
+        self.unsent_bytes -= stream.unsent.len();
+        server.requests.take_origin(id);
     }
 
     /// Goes on with the streams that are behind. One that is cut off joins the server's abandoned requests.
@@ -132,7 +138,7 @@ impl EventStreams {
     fn write(&mut self, now: Time, server: &mut Server, id: RequestId) -> bool {
         let Some(stream) = self.open.get_mut(&id) else { return true };
         if !server.awaits(id, stream.origin) {
-            self.forget(id);
+            self.forget(server, id);
             return true;
         }
         let (length, has_left) =
@@ -143,14 +149,14 @@ impl EventStreams {
             stream.unsent = Vec::new();
         }
         if has_left && stream.is_ending {
-            self.forget(id);
+            self.forget(server, id);
         }
         has_left
     }
 
     fn cut_off(&mut self, server: &mut Server, id: RequestId) {
         let Some(&Stream { origin, .. }) = self.open.get(&id) else { return };
-        self.forget(id);
+        self.forget(server, id);
         if !server.awaits(id, origin) {
             return;
         }

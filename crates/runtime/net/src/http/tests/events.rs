@@ -69,6 +69,7 @@ fn a_client_that_leaves_is_reported_and_its_successor_is_sent_nothing() {
     rig.run_until(|rig| rig.later.len() == 1);
     let stream = waiting(&mut rig, &mut multiplexing, 1)[0];
     (0..2).for_each(|request| send(&mut rig, &mut streams, request, "first\n\n", false));
+    assert_eq!(rig.server.requests.unanswered(), 2, "a balancer counts them, so its limit must");
     drop(gone);
     multiplexing.reset(stream);
     multiplexing.until(&mut rig, |_, rig| rig.server.abandoned.len() == 2);
@@ -78,7 +79,7 @@ fn a_client_that_leaves_is_reported_and_its_successor_is_sent_nothing() {
     send(&mut rig, &mut streams, 2, "own\n\n", true);
     assert!(!rig.read(&successor, CLOSED).contains("private"));
     multiplexing.assert_served(&mut rig);
-    assert_eq!(streams.unsent_bytes, 0);
+    assert_eq!((streams.unsent_bytes, rig.server.requests.unanswered()), (0, 0));
 }
 
 #[test]
