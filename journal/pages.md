@@ -31,3 +31,5 @@ These are the median milliseconds of one client's reads, in two runs on a shared
 | 100,000 | 13.6, 14.1 | 13.0, 14.8 | 422 |
 
 So a page costs what fetching its key does, and the key's size is the limit. To do better, replicas would have to answer for a range, which is a new read protocol.
+
+The simulator found that the 422 for a bad cursor was missing from the runtime's list of answers that deny any effect, as the reference's did.

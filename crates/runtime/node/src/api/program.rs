@@ -338,7 +338,6 @@ pub enum Fault {
     OutOfRange,
     OverBudget,
     BadAddress,
-    /// Only a request that just reads can meet this, so no workflow stores its answer.
     BadCursor,
     /// The role that ran a fold's update does not say which of the others it met.
     InUpdate,
@@ -347,7 +346,8 @@ pub enum Fault {
 }
 
 impl Fault {
-    const OUT_OF_RANGE: [Fault; 4] = [Fault::OutOfRange, Fault::OverBudget, Fault::BadAddress, Fault::InUpdate];
+    const OUT_OF_RANGE: [Fault; 5] =
+        [Fault::OutOfRange, Fault::OverBudget, Fault::BadAddress, Fault::BadCursor, Fault::InUpdate];
 
     /// The answer of an event that has met this before it had stored anything.
     pub fn reply(self) -> Reply {
