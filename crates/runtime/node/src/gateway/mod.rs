@@ -8,6 +8,7 @@ mod clock;
 mod code;
 mod isolation;
 mod live;
+mod refusals;
 mod reopenings;
 mod turns;
 
@@ -17,6 +18,7 @@ use std::rc::Rc;
 use code::{Admitted, Code, Scratch};
 use hashbrown::hash_map::Entry;
 pub use isolation::Isolation;
+use refusals::{closed, for_a_newer_version, held, no_majority, overloaded, too_late};
 use reopenings::Reopenings;
 use turns::Turns;
 
@@ -582,31 +584,4 @@ fn respond(env: &mut Env, id: RequestId, reply: Reply) {
     env.counts.refused += u64::from(reply.status == 503);
     env.counts.unknown += u64::from(reply.status == 504);
     env.effects.push_back(Effect::Respond { id, reply });
-}
-
-fn overloaded() -> Reply {
-    covered("refused for overload");
-    Reply::refused("The service is overloaded, or out of room. Nothing was stored; try again shortly.")
-}
-
-fn no_majority() -> Reply {
-    covered("refused for want of a majority");
-    Reply::refused("No majority of the replicas can be reached. Nothing was stored; try again shortly.")
-}
-
-fn held() -> Reply {
-    covered("refused by a held shard");
-    Reply::refused("The service is being recovered. This attempt stored nothing; send the same request again later.")
-}
-
-fn closed() -> Reply {
-    Reply::refused("This node cannot serve this route as the service requires. Nothing was stored; try another.")
-}
-
-fn for_a_newer_version() -> Reply {
-    Reply::refused("This request is for a version that is not served here. Nothing was stored.")
-}
-
-fn too_late() -> Reply {
-    Reply::refused("What this request waits for did not come in time. Nothing was stored.")
 }
