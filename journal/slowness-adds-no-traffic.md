@@ -74,7 +74,7 @@ No packet went around the hubs in any start but the first, so rules 1 and 2 made
 
 A replica that was killed among the 621 was ready again in 0.11 to 0.15 s, ten times. An earlier run had found 1.2 s among 648. That may have been the old script, which spent half a second on each node of the machine in turn.
 
-The audit's run `hubs` had no wrong answer in 174,908 attempts. It had 55 findings of time, on a host so busy that the recorder itself stalled for up to 7 s, so it says little about the time limits. Its cluster is too small to have a budget.
+The audit's run `hubs` had no wrong answer in 174,908 attempts. It had 55 findings of time, on a host so busy that the recorder itself stalled for up to 7 s, and for 0.9 s or more at each finding. The run `cells` held, with no finding in 96,879 attempts. Both clusters are too small to have a budget.
 
 ## Paths that lose only long packets
 `status --ready` passed beside such a path, since its roll call had only short messages. An operator's roll call now pads each question, and each answer, to 1,600 bytes or more: 10,000 among up to 52 nodes, which is over a jumbo frame.
