@@ -22,3 +22,5 @@ One client sent 1,000 requests in turn to a route that only replies, on a shared
 | --- | --- | --- | --- |
 | 200 bytes | 52, 48 | 57, 55 | 57, 51 |
 | 60 KB | 76, 77 | 116, 118 | 94, 98 |
+
+The simulator signs its requests, and spoils one in ten. Its random bodies never pass the tests of `examples/trials` for a paid session, so there the workflow behind the webhook is left to the audit and the business tests.

@@ -27,8 +27,13 @@ fuzz_target!(|bytes: &[u8]| {
     let mut words = bytes.splitn(3, |&byte| byte == b' ');
     let [method, target, body] = [(); 3].map(|()| words.next().unwrap_or_default());
     let (Ok(method), Ok(target)) = (str::from_utf8(method), str::from_utf8(target)) else { return };
-    let ours =
-        emitted(Request { method, target, authorization: Some(body), body: (body.len() <= MAX_BODY).then_some(body), ..Request::default() });
+    let ours = emitted(Request {
+        method,
+        target,
+        authorization: Some(body),
+        body: (body.len() <= MAX_BODY).then_some(body),
+        ..Request::default()
+    });
     let meant = interpreted(HttpRequest { method, target, authorization: str::from_utf8(body).ok(), body });
     match (ours.0, meant.0, serde_json::from_slice::<Json>(body)) {
         _ if target.starts_with("/healthz") => {}
