@@ -37,8 +37,8 @@ const PROGRAMS: [(&str, &str); 22] = [
 const FALSE_ALARMS: [(&str, &str); 3] =
     [("many_steps", "many_steps.calm"), ("many_checks", "many_checks.calm"), ("first_erase", "first_erase.calm")];
 
-/// Examples that have a test of their own, and that the tests of all programs leave out too.
-const APART: [(&str, &str); 1] = [("trials", "../../../examples/trials/trials.calm")];
+/// Programs that have a test of their own, and that the tests of all programs leave out too.
+const APART: [(&str, &str); 2] = [("trials", "../../../examples/trials/trials.calm"), ("bundles", "bundles.calm")];
 
 /// What the edit of `first_erase.calm` puts in the place of its state's `= 0`.
 const FIRST_ERASE: &str = r#"= 0 expires after 100 years at Desk ordered "never in practice"

@@ -106,6 +106,7 @@ bugs! {
     WaitWithoutLease,
     NoEviction,
     ForwarderResends,
+    FixedTimeout,
     BackupOfOneReplica,
     CutAtLastCheckpoint,
     CutIsNotLogged,

@@ -5,7 +5,8 @@ use std::process::ExitCode;
 
 fn main() -> ExitCode {
     let name = std::env::args().nth(1).unwrap_or_default();
-    let Some((_, under_test)) = becalm_sim_tests::ALL.iter().find(|(known, _)| *known == name) else {
+    let mut all = becalm_sim_tests::ALL.into_iter().chain([("bundles", becalm_sim_tests::bundles as _)]);
+    let Some((_, under_test)) = all.find(|(known, _)| *known == name) else {
         eprintln!("name one of {:?}", becalm_sim_tests::ALL.map(|(name, _)| name));
         return ExitCode::FAILURE;
     };

@@ -77,7 +77,7 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             Bug::BackupOfOneReplica | Bug::CutAtLastCheckpoint | Bug::CutIsNotLogged => continue,
             Bug::CutTellsClients | Bug::GatewayDropsCut => continue,
             // This only adds to the load of a slow shard, which `overload.rs` measures.
-            Bug::ForwarderResends => continue,
+            Bug::ForwarderResends | Bug::FixedTimeout => continue,
             // This shows only when ids are used again, which has a test of its own.
             Bug::NewcomerInheritsRpc => continue,
             // So do these, with leaders near the end of their numbers, and with keys that are pushed past their limits.

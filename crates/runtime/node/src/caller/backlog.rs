@@ -1,4 +1,5 @@
-//! How far a gateway's requests are behind for want of credits, which its host holds against the clients.
+//! How far a node's work is behind for want of credits. A gateway's host holds that against the clients, and a leader against
+//! new workflows.
 //!
 //! A balancer that is told to send less cannot tell which requests would have waited. So the queue of a shard counts only if
 //! it is typical: the backlog is the wait of the median answer, as a number of requests. One shard that is slow or down, or
@@ -7,6 +8,7 @@
 use super::Caller;
 use super::debts::class_of;
 use crate::Time;
+use crate::env::Env;
 
 impl Caller {
     pub fn backlog(&self, now: Time) -> usize {
@@ -15,6 +17,25 @@ impl Caller {
         }
         let windows = self.windows.iter().map(|it| (it.queue.len_of(class_of(1, 0)), it.answers.in_last_period(now)));
         at_the_median(windows.filter(|&(_, answers)| answers > 0).collect())
+    }
+
+    /// Whether the steps of this node's workflows wait for credits for about a period of [`Throughput`], on average over those
+    /// that are answered. No window counts for more than three, so one shard that is slow or down holds up only its own.
+    ///
+    /// A front's windows have its requests too, so they say nothing of this.
+    ///
+    /// [`Throughput`]: crate::flow_control::Throughput
+    pub fn are_steps_behind(&self, env: &Env) -> bool {
+        if !self.has_queue() || env.config.front {
+            return false;
+        }
+        let (mut queued, mut answered) = (0, 0);
+        for window in self.windows.but_for_rules() {
+            let answers = window.answers.in_last_period(env.now);
+            queued += window.queue.len().min(3 * answers);
+            answered += answers;
+        }
+        queued > answered
     }
 }
 

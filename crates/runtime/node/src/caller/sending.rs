@@ -10,12 +10,13 @@ use super::work::{Exchange, SubRequest};
 use super::{Caller, ENOUGH_TRIES, Owner, RESEND_DELAY, RpcId, WAIT_LEASE};
 use crate::env::Env;
 use crate::fatal::FatalOnPanic;
+use crate::flow_control::LONGEST_WAIT;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::{CorrelationId, FromReplica, Message};
 use crate::{Credits, Micros, Outcome, RequestId, Shard, Time};
 
 /// Resends back off to this.
-const LONGEST_BACKOFF: Micros = 4 * RESEND_DELAY;
+pub const LONGEST_BACKOFF: Micros = 4 * RESEND_DELAY;
 
 /// Where a sub-request stands with its window and its timer.
 #[derive(Clone, Copy)]
@@ -34,6 +35,8 @@ pub struct Sending {
     pub vain_tries: u8,
     /// The replicas that have sent a receipt since then, as a mask of replica indexes.
     pub receipts: u8,
+    /// Whether a send has timed out while its receiver answered nothing.
+    pub has_met_silence: bool,
 }
 
 /// The `vain_tries` of a sub-request that has been told to wait.
@@ -49,6 +52,7 @@ impl Sending {
         tries: 0,
         vain_tries: 0,
         receipts: 0,
+        has_met_silence: false,
     };
 
     /// That of a row which has just been sent for the first time.
@@ -59,14 +63,19 @@ impl Sending {
     /// Ends the wait for an answer, and gives the credits back to their window.
     #[inline]
     pub fn stop(&mut self, window: &mut Window, now: Time) {
-        if let Some(sent_at) = self.sent_at.filter(|_| self.credits > 0) {
+        // One that has timed out, and waits for credits to be sent again, shows just as well that the receiver answers.
+        let is_queued_again = self.is_queued && self.tries > 0 && self.vain_tries != PARKED;
+        if let Some(sent_at) = self.sent_at.filter(|_| self.credits > 0 || is_queued_again) {
             window.give_back(self.credits);
             window.answered(sent_at, now);
             if self.tries == 1 {
                 window.measured(now - sent_at, now);
+            } else if self.has_met_silence {
+                window.timeout.back_off(now);
             }
         }
-        if self.tries > 1 && self.vain_tries != PARKED {
+        let is_late = self.tries > 1 || self.credits > 0 && self.sent_at.is_some_and(|at| now >= at + RESEND_DELAY);
+        if is_late && self.vain_tries != PARKED {
             window.answered_late_at = Some(now);
         }
         *self = Sending { sent_at: self.sent_at, ..Sending::NEW };
@@ -251,12 +260,27 @@ impl Caller {
         }
         let sent_at = sending.sent_at.filter(|_| sending.credits > 0);
         let resend_at = sent_at.filter(|_| matches!(exchange, Exchange::Quorum(_))).map(|at| at + RESEND_DELAY);
-        let late_until = sent_at.map_or(Time::MIN, |sent_at| self.windows.of(target).is_merely_late_until(sent_at));
+        let window = self.windows.of(target);
+        let late_until = sent_at.map_or(Time::MIN, |sent_at| window.waits_until(sent_at, env.now));
+        // Settlements have no budget, nor has going round an absent replica.
+        let has_budget = matches!(rpc.owner, Some(Owner::Request(_) | Owner::Step(_) | Owner::Rule(_)))
+            && !self.peers.has_an_absent_replica(env, target.0);
         // A receiver that is silent cannot shrink its grant, and would come back to a full window for each timeout. So it
         // is sent the least, until its next packet says otherwise.
         if sent_at.is_some_and(|sent_at| env.now >= late_until.max(sent_at + RESEND_DELAY)) {
-            self.windows.of(target).size = *env.config.tuning.credits.start();
-            self.windows.of(target).timed_out(env.now);
+            // One that answers others has a budget. Beyond that, what it leaves unanswered keeps its credits, and so holds
+            // back new work.
+            if !window.is_answering(env.now) {
+                rpc.work.sub_requests[id.sub_request as usize].sending.has_met_silence = true;
+            } else if sent_at.is_some_and(|sent_at| env.now < sent_at + LONGEST_WAIT)
+                && has_budget
+                && !window.may_repeat()
+            {
+                covered("resend over its budget");
+                return self.rpcs.schedule(id, env.now + RESEND_DELAY);
+            }
+            window.timed_out(env.now);
+            window.size = window.size.min(window.most_in_silence(*env.config.tuning.credits.start()));
         }
         match rpc.owner {
             _ if late_until > env.now => self.rpcs.schedule(id, late_until),
@@ -270,11 +294,11 @@ impl Caller {
                 self.cancel(env, id.rpc);
                 self.end_cancelled(env, id);
             }
-            // A hedge that is over its budget waits to be a resend. Settlements have no budget, nor has going round an absent replica.
-            Some(Owner::Request(_) | Owner::Step(_) | Owner::Rule(_))
+            // A hedge that is over its budget waits to be a resend.
+            Some(_)
                 if let Some(resend_at) = resend_at.filter(|&at| env.now < at)
-                    && !self.peers.has_an_absent_replica(env, target.0)
-                    && !self.windows.of(target).may_hedge() =>
+                    && has_budget
+                    && !self.windows.of(target).may_repeat() =>
             {
                 covered("hedge over its budget");
                 self.rpcs.schedule(id, resend_at)

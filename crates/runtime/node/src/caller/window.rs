@@ -8,6 +8,8 @@
 
 use super::debts::{is_cheap, steps_back};
 use super::peers::Need;
+use super::sending::LONGEST_BACKOFF;
+use super::timeout::Timeout;
 use super::{ENOUGH_TRIES, RESEND_DELAY, Target, WAIT_LEASE};
 use crate::env::Env;
 use crate::flow_control::{LONGEST_WAIT, Queue};
@@ -18,9 +20,9 @@ use crate::{Credits, MAX_GROUPS, Micros, SECOND, Shard, Time};
 /// The class of settlements and overdue steps. They come before all other work, which may be waiting for what they hold.
 pub const URGENT: usize = 0;
 
-/// Each hedge takes so many answers to earn, and so many hedges may be saved up.
-const ANSWERS_FOR_A_HEDGE: u32 = 10;
-const SAVED_HEDGES: u32 = 256;
+/// Hedges and resends are *repeats*, and share a budget. Each takes so many answers to earn, and so many may be saved up.
+const ANSWERS_FOR_A_REPEAT: u32 = 10;
+const SAVED_REPEATS: u32 = 256;
 
 pub struct Windows {
     /// The windows of each shard, by role and shard: that of its replicas, that for rules, and those of its groups' leaders.
@@ -44,10 +46,11 @@ pub struct Window {
     pub answers: crate::flow_control::Throughput,
     /// When the newest of the answered sub-requests was sent, and when it was answered.
     newest: (Time, Time),
+    pub timeout: Timeout,
     /// The shortest round trip so far, which is what the network takes.
     quickest: Option<Micros>,
-    /// The answers that it will take to earn the hedges that have been sent.
-    hedge_debt: u32,
+    /// The answers that it will take to earn the repeats that have been sent.
+    repeat_debt: u32,
     /// The longest of the recent round trips, and until when it counts as recent.
     slowest: (Micros, Time),
     /// How many credits ordinary work has lately had to queue for, and when that number is next halved.
@@ -60,7 +63,7 @@ pub struct Window {
     pub trial: Option<CorrelationId>,
     /// When receipts last showed that a sub-request which had been sent again was being answered.
     pub answered_again_at: Option<Time>,
-    /// When such a sub-request was last answered, unless it had been told to wait.
+    /// When such a sub-request, or one that had waited as long, was last answered, unless it had been told to wait.
     pub answered_late_at: Option<Time>,
 }
 
@@ -91,6 +94,10 @@ impl Windows {
 
     pub fn iter(&self) -> impl Iterator<Item = &Window> {
         self.all.iter().flatten().flatten()
+    }
+
+    pub fn but_for_rules(&self) -> impl Iterator<Item = &Window> {
+        self.iter().filter(|it| it.twins == 0)
     }
 
     pub fn enqueue(&mut self, now: Time, target: Target, class: usize, rank: Option<usize>, id: CorrelationId) {
@@ -187,16 +194,16 @@ impl Window {
         self.used -= credits;
     }
 
-    /// Takes a hedge out of the budget, if that has one left.
-    pub fn may_hedge(&mut self) -> bool {
-        let has_one = self.hedge_debt + ANSWERS_FOR_A_HEDGE <= SAVED_HEDGES * ANSWERS_FOR_A_HEDGE;
-        self.hedge_debt += if has_one { ANSWERS_FOR_A_HEDGE } else { 0 };
+    /// Takes a repeat out of the budget, if that has one left.
+    pub fn may_repeat(&mut self) -> bool {
+        let has_one = self.repeat_debt + ANSWERS_FOR_A_REPEAT <= SAVED_REPEATS * ANSWERS_FOR_A_REPEAT;
+        self.repeat_debt += if has_one { ANSWERS_FOR_A_REPEAT } else { 0 };
         has_one
     }
 
     pub fn answered(&mut self, sent_at: Time, now: Time) {
         self.newest = self.newest.max((sent_at, now));
-        self.hedge_debt = self.hedge_debt.saturating_sub(1);
+        self.repeat_debt = self.repeat_debt.saturating_sub(1);
         self.end_timeouts();
         self.answers.count(now);
         // To have half a credit is to have one for half of the time.
@@ -217,6 +224,7 @@ impl Window {
 
     /// Notes the round trip of a sub-request that was sent only once. Any other's answer may be to an earlier copy.
     pub fn measured(&mut self, round_trip: Micros, now: Time) {
+        self.timeout.measured(round_trip, now);
         self.quickest = Some(round_trip.min(self.quickest.unwrap_or(round_trip)));
         if round_trip >= self.slowest.0 || now >= self.slowest.1 {
             self.slowest = (round_trip, now + 2 * round_trip);
@@ -244,13 +252,41 @@ impl Window {
         self.timeouts.0 > 0 && now < self.timeouts.1 + WAIT_LEASE
     }
 
+    /// The most credits that a receiver may be sent whose sends keep timing out. That halves with each round, down to an eighth
+    /// of the `least` grant: the copies from hundreds of callers would otherwise keep a slow node from ever catching up.
+    pub fn most_in_silence(&self, least: Credits) -> Credits {
+        (least >> self.timeouts.0.saturating_sub(1).min(3)).max(1)
+    }
+
+    pub fn has_timed_out_twice(&self, now: Time) -> bool {
+        self.timeouts.0 >= 2 && self.is_failing(now)
+    }
+
     pub fn is_silent(&self) -> bool {
         self.timeouts.0 >= ENOUGH_TRIES
     }
 
-    /// Until when a sub-request is only as late as the others, and so is probably not lost. While answers go on coming,
+    /// Until when an unanswered send is neither hedged nor taken to be lost. One that no later send has overtaken is given a
+    /// whole timeout after each answer, since it is behind that in a queue.
+    pub fn waits_until(&self, sent_at: Time, now: Time) -> Time {
+        if now < sent_at + RESEND_DELAY {
+            return self.is_merely_late_until(sent_at);
+        }
+        let (newest_sent_at, answered_at) = self.newest;
+        let since = if newest_sent_at > sent_at { sent_at } else { sent_at.max(answered_at) };
+        let timeout =
+            self.timeout.at(now).max(if self.is_silent() && self.is_failing(now) { LONGEST_BACKOFF } else { 0 });
+        (since + timeout).min(sent_at + LONGEST_WAIT)
+    }
+
+    /// Whether the receiver has answered anything within a timeout.
+    pub fn is_answering(&self, now: Time) -> bool {
+        now < self.newest.1 + self.timeout.at(now)
+    }
+
+    /// Until when a sub-request is only as late as the others, and so is not hedged. While answers go on coming,
     /// each is given twice as long as the newest of those took. A receiver that has stopped gets no extra time.
-    pub fn is_merely_late_until(&self, sent_at: Time) -> Time {
+    fn is_merely_late_until(&self, sent_at: Time) -> Time {
         let (newest_sent_at, answered_at) = self.newest;
         (sent_at + (2 * (answered_at - newest_sent_at)).min(LONGEST_WAIT)).min(answered_at + RESEND_DELAY)
     }
@@ -332,12 +368,23 @@ mod tests {
     }
 
     #[test]
+    fn a_send_is_lost_a_timeout_after_the_last_answer_unless_it_was_overtaken() {
+        let lost_at = |answered_send: Micros| {
+            let mut window = Window::default();
+            window.answered(Time(answered_send * MILLISECOND), Time(1250 * MILLISECOND));
+            window.measured(150 * MILLISECOND, Time(1250 * MILLISECOND));
+            window.waits_until(Time(1000 * MILLISECOND), Time(1260 * MILLISECOND)).0 / MILLISECOND
+        };
+        assert_eq!([990, 1100].map(lost_at), [1550, 1300]);
+    }
+
+    #[test]
     fn hedges_beyond_a_burst_are_a_tenth_of_what_is_answered() {
         let mut window = Window::default();
-        assert_eq!((0..1000).filter(|_| window.may_hedge()).count(), 256);
+        assert_eq!((0..1000).filter(|_| window.may_repeat()).count(), 256);
         let mut send_and_hedge = || {
             window.answered(Time(0), Time(0));
-            window.may_hedge()
+            window.may_repeat()
         };
         assert_eq!((0..1000).filter(|_| send_and_hedge()).count(), 100);
     }

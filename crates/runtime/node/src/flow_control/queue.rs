@@ -88,7 +88,12 @@ impl<T> Queue<T> {
 
     /// When the oldest entry expires, or `Time::MAX` if there is none.
     pub fn next_expiry(&self) -> Time {
-        self.classes.iter().filter_map(|class| Some(class.oldest()?.0 + LONGEST_WAIT)).fold(Time::MAX, Time::min)
+        self.oldest().map_or(Time::MAX, |since| since + LONGEST_WAIT)
+    }
+
+    /// Since when the oldest entry has waited.
+    pub fn oldest(&self) -> Option<Time> {
+        self.classes.iter().filter_map(|class| Some(class.oldest()?.0)).min()
     }
 
     pub fn len(&self) -> usize {

@@ -7,7 +7,7 @@
 mod verdict;
 mod witness;
 
-pub use verdict::Verdict;
+pub use verdict::{Circumstances, Verdict};
 pub use witness::Witnesses;
 
 use crate::{MILLISECOND, Micros};

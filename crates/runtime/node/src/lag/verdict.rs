@@ -1,9 +1,11 @@
 //! What a replica concludes from its witnesses: whether it is *behind*, and whether it is *spared* for that.
 //!
 //! A replica that is spared gives up its groups, and is not read from. It still gets every write. Only a minority of a shard
-//! can be spared, or the rest would have too much to do.
+//! can be spared, or the rest would have too much to do. If more are behind, they are only *relieved* of their groups, and only
+//! while a quick replica has time to lead them all.
 
 use super::SPAN;
+use crate::wire::Pace;
 use crate::{Micros, SECOND, Time};
 
 /// A replica is behind once so many more spans have accused it than have not. So no stall of under a second is enough.
@@ -17,8 +19,12 @@ const LONGEST_HOLD: Micros = 16 * SHORTEST_HOLD;
 
 #[derive(Default)]
 pub struct Verdict {
-    pub is_behind: bool,
+    is_behind: bool,
     pub is_spared: bool,
+    pub is_relieved: bool,
+    relieved_until: Time,
+    /// Whether the loop has been idle for half of some span since it was last short of time.
+    has_time: bool,
     spared_until: Time,
     hold: Micros,
     evidence: u8,
@@ -31,6 +37,15 @@ pub struct Verdict {
     squares: u64,
     /// The wait that the work of the last span explains.
     explained: Micros,
+}
+
+#[derive(Clone, Copy)]
+pub struct Circumstances {
+    /// Whether the shard could spare this replica, beside those of its peers that are behind.
+    pub has_room: bool,
+    /// Whether some peer is fit to lead, and has time.
+    pub has_relief: bool,
+    pub is_short_of_time: bool,
 }
 
 impl Verdict {
@@ -52,12 +67,20 @@ impl Verdict {
         self.votes += if excess > self.explained.max(self.explained_by_work(now)) { 1 } else { -1 };
     }
 
-    /// Counts the votes, if their span is over. `has_room` is whether the shard could spare this replica, beside those of
-    /// its peers that are behind.
-    pub fn judge(&mut self, now: Time, has_room: bool) {
+    pub fn pace(&self) -> Pace {
+        match () {
+            () if self.is_behind => Pace::Behind,
+            () if self.has_time => Pace::HasTime,
+            () => Pace::Busy,
+        }
+    }
+
+    /// Counts the votes, if their span is over.
+    pub fn judge(&mut self, now: Time, Circumstances { has_room, has_relief, is_short_of_time }: Circumstances) {
         if now < self.span_began + SPAN {
             return;
         }
+        self.has_time = !is_short_of_time && (self.has_time || 2 * self.worked < now.since(self.span_began));
         (self.explained, self.worked, self.squares, self.span_began) = (self.explained_by_work(now), 0, 0, now);
         let votes = std::mem::take(&mut self.votes);
         match votes {
@@ -76,7 +99,12 @@ impl Verdict {
             }
             self.spared_until = now + self.hold;
         }
-        self.is_spared = now < self.spared_until;
+        if !has_relief {
+            self.relieved_until = Time::MIN;
+        } else if !has_room && votes > 0 && self.evidence == ENOUGH {
+            self.relieved_until = now + SHORTEST_HOLD;
+        }
+        (self.is_spared, self.is_relieved) = (now < self.spared_until, now < self.relieved_until);
     }
 }
 
@@ -95,7 +123,7 @@ mod tests {
                 (0..SPAN.checked_div(worked * MILLISECOND).unwrap_or(0))
                     .for_each(|_| verdict.report_work(worked * MILLISECOND));
                 verdict.hear(now, excess * MILLISECOND);
-                verdict.judge(now, true);
+                verdict.judge(now, Circumstances { has_room: true, has_relief: false, is_short_of_time: false });
             }
             verdict.is_spared
         })

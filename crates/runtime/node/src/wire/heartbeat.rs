@@ -32,8 +32,7 @@ pub struct Heartbeat {
     /// The nonce of the receiver's request, if the sender has obeyed it. Its logs then grow no more.
     pub stopped_for: Option<u64>,
     pub fitness: Fitness,
-    /// See [`crate::lag::Verdict`].
-    pub is_behind: bool,
+    pub pace: Pace,
     /// The highest Raft term that the sender has heard of, in any shard.
     pub highest_term: Term,
     /// The last reading that the sender has had from each replica's clock.
@@ -41,6 +40,16 @@ pub struct Heartbeat {
     pub low_on_space: bool,
     /// Whether a part of the sender's store cannot be read.
     pub is_unreadable: bool,
+}
+
+/// How a replica keeps up with its shard. See [`crate::lag::Verdict`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Pace {
+    #[default]
+    Busy,
+    Behind,
+    /// It could lead more groups.
+    HasTime,
 }
 
 /// How good a leader a replica would make, from worst to best.

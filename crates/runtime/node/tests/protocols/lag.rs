@@ -19,6 +19,8 @@ enum Machine {
     SlowLink(Micros),
     /// Each iteration of its replica takes this many milliseconds, all of them of that node's own work.
     Works(Micros),
+    /// Its replica answers at once, but has just been short of time, and goes on working for all of it.
+    Busy,
     CutOff,
 }
 use Machine::*;
@@ -71,6 +73,8 @@ impl Cell {
                         cluster.send_to(node, if step % 2 == 0 { "add the-key a" } else { "read the-key" });
                     }
                     Works(length) => tell(cluster, node, |node| node.report_delay(length * MILLISECOND)),
+                    Busy if step < 150 => tell(cluster, node, |node| node.report_iteration(10 * STEP, STEP)),
+                    Busy => tell(cluster, node, |node| node.report_delay(STEP)),
                     _ => {}
                 }
                 cluster.flush(node);
@@ -166,11 +170,23 @@ fn peers_that_are_only_a_little_slow_relieve_a_replica_that_is_far_slower() {
 }
 
 #[test]
-fn one_replica_is_not_left_with_the_groups_of_two_that_lag() {
+fn a_busy_replica_is_not_left_with_the_groups_of_two_that_lag() {
     let mut cell = Cell::new();
-    assert_eq!(cell.after(3, [Well, Stalls(70), Well])[1], 0);
-    assert_eq!(cell.after(6, [Stalls(70), Stalls(70), Well]), [1; 3]);
-    assert_eq!(cell.after(6, [Well; 3]), [1; 3], "the last to recover is not spared for that");
+    assert_eq!(cell.after(3, [Well, Stalls(70), Busy])[1], 0);
+    assert_eq!(cell.after(6, [Stalls(70), Stalls(70), Busy]), [1; 3]);
+    assert_eq!(cell.after(6, [Well, Well, Busy]), [1; 3], "the last to recover is not spared for that");
+}
+
+#[test]
+fn a_replica_leads_the_groups_of_two_that_lag_for_as_long_as_it_has_time() {
+    let mut cell = Cell::new();
+    assert_eq!(cell.after(4, [Stalls(70), Stalls(70), Well]), [0, 0, 3]);
+    assert_eq!((cell.lagging(), cell.weights()), ([false; 3], [100; 3]), "both are still read from");
+    cell.after(1, [Stalls(70), Stalls(70), Works(10)]);
+    assert_eq!(cell.after(6, [Stalls(70), Stalls(70), Busy]), [1; 3]);
+    assert_eq!(cell.after(6, [Stalls(70), Stalls(70), Well]), [0, 0, 3]);
+    cell.has_load = false;
+    assert_eq!(cell.after(30, [Well; 3]), [1; 3]);
 }
 
 #[test]
@@ -184,7 +200,8 @@ fn a_replica_that_has_recovered_makes_way_for_the_next_that_lags() {
 #[test]
 fn with_a_zone_cut_off_a_gateway_is_the_witness_of_the_two_that_are_left() {
     let mut cell = Cell::new();
-    assert_eq!(cell.after(6, [Stalls(70), Stalls(70), Well]), [1; 3]);
+    cell.after(1, [Well, Well, Busy]);
+    assert_eq!(cell.after(6, [Stalls(70), Stalls(70), Busy]), [1; 3]);
     assert_eq!(cell.after(8, [CutOff, Stalls(70), Well]), [0, 0, 3]);
 }
 
@@ -223,5 +240,14 @@ fn distance_alone_causes_no_hedges() {
     cell.after(2, [SlowLink(30); 3]);
     let resends = cell.of_gateways("resends");
     cell.after(2, [SlowLink(30); 3]);
+    assert_eq!(cell.of_gateways("resends"), resends);
+}
+
+#[test]
+fn a_round_trip_of_several_timeouts_soon_causes_no_resends() {
+    let mut cell = Cell::new();
+    cell.after(3, [SlowLink(130); 3]);
+    let resends = cell.of_gateways("resends");
+    cell.after(3, [SlowLink(130); 3]);
     assert_eq!(cell.of_gateways("resends"), resends);
 }

@@ -1,6 +1,7 @@
 //! The little that the world itself needs to know of what flows are doing. Judging them is for the oracle.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use becalm_node::{
     Bytes, Call, GroupId, MAX_GROUPS, Micros, NodeId, Op, Outcome, RequestId, Run, SECOND, StepId, Trace,
@@ -34,12 +35,19 @@ pub struct BegunCall {
     pub run: Run,
     pub step: StepId,
     pub call: Call,
+    /// See [`digest_of`].
+    pub digest: u64,
     pub at: Micros,
     pub retry_for: Micros,
     pub is_sent: bool,
     /// Whether the operator has halted it, having found that it was rightly given up.
     pub is_halted_by_hand: bool,
     pub timekeepers: Option<Vec<Timekeeper>>,
+}
+
+/// Tells most calls apart. An overload has thousands, and each attempt is compared with them all.
+pub fn digest_of(call: &Call) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((&call.url, &call.body))
 }
 
 /// The group that began a workflow, which the low bits of its number name.
@@ -104,6 +112,7 @@ impl Flows {
                 self.calls.push(BegunCall {
                     run,
                     step,
+                    digest: digest_of(&call),
                     call,
                     at: now,
                     retry_for,

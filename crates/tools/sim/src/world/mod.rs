@@ -111,6 +111,7 @@ pub struct World<'s> {
     pub ends_stranded: bool,
     /// Whether packets ignore the latency of the fault phase's profile.
     is_network_fast: bool,
+    long_links: Option<network::LongLinks>,
     /// Whether shards are split and merged. See `recuts`.
     pub has_recuts: bool,
     /// Whether backups are taken and restored. See `cuts`.
@@ -197,6 +198,7 @@ impl<'s> World<'s> {
             spends_numbers: false,
             ends_stranded: false,
             is_network_fast: false,
+            long_links: None,
             history: History::new(),
             counts: Counts::default(),
             traffic: Traffic { nodes: scenario.machines as u64, ..Traffic::default() },

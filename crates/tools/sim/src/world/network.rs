@@ -1,6 +1,6 @@
 //! What becomes of a packet.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use becalm_node::{MILLISECOND, Micros, NodeId, SECOND};
 
@@ -14,6 +14,19 @@ pub struct Barrier {
     pub to: BTreeSet<NodeId>,
     pub treatment: Treatment,
     pub until: Micros,
+}
+
+/// Links whose packets take long, and keep their order.
+pub struct LongLinks {
+    latency: Micros,
+    /// When the last packet from one node to another arrives.
+    arrivals: BTreeMap<(NodeId, NodeId), Micros>,
+}
+
+impl LongLinks {
+    pub fn new(latency: Micros) -> LongLinks {
+        LongLinks { latency, arrivals: BTreeMap::new() }
+    }
 }
 
 impl World<'_> {
@@ -50,7 +63,14 @@ impl World<'_> {
                 leaves += random.span(5 * MILLISECOND, 20 * SECOND);
             }
         }
-        let at = leaves + profile.draw(random, self.latency());
+        let at = match &mut self.long_links {
+            Some(LongLinks { latency, arrivals }) => {
+                let last = arrivals.entry((from, to)).or_default();
+                *last = (leaves + profile.draw(random, *latency)).max(*last);
+                *last
+            }
+            None => leaves + profile.draw(random, self.latency()),
+        };
         self.unaware.iter_mut().for_each(|it| it.packet_is_sent(from, to, at));
         self.schedule(at, Event::Packet { from, to, sent, bytes: packet });
     }

@@ -10,6 +10,7 @@ use becalm_ir::{self as ir, TextRule};
 use becalm_node::{Call, CallId, CallResponse, MILLISECOND, Micros, SECOND};
 use serde_json::Value as Json;
 
+use super::flows::digest_of;
 use super::machine::Local;
 use super::{Event, Purpose, World};
 use crate::Violation;
@@ -57,10 +58,11 @@ impl<'s> World<'s> {
         headers: &'static [&'static str],
     ) {
         self.check_that_call_is_not_inherited(process.node, &call);
+        let digest = digest_of(&call);
         self.flows
             .calls
             .iter_mut()
-            .filter(|begun| begun.call == call)
+            .filter(|begun| begun.digest == digest && begun.call == call)
             .for_each(|begun| (begun.is_sent, begun.is_halted_by_hand) = (true, false));
         let is_first = self.service.attempted.insert(key.clone());
         let profile = &self.fault_phase.profile;
@@ -194,7 +196,8 @@ impl<'s> World<'s> {
 
     /// The call's service in each version that has a workflow which has begun it, the oldest first.
     fn services_of(&self, call: &Call) -> Vec<Declared<'s>> {
-        let begun = Vec::from_iter(self.flows.calls.iter().rev().filter(|begun| begun.call == *call));
+        let digest = digest_of(call);
+        let begun = Vec::from_iter(self.flows.calls.iter().rev().filter(|it| it.digest == digest && it.call == *call));
         let declared = |version: &'s Variant| {
             let mut own =
                 begun.iter().filter(|it| self.flows.versions.get(&it.run).is_none_or(|&it| version.has_workflow(it)));

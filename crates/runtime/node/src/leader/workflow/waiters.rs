@@ -23,8 +23,7 @@ pub struct Waiter {
 
 impl Workflow {
     /// Adds a caller to those that will be told the answer, which gives it its credits back. For a new workflow that
-    /// waits for the admission's commit, so that a group which cannot keep up is sent less. While steps are
-    /// queued for credits it waits for the caller to ask again, or workflows would be admitted faster than they finish.
+    /// waits for the admission's commit, so that a group which cannot keep up is sent less.
     pub fn add_waiter(
         &mut self,
         cx: &mut Context,
@@ -39,7 +38,6 @@ impl Workflow {
             return self.tell(cx, shared, waiter, reply, true);
         }
         match self.journal.bytes {
-            0 if cx.caller.has_queue() => {}
             0 => cx.proposer.then(Then::Waiting(node, correlation_id)),
             _ => cx.env.outbox.send(node, &Message::FromReplica(correlation_id, FromReplica::Waiting)),
         }

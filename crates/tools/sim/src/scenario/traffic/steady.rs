@@ -36,6 +36,13 @@ impl<'s> Steady<'s> {
         Steady { under_test, domains, weights, greedy_kind: random.below(requests.len()), made: 0, servable: 0.0 }
     }
 
+    /// Leaves nearly all requests to workflows and reads, as they are in a tier that coordinates.
+    pub fn make_merges_rare(&mut self) {
+        let program = &self.under_test.variants[0].program;
+        let only_merges = |it: &(&mut usize, &ir::Request)| merges(program, it.1, false) && !has_workflow(it.1);
+        self.weights.iter_mut().zip(&program.requests).filter(only_merges).for_each(|(weight, _)| *weight = 1);
+    }
+
     /// A merge into each key that lasts, since deep paths tend to need something there first.
     pub fn opening(&mut self, random: &mut Random) -> Vec<(usize, Http)> {
         let program = &self.under_test.variants[0].program;
@@ -78,5 +85,9 @@ impl<'s> Steady<'s> {
 
 /// Workflows are fewer than other requests.
 fn weight(request: &ir::Request) -> usize {
-    if request.flow.all_steps().iter().any(|step| matches!(step.op, Op::Once { .. })) { 20 } else { 40 }
+    if has_workflow(request) { 20 } else { 40 }
+}
+
+fn has_workflow(request: &ir::Request) -> bool {
+    request.flow.all_steps().iter().any(|step| matches!(step.op, Op::Once { .. }))
 }
