@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use crate::clock::{Micros, SECOND};
 use crate::history::Op;
 use crate::http::Pool;
+use crate::probes::{Health, SILENCE};
 use crate::routes::{Gateways, Table};
 use crate::shop::{Cart, Shop};
 
@@ -40,12 +41,19 @@ impl Balancer {
         }
     }
 
-    /// Takes up the latest routing map.
+    /// Takes up the latest routing map, and what probes have found. If they have found no gateway ready, a request has nowhere
+    /// better to go, and stays where it is.
     pub fn refresh<T>(&mut self, pool: &mut Pool<T>) {
         let latest = self.gateways.table();
         if !Arc::ptr_eq(&latest, &self.table) {
             pool.follow(&latest.addresses, &latest.present);
             (self.weights, self.table) = (latest.weights(), latest);
+        }
+        let health = self.gateways.health();
+        for (gateway, &found) in health.iter().enumerate().take(self.table.addresses.len()) {
+            if matches!(found, Health::Unready | Health::Silent) && health.contains(&Health::Ready) {
+                pool.mark_down(gateway, (found == Health::Silent).then_some(SILENCE));
+            }
         }
     }
 

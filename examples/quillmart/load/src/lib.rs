@@ -16,6 +16,7 @@ mod http;
 mod ids;
 mod latency;
 mod notebook;
+mod probes;
 pub mod provider;
 pub mod replay;
 pub mod report;

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::history::Op;
+use crate::probes::{Health, Probes};
 use crate::shop::{Cart, Shop};
 use crate::target::{Share, address_of};
 
@@ -43,6 +44,8 @@ fn route_of(op: &Op) -> usize {
 #[derive(Clone)]
 pub struct Gateways {
     table: Arc<Mutex<Arc<Table>>>,
+    /// What probes have found of each gateway that there has been. Only those of a routing map are probed.
+    health: Arc<Mutex<Vec<Health>>>,
     /// The share of requests that are sent outside their cells on purpose, if requests are routed by key.
     pub misrouted: Option<f64>,
 }
@@ -56,6 +59,8 @@ pub struct Table {
     pub present: Vec<usize>,
     /// The weights of those, in the same order.
     weights: Vec<u8>,
+    /// The admin port of each gateway that there has been, if it is present and the map has that.
+    admins: Vec<Option<SocketAddr>>,
     seed: u64,
     partitions: u32,
     /// The cells of each of [`ROUTES`]. One that may go anywhere has none.
@@ -74,6 +79,7 @@ struct File {
 #[derive(Deserialize)]
 struct Gateway {
     address: String,
+    admin: Option<String>,
     weight: Option<u8>,
 }
 
@@ -93,7 +99,7 @@ struct Cell {
 impl Gateways {
     pub fn fixed(addresses: Vec<SocketAddr>) -> Gateways {
         let table = Table { present: (0..addresses.len()).collect(), addresses, ..Table::default() };
-        Gateways { table: Arc::new(Mutex::new(table.into())), misrouted: None }
+        Gateways { table: Arc::new(Mutex::new(table.into())), health: Arc::default(), misrouted: None }
     }
 
     /// Follows a routing map for as long as the result lives. The gateways in `known` keep their indexes.
@@ -101,9 +107,18 @@ impl Gateways {
         let mut text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         let first = Table::parse(&text, known).with_context(|| format!("{} is not a routing map", path.display()))?;
         let table = Arc::new(Mutex::new(Arc::new(first)));
-        let (path, shared) = (path.to_owned(), Arc::downgrade(&table));
+        let (path, shared, health) = (path.to_owned(), Arc::downgrade(&table), Arc::<Mutex<Vec<_>>>::default());
+        let (mut probes, probed, found) = (Probes::new()?, shared.clone(), health.clone());
         std::thread::spawn(move || {
-            while let Some(gateways) = shared.upgrade().map(|table| Gateways { table, misrouted }) {
+            while let Some(table) = probed.upgrade().map(|table| table.lock().expect("no panics").clone()) {
+                let latest = probes.advance(&table.admins).unwrap_or_default();
+                *found.lock().expect("no panics") = latest;
+            }
+        });
+        std::thread::spawn(move || {
+            while let Some(gateways) =
+                shared.upgrade().map(|table| Gateways { table, health: Arc::default(), misrouted })
+            {
                 if let Some(changed) = std::fs::read_to_string(&path).ok().filter(|new| *new != text) {
                     text = changed;
                     match Table::parse(&text, &gateways.table().addresses) {
@@ -117,11 +132,15 @@ impl Gateways {
                 std::thread::sleep(REREAD_EVERY);
             }
         });
-        Ok(Gateways { table, misrouted })
+        Ok(Gateways { table, health, misrouted })
     }
 
     pub fn table(&self) -> Arc<Table> {
         self.table.lock().expect("no panics").clone()
+    }
+
+    pub fn health(&self) -> Vec<Health> {
+        self.health.lock().expect("no panics").clone()
     }
 
     /// If requests are routed, says whether a cart is this thread's. Each thread has one run of hashes, as a balancer of a
@@ -144,6 +163,10 @@ impl Table {
             table.present.push(index.unwrap_or(table.addresses.len()));
             table.weights.push(gateway.weight.unwrap_or(100));
             table.addresses.extend(index.is_none().then_some(address));
+        }
+        table.admins.resize(table.addresses.len(), None);
+        for (gateway, &index) in file.gateways.iter().zip(&table.present) {
+            table.admins[index] = gateway.admin.as_deref().map(address_of).transpose()?;
         }
         ensure!(!table.present.is_empty(), "it has no gateway");
         for route in &file.routes {

@@ -162,6 +162,26 @@ impl<T> Pool<T> {
         self.servers[server].avoid_until <= now && (!self.servers[server].is_silent || is_idle())
     }
 
+    /// Passes over a server for a while. With a `silence`, that is only if it has answered nothing for so long, and its
+    /// connections are closed: their requests are `Lost`, so their clients need not wait for a timeout to try again.
+    pub fn mark_down(&mut self, server: usize, silence: Option<Micros>) {
+        let now = self.clock.now();
+        if silence.is_some_and(|silence| now < self.servers[server].last_heard + silence) {
+            return;
+        }
+        self.servers[server].avoid(now);
+        if silence.is_some() {
+            let own = self.connections.iter().filter(|(_, it)| it.server == server);
+            Vec::from_iter(own.map(|(key, _)| key)).into_iter().for_each(|key| self.close(key));
+            let mut failed = std::mem::take(&mut self.failed);
+            for key in self.servers[server].links.clone() {
+                let unanswered = |reply: Reply| if let Reply::Unsent = reply { Reply::Unsent } else { Reply::Lost };
+                self.end_link(key, &mut |request, reply| failed.push((request, unanswered(reply))));
+            }
+            self.failed = failed;
+        }
+    }
+
     /// Notes that a request which was sent to this server at `sent` should have been answered by now.
     pub fn suspect(&mut self, server: usize, sent: Micros) {
         self.servers[server].is_silent |= self.servers[server].last_heard < sent;
