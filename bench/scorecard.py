@@ -15,15 +15,23 @@ in stalls of 10 ms on average.
   8  3 C from impatient clients                 0.9 C in each second; under 5% abandoned; the limits hold 3 s after
   9  every node stops for 5 s, at 0.9 C         the limits hold 10 s after
 
+The generator routes HTTP/2 by key, as a balancer would. Rows 1, 5 and 8 are also played as 1-haproxy and so on, with a C of their
+own and machines of a quarter of the cores, since HAProxy needs more than the service does. For rows 1 to 9 in a quarter of an hour:
+
+  bench/scorecard.py --seconds 12 --minutes 14 1 2 3 4 5 6 8 9 haproxy 7
+
 Figures are p99s in ms, of views, adds, stock reads and checkouts. Rows 2, 5 and 6 need root, and the last two nftables.
 """
 
 import argparse
+import dataclasses
 import json
+import math
 import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 from cell import Setup, filled
@@ -34,13 +42,16 @@ from trial import LOAD
 
 # A run from which the computer's own host stole more than this percentage of the time says little.
 MOST_STOLEN = 5
+THROUGH_HAPROXY = "-haproxy"
 
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
-    add("rows", nargs="*", help=f"some of {', '.join(ROWS)}; or 2 for its three [default: all]")
+    add("rows", nargs="*", help=f"some of {', '.join(ROWS)}, in the order to play them; 2 and haproxy stand for three each")
     add("--rate", type=int, help="C [default: search for it, with runs of a third of --seconds]")
+    add("--haproxy-rate", type=int, help="C of the rows that end in -haproxy [default: search for it]")
+    add("--minutes", type=float, default=math.inf, help="begin no row once a minute less than this has passed")
     add("--seconds", type=int, default=60, help="of each run, at least 12 (default: 60)")
     add("--repeats", type=int, default=1, help="a row is claimed if it passes in three runs of three (default: 1)")
     add("--cores", type=int, default=4, help="of each machine; the others generate load (default: 4)")
@@ -51,11 +62,13 @@ def arguments() -> argparse.Namespace:
     add("--dir", type=Path, default=Path("/var/tmp"), help="where the data goes: a real disk (default: /var/tmp)")
     add("--json", type=Path, help="keep every run's report here")
     args = parser.parse_args()
-    if unknown := set(args.rows) - {"2", *ROWS}:
+    if unknown := set(args.rows) - {"2", "haproxy", *ROWS}:
         parser.error(f"there is no row {min(unknown)}")
     if args.seconds < 12 or len(os.sched_getaffinity(0)) < 3 * args.cores + 3:
         parser.error("a run needs 12 seconds, and the generator three cores of its own")
-    args.rows = [row for row in ROWS if not args.rows or {row, row[0]} & set(args.rows)]
+    kinds = {row: (row, "haproxy" if row.endswith(THROUGH_HAPROXY) else row.split("-")[0]) for row in ROWS}
+    args.rows = [row for name in args.rows for row in ROWS if name in kinds[row]] or list(ROWS)
+    args.rows = [row for row in args.rows if not (args.haproxy and row.endswith(THROUGH_HAPROXY))]
     return args
 
 
@@ -74,17 +87,25 @@ def built(args: argparse.Namespace) -> Setup:
     return Setup(becalm, program, folder / "bin", LOAD, machines, spare, args.dir, args.haproxy, args.cluster)
 
 
+def behind_haproxy(setup: Setup) -> Setup:
+    machines = [cores[: max(1, len(cores) // 4)] for cores in setup.machines]
+    freed = [core for cores, kept in zip(setup.machines, machines, strict=True) for core in cores[len(kept) :]]
+    return dataclasses.replace(setup, machines=machines, spare=freed + setup.spare, uses_haproxy=True)
+
+
 def search(setup: Setup, seconds: int) -> int:
     """The highest rate that passes, to within a tenth."""
-    passed, missed, rate = 0, 0, 15_000 * sum(map(len, setup.machines))
+    passed, missed, rate = 0, 0, (12_000 if setup.uses_haproxy else 30_000) * sum(map(len, setup.machines))
+    first, step = rate, 1.2
     while not passed or not missed or missed > 1.1 * passed:
-        with filled(setup, max(50_000, rate * CARTS_A_REQUEST * (5 + seconds))) as cell:
-            report = cell.run(rate, 5, seconds, "--give-up")
-        if report["violations"] or rate < 1000:
+        with filled(setup, max(50_000, rate * CARTS_A_REQUEST * (3 + seconds))) as cell:
+            report = cell.run(rate, 3, seconds, "--give-up")
+        if report["violations"] or rate < first / 10:
             sys.exit(f"at {rate}/s, with no fault: {report['misses']}")
-        print(f"{rate}/s: {shown(report) if report['passed'] else report['misses']}", file=sys.stderr, flush=True)
+        print(f"{rate}/s: {shown(report)} {'passes' if report['passed'] else 'misses'}", file=sys.stderr, flush=True)
         passed, missed = (rate, missed) if report["passed"] else (passed, rate)
-        rate = (passed + missed) // 2 if missed else passed * 3 // 2
+        rate = (passed + missed) // 2 if passed and missed else round(passed * step or missed / step)
+        step = min(2, step * 1.2)
     return passed
 
 
@@ -97,25 +118,48 @@ def verdict(row: str, result: Result) -> str:
     return "; ".join([f"{row} {word} {result.figures}", *result.misses, *doubts])
 
 
+def play(args: argparse.Namespace, setup: Setup, stages: dict[bool, Stage], row: str) -> Result:
+    """`stages` has those whose C is known, by whether their rows end in -haproxy."""
+    is_apart = row.endswith(THROUGH_HAPROXY)
+    if is_apart not in stages:
+        setup, rate = (behind_haproxy(setup), args.haproxy_rate) if is_apart else (setup, args.rate)
+        stages[is_apart] = Stage(setup, rate or search(setup, max(6, args.seconds // 3)), args.seconds)
+    return ROWS[row](stages[is_apart])
+
+
 def main() -> int:
-    args = arguments()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    args, began = arguments(), time.monotonic()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     setup = built(args)
     if NEED_ROOT & set(args.rows):
         own_network()
-    stage = Stage(setup, args.rate or search(setup, args.seconds // 3), args.seconds)
+    stages: dict[bool, Stage] = {}
     results: list[tuple[str, Result]] = []
-    for row in args.rows * args.repeats:
-        results.append((row, ROWS[row](stage)))
-        print(verdict(*results[-1]), file=sys.stderr, flush=True)
-        if args.json:
-            runs = [{"row": row, **vars(result)} for row, result in results]
-            args.json.write_text(json.dumps({"command": " ".join(sys.argv), "peak": stage.peak, "runs": runs}) + "\n")
-    print(f"\nC = {stage.peak}/s{' through HAProxy' * args.haproxy}; p99s of view/add/stock read/checkout, in ms")
-    for row, result in sorted(results, key=lambda it: args.rows.index(it[0])):
-        print(verdict(row, result))
-    print(f"{sum(' pass ' in verdict(*it) for it in results)} of {len(results)} runs pass")
-    return any(report["violations"] for _, result in results for report in result.reports)
+    lines: list[tuple[str, str]] = []
+    try:
+        for row in args.rows * args.repeats:
+            if time.monotonic() - began > 60 * (args.minutes - 1):
+                lines.append((row, f"{row} not played"))
+                continue
+            try:
+                results.append((row, play(args, setup, stages, row)))
+                lines.append((row, verdict(*results[-1])))
+            except (SystemExit, OSError, subprocess.SubprocessError) as error:
+                print(error, file=sys.stderr)
+                lines.append((row, f"{row} ERROR {' '.join(str(error).split())[-80:]}"))
+            print(f"{time.monotonic() - began:.0f} s: {lines[-1][1]}", file=sys.stderr, flush=True)
+            if args.json:
+                runs = [{"row": row, "peak": stages[row.endswith(THROUGH_HAPROXY)].peak, **vars(it)} for row, it in results]
+                args.json.write_text(json.dumps({"command": " ".join(sys.argv), "runs": runs}) + "\n")
+    except KeyboardInterrupt:
+        lines.append((row, f"{row} ERROR interrupted"))
+    peaks = [f"{stage.peak}/s{' through HAProxy' * stage.setup.uses_haproxy}" for stage in stages.values()]
+    print(f"\nC = {', and '.join(peaks)}; p99s of view/add/stock read/checkout, in ms")
+    for _, line in sorted(lines, key=lambda it: args.rows.index(it[0])):
+        print(line)
+    print(f"{sum(' pass ' in line for _, line in lines)} of {len(lines)} runs pass")
+    is_wrong = any(report["violations"] for _, result in results for report in result.reports)
+    return is_wrong or any(" ERROR " in line for _, line in lines)
 
 
 if __name__ == "__main__":

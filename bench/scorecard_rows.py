@@ -61,8 +61,9 @@ def shown(report: Report) -> str:
 
 def failures(report: Report, since: int = 0) -> list[str]:
     """Attempts that got 503 or no answer."""
-    count = sum(second["refused"] + second["unknown"] for second in report["timeline"][since:])
-    return [f"{count} failed"] if count else []
+    rows = {at: row for at, row in enumerate(report["timeline"]) if at >= since and row["refused"] + row["unknown"]}
+    refused, unknown = (sum(row[name] for row in rows.values()) for name in ("refused", "unknown"))
+    return [f"{refused} refused and {unknown} unknown in s {min(rows)}-{max(rows)}"] if rows else []
 
 
 def over(report: Report, limits: Iterable[float], name: str) -> list[str]:
@@ -75,9 +76,11 @@ def over_limits(report: Report, limits: tuple[float, float]) -> list[str]:
 
 
 def slow_seconds(report: Report, seconds: Iterable[int], limits: tuple[float, float]) -> list[str]:
-    rows = [report["timeline"][second] for second in seconds]
-    slow = sum(finite(row["p99_ms"]) > limits[0] or finite(row["checkout_p99_ms"]) > limits[1] for row in rows)
-    return [f"{slow} of {len(rows)} s over {limits[0]:.0f}/{limits[1]:.0f} ms"] if slow else []
+    p99s_at = {at: [finite(report["timeline"][at][name]) for name in ("p99_ms", "checkout_p99_ms")] for at in seconds}
+    slow = {at: both for at, both in p99s_at.items() if both[0] > limits[0] or both[1] > limits[1]}
+    worst = "/".join(f"{max(column):.0f}" for column in zip(*slow.values(), strict=True))
+    span = f"{len(slow)} of s {min(slow, default=0)}-{max(slow, default=0)}"
+    return [f"{span} up to {worst}, over {limits[0]:.0f}/{limits[1]:.0f} ms"] if slow else []
 
 
 def one_slow_machine(
@@ -183,4 +186,5 @@ ROWS: dict[str, Callable[[Stage], Result]] = {
     "8": surge,
     "9": all_stopped,
 }
-NEED_ROOT = {"2-links", "5", "6"}
+ROWS |= {f"{row}-haproxy": ROWS[row] for row in ("1", "5", "8")}
+NEED_ROOT = {"2-links", "5", "5-haproxy", "6"}
