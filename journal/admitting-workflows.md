@@ -69,7 +69,21 @@ Leaving out rule 7 alone changed little (909 orders). It is kept since it is the
 - **Following the slowest shard whatever its speed** (the last row) gains little, and would let one shard that is twenty times slower stop every checkout.
 - **Rule 5 in a tier of one role and one shard** doubled the workflows of `chat` and halved its other requests, with nothing gained.
 - **Two slow replicas never recovered** before rule 4. Their iterations doubled to 8 s, since every caller went on sending each of them the least grant ten times a second.
+- `a_leader_keeps_its_place_under_load_among_disks_that_are_about_as_slow` failed before rule 4, and passed with it. The cause was not traced. By reading, its first slow sync comes within a few milliseconds of counting as a hang.
 - Sequence numbers on packets would tell a loss exactly. They were not built: a receiver also drops requests on purpose, so the timer would have to stay.
+
+## A zone is cut off
+In the scorecard's row 5, an add waited 1 s and a checkout 5 s, since nothing ended what a lost gateway had taken. The generator, which stands in for the balancer, now probes each gateway's admin port as HAProxy does.
+After 200 ms with no answer to a probe or a request, it closes that gateway's connections, and the clients try again. It resends nothing itself.
+
+| Longest view, add, stock read and checkout, ms | | |
+| --- | --- | --- |
+| Probes with a wrong `Host`, which the admin port refused | 1,028, 1,036, 1,925, 5,112 | miss, at 0.6 of about 330,000/s on three machines of four cores |
+| The same | 1,024, 1,028, 1,028, 5,046 | miss, at 24,000/s on three of two cores |
+| With the right one | **285, 287, 926, 1,040** | pass, at that low rate |
+
+The last two had the service of `49f1eb608`, on a shared host. The first was our one turn on a host meant to be quiet, whose CPUs waited 87 to 626 s in each of three runs of 200 s.
+That turn gave no other row: searches for the peak used up its time, and a traceback hid the rest. So the scorecard now has a time limit, and prints its rows last even when it is interrupted.
 
 ## Limiters and detectors
 Of those that [the design](lag.md#what-it-deleted) wanted gone, **the count did not fall.**
