@@ -53,7 +53,7 @@ The changes were not run one by one. The first row of threads is the commit's do
 The old build had such a spell in its first 18 s too, mostly with no work of the store's. In healthy seconds the same traffic took them 280% to 340%. A checkpoint takes up to a tenth of a core from the four, so it can tip one over, but the spells outlast it by far.
 So a rate of full length needs gateways with more to spare, and less of [a cliff](saturated-gateways.md#the-cliff).
 
-Two runs of `cold`, one of each build, were lost to a limit of 90 s that was too short for them. So what the changes do for `cold` is not known.
+Two runs of `cold`, one of each build, were lost to a limit of 90 s that was too short for them. So `cold` has been run [only on a shared host](store-costs.md#cold-with-64-mib-a-node).
 
 ## Wrong guesses
 - **That the store's work made the slow seconds.** It made the checkouts' bad seconds, and no others.

@@ -96,7 +96,16 @@ This is one run of `49f1eb608` under `perf`, on a shared host that overloaded it
 | Checkpoints | 2.9 | The digests are about two fifths of their bytes |
 | The logs | 1.2 | |
 
-Four small things were changed, which by this profile can save 1.5 µs at most: eviction prefetches three tables ahead, a table remembers its file, a filter's bit takes one division and not two, and keys are compared as slices.
+Four small things were changed, and the run was repeated. The host was calmer then, and the gateways, whose code was the same, took 11% less. So only a function's own figure says anything, and only if it moved by more than that.
+
+| Change | That work's µs, before and after | Kept |
+| --- | --- | --- |
+| Eviction prefetches three tables ahead | 1.34, 0.70 | Yes |
+| A table remembers its open file | 0.44, under 0.15 | Yes |
+| A filter's bit takes one division, and not two | 1.40, 1.29 | Yes, though it shows no gain |
+| A block's keys are compared as slices | 0.24, 0.50 | No: a call of `memcmp` costs more than the loop, which ends at the first bytes |
+
+The three replicas took 36.4 µs and then 34.1. Both runs missed, with a p99 of 934 ms and of 76, and neither broke a promise.
 **Compaction is the largest single item, and is still uneven:** the three replicas together took between 50% and 143% of a core.
 
 ## Not done

@@ -47,8 +47,7 @@ pub fn find<'a>(block: &'a [u8], wanted: &[u8]) -> Option<Entry<'a>> {
                 _ => return None,
             };
             base = if at == 0 { own } else { base };
-            let (start, end) = wanted.split_at(shared.len().min(wanted.len()));
-            match shared.cmp(start).then_with(|| own.cmp(end)) {
+            match shared.iter().chain(own).cmp(wanted) {
                 Ordering::Less => {}
                 Ordering::Equal => return Some(Entry::Present(value)),
                 Ordering::Greater => return Some(Entry::Absent),
