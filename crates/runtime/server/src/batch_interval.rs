@@ -84,6 +84,11 @@ impl BatchInterval {
         self.period
     }
 
+    /// Whether so much comes that the interval has its full length, and that is not zero.
+    pub fn is_full(&self) -> bool {
+        self.period >= self.longest.max(1)
+    }
+
     /// The least time between two Raft entries. On a role's own nodes each entry causes packets and a sync, so this is
     /// long, and an entry is then synced at once. Nodes that roles share have those in every interval anyway.
     pub fn between_proposals(&self, is_shared: bool) -> Micros {

@@ -21,7 +21,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use becalm_node::{Call, CallId, NoResponse, Time};
+use becalm_node::{Call, CallId, Micros, NoResponse, Time};
 use mio::{Poll, Token, Waker};
 
 use becalm_disk::mailbox::{Mailbox, Report};
@@ -103,6 +103,11 @@ impl Calls {
     pub fn renew_allowance(&mut self, has_room: bool) {
         self.has_room = has_room;
         self.inbox.iter().for_each(|inbox| inbox.renew_allowance(has_room));
+    }
+
+    /// Says how long the node's epochs are, or that it keeps none. In an epoch it begins calls once, and acts on responses once.
+    pub fn keep_epochs(&self, length: Micros) {
+        self.inbox.iter().for_each(|inbox| inbox.keep_epochs(Duration::from_micros(length)));
     }
 
     /// Ends a call at once, as if it had reached its time limit.

@@ -16,6 +16,7 @@ mod check;
 mod clock;
 mod drain;
 mod driver;
+mod epoch_length;
 mod gateway;
 mod guards;
 mod hub;

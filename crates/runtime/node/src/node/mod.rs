@@ -109,6 +109,10 @@ impl Node {
         host_time + self.env.clocks.standstill.offset()
     }
 
+    fn host_time_at(&self, time: Time) -> Time {
+        Time(time.0.saturating_sub(self.env.clocks.standstill.offset()))
+    }
+
     pub fn handle(&mut self, now: Time, input: Input) {
         self.set_time(now);
         match input {
@@ -242,6 +246,7 @@ impl Node {
         self.send_packets();
         self.env.outbox.settle_account(&mut self.env.memory);
         self.env.clocks.end_iteration();
+        self.env.epochs.end_iteration(self.env.now);
         self.env.iteration += 1;
     }
 
@@ -249,6 +254,23 @@ impl Node {
     /// a sync, whatever it carries, and only the host knows how busy the machine is. It is zero at first.
     pub fn space_proposals(&mut self, interval: Micros) {
         self.env.proposal_interval = interval;
+    }
+
+    /// Has leaders admit workflows and propose entries only when the clock reaches a multiple of `length`, which replaces
+    /// the spacing of proposals. Zero, as at first, ends that.
+    pub fn keep_epochs(&mut self, length: Micros) {
+        self.env.epochs.length = length;
+    }
+
+    /// When the next epoch begins, or `Time::MAX`. A host that flushes the node just then keeps it in step with its peers.
+    pub fn next_epoch(&self) -> Time {
+        self.env.epochs.awaited(self.env.now).map_or(Time::MAX, |at| self.host_time_at(at))
+    }
+
+    /// Whether the host should put off a sync until the next iteration. An epoch has just begun, so the other leaders' entries
+    /// are about to come. No reply waits for the sync, and no entry is committed before a follower has synced it too.
+    pub fn expects_entries(&self) -> bool {
+        self.env.epochs.has_just_begun() && !self.env.outbox.awaits_a_sync()
     }
 
     /// Tells the node how long the host's last iteration took, which is how long an input waits before it is handled.
@@ -281,6 +303,10 @@ impl Node {
     /// Whether this node is a replica of a shard that has Raft groups.
     pub fn has_groups(&self) -> bool {
         self.env.groups > 0
+    }
+
+    pub fn has_several_groups(&self) -> bool {
+        self.env.groups > 1
     }
 
     /// Whether this node leads its shard's only group.
@@ -320,7 +346,7 @@ impl Node {
     /// When [`Node::flush`] is next due. The time may be in the past, or `Time::MAX`.
     pub fn next_timer(&self) -> Time {
         let due = self.next_timer_by_own_time();
-        if due == Time::MAX { due } else { Time(due.0.saturating_sub(self.env.clocks.standstill.offset())) }
+        if due == Time::MAX { due } else { self.host_time_at(due) }
     }
 
     fn next_timer_by_own_time(&self) -> Time {

@@ -223,6 +223,10 @@ impl Outbox {
         }
     }
 
+    pub fn awaits_a_sync(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     pub fn release(&mut self, synced: Position) {
         while let Some((_, packets, parcels)) = self.waiting.pop_front_if(|batch| batch.0 <= synced) {
             for (to, messages) in packets {

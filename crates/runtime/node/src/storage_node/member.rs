@@ -147,7 +147,7 @@ impl Member {
         !self.group.resident.journals.is_empty() || self.group.resident.suspended > 0
     }
 
-    pub fn next_timer(&self) -> Time {
-        self.group.next_timer().min(self.leader.as_ref().map_or(Time::MAX, Leader::next_timer))
+    pub fn next_timer(&self, env: &Env) -> Time {
+        self.group.next_timer().min(self.leader.as_ref().map_or(Time::MAX, |leader| leader.next_timer(env)))
     }
 }

@@ -45,6 +45,8 @@ pub struct Cluster {
     pub coordinators: bool,
     pub groups: usize,
     pub fronts: bool,
+    /// The length of their epochs, or zero.
+    pub epoch: Micros,
     /// The shards of each role, if they are not the usual three.
     roles: Option<Vec<Vec<Vec<NodeId>>>>,
     /// The layout of the nodes that are started from now on, if it has changed.
@@ -148,7 +150,7 @@ impl Cluster {
         self.shards_of(tier).into_iter().flat_map(|shard| self.layout().replicas(shard).to_vec()).collect()
     }
 
-    fn founded(self) -> Cluster {
+    pub fn founded(self) -> Cluster {
         let mut cluster = self;
         cluster.layout().tiers.into_iter().flatten().for_each(|shard| cluster.found(shard[0]));
         cluster.quiesce();
@@ -215,10 +217,11 @@ impl Cluster {
         let (store, anchor) = (Box::new(disk), self.anchors.get(&node).copied());
         let continuity = self.next_starts.remove(&node).unwrap_or(Continuity::Proven);
         let found = Recovered { store, checkpoint, batches: Box::new(log.into_values()), anchor, continuity };
-        let started = match role == ROLES.len() {
+        let mut started = match role == ROLES.len() {
             true => Node::start(self.clock(node), program, config, None),
             false => Node::start(Time(self.clock(node).0 - self.start_takes), program, config, Some(found)),
         };
+        started.keep_epochs(std::env::var("WITH_EPOCHS").map_or(self.epoch, |_| 6000));
         self.nodes.insert(node, started);
     }
 

@@ -135,7 +135,7 @@ impl Client {
         loop {
             self.turn();
             if self.attempts.len() >= MANY_CALLS && !self.has_work() {
-                std::thread::sleep(BUSY_TURN.saturating_sub(self.now.elapsed()));
+                self.inbox.rest(BUSY_TURN, self.now.elapsed());
             }
         }
     }

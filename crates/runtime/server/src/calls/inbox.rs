@@ -5,7 +5,8 @@
 //! is refused: one that has waited too long goes first.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::Duration;
 
 use becalm_node::flow_control::Queue;
 use becalm_node::{CallId, Time};
@@ -19,7 +20,9 @@ use super::resolver::Lookup;
 const BYTES_PER_ITERATION: usize = 4 << 20;
 
 pub struct Inbox {
+    /// These end the calling thread's poll, and its rest.
     waker: Waker,
+    told: Condvar,
     contents: Mutex<Contents>,
 }
 
@@ -32,6 +35,9 @@ struct Contents {
     newest: Time,
     news: News,
     allowance: usize,
+    /// The length of the node's epochs, or zero.
+    epoch: Duration,
+    is_awaiting_an_epoch: bool,
 }
 
 #[derive(Default)]
@@ -42,7 +48,8 @@ pub struct News {
 
 impl Inbox {
     pub fn new(waker: Waker) -> Inbox {
-        Inbox { waker, contents: Mutex::new(Contents { allowance: BYTES_PER_ITERATION, ..Contents::default() }) }
+        let contents = Mutex::new(Contents { allowance: BYTES_PER_ITERATION, ..Contents::default() });
+        Inbox { waker, told: Condvar::new(), contents }
     }
 
     pub fn push(&self, now: Time, id: CallId, request: Request) {
@@ -78,6 +85,24 @@ impl Inbox {
         std::mem::take(&mut contents.news)
     }
 
+    pub fn keep_epochs(&self, length: Duration) {
+        self.lock().epoch = length;
+    }
+
+    /// Waits out the rest of a turn of this `length`, of which so much has been `spent`. While the node keeps epochs, a turn
+    /// lasts instead until the calls of the next epoch come, or for a little over an epoch if none does.
+    pub fn rest(&self, length: Duration, spent: Duration) {
+        let mut contents = self.lock();
+        if contents.epoch.is_zero() {
+            drop(contents);
+            std::thread::sleep(length.saturating_sub(spent));
+        } else if !contents.is_woken {
+            contents.is_awaiting_an_epoch = true;
+            let limit = (contents.epoch * 5 / 4).saturating_sub(spent);
+            self.told.wait_timeout(contents, limit).expect("no holder panics").0.is_awaiting_an_epoch = false;
+        }
+    }
+
     pub fn renew_allowance(&self, has_room: bool) {
         let before = std::mem::replace(&mut self.lock().allowance, if has_room { BYTES_PER_ITERATION } else { 0 });
         if has_room && before == 0 {
@@ -99,13 +124,29 @@ impl Inbox {
         let mut contents = self.lock();
         change(&mut contents);
         let was_woken = std::mem::replace(&mut contents.is_woken, true);
+        let is_awaiting_an_epoch = std::mem::take(&mut contents.is_awaiting_an_epoch);
         drop(contents);
         if !was_woken {
             self.waker.wake().expect("the waker's file is open");
+        }
+        if is_awaiting_an_epoch {
+            self.told.notify_one();
         }
     }
 
     fn lock(&self) -> MutexGuard<'_, Contents> {
         self.contents.lock().expect("no holder panics")
     }
+}
+
+#[test]
+fn a_rest_for_an_epoch_ends_when_the_thread_is_told_anything() {
+    let poll = mio::Poll::new().unwrap();
+    let inbox = Inbox::new(Waker::new(poll.registry(), mio::Token(0)).unwrap());
+    inbox.keep_epochs(Duration::from_secs(3600));
+    std::thread::scope(|scope| {
+        scope.spawn(|| inbox.abandon(7));
+        inbox.rest(Duration::ZERO, Duration::ZERO);
+    });
+    assert_eq!(inbox.take_news().abandoned, [7]);
 }
