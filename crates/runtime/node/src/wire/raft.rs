@@ -34,8 +34,11 @@ pub struct RaftMessage<'a> {
     /// Whether a vote is asked for at the leader's own wish, and so may be given although that leader is alive.
     is_handover: bool,
     #[serde(borrow)]
-    pub entries: Vec<RaftEntry<'a>>,
+    pub entries: Vec<(RaftEntry<'a>, Option<Checksum>)>,
 }
+
+/// What an entry's leader computed of it as it proposed it. That leader keeps this in the entry's context, and nobody stores it.
+pub type Checksum = [u8; 8];
 
 /// How far a snapshot has been copied: the first `end` of the group's hashes are as the log had them at `index`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -75,7 +78,7 @@ impl<'a> RaftMessage<'a> {
             commit_term: message.commit_term,
             reject: message.reject.then_some(message.reject_hint),
             is_handover: message.context == ::raft::CAMPAIGN_TRANSFER,
-            entries: message.entries.iter().map(RaftEntry::of).collect(),
+            entries: message.entries.iter().map(|it| (RaftEntry::of(it), it.context[..].try_into().ok())).collect(),
         })
     }
 
@@ -92,7 +95,7 @@ impl<'a> RaftMessage<'a> {
             reject: self.reject.is_some(),
             reject_hint: self.reject.unwrap_or(0),
             context: if self.is_handover { ::raft::CAMPAIGN_TRANSFER.into() } else { Default::default() },
-            entries: self.entries.iter().map(RaftEntry::to_raft).collect(),
+            entries: self.entries.iter().map(|(entry, _)| entry.to_raft()).collect(),
             ..Default::default()
         })
     }
