@@ -221,7 +221,7 @@ impl Cluster {
             true => Node::start(self.clock(node), program, config, None),
             false => Node::start(Time(self.clock(node).0 - self.start_takes), program, config, Some(found)),
         };
-        started.keep_epochs(std::env::var("WITH_EPOCHS").map_or(self.epoch, |_| 6000));
+        started.keep_epochs(self.epoch);
         self.nodes.insert(node, started);
     }
 

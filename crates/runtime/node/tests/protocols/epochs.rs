@@ -67,7 +67,7 @@ fn requests_that_wait_for_an_epoch_outlive_their_leader() {
 }
 
 #[test]
-fn slow_commits_keep_no_write_from_the_next_epoch() {
+fn slow_commits_keep_no_write_waiting_for_over_two_epochs() {
     let mut cluster = in_epochs(1);
     UNITS.into_iter().for_each(|node| _ = cluster.hung_logs.insert(node, Default::default()));
     let increment = |n| {
@@ -77,7 +77,7 @@ fn slow_commits_keep_no_write_from_the_next_epoch() {
         id
     };
     let sent = Vec::from_iter((0..5).map(increment));
-    enter_an_epoch(&mut cluster, UNITS);
+    (0..2).for_each(|_| enter_an_epoch(&mut cluster, UNITS));
     // One sync at each replica commits them all, so none was waiting for an earlier commit.
     UNITS.into_iter().for_each(|node| cluster.sync_together(node, cluster.hung_logs[&node].len()));
     cluster.drain();

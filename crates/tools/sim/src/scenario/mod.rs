@@ -76,6 +76,8 @@ pub struct FaultProfile {
     pub batching: Micros,
     /// The least time between two entries that a leader proposes.
     pub proposal_interval: Micros,
+    /// The length of the epochs that replace that spacing in a shard of several groups, or zero.
+    pub epoch: Micros,
     /// The longest that a node takes to start, from when it is told the time until its first input.
     pub start_latency: Micros,
     /// The most by which a clock is wrong when its node starts.
@@ -205,6 +207,7 @@ impl FaultProfile {
         disk_latency: 500,
         batching: 50,
         proposal_interval: 0,
+        epoch: 0,
         start_latency: 0,
         skew: 0,
         service_latency: 20 * MILLISECOND,
@@ -247,6 +250,7 @@ fn profile(random: &mut Random) -> FaultProfile {
         disk_latency: random.span(100, 10 * MILLISECOND),
         batching: random.pick(&[0, 50, MILLISECOND]),
         proposal_interval: 0,
+        epoch: 0,
         start_latency: 0,
         skew: random.pick(&[0, 50 * MILLISECOND, 10 * SECOND, 3600 * SECOND]),
         service_latency: random.span(MILLISECOND, 400 * MILLISECOND),

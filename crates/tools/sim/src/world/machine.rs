@@ -270,6 +270,7 @@ impl World<'_> {
         machine.record(self.now, || Step::of(&input).within(partition));
         let Some(node) = &mut machine.node else { return };
         node.space_proposals(self.fault_phase.profile.proposal_interval);
+        node.keep_epochs(if node.has_several_groups() { self.fault_phase.profile.epoch } else { 0 });
         node.handle_in(Time(machine.clock.read(self.now)), partition, input);
         self.perform_effects(id);
         self.wake(id, self.now + self.fault_phase.profile.batching);

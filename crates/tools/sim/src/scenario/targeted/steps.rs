@@ -97,6 +97,7 @@ impl Builder<'_> {
         }
         // A leader that spaces its proposals may send a fence well before it proposes the intent.
         self.fault_phase.profile.proposal_interval = self.random.pick(&[0, 2 * MILLISECOND, 20 * MILLISECOND]);
+        self.fault_phase.profile.epoch = self.fault_phase.profile.proposal_interval;
         let mut triggers = Vec::new();
         for shard in shards_with(self.scenario, step) {
             for _ in 0..self.random.between(1, 2) {

@@ -33,6 +33,13 @@ impl Epochs {
         (self.are_kept() && now < self.next && self.iterations < MOST_ITERATIONS).then_some(self.next)
     }
 
+    /// When a leader may next propose. One whose commits are slow skips the odd epochs, as its peers then do.
+    pub fn next_proposal(&self, now: Time, is_slow: bool) -> Time {
+        let at = self.awaited(now).unwrap_or(now);
+        let is_skipped = is_slow && !(at.0 / self.length).is_multiple_of(2);
+        if is_skipped { Time(at.0.next_multiple_of(2 * self.length)) } else { at }
+    }
+
     pub fn end_iteration(&mut self, now: Time) {
         if self.awaited(now).is_some() {
             self.iterations += 1;
@@ -76,6 +83,13 @@ mod tests {
             epochs.has_just_begun()
         });
         assert_eq!(have_just_begun, [false, false, true, false, false, false, true]);
+    }
+
+    #[test]
+    fn a_leader_with_slow_commits_proposes_in_every_second_epoch() {
+        let epochs = Epochs { length: 6, ..Epochs::default() };
+        let proposals = |is_slow| [6, 7, 12, 13].map(|now| epochs.next_proposal(Time(now), is_slow).0);
+        assert_eq!([false, true].map(proposals), [[6, 7, 12, 13], [12, 12, 12, 13]]);
     }
 
     #[test]
