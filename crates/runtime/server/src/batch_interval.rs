@@ -86,7 +86,7 @@ impl BatchInterval {
 
     /// Whether so much comes that the interval has its full length, and that is not zero.
     pub fn is_full(&self) -> bool {
-        self.period >= self.longest.max(1)
+        self.period >= self.given.unwrap_or(USUAL).max(1)
     }
 
     /// The least time between two Raft entries. On a role's own nodes each entry causes packets and a sync, so this is

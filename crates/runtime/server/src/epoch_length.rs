@@ -1,6 +1,6 @@
 //! Whether the leaders of a node keep [epochs](becalm_node::Node::keep_epochs).
 //!
-//! Epochs save a quarter of what the nodes with Raft groups spend, and add some milliseconds to a workflow. So a node keeps
+//! Epochs save a fifth of what the nodes with Raft groups spend, and add some milliseconds to a workflow. So a node keeps
 //! them only while it is short of CPU, and only where its peers lead groups too. See `journal/epochs.md`.
 
 use becalm_node::{MILLISECOND, Micros, Time};
