@@ -75,6 +75,11 @@ Rule 3 shows no gain here but in packets. It does with checkouts alone, below. W
 So over a slow network, an entry in every epoch shortened a checkout but doubled the syncs. Rule 5 therefore skips every second epoch, which gives 83 entries a second where there had been 70.
 **That form was not measured.**
 
+## Under faults
+At 130,000/s, one node of the tier was killed for 3 s and another later paused for 2. Of 3,376,615 attempts none broke a promise. That build lacked the checksums and rule 5's skipping.
+The simulator keeps epochs in its seeds that aim a fault at a step. With epochs forced on every node, Quillmart's seed 509 stopped at `only a checkpoint that was handed over can end`.
+By our reading that is the simulator's: it rolls a machine's memory back by replaying its inputs, which did not include its pace. They now do, but that run was not repeated.
+
 ## Checksums in place of decoding
 A follower decoded every journal, record and answer in an entry before it logged that, so that a damaged packet could not stop it later. [Dropping that check](fewer-copies.md#not-built) had been rejected.
 Now a leader hashes an entry as it proposes it, with the group's partitions and the layout's version. A follower that gets the same hash has the bytes that the leader encoded from typed values, and decodes nothing.

@@ -267,10 +267,16 @@ impl World<'_> {
         }
         let input = if self.reuses_ids { machine.request_ids.translate_input(input) } else { Some(input) };
         let Some(input) = input else { return };
+        let proposal_interval = self.fault_phase.profile.proposal_interval;
+        let has_several_groups = machine.node.as_ref().is_some_and(Node::has_several_groups);
+        let epoch = if has_several_groups { self.fault_phase.profile.epoch } else { 0 };
+        if proposal_interval > 0 || epoch > 0 {
+            machine.record(self.now, || Step::Pace { proposal_interval, epoch });
+        }
         machine.record(self.now, || Step::of(&input).within(partition));
         let Some(node) = &mut machine.node else { return };
-        node.space_proposals(self.fault_phase.profile.proposal_interval);
-        node.keep_epochs(if node.has_several_groups() { self.fault_phase.profile.epoch } else { 0 });
+        node.space_proposals(proposal_interval);
+        node.keep_epochs(epoch);
         node.handle_in(Time(machine.clock.read(self.now)), partition, input);
         self.perform_effects(id);
         self.wake(id, self.now + self.fault_phase.profile.batching);

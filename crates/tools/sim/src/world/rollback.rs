@@ -45,6 +45,10 @@ pub enum Step {
     Flush {
         delay: Micros,
     },
+    Pace {
+        proposal_interval: Micros,
+        epoch: Micros,
+    },
     HungUp(RequestId),
     Request {
         id: RequestId,
@@ -198,6 +202,10 @@ impl Step {
             Step::Flush { delay } => {
                 node.report_delay(delay);
                 node.flush(now)
+            }
+            Step::Pace { proposal_interval, epoch } => {
+                node.space_proposals(proposal_interval);
+                node.keep_epochs(epoch);
             }
             Step::HungUp(id) => node.handle(now, Input::HungUp { id }),
             Step::Request { id, method, target, authorization, signature, body } => {
