@@ -14,6 +14,28 @@ These shared 32 cores with builds, at loads of 70 to 155. [The tester's account]
 | `_calls.py` | 3000 | Held, with 24,000 payments over 621 connections. The provider refused 780 attempts that it had charged before |
 | The 275 scripts of earlier bugs | | 248 were gone, **3 showed** and 24 could not tell. [Each was traced](testers-processes.md#the-scripts-of-earlier-bugs), and one was a bug: [2370](bugs/2370-new-leader-queues-first-calls-as-retries.md) |
 
+**With the fix of bug 2370,** the 1,266 scripted tests passed, and so did the simulator's `quillmart` and `shop`, five of its pinned tests and two of its overloads.
+
+**Two trial merges** had the work on checkpoints, hubs, resends, epochs, splits, the send thread and live reads, before most of it had landed. The runtime was built with its assertions, at `opt-level` 1, and the load was 130 to 310.
+The first merge lacked the rule that hurries a recut's last checkpoints. No run had a wrong answer.
+
+| Run | Merge, and seed | Outcome |
+| --- | --- | --- |
+| `_rows.py` | First, 4000 and 4001; second, 5001 | **No verdict:** a split or a merge was still copying after 90 s. No rule had been broken by then |
+| `_loans.py` | First, 4000 | **No verdict,** likewise |
+| `_rows.py` | Second, 5003 | Held, in 2,342,733 attempts. Its merge of shards took 49 s. Single processes counted up to 27,123 rows, 12,487 hand-overs and 891 cold keys |
+| `_loans.py` | Second, 4000 | Held. Its merge of shards took 57 s |
+| `_live.py` | First, 4000 and 4001 | Held, with 37,384 events and 1,252 sets paged through |
+| `_calls.py` | First, 4000; second, 5000 | Held, with 48,000 payments |
+| The script of bug 50, three times | First | Gone each time |
+| `becalm fuzz --from 20 --programs 1` | First | Passed, with the fix of bug 2246 |
+| The audit's `power_cuts`, with two tiers | First, 4000 | Timed: `status` said once that disks were slow. 74,605 attempts |
+| The audit on six machines, with kills, pauses and faults of hubs | Second, 5000 | Held, in 51,511 attempts |
+| The audit's usual faults, with two tiers, full carts and HTTP/2 | Second, 5001 | Timed: three adds took 1.03 s or just under, beside syncs of 0.7 s. 170,244 attempts |
+
+A source's copy begins again when that source restarts, and the drivers kill some node about every 7 s. Rounds of copying took up to 7 s on this host, so one attempt after another was cut short.
+On 49f1eb608, at a load of about 100, such steps had taken 5 to 17 s. **Whether the load or the new code makes the difference was not separated.**
+
 ## The independent check, with batches and two tiers
 **`verify/check 92000`** ran in part on 2ee0dfb5, by a checker who wrote none of it. Of 48 runs, **45 held, three were timed, and none had a wrong answer,** in 4,119,009 attempts. Every seeded violation that had a place was found.
 Each ran once, with the seed that it has in the whole check. They shared 32 cores with builds, and at the end with CI, at loads of up to 135.

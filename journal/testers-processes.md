@@ -7,6 +7,7 @@ A tester who wrote none of it wrote [drivers](../verify/bugs/README.md#drivers) 
 | What | Outcome |
 | --- | --- |
 | [A new leader queued first calls as retries](bugs/2370-new-leader-queues-first-calls-as-retries.md), so carts stayed frozen for 26 s | Fixed |
+| A split or a merge may not end while its sources are killed more often than a copy takes | Not changed. [It was seen](runs.md#new-drivers-and-the-scripts-of-earlier-bugs) at loads of over 190, and the shards served meanwhile |
 
 No loss or wrong answer was found.
 
