@@ -1,6 +1,9 @@
 //! Answers that are sent together, of which a second thread writes some.
 
+use rustls::version::TLS13;
+
 use super::admission::pool;
+use super::client::{Client, with_certificate};
 use super::*;
 use crate::http::outgoing::SHARED_FROM;
 
@@ -85,4 +88,17 @@ fn the_answer_of_a_closed_connection_never_reaches_the_next_one_in_its_place() {
         answer_each(&mut rig, &next, 1);
         check_answer(&mut rig, &next[0], "[1,0]");
     }
+}
+
+#[test]
+fn a_record_of_tls_that_the_send_thread_has_begun_is_finished_before_the_next() {
+    let (mut rig, roots) = with_certificate(Rig::new(8, 1 << 20));
+    let mut client = Client::silent(&rig).over_tls(&roots, &TLS13, "http/1.1");
+    client.output.extend([LATER, b"GET /next HTTP/1.1\r\n\r\n"].concat());
+    client.until(&mut rig, |_, rig| !rig.later.is_empty());
+    rig.server.respond(rig.now, rig.later[0], Response::json(200, &b"[1]"[..]));
+    rig.server.outgoing.stall_in_last_answer(10)(&mut || rig.iterate());
+    client.until(&mut rig, |client, _| client.input.ends_with(b"GET /next ") || client.is_closed);
+    let received = String::from_utf8(client.input).unwrap();
+    assert!(received.split_once("\r\n\r\n").unwrap().1.starts_with("[1]HTTP/1.1 200"));
 }
