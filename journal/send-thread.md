@@ -66,6 +66,35 @@ The main threads' costs differ by up to 1 µs between half seconds, so only the 
 
 The fourth was timed side by side over HTTP/2, with two old gateways and two new, which then changed places. A request cost them 7.32 µs and 7.17, so **it gains 2%.** Replicas showed no difference.
 
+## On a quiet machine
+These are runs of `bench/compare.py` at 180,000/s, of 14 s after 5, with 300,000 carts on a real disk. The machine had 32 cores of an AMD EPYC, and ran nothing else. The build was `a424db5c9`, with changes 2 and 3 switched from a file.
+They are in the order in which they ran. **Every one missed the limits, so no rate is claimed.** Times are p99s in ms.
+
+| Gateways | Changes 2 and 3 | The median second | The worst | Adds | Stock reads | Checkouts | µs | In gateways |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | On | 20.5 | 297 | 38 | 41 | 79 | 39.7 | 20.4 |
+| 4 | Off | 20.7 | 1,917 | 41 | 42 | 68 | 38.5 | 19.4 |
+| 3 | On | 1,393 | 1,991 | 1,925 | 1,925 | 1,950 | 37.1 | 18.2 |
+| 4 | On | 17.2 | 23 | 20 | 23 | 74 | 38.9 | 20.4 |
+| 4 | Off | 21.5 | 41 | 32 | 34 | 70 | 38.4 | 19.7 |
+| 5 | On | 17.2 | 20 | 17 | 28 | 92 | 38.8 | 21.3 |
+| 4 | Off | 40.3 | 721 | 64 | 66 | 92 | 39.1 | 20.1 |
+| 4 | On | 20.5 | 371 | 57 | 58 | 89 | 39.3 | 20.3 |
+| 3 | On | 2,851 | 3,768 | 3,310 | 3,310 | 3,310 | 37.3 | 18.1 |
+
+**The two changes gave a lower p99 in each of three pairs, by 7 to 37% for adds, and cost 0.6 µs.** That is less than the pairs differ from each other. At this rate the service takes 7 of its 8 cores, so the send thread finds little idle time.
+It is kept because it needs no choice of a number of gateways, and gains more as the other nodes get cheaper. With cores to spare, on the shared machine, three gateways carried 170,000/s at a p99 of 11 to 14 ms while the fourth was paused for 2 s.
+Five gateways had the steadiest run, and there stock reads and checkouts were the limit. **Try five again once the second tier is cheaper.**
+
+| Other traffic, once each, for 6 to 10 s | Rate | Verdict | Adds | Stock reads | Checkouts | µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| `big`, `beb76120` | 18,000 | pass | 11 | 8 | 42 | 306 |
+| `big` | 27,000 | miss | 30 | 14 | 60 | 215 |
+| `shared`, `beb76120` | 120,000 | pass | 10 | 8 | 37 | 53 |
+| `shared` | 170,000 | miss | 19.6 | 20.1 | 50 | 41 |
+
+**So neither passes at 1.5 times the old rate,** and the old commit had time to spare in both. In `big`, views and adds were late while stock reads were not, which points to the cart replicas. Each took two thirds of a core. That was not traced.
+
 ## The send thread's rule
 **Whoever holds an answer's lock may write it once. Only the server's thread changes a connection.** The send thread moves the start of the answer's range, and the server writes whatever is left, by the path that it always had.
 
