@@ -85,6 +85,18 @@ After 200 ms with no answer to a probe or a request, it closes that gateway's co
 The last two had the service of `49f1eb608`, on a shared host. The first was our one turn on a host meant to be quiet, whose CPUs waited 87 to 626 s in each of three runs of 200 s.
 That turn gave no other row: searches for the peak used up its time, and a traceback hid the rest. So the scorecard now has a time limit, and prints its rows last even when it is interrupted.
 
+### With these rules
+These are single runs of 12 s on a shared host, with three machines of two cores. **The peak was given, and not searched for,** so no row is claimed. No history broke a promise.
+
+| Row | Requests a second | Result |
+| --- | --- | --- |
+| 5 | 90,000 | Pass: the longest took 268, 270, 1,032 and 1,122 ms |
+| 5 | 210,000 | **Miss:** 307, 319, 4,522 and 3,752 ms, and seven seconds were over twice the healthy p99. About 6,700 attempts were refused, 2,800 of them after the healing. The healthy p99s were already 11, 17, 20 and 60, so this was near the peak of a flash sale. Whether rule 6 slows the recovery was not tried |
+| 2, busy loops | 75,000 | **Miss:** checkouts' p99 was 46 ms, against 29 when healthy. Nothing failed, so the 664 failures of an earlier run are still untraced |
+| 8 | 450,000 in the surge | At least 438,000 were answered in every second, so this was hardly an overload |
+
+A row takes about a minute, so all fourteen and two searches may not fit in a quarter of an hour. `--rate` and `--haproxy-rate` skip the searches.
+
 ## Limiters and detectors
 Of those that [the design](lag.md#what-it-deleted) wanted gone, **the count did not fall.**
 
