@@ -14,6 +14,7 @@ in stalls of 10 ms on average.
   7  a cold start at 0.8 C                      nothing fails, and the limits hold from 5 s on
   8  3 C from impatient clients                 0.9 C in each second; under 5% abandoned; the limits hold 3 s after
   9  every node stops for 5 s, at 0.9 C         the limits hold 10 s after
+ 10  one shard to four and back, at 0.6 C       nothing fails; views and adds within 500 ms, all within 1 s
 
 The generator routes HTTP/2 by key, as a balancer would. Rows 1, 5 and 8 are also played as 1-haproxy and so on, with a C of their
 own and machines of a quarter of the cores, since HAProxy needs more than the service does. For rows 1 to 9 in a quarter of an hour:
@@ -53,6 +54,7 @@ def arguments() -> argparse.Namespace:
     add("--haproxy-rate", type=int, help="C of the rows that end in -haproxy [default: search for it]")
     add("--minutes", type=float, default=math.inf, help="begin no row once a minute less than this has passed")
     add("--seconds", type=int, default=60, help="of each run, at least 12 (default: 60)")
+    add("--carts", type=int, default=10_000_000, help="that row 10 stores, which also set its length (default: 10 million)")
     add("--repeats", type=int, default=1, help="a row is claimed if it passes in three runs of three (default: 1)")
     add("--cores", type=int, default=4, help="of each machine; the others generate load (default: 4)")
     add("--haproxy", action="store_true", help="send HTTP/1.1 through HAProxy, and not HTTP/2 routed by the generator")

@@ -7,6 +7,7 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass
 
 import gray_faults as faults
+import splitting
 from cell import Cell, Harm, Report, Setup, filled
 
 KINDS = ("view", "add", "stock_read", "checkout")
@@ -26,6 +27,8 @@ class Stage:
     # C, the highest rate that passes.
     peak: float
     seconds: int
+    # The stored carts of row 10.
+    carts: int = 10_000_000
 
     def cell(self, share: float, seconds: float = 0, **changes: object) -> AbstractContextManager[Cell]:
         """One with enough carts for a healthy run and a harmed one, at this share of the peak."""
@@ -173,6 +176,12 @@ def all_stopped(stage: Stage) -> Result:
     return Result(shown(report), report["misses"], [report])
 
 
+def splits_and_merges(stage: Stage) -> Result:
+    with filled(stage.setup, stage.carts) as cell:
+        report, figures, misses = splitting.play(cell, 0.6 * stage.peak, splitting.seconds_for(stage.carts))
+    return Result(f"{shown(report)}; {figures}", failures(report) + misses, [report])
+
+
 ROWS: dict[str, Callable[[Stage], Result]] = {
     "1": lambda stage: one_slow_machine(stage, faults.stutter),
     "2-loops": lambda stage: one_slow_machine(stage, faults.busy_loops),
@@ -185,6 +194,7 @@ ROWS: dict[str, Callable[[Stage], Result]] = {
     "7": cold_start,
     "8": surge,
     "9": all_stopped,
+    "10": splits_and_merges,
 }
 ROWS |= {f"{row}-haproxy": ROWS[row] for row in ("1", "5", "8")}
 NEED_ROOT = {"2-links", "5", "5-haproxy", "6"}
