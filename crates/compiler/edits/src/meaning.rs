@@ -4,6 +4,7 @@
 //! field, an enum a variant or a lattice a field. Data folders keep some of them, so what is computed here must never change.
 
 mod merges;
+mod options;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -263,7 +264,7 @@ impl<'a> Meanings<'a> {
         let has_some = [left, right].iter().any(|it| matches!(it.kind, ExprKind::Variant(_, Some(_))));
         let is_new = [left, right]
             .map(|it| matches!(it.kind, ExprKind::Variant(index, _) if self.is_new_variant(&it.ty, index)));
-        let (is_of_numbers, left) = (matches!(left.ty, Type::Int(_)), self.expr(left));
+        let (ty, is_of_numbers, left) = (&left.ty, matches!(left.ty, Type::Int(_)), self.expr(left));
         let right = match op {
             BinaryOp::And | BinaryOp::Or => self.given_that(left, op == BinaryOp::And, right),
             BinaryOp::OrElse if left != none() => self.given_that(left, false, right),
@@ -280,7 +281,12 @@ impl<'a> Meanings<'a> {
         if let Some(digest) = simple.filter(|_| self.simplifies || op == BinaryOp::OrElse).or(payload) {
             return digest;
         }
-        let (digest, (least, greatest)) = (node(&format!("{op:?}"), [left, right]), self.known.range(right));
+        let is_compared = self.simplifies && matches!(op, BinaryOp::Equal | BinaryOp::NotEqual);
+        let operands = if is_compared { self.as_compared(ty, [left, right]) } else { [left, right] };
+        let (digest, (least, greatest)) = (node(&format!("{op:?}"), operands), self.known.range(right));
+        if op == BinaryOp::OrElse {
+            self.note_parts_of_default(digest, left, right);
+        }
         let may_be_zero = (least..=greatest).contains(&0) && !excludes_zero(right, &self.conditions);
         if matches!(op, BinaryOp::Divide | BinaryOp::Remainder) && may_be_zero {
             self.risk(digest, Some(right), span);

@@ -321,15 +321,29 @@ fn so_does_one_in_a_set() {
     }
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "it needs consent")]
-fn so_does_one_behind_a_default() {
-    let program = r#"role Fund by fund: Text, replicas 3  state raised at Fund: Counter
-        request give(fund: Text, gift: Option<{ id: Text }>, other: { id: Text }) = POST "/{fund}"
-        give |> merge 1 into raised[fund] by (gift ?? other).id |> reply {}"#;
-    let after = program.replace("id: Text", "id: Text, note: Option<Text>");
-    assert_eq!(refusals(program, &after, Terms::default()), "", "it needs consent");
+fn an_absent_option_behind_a_default_or_in_a_comparison_needs_no_consent() {
+    for (steps, other_steps) in [
+        ("merge 1 into raised[fund] by (gift ?? other).id", "merge 1 into raised[fund] by (gift ?? other).to"),
+        ("merge 1 into raised[fund] by (gift ?? other).id", "merge 1 into raised[fund] by (last ?? other).id"),
+        (
+            "merge (if gift == none then 1 else 2) into raised[fund] by other.id",
+            "merge (if last == none then 1 else 2) into raised[fund] by other.id",
+        ),
+        (
+            "merge (if gift == last then 1 else 2) into raised[fund] by other.id",
+            "merge (if gift == some(other) then 1 else 2) into raised[fund] by other.id",
+        ),
+    ] {
+        let program = format!(
+            r#"role Fund by fund: Text, replicas 3  state raised at Fund: Counter  type Gift = {{ id: Text, to: Text }}
+            request give(fund: Text, gift: Option<Gift>, last: Option<Gift>, other: Gift) = POST "/{{fund}}"
+            give |> {steps} |> reply {{}}"#
+        );
+        let said = |edit| refusals(&program, &edited(&program, edit), Terms::default());
+        assert_eq!(said(("to: Text", "to: Text, note: Option<Text>")), "", "{steps}");
+        assert!(said((steps, other_steps)).contains("counted twice"), "{other_steps}");
+    }
 }
 
 #[test]
