@@ -18,6 +18,7 @@ impl Caller {
     pub fn follow_layout(&mut self, env: &mut Env) {
         self.peers.follow_layout(env);
         self.windows.follow_layout(env);
+        self.switches.follow_layout(env);
         self.hand_over_all(env);
         for id in self.rpcs.select(|it| it.is_stranded(env)) {
             self.reroute(env, id);

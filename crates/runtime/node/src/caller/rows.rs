@@ -153,6 +153,7 @@ impl Caller {
     pub fn begin_row(&mut self, env: &mut Env, request: RequestId, op: &OneKey, when_held: WhenHeld) -> Option<RpcId> {
         let _fatal = FatalOnPanic;
         if self.debts.of(op.account).owed > 0
+            || self.must_await_heir(env, op.target())
             || !self.windows.of(op.target()).admits(class_of(1, 0))
             || op.facts.is_some() && self.peers.overlaps.get(env, op.table, op.key).is_some()
         {

@@ -90,11 +90,13 @@ fn rank_of(request: RequestId) -> usize {
 impl Caller {
     /// Sends a sub-request if its window has room, and otherwise queues it.
     pub(super) fn offer(&mut self, env: &mut Env, id: CorrelationId) {
-        self.offer_as_of(env, id, env.now);
+        if !self.await_heir(env, id) {
+            self.offer_as_of(env, id, env.now);
+        }
     }
 
     /// The same, for a sub-request that takes its place in the queue as if it had come at `since`.
-    fn offer_as_of(&mut self, env: &mut Env, id: CorrelationId, since: Time) {
+    pub(super) fn offer_as_of(&mut self, env: &mut Env, id: CorrelationId, since: Time) {
         let Some(rpc) = self.rpcs.get(id.rpc) else { return };
         let sub_request = &mut rpc.work.sub_requests[id.sub_request as usize];
         let (debt, window) = (self.debts.of(sub_request.account), self.windows.of(sub_request.target));
@@ -214,6 +216,7 @@ impl Caller {
 
     pub fn fire_timers(&mut self, env: &mut Env) {
         self.debts.forgive(env.now);
+        self.follow_switches(env);
         while let Some(id) = self.rpcs.take_due(env.now) {
             self.hand_over(env, id.rpc);
             self.handle_timer(env, id);
@@ -239,7 +242,7 @@ impl Caller {
     }
 
     /// Takes a sub-request out of its queue. Returns false if its entry was stale.
-    fn dequeue(&mut self, id: CorrelationId) -> bool {
+    pub(super) fn dequeue(&mut self, id: CorrelationId) -> bool {
         self.rpcs.sub_request(id).is_some_and(|it| std::mem::take(&mut it.sending.is_queued))
     }
 
@@ -383,6 +386,6 @@ impl Caller {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.rpcs.next_timer().min(self.windows.next_timer())
+        self.rpcs.next_timer().min(self.windows.next_timer()).min(self.switches.next_timer())
     }
 }

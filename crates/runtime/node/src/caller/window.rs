@@ -190,6 +190,10 @@ impl Window {
         credits
     }
 
+    pub fn used(&self) -> Credits {
+        self.used
+    }
+
     pub fn give_back(&mut self, credits: Credits) {
         self.used -= credits;
     }

@@ -376,7 +376,8 @@ impl Gateway {
             Reachability::Yes => TaskWait::Read(caller.begin(env, Owner::Request(id), work)),
             Reachability::Unknown | Reachability::Overloaded => {
                 self.probing.push(id);
-                TaskWait::Probe { work: Box::new(work), until: env.now + LONGEST_WAIT }
+                let switches = work.targets().filter_map(|target| caller.awaited_until(env, target));
+                TaskWait::Probe { until: switches.fold(env.now + LONGEST_WAIT, Time::max), work: Box::new(work) }
             }
         };
     }

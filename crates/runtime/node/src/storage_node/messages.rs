@@ -82,6 +82,9 @@ impl StorageNode {
         {
             return self.handle_heartbeat(env, caller, replica_index, header, heartbeat);
         }
+        if let Message::Ping = message {
+            self.recut.note_ping(node);
+        }
         if !self.lifecycle.is_trusted() {
             return;
         }

@@ -35,6 +35,16 @@ pub struct Recutting {
     /// The checkpoint that this process's tail follows, and the position at which that tail ends.
     tail: Option<(Position, Position)>,
     repeat_at: Option<Time>,
+    opening: Option<Opening>,
+}
+
+/// What an heir keeps from its start until it serves and all of its groups are led.
+#[derive(Default)]
+struct Opening {
+    /// The nodes that have pinged it, whose requests are waiting.
+    callers: Vec<NodeId>,
+    /// How many groups it led when it last told them, if it has.
+    led: Option<usize>,
 }
 
 struct Closing {
@@ -48,7 +58,15 @@ impl Recutting {
     pub fn new(env: &Env, record: RecutRecord) -> Recutting {
         let is_superseded = env.is_retired(env.config.node);
         let is_involved = record.vote.is_some() || !env.config.layout.recuts.is_empty();
-        Recutting { record, is_superseded, repeat_at: is_involved.then_some(env.now), ..Recutting::default() }
+        let made_by = env.shard_and_index(env.config.node).and_then(|it| env.config.layout.recut_that_made(it.0));
+        let (repeat_at, opening) = (is_involved.then_some(env.now), made_by.map(|_| Opening::default()));
+        Recutting { record, is_superseded, repeat_at, opening, ..Recutting::default() }
+    }
+
+    pub fn note_ping(&mut self, from: NodeId) {
+        if let Some(opening) = self.opening.as_mut().filter(|it| !it.callers.contains(&from)) {
+            opening.callers.push(from);
+        }
     }
 
     pub fn is_retired(&self) -> bool {
@@ -279,6 +297,18 @@ impl StorageNode {
             is_any_new |= is_preferred && member.group.stand_if_in(lineage::first_term(recut));
         }
         is_any_new
+    }
+
+    /// Tells the nodes that wait for an heir when it begins to serve, and again when it begins to lead a group.
+    pub(super) fn greet_callers(&mut self, env: &mut Env) {
+        let Some(opening) = self.recut.opening.as_mut().filter(|_| self.lifecycle.is_serving()) else { return };
+        let led = Some(self.members.iter().filter(|member| member.leader.is_some()).count());
+        if std::mem::replace(&mut opening.led, led) < led {
+            opening.callers.iter().for_each(|&node| env.outbox.send_durably(node, &Message::Pong));
+        }
+        if (0..self.members.len() as u8).all(|group| self.leads(group) || self.follows(group)) {
+            self.recut.opening = None;
+        }
     }
 
     /// Logs the tail, as soon as the store is still. Returns whether that is yet to come.

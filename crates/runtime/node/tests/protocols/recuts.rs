@@ -294,3 +294,46 @@ fn a_merge_of_shards_with_their_machines_in_other_orders_retries_each_call_for_a
         assert!((90 * SECOND..102 * SECOND).contains(&retried), "retried for {retried} µs");
     }
 }
+
+/// Stops a tier's sources, sends these requests, and starts their heirs after a pause. Gives the answers, how long
+/// after that start they came, and how often the gateway has resent anything.
+fn across_a_pause(tier: TierId, pause: Micros, requests: &[&str]) -> (Vec<String>, Micros, u64) {
+    let mut cluster = stocked(1);
+    assert_eq!(cluster.ask("add k a"), "Done");
+    let recut = cluster.prepare(tier, 2, 1);
+    cluster.commit(&recut);
+    let resends = cluster.figure(GATE, "resends");
+    let sent = Vec::from_iter(requests.iter().map(|request| cluster.send(request)));
+    cluster.wait(pause);
+    let resends = cluster.figure(GATE, "resends") - resends;
+    (0..3).for_each(|machine| cluster.switch(&recut, machine));
+    let started = cluster.now;
+    (sent.into_iter().map(|id| cluster.answer(id)).collect(), cluster.now - started, resends)
+}
+
+#[test]
+fn requests_wait_unsent_through_a_switch_of_over_a_second_and_are_not_refused() {
+    let (answers, _, resends) = across_a_pause(0, 1200 * MILLISECOND, &["read k", "add j a"]);
+    assert_eq!((answers, resends), (vec!["open a".to_string(), "Done".into()], 0));
+    assert_eq!(across_a_pause(1, 1200 * MILLISECOND, &["buy k 1"]).0, ["sealed a"]);
+}
+
+#[test]
+fn a_read_that_has_waited_for_heirs_is_answered_without_backing_off() {
+    for pause in [250, 450, 850] {
+        let (_, after, _) = across_a_pause(0, pause * MILLISECOND, &["read k"]);
+        assert!(after <= 150 * MILLISECOND, "{after} µs after a pause of {pause} ms");
+    }
+}
+
+#[test]
+fn a_write_is_still_refused_in_time_if_the_heirs_never_start() {
+    let mut cluster = stocked(1);
+    let recut = cluster.prepare(0, 2, 1);
+    cluster.commit(&recut);
+    for limit in [1600, 1000] {
+        let began = cluster.now;
+        assert_eq!(cluster.ask("add k a"), "503");
+        assert!(cluster.now - began < limit * MILLISECOND, "{} µs", cluster.now - began);
+    }
+}

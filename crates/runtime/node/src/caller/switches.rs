@@ -1,0 +1,137 @@
+//! Keeps what is meant for the heirs of a recut until they serve, and then feeds it to them in order.
+//!
+//! Heirs start a little after their sources have stopped. What was sent to them meanwhile would time out, shrink its window
+//! and back off, and so wait far longer than the switch takes. Instead it waits here unsent, while the heirs are pinged.
+//! They answer the moment that they serve. If all of it were then sent at once, the oldest would end no sooner than the
+//! newest. `journal/short-switches.md` has the measurements.
+
+use std::collections::VecDeque;
+
+use super::debts::class_of;
+use super::peers::Need;
+use super::{Caller, RESEND_DELAY, Target};
+use crate::env::Env;
+use crate::sim_hooks::covered;
+use crate::wire::CorrelationId;
+use crate::{Credits, MILLISECOND, Micros, Shard, Time};
+
+/// This long after a node has heard of an heir, that is treated like any other shard.
+const SWITCH_LIMIT: Micros = 1500 * MILLISECOND;
+/// Until then a node has about this many credits in flight at all heirs' replicas, which they work off within a resend's delay.
+const CREDITS_AT_HEIRS: Credits = 2048;
+const LEAST_CREDITS_AT_AN_HEIR: Credits = 256;
+
+pub struct Switches {
+    /// How many of the layout's recuts have been seen.
+    recuts: usize,
+    /// The heirs of the latest, each with the end of its [`SWITCH_LIMIT`].
+    heirs: Vec<(Shard, Time)>,
+    lines: Vec<Line>,
+    ping_at: Time,
+}
+
+/// The sub-requests that wait for an heir's replicas, or for the leader of one of its groups.
+struct Line {
+    target: Target,
+    /// Those that came before the heir was heard from, and since. They take turns, because the first of the second kind are
+    /// as old: a gateway begins a write only once it has heard from the shard.
+    waiting: [VecDeque<CorrelationId>; 2],
+}
+
+impl Switches {
+    pub fn new(env: &Env) -> Switches {
+        Switches { recuts: env.config.layout.recuts.len(), heirs: Vec::new(), lines: Vec::new(), ping_at: Time::MAX }
+    }
+
+    pub fn follow_layout(&mut self, env: &Env) {
+        let layout = &env.config.layout;
+        let known = Some(std::mem::replace(&mut self.recuts, layout.recuts.len()));
+        let is_new = |shard: &Shard| layout.cuts[usize::from(shard.tier)][usize::from(shard.index)].made_by >= known;
+        self.heirs.retain(|&(shard, _)| !layout.is_retired(shard));
+        self.heirs.extend(layout.shards().filter(is_new).map(|shard| (shard, env.now + SWITCH_LIMIT)));
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.ping_at
+    }
+
+    #[inline]
+    fn end_of(&self, shard: Shard, now: Time) -> Option<Time> {
+        self.heirs.iter().find(|&&(heir, until)| heir == shard && now < until).map(|&(_, until)| until)
+    }
+
+    fn line_for(&mut self, (shard, need): Target) -> Option<&mut Line> {
+        self.lines.iter_mut().find(|line| line.target.0 == shard && group_of(line.target.1) == group_of(need))
+    }
+}
+
+fn group_of(need: Need) -> Option<u8> {
+    match need {
+        Need::Majority | Need::Rules => None,
+        Need::Leader(group) | Need::NewWorkflow(group) => Some(group),
+    }
+}
+
+impl Caller {
+    /// Until when a target is awaited, if it is part of a new heir and has yet to be heard from.
+    pub fn awaited_until(&self, env: &Env, (shard, need): Target) -> Option<Time> {
+        self.switches.end_of(shard, env.now).filter(|_| !self.peers.has_met(env, shard, group_of(need)))
+    }
+
+    /// Whether a target is part of a new heir, and can be sent nothing more for now.
+    fn is_busy_heir(&mut self, env: &Env, target: Target) -> bool {
+        let share = (CREDITS_AT_HEIRS / self.switches.heirs.len().max(1) as Credits).max(LEAST_CREDITS_AT_AN_HEIR);
+        let (is_new, window) =
+            (self.switches.end_of(target.0, env.now).is_some(), self.windows.of((target.0, Need::Majority)));
+        let is_full = window.used() >= share || !window.admits(class_of(1, 0));
+        is_new && group_of(target.1).is_none() && is_full || self.awaited_until(env, target).is_some()
+    }
+
+    /// Whether new work for a target must wait in line.
+    #[inline]
+    pub(super) fn must_await_heir(&mut self, env: &Env, target: Target) -> bool {
+        self.switches.end_of(target.0, env.now).is_some()
+            && (self.switches.line_for(target).is_some() || self.is_busy_heir(env, target))
+    }
+
+    /// Puts a sub-request that has not been tried in line, if it must wait for an heir. Returns whether it did.
+    #[inline]
+    pub(super) fn await_heir(&mut self, env: &Env, id: CorrelationId) -> bool {
+        if self.switches.heirs.is_empty() {
+            return false;
+        }
+        let target = self.rpcs.sub_request(id).filter(|it| it.sending.tries == 0).map(|it| it.target);
+        let Some(target) = target.filter(|&target| self.must_await_heir(env, target)) else { return false };
+        covered("request kept for an heir");
+        let sending = &mut self.rpcs.sub_request(id).expect("it has a target").sending;
+        (sending.is_queued, sending.due) = (true, Time::MAX);
+        if self.switches.line_for(target).is_none() {
+            self.switches.lines.push(Line { target, waiting: Default::default() });
+            self.switches.ping_at = env.now;
+        }
+        let is_heard = self.awaited_until(env, target).is_none();
+        self.switches.line_for(target).expect("it is there").waiting[usize::from(is_heard)].push_back(id);
+        true
+    }
+
+    /// Pings the heirs that are awaited, and sends the others as much of what has waited as they have room for.
+    pub(super) fn follow_switches(&mut self, env: &mut Env) {
+        self.switches.heirs.retain(|&(_, until)| env.now < until);
+        for mut line in std::mem::take(&mut self.switches.lines) {
+            match self.awaited_until(env, line.target) {
+                Some(_) => self.peers.ping(env, line.target.0),
+                None => self.peers.suspect_the_unmet(env, line.target.0),
+            }
+            let has_any = |line: &Line| line.waiting.iter().any(|it| !it.is_empty());
+            while has_any(&line) && !self.is_busy_heir(env, line.target) {
+                for id in line.waiting.iter_mut().filter_map(VecDeque::pop_front) {
+                    if self.dequeue(id) {
+                        self.offer_as_of(env, id, env.now);
+                    }
+                }
+            }
+            self.switches.lines.extend(Some(line).filter(has_any));
+        }
+        self.switches.ping_at = if self.switches.lines.is_empty() { Time::MAX } else { env.now + RESEND_DELAY / 2 };
+    }
+}
