@@ -112,6 +112,10 @@ pub struct OpenRecut {
     pub rounds: usize,
     /// Whether the sources are to vote in `recut.attempt`. Every other attempt up to this map's version is aborted.
     pub is_closing: bool,
+    /// The recuts of other machines' shards that follow this one, in order. Their heirs are copied meanwhile, but their sources
+    /// vote only in turn. Their nodes' ids follow this one's, so they are dropped with it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub queued: Vec<OpenRecut>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -193,6 +197,11 @@ impl Map {
             nodes[done.node as usize] = done.to.clone();
         }
         nodes
+    }
+
+    /// The recuts that have not been committed, in the order in which they will be.
+    pub fn open_recuts(&self) -> impl Iterator<Item = &OpenRecut> {
+        self.recut.iter().flat_map(|first| [first].into_iter().chain(&first.queued))
     }
 
     pub fn member(&self, machine: &str) -> Option<&Member> {

@@ -17,6 +17,10 @@ use super::purge::{LOOK_EVERY, Purges, has_room};
 use super::throttle::checkpoint_rate;
 use super::{DiskEvent, DiskState, long_keys};
 
+/// A checkpoint that follows another this soon, beside a pinned image, is for the last rounds of a recut. It is written at once,
+/// since what is logged meanwhile is copied while requests wait.
+const BRIEF_GAP: Duration = Duration::from_millis(1500);
+
 pub enum LogJob {
     Append(Vec<(Anchor, Vec<u8>)>),
     /// A checkpoint passes through the log's thread, which knows the segment that it belongs to.
@@ -136,7 +140,9 @@ impl DiskState {
             };
             let gathered_in = std::mem::replace(&mut last, Instant::now()).elapsed();
             let (bytes, pressure) = (checkpoint.bytes(), checkpoint.pressure());
-            let rate = || checkpoint_rate(bytes, gathered_in, last.elapsed(), &pressure);
+            let is_urgent = gathered_in < BRIEF_GAP && self.metrics.images.load(Relaxed) > 0;
+            let rate =
+                || if is_urgent { u64::MAX } else { checkpoint_rate(bytes, gathered_in, last.elapsed(), &pressure) };
             while self.tree.compaction_is_behind() {
                 std::thread::sleep(Duration::from_millis(20));
             }

@@ -130,11 +130,13 @@ pub fn usage() -> (u64, u64) {
 }
 
 /// The allocator asks for huge pages, which speed up a large cache but cost a small node several times its size.
-pub fn avoid_huge_pages() {
+///
+/// Each new thread also touches one, which can take 4 ms in a virtual machine. Child processes inherit the choice.
+pub fn use_huge_pages(is_wanted: bool) {
     // SAFETY: it takes no pointers.
     #[cfg(target_os = "linux")]
     unsafe {
-        libc::prctl(libc::PR_SET_THP_DISABLE, 1usize, 0usize, 0usize, 0usize)
+        libc::prctl(libc::PR_SET_THP_DISABLE, usize::from(!is_wanted), 0usize, 0usize, 0usize)
     };
 }
 

@@ -20,7 +20,7 @@ use becalm_node::Time;
 
 pub fn run(setup: &NodeSetup) -> Result<Infallible> {
     os::raise_file_limit();
-    os::avoid_huge_pages();
+    os::use_huge_pages(false);
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1024));
     let mut peers = Peers::start(setup, None, Default::default(), poll.registry())?;
     let mut admin = Admin::listen(setup, poll.registry())?;

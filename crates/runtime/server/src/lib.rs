@@ -70,6 +70,8 @@ pub fn main(program: &'static Program, openapi: &[&'static str], terms: &str) ->
         }
         return ExitCode::from(u8::from(checked.is_err()));
     }
+    // This is quick only while there is one thread, and requests may be waiting for this node to start.
+    os::reserve_file_table(os::raise_file_limit() - 1);
     if let Err(error) = start_logging() {
         eprintln!("error: cannot start the log: {error}");
         return ExitCode::FAILURE;

@@ -8,6 +8,7 @@ use std::sync::mpsc::{self, SyncSender};
 use std::time::{Duration, Instant};
 
 use becalm_net::os;
+use becalm_node::Time;
 
 const AHEAD: usize = 64 << 20;
 /// Memory is prefaulted each time that this many bytes have been received, so that a quiet node stays small.
@@ -20,10 +21,12 @@ const LONGEST_REST: Duration = Duration::from_millis(5);
 pub struct Prefaulter {
     wake: SyncSender<()>,
     received: usize,
+    /// When the process is to begin to use huge pages, until it has.
+    from: Option<Time>,
 }
 
 impl Prefaulter {
-    pub fn start() -> io::Result<Prefaulter> {
+    pub fn start(from: Time) -> io::Result<Prefaulter> {
         let (wake, wakeups) = mpsc::sync_channel(0);
         os::spawn("prefault", move || {
             os::schedule(os::Urgency::Background);
@@ -40,12 +43,15 @@ impl Prefaulter {
                 }
             }
         })?;
-        Ok(Prefaulter { wake, received: 0 })
+        Ok(Prefaulter { wake, received: 0, from: Some(from) })
     }
 
-    pub fn received(&mut self, bytes: usize) {
+    pub fn received(&mut self, now: Time, bytes: usize) {
+        if self.from.take_if(|from| *from <= now).is_some() {
+            os::use_huge_pages(true);
+        }
         self.received += bytes;
-        if self.received >= EVERY {
+        if self.received >= EVERY && self.from.is_none() {
             self.received = 0;
             _ = self.wake.try_send(());
         }

@@ -21,6 +21,12 @@ const NODE_PATIENCE: Duration = Duration::from_secs(50);
 /// A copy that waits is made afresh only after this many times as long as it took.
 const IDLE_PER_COPY: u128 = 6;
 
+/// A round that catches up runs at full speed for this long, and then gives way to requests.
+const HEAD_START: Duration = Duration::from_millis(200);
+
+/// The heirs of a recut that waits for its turn make only the long rounds, since each adds to what their stores must compact.
+const ROUNDS_IN_THE_QUEUE: usize = 2;
+
 /// The nodes of a recut that are on one machine.
 #[derive(Clone, PartialEq)]
 pub struct Estate {
@@ -70,6 +76,8 @@ struct Writer<'a> {
 }
 
 enum Stage {
+    /// Another recut is to be decided first.
+    Queued,
     Copying,
     Closing,
     Committed(Box<Layout>),
@@ -77,9 +85,9 @@ enum Stage {
 }
 
 impl Agent {
-    /// Begins to write the heirs of the open recut, and of any committed one that this machine has yet to finish.
+    /// Begins to write the heirs of the open recuts, and of any committed one that this machine has yet to finish.
     pub(crate) fn tend_heirs(self: &Arc<Self>, cluster: &Cluster, map: &Map) {
-        let open = map.recut.iter().map(|open| (&open.recut, true));
+        let open = map.open_recuts().map(|open| (&open.recut, true));
         for (recut, is_open) in map.recuts.iter().map(|recut| (recut, false)).chain(open) {
             for estate in Estate::all(map, recut) {
                 if self.hosts(&cluster.nodes[estate.sources[0] as usize])
@@ -111,7 +119,7 @@ impl Agent {
 
 impl<'a> Writer<'a> {
     fn new(agent: &'a Agent, cluster: &'a Cluster, estate: &'a Estate, recut: &'a Recut) -> Result<Writer<'a>> {
-        let planned = cluster.map.iter().flat_map(|map| &map.recut).flat_map(|open| &open.nodes);
+        let planned = cluster.map.iter().flat_map(|map| map.open_recuts()).flat_map(|open| &open.nodes);
         let all = Vec::from_iter(cluster.nodes.iter().chain(planned));
         let nodes = estate.heirs.iter().map(|&id| all[id as usize].clone()).collect();
         let seed = cluster.load_secrets()?.hash_seed;
@@ -122,6 +130,8 @@ impl<'a> Writer<'a> {
         if self.agent.state().ledger.has_furnished(self.estate.heirs[0], &self.nodes[0]) {
             return Ok(());
         }
+        // Every request to this agent begins a thread, and some are made while clients wait. Nodes choose for themselves.
+        becalm_net::os::use_huge_pages(false);
         let (mut draft, mut seen, mut copied_at, mut began) = (None, 0, 0, Instant::now());
         // How many milliseconds each round has taken.
         let mut rounds = Vec::new();
@@ -131,8 +141,13 @@ impl<'a> Writer<'a> {
             let mut state = self.agent.state();
             let map = state.cluster.map.clone().expect("a recut is in a map");
             let stage = self.stage(&map);
-            let is_stale = is_stale && matches!(stage, Stage::Copying) && copied_at == map.version;
-            let must_copy = is_stale || draft.is_none() || matches!(stage, Stage::Copying) && copied_at < map.version;
+            let is_due = match stage {
+                Stage::Queued => rounds.len() < ROUNDS_IN_THE_QUEUE,
+                Stage::Copying => copied_at < map.version,
+                _ => false,
+            };
+            let is_stale = is_stale && matches!(stage, Stage::Queued | Stage::Copying) && !is_due;
+            let must_copy = is_stale || draft.is_none() || is_due;
             let progress = state.jobs.entry(self.estate.job()).or_default();
             (progress.copied_at, progress.began) = ((!must_copy).then_some(copied_at), Some(began));
             drop(state);
@@ -145,7 +160,7 @@ impl<'a> Writer<'a> {
                 }
                 _ if must_copy => {
                     (copied_at, began) = (map.version, Instant::now());
-                    draft = Some(self.copy(&map, draft, rounds.len())?);
+                    draft = Some(self.copy(&map, draft, head_start(&rounds))?);
                     rounds.push(began.elapsed().as_millis());
                 }
                 _ => self.agent.await_change(&mut seen, Duration::from_millis(100)),
@@ -166,26 +181,40 @@ impl<'a> Writer<'a> {
         Layout { seed: self.seed, ..map.layout() }
     }
 
+    /// The layout as it will be once this open recut has been committed, after any that are ahead of it.
+    fn planned_layout(&self, map: &Map) -> Result<Layout> {
+        let ahead = map.open_recuts().map(|open| &open.recut).take_while(|it| !self.is_ours(it));
+        let layout = ahead.chain([self.recut]).try_fold(self.layout_of(map), |layout, recut| layout.after(recut));
+        layout.map_err(|why| anyhow!(why))
+    }
+
+    fn is_ours(&self, other: &Recut) -> bool {
+        (&other.sources, &other.heirs, other.groups) == (&self.recut.sources, &self.recut.heirs, self.recut.groups)
+    }
+
     fn stage(&self, map: &Map) -> Stage {
-        let is_ours = |it: &Recut| {
-            (&it.sources, &it.heirs, it.groups) == (&self.recut.sources, &self.recut.heirs, self.recut.groups)
-        };
+        let is_ours = |it: &Recut| self.is_ours(it);
+        // A recut that has been dropped and opened again behind another may have the same ids under other names.
+        let all = Vec::from_iter(map.nodes.iter().chain(map.open_recuts().flat_map(|open| &open.nodes)));
+        let is_renamed = |(&id, node): (&NodeId, &Node)| all.get(id as usize).is_some_and(|it| it.name != node.name);
         match &map.recut {
+            _ if self.estate.heirs.iter().zip(&self.nodes).any(is_renamed) => Stage::Dropped,
             _ if map.recuts.iter().any(is_ours) => Stage::Committed(self.layout_of(map).into()),
             Some(open) if is_ours(&open.recut) && open.is_closing => Stage::Closing,
             Some(open) if is_ours(&open.recut) => Stage::Copying,
+            Some(open) if open.queued.iter().any(|it| is_ours(&it.recut)) => Stage::Queued,
             _ => Stage::Dropped,
         }
     }
 
-    fn copy(&self, map: &Map, draft: Option<(Heirs, Vec<Image>)>, round: usize) -> Result<(Heirs, Vec<Image>)> {
+    fn copy(&self, map: &Map, draft: Option<(Heirs, Vec<Image>)>, head_start: Duration) -> Result<(Heirs, Vec<Image>)> {
         let images = self.with_sources(|node| pin_a_new_checkpoint(&self.admin, node))?;
-        // Only the first two rounds are long, and only they are held back. So the heirs catch up even on a machine that is full.
         let throttle = self.agent.throttle.clone();
-        let pace = (round < 2).then(|| Arc::new(move |bytes| throttle.spend(bytes)) as Pace);
+        let pace =
+            Some(Pace { yields_at: Instant::now() + head_start, wait: Arc::new(move |bytes| throttle.spend(bytes)) });
         let heirs = match draft {
             Some((heirs, _)) => heirs.advance(&Vec::from_iter(&images), pace)?,
-            None => self.begin(&self.layout_of(map).after(self.recut).map_err(|why| anyhow!(why))?, &images, pace)?,
+            None => self.begin(&self.planned_layout(map)?, &images, pace)?,
         };
         Ok((heirs, images))
     }
@@ -261,6 +290,16 @@ impl<'a> Writer<'a> {
     }
 }
 
+/// The head start of the round that follows these, which are in milliseconds. It grows fourfold whenever a long round has not been
+/// much shorter than the one before, so the heirs catch up even on a full machine, or at a rate below their sources' writes.
+fn head_start(rounds: &[u128]) -> Duration {
+    let is_stuck = |pair: &&[u128]| pair[1] > 2 * HEAD_START.as_millis() && 4 * pair[1] >= 3 * pair[0];
+    match rounds {
+        [] => Duration::ZERO,
+        _ => HEAD_START * 4u32.pow(rounds.windows(2).filter(is_stuck).count().min(8) as u32),
+    }
+}
+
 pub fn pin_a_new_checkpoint(admin: &Admin, node: &Node) -> Result<Image> {
     admin.order(node, &Order::Checkpoint)?;
     await_standing(admin, node, |standing| (!standing.is_checkpointing).then_some(()))?;
@@ -284,4 +323,11 @@ fn await_standing<T>(admin: &Admin, node: &Node, look: impl Fn(Standing) -> Opti
         ensure!(began.elapsed() < NODE_PATIENCE, "`{}` takes too long", node.name);
         std::thread::sleep((began.elapsed() / 8).clamp(Duration::from_millis(1), Duration::from_millis(100)));
     }
+}
+
+#[test]
+fn only_rounds_that_fail_to_shorten_earn_a_longer_head_start() {
+    let after = |rounds: &[u128]| head_start(rounds).as_millis();
+    assert_eq!([after(&[]), after(&[30_000, 8000, 3000, 900, 300, 300, 300])], [0, 200]);
+    assert_eq!([after(&[30_000, 29_000]), after(&[30_000, 29_000, 9000, 20_000])], [800, 3200]);
 }

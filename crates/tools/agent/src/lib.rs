@@ -38,6 +38,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use becalm_cluster::{Cluster, Generation, Machine, Map, Node, Verdict};
 use becalm_node::NodeId;
+use becalm_operate::admin::{Admin, KeptConnections};
 use becalm_operate::machine::Starter;
 
 pub use agents::{Agents, DEFAULT_PORT};
@@ -75,6 +76,7 @@ pub struct Agent {
     setup: Setup,
     agents: Agents,
     throttle: Arc<Throttle>,
+    connections: Mutex<KeptConnections>,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -133,7 +135,8 @@ impl Agent {
             hindrance: None,
             changes: 0,
         };
-        let agent = Arc::new(Agent { setup, agents, throttle, state: Mutex::new(state), changed: Condvar::new() });
+        let (connections, state) = (Mutex::default(), Mutex::new(state));
+        let agent = Arc::new(Agent { setup, agents, throttle, connections, state, changed: Condvar::new() });
         agent.spawn("agent-port", move |agent| agent.listen(&listener, &Arc::new(door)));
         // The map may have changed while this machine was down, and its nodes be elsewhere.
         if let Some(latest) = &agent.setup.latest {
@@ -168,6 +171,11 @@ impl Agent {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
         // A log that cannot be written must not stop a change.
         _ = self.setup.log.lock().expect("no holder panics").write_all(format!("{now:.3} {line}\n").as_bytes());
+    }
+
+    /// A way to ask the nodes that keeps its connections, since a change asks many times a second, and a handshake is dear.
+    fn admin<'a>(&self, cluster: &'a Cluster) -> Result<Admin<'a>> {
+        Admin::keeping(cluster, NODE_TIMEOUT, &mut self.connections.lock().expect("no holder panics"))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

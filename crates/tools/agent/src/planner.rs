@@ -129,7 +129,13 @@ impl Agent {
         let Turn { edit, hindrance } = Turn::take(&map, &survey, timers, Instant::now(), fitness)?;
         edit.into_iter().try_for_each(|(edited, news)| self.edit(&map, edited, &news))?;
         hindrance.map_or(Ok(()), Err)?;
-        Ok(if map.is_changing() { BUSY_PAUSE } else { IDLE_PAUSE })
+        Ok(if timers.has_brief_rounds(&map) {
+            BUSY_PAUSE / 4
+        } else if map.is_changing() {
+            BUSY_PAUSE
+        } else {
+            IDLE_PAUSE
+        })
     }
 
     /// Begins to time a machine's silence again if any of its nodes answers, or is heard by a peer. A machine that an

@@ -8,14 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use becalm_cluster::Map;
-use becalm_operate::admin::Admin;
 use serde::Serialize;
 
 use crate::agreement::{Motion, Vote};
 use crate::channel::{Channel, Door};
 use crate::heirs::Estate;
 use crate::messages::{Job, Progress, Report, Request, Stamp};
-use crate::{Agent, NODE_TIMEOUT, folders, with_each};
+use crate::{Agent, folders, with_each};
 
 /// Each caller that has yet to prove who it is has a thread. The oldest makes way for one more than this.
 const MOST_STRANGERS: usize = 128;
@@ -101,7 +100,7 @@ impl Agent {
 
     fn report(&self, known: &Stamp) -> Result<Report> {
         let cluster = self.cluster();
-        let (admin, mut ids) = (Admin::new(&cluster, NODE_TIMEOUT)?, self.living_here(&cluster));
+        let (admin, mut ids) = (self.admin(&cluster)?, self.living_here(&cluster));
         let replicas = ids.iter().filter(|&&id| cluster.nodes[id as usize].has_disk()).count();
         // Workflows wait while votes are counted, so no other node may delay that.
         if let Some(map) = &cluster.map

@@ -63,7 +63,7 @@ impl Agent {
         // The nodes must hear of the map even if a folder cannot be written.
         let furnished = self.furnish(cluster, map).and(self.tend_moves(map));
         self.tend_heirs(cluster, map);
-        let admin = Admin::new(cluster, NODE_TIMEOUT)?;
+        let admin = self.admin(cluster)?;
         let mut stopped = self.state().stopped.clone();
         // A volume may have been mounted or prepared since.
         stopped.retain(|&id| !folders::has_any(&self.storage(&cluster.nodes[id as usize])));
@@ -194,7 +194,7 @@ impl Agent {
             }
             return Ok(standing);
         }
-        let open = map.recut.as_ref().and_then(|open| Some((open, Estate::of_source(map, &open.recut, id)?)));
+        let open = map.open_recuts().find_map(|open| Some((open, Estate::of_source(map, &open.recut, id)?)));
         let attempt = open.as_ref().filter(|(open, _)| open.is_closing).map(|(open, _)| open.recut.attempt);
         let is_copied =
             |estate: &Estate| self.state().jobs.get(&estate.job()).is_some_and(|job| job.copied_at.is_some());
@@ -224,7 +224,7 @@ impl Agent {
         };
         let mut copies = Vec::new();
         for (name, generation) in folders::all_staged(&self.setup.dir) {
-            let planned = map.moves.iter().map(|it| &it.to).chain(map.recut.iter().flat_map(|open| &open.nodes));
+            let planned = map.moves.iter().map(|it| &it.to).chain(map.open_recuts().flat_map(|open| &open.nodes));
             let mut needed = cluster.nodes.iter().filter(|node| !node.is_retired).chain(planned);
             let was_given_out = (Generation::OF_AN_HEIR..=map.generation).contains(&generation);
             if was_given_out

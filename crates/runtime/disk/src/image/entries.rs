@@ -40,6 +40,15 @@ impl Difference {
 
     /// The keys that have changed, in order and as they are stored, with their values. That of a deleted key is empty.
     pub fn within(&self, keys: &Range<Slice>) -> impl Iterator<Item = io::Result<(Slice, Slice)>> + use<'_> {
+        self.within_passing(keys, |_| {})
+    }
+
+    /// The same, but tells `pass` the bytes of each entry that it passes over, since a compaction has only moved that.
+    pub fn within_passing<P: Fn(usize)>(
+        &self,
+        keys: &Range<Slice>,
+        pass: P,
+    ) -> impl Iterator<Item = io::Result<(Slice, Slice)>> + use<'_, P> {
         let (mut added, mut removed) = (self.added.newest(keys).peekable(), self.removed.newest(keys).peekable());
         std::iter::from_fn(move || {
             loop {
@@ -65,6 +74,7 @@ impl Difference {
                 if new.key.seqno > self.since.0 && !(new.is_tombstone() && self.since == Position(0)) {
                     return Some(Ok((new.key.user_key, new.value)));
                 }
+                pass(new.key.user_key.len() + new.value.len());
             }
         })
     }

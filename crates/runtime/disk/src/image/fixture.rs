@@ -291,6 +291,6 @@ impl super::heir::Heir {
     }
 
     pub fn advance(self, sources: &[&super::Image]) -> std::io::Result<Self> {
-        self.copy(sources, &mut |_, entry| Ok(entry)).map(|(heir, _)| heir)
+        self.copy(sources, &Default::default(), &mut |_, entry| Ok(entry)).map(|(heir, _)| heir)
     }
 }

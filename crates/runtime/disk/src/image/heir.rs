@@ -6,9 +6,10 @@
 //!
 //! An heir that is cut short is begun again. Until it is finished, no node starts on its folder.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::path::Path;
 
 use becalm_node::{Anchor, Incarnation, PARTITIONS, Partition, Position};
@@ -26,12 +27,17 @@ use super::super::store::Tree;
 use super::draft::Draft;
 use super::entries::Difference;
 use super::manifest::{LOG, Share};
+use super::pace::Pacer;
 use super::{Image, MANIFEST_FILE};
 use crate::pairings;
 
 /// The first bytes of the keys that go on with a hash. Before them are the node's own entries, and after them the host's.
 const PARTITIONED_SPACES: Range<u8> = 1..0xff;
 const OPEN_TABLES: usize = 64;
+/// Each write to the store takes seven syncs, for which requests may be waiting. So up to this much is written at once.
+const MOST_GATHERED: usize = 32 << 20;
+/// An entry that is only read counts for this fraction of one that is copied.
+const PASSING_DIVISOR: usize = 2;
 
 pub struct Heir {
     pub(super) tree: Tree,
@@ -41,6 +47,8 @@ pub struct Heir {
     pub(super) sources: Vec<Image>,
     /// The position of the store's last change.
     position: Position,
+    /// The entries that have been put and are not in the tree yet, and their bytes.
+    gathered: (BTreeMap<Vec<u8>, Vec<u8>>, usize),
     draft: Draft,
 }
 
@@ -67,13 +75,19 @@ impl Heir {
         ["store", LOG].iter().try_for_each(|part| unless_missing(fs::remove_dir_all(folder.join(part))).map(drop))?;
         let tree = Tree::open_within(&folder.join("store"), memory, OPEN_TABLES)?;
         let label = identity.first_label();
-        Ok(Heir { tree, label, share, sources: Vec::new(), position: Position(0), draft })
+        Ok(Heir { tree, label, share, sources: Vec::new(), position: Position(0), gathered: Default::default(), draft })
     }
 
     /// Applies the checkpoints of images, one of each source. Any images that were given last must still be there.
     /// This reads only the tables that have changed, and so none for an image that merely extends the last.
     /// It also returns how each source has changed.
-    pub(super) fn copy(mut self, sources: &[&Image], visit: &mut Visit) -> io::Result<(Heir, Vec<Difference>)> {
+    pub(super) fn copy(
+        mut self,
+        sources: &[&Image],
+        pacer: &Pacer,
+        visit: &mut Visit,
+    ) -> io::Result<(Heir, Vec<Difference>)> {
+        self.flush()?;
         let follows = |(earlier, later): (&Image, &&Image)| {
             let (earlier, later) = (&earlier.manifest, &later.manifest);
             earlier.run == later.run && earlier.checkpoint <= later.checkpoint && earlier.position <= later.position
@@ -91,7 +105,10 @@ impl Heir {
         };
         let entries = PARTITIONED_SPACES.flat_map(|space| {
             let of_source = sources.iter().zip(&differences);
-            of_source.flat_map(move |(source, difference)| difference.within(&keys_of(space, partitions(source))))
+            of_source.flat_map(move |(source, difference)| {
+                let pass = move |bytes| pacer.spend(bytes / PASSING_DIVISOR);
+                difference.within_passing(&keys_of(space, partitions(source)), pass)
+            })
         });
         let entries = entries.map(|entry| entry.map(Some)).chain([Ok(None)]);
         let entries = entries.filter_map(|entry| entry.and_then(|entry| visit(&self.tree, entry)).transpose());
@@ -102,20 +119,56 @@ impl Heir {
         Ok((self, differences))
     }
 
-    /// Adds entries to the checkpoint. They must be sorted.
+    /// Adds entries to the checkpoint. An empty value deletes its key.
     pub fn put<'a>(&mut self, entries: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> io::Result<()> {
-        self.position += 1;
-        self.tree.put(self.position, entries, u64::MAX)
+        let (gathered, bytes) = &mut self.gathered;
+        let entries = entries.inspect(|(key, value)| *bytes += key.len() + value.len());
+        gathered.append(&mut entries.map(|(key, value)| (key.to_vec(), value.to_vec())).collect());
+        if *bytes > MOST_GATHERED { self.flush() } else { Ok(()) }
+    }
+
+    /// Writes to the tree what has been put.
+    pub(super) fn flush(&mut self) -> io::Result<()> {
+        let (gathered, _) = std::mem::take(&mut self.gathered);
+        if !gathered.is_empty() {
+            self.position += 1;
+            self.tree.put(self.position, gathered.iter(), u64::MAX)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_flushed(&self) -> bool {
+        self.gathered.0.is_empty()
+    }
+
+    pub(super) fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        match self.gathered.0.get(key) {
+            Some(value) => Ok((!value.is_empty()).then(|| value.clone())),
+            None => self.tree.get(key),
+        }
+    }
+
+    pub(super) fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {
+        let gathered = &self.gathered.0;
+        let newer = gathered.range::<[u8], _>((Bound::Included(from), Bound::Excluded(to.max(from))));
+        let (mut newer, mut goes_on) = (newer.filter(|(_, value)| !value.is_empty()).peekable(), true);
+        self.tree.scan(from, to, &mut |key, value| {
+            goes_on = std::iter::from_fn(|| newer.next_if(|it| it.0[..] < *key)).all(|(key, value)| visit(key, value))
+                && (gathered.contains_key(key) || visit(key, value));
+            goes_on
+        })?;
+        _ = goes_on && newer.all(|(key, value)| visit(key, value));
+        Ok(())
     }
 
     /// Makes the folder a node's, with a log of these batches, and returns the end of that. `anchor` must be missing or
     /// blank. It is left blank unless there is an `incarnation` for it to vouch for.
     pub fn finish(self, batches: &[Vec<u8>], anchor: &Path, incarnation: Option<Incarnation>) -> io::Result<Position> {
-        let Heir { tree, mut label, sources, position, draft, .. } = self;
+        let Heir { tree, mut label, sources, position, gathered: (mut gathered, _), draft, .. } = self;
         sources.iter().for_each(|source| label.promised.inherit(&source.manifest.label.promised));
         let mark = Mark { position: position + 1, segment: Mark::origin(label.owner()).segment.successor(Position(0)) };
-        let own = [(FORMAT_KEY, vec![TAG]), (MARK_KEY, mark.encode(label.owner()))];
-        tree.put(mark.position, own.into_iter(), u64::MAX)?;
+        gathered.extend([(FORMAT_KEY.to_vec(), vec![TAG]), (MARK_KEY.to_vec(), mark.encode(label.owner()))]);
+        tree.put(mark.position, gathered.iter(), u64::MAX)?;
         drop(tree);
         sync(&draft.folder.join("store"))?;
 

@@ -10,7 +10,6 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 
 use becalm_cluster::{Secrets, Storage};
 use becalm_node::{Bytes, HeirBuilder, HeirSource, HeirStore, Layout, Partition, Store, Tail, Tuning};
@@ -20,10 +19,9 @@ use super::super::identity::Identity;
 use super::super::long_keys;
 use super::super::store::Tree;
 use super::entries::Difference;
-use super::files::STEP_BYTES;
 use super::heir::{Heir, invalid};
+use super::pace::{Pace, Pacer};
 use super::{Image, Share};
-use becalm_net::os;
 
 /// An heir reads the old values of changed keys on up to this many threads, since that of a merge does the work of several
 /// sources. Each thread has at least so many keys.
@@ -35,9 +33,6 @@ pub struct HeirFolder {
     pub identity: Identity,
 }
 
-/// Is told of the bytes that have been copied, and sleeps for as long as the copy must wait.
-pub type Pace = Arc<dyn Fn(usize) + Send + Sync>;
-
 pub struct Heirs(Vec<Unfinished>);
 
 struct Unfinished {
@@ -48,7 +43,7 @@ struct Unfinished {
 
 impl Heirs {
     /// Copies the sources' checkpoints. `layout` is the one after the recut, and `images` are always in the order of its
-    /// sources. `memory` is each heir's budget. A copy that has a `pace` also gives way to the nodes for its CPU time.
+    /// sources. `memory` is each heir's budget.
     pub fn begin(
         layout: &Layout,
         folders: Vec<HeirFolder>,
@@ -81,13 +76,12 @@ impl Heirs {
     /// votes by which the recut was decided.
     pub fn finish(self, layout: &Layout, images: &[&Image]) -> io::Result<()> {
         check_seed(layout, images)?;
-        let tails = side_by_side(images.to_vec(), tail_of)?;
+        let sources = side_by_side(images.to_vec(), |image| Ok((Difference::between(None, image)?, tail_of(image)?)))?;
         let finish = |unfinished: Unfinished| {
             let Unfinished { heir, builder, storage } = unfinished.advance(images, &None)?;
-            let open =
-                |image: &&Image| Ok(Checked { inner: Difference::between(None, image)?, error: Cell::new(None) });
-            let stores = images.iter().map(open).collect::<io::Result<Vec<_>>>()?;
-            let sources = Vec::from_iter(stores.iter().zip(&tails).map(|(store, tail)| HeirSource { store, tail }));
+            let stores = Vec::from_iter(sources.iter().map(|(inner, _)| Checked { inner, error: Cell::new(None) }));
+            let sources = stores.iter().zip(&sources).map(|(store, (_, tail))| HeirSource { store, tail });
+            let sources = Vec::from_iter(sources);
             let (heir, built) = Checked::run(heir, |store| builder.finish(layout, store, &sources))?;
             stores.into_iter().try_for_each(|store| store.into_inner().map(drop))?;
             // An anchor names a batch.
@@ -101,9 +95,6 @@ impl Unfinished {
     fn advance(self, images: &[&Image], pace: &Option<Pace>) -> io::Result<Unfinished> {
         let Unfinished { heir, mut builder, storage } = self;
         let images = overlapping(images, &heir.share.partitions);
-        if pace.is_some() {
-            os::schedule(os::Urgency::Background);
-        }
         // Compaction may have replaced many tables, although no key has changed.
         let is_same = |(old, new): (&Image, &&Image)| {
             (old.manifest.run, old.manifest.checkpoint) == (new.manifest.run, new.manifest.checkpoint)
@@ -112,17 +103,15 @@ impl Unfinished {
             return Ok(Unfinished { heir, builder, storage });
         }
         // A compaction makes the difference as long to read as the tables that it rewrote, so that is read only once.
-        let (is_first, mut replaced, mut heads, mut unpaced) = (heir.sources.is_empty(), Vec::new(), Vec::new(), 0);
-        let (heir, differences) = heir.copy(&images, &mut |tree, entry| {
+        let (is_first, mut replaced, mut heads) = (heir.sources.is_empty(), Vec::new(), Vec::new());
+        let pacer = Pacer::new(pace.as_ref());
+        let (heir, differences) = heir.copy(&images, &pacer, &mut |tree, entry| {
             if entry.is_none() || replaced.len() == 4 * READERS * KEYS_FOR_A_READER {
                 uncount(tree, &mut builder, &std::mem::take(&mut replaced))?;
             }
             let Some((stored_key, stored)) = entry else { return Ok(None) };
             let (key, value) = long_keys::unfold(&stored_key, &stored);
-            unpaced += key.len() + value.len();
-            if let Some(pace) = pace.as_ref().filter(|_| unpaced >= STEP_BYTES) {
-                pace(std::mem::take(&mut unpaced));
-            }
+            pacer.spend(key.len() + value.len());
             replaced.extend((!is_first).then(|| key.to_vec()));
             if !builder.count_if_whole(key, value) {
                 heads.push((key.to_vec(), value.to_vec()));
@@ -136,7 +125,8 @@ impl Unfinished {
                 }
             })
         })?;
-        let heir = follow_homes(heir, &mut builder, &differences)?;
+        let mut heir = follow_homes(heir, &mut builder, &differences)?;
+        heir.flush()?;
         Checked::run(&heir.tree, |store| heads.iter().for_each(|(key, value)| builder.count(store, key, value)))?;
         Ok(Unfinished { heir, builder, storage })
     }
@@ -235,30 +225,29 @@ impl Checked<&Tree> {
     }
 }
 
-impl AsRef<Tree> for Heir {
-    fn as_ref(&self) -> &Tree {
-        &self.tree
-    }
-}
-
-impl AsRef<Tree> for Tree {
-    fn as_ref(&self) -> &Tree {
-        self
-    }
-}
-
-impl<T: AsRef<Tree>> Store for Checked<T> {
+impl Store for Checked<&Tree> {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.check(self.inner.as_ref().get(key))
+        self.check(self.inner.get(key))
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.check(self.inner.as_ref().scan(from, to, visit))
+        self.check(self.inner.scan(from, to, visit))
+    }
+}
+
+impl Store for Checked<Heir> {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.check(self.inner.get(key))
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        self.check(self.inner.scan(from, to, visit))
     }
 }
 
 impl HeirStore for Checked<Heir> {
     fn uncount(&self, builder: &mut HeirBuilder, keys: &[&[u8]]) {
+        assert!(self.inner.is_flushed(), "old values are read before any new one is put");
         self.check(uncount(&self.inner.tree, builder, keys))
     }
 
@@ -268,7 +257,7 @@ impl HeirStore for Checked<Heir> {
     }
 }
 
-impl Store for Checked<Difference> {
+impl Store for Checked<&Difference> {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         let (stored, mut found) = (long_keys::stored(key), None);
         self.scan(&stored, &[&stored, &[0][..]].concat(), &mut |_, value| found.replace(value.into()).is_some());

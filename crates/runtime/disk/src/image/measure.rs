@@ -90,7 +90,7 @@ fn step<T>(name: &str, work: impl FnOnce() -> T) -> T {
 fn each_step_with_an_image_is_timed() {
     // These make freed memory show. They are for the whole process, so not for a run among the other tests.
     if std::env::var_os("STORE_MIB").is_some() {
-        os::avoid_huge_pages();
+        os::use_huge_pages(false);
         os::give_memory_back(true);
     }
     let (mib, root) = (std::env::var("STORE_MIB").map_or(64, |it| it.parse().unwrap()), tempfile::tempdir().unwrap());

@@ -29,6 +29,7 @@ mod log_copy;
 mod manifest;
 #[cfg(all(test, target_os = "linux"))]
 mod measure;
+mod pace;
 mod pin;
 mod receive;
 #[cfg(test)]
@@ -47,8 +48,9 @@ use super::files::{read_from_disk, unless_missing};
 use super::migrate;
 pub use draft::Contents;
 pub use heir::Heir;
-pub use heirs::{HeirFolder, Heirs, Pace};
+pub use heirs::{HeirFolder, Heirs};
 pub use manifest::{ImageFile, Manifest, Share};
+pub use pace::Pace;
 pub(super) use pin::{Job, Leased, Request, delete_all, lease, take_tables};
 pub use pin::{Pending, Pinned};
 pub use receive::{Fetched, Receiver};

@@ -17,7 +17,7 @@ fn recut(map: &Map, shards: usize, foundings: &[u64]) -> Map {
     let (mut map, mut foundings) = (wish.apply(map).unwrap(), foundings.iter());
     while map.goal.is_some() {
         next_steps(&map).unwrap()[0].begin(&mut map).unwrap();
-        if let Some(mut open) = map.recut.clone() {
+        while let Some(mut open) = map.recut.clone() {
             let vote = |shard: &Shard| -> Vote {
                 let (founding, incarnations) = (foundings.next().unwrap(), [0; 5]);
                 let vote = json!({

@@ -102,7 +102,7 @@ impl Fitness<'_> {
         let arrivals = here.iter().filter(|id| !space.replicas.contains_key(id));
         let shards = arrivals.filter_map(|&id| layout.shard_and_index(id));
         let copies = shards.filter_map(|(shard, _)| layout.replicas(shard).iter().find_map(size));
-        let sources = edited.recut.iter().flat_map(|open| Estate::all(edited, &open.recut)).flat_map(|it| it.sources);
+        let sources = edited.open_recuts().flat_map(|open| Estate::all(edited, &open.recut)).flat_map(|it| it.sources);
         let sizes = Vec::from_iter(copies.chain(sources.filter_map(|id| space.replicas.get(&id).copied())));
         let margin = margin(&space, sizes.iter().copied().max().unwrap_or(0), here.len() as u64, self.memory);
         check_room(host, &space, sizes.iter().sum::<u64>() + margin)

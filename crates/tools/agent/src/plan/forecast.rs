@@ -106,11 +106,11 @@ impl Forecast {
     }
 }
 
-/// The map once its open moves and its open recut have succeeded.
+/// The map once its open moves and recuts have succeeded.
 pub(super) fn as_if_done(mut map: Map) -> Map {
     map.moves.iter_mut().for_each(|open| _ = open.verdict.get_or_insert(Verdict::Moved));
     record_verdicts(&mut map);
-    if let Some(open) = map.recut.clone() {
+    while let Some(open) = map.recut.clone() {
         commit_recut(&mut map, open.recut);
     }
     map

@@ -18,7 +18,7 @@ pub fn new_name<'a>(nodes: impl Iterator<Item = &'a Node>, role: &str) -> String
 
 /// The map's nodes, and those that its open changes will add.
 pub fn all(map: &Map) -> impl Iterator<Item = &Node> {
-    let planned = map.moves.iter().map(|it| &it.to).chain(map.recut.iter().flat_map(|open| &open.nodes));
+    let planned = map.moves.iter().map(|it| &it.to).chain(map.open_recuts().flat_map(|open| &open.nodes));
     map.nodes.iter().chain(planned)
 }
 

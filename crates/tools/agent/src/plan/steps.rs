@@ -36,7 +36,7 @@ pub enum Step {
 /// The steps that can be taken next, side by side. It fails if the goal cannot be reached safely.
 ///
 /// Merges come before moves, and a machine splits no shard while it has one to give away. So it never runs many more
-/// replicas than it did, or will.
+/// replicas than it did, or will. No machine takes part in two recuts at once.
 pub fn next_steps(map: &Map) -> Result<Vec<Step>> {
     let (goal, layout) = (map.goal.as_ref().expect("there is a goal"), map.layout());
     let hubs = goal.hubs.unwrap_or(nodes::living(map, HUB).count());
@@ -61,8 +61,17 @@ pub fn next_steps(map: &Map) -> Result<Vec<Step>> {
         let (now, targets) = (machines_of(map, layout.replicas(sources[0])), &goal.tiers[usize::from(sources[0].tier)]);
         targets.iter().filter(|it| firsts.contains(&it.first) && it.machines.iter().any(|it| now.contains(it))).count()
     };
-    if let Some((sources, firsts)) = recuts.filter(is_due).min_by_key(|it| (it.0.len() == 1, heirs_that_stay(it))) {
-        return Ok(vec![Step::Recut { sources, firsts }]);
+    let (mut due, mut busy) = (Vec::from_iter(recuts.filter(is_due)), BTreeSet::new());
+    due.sort_by_cached_key(|it| (it.0.len() == 1, heirs_that_stay(it)));
+    due.retain(|(sources, _)| {
+        let machines = machines_of(map, layout.replicas(sources[0]));
+        let hosts = BTreeSet::from_iter(machines.iter().map(|machine| &host_of(map, machine).name));
+        let is_free = busy.is_disjoint(&hosts);
+        busy.extend(hosts.into_iter().filter(|_| is_free));
+        is_free
+    });
+    if !due.is_empty() {
+        return Ok(due.into_iter().map(|(sources, firsts)| Step::Recut { sources, firsts }).collect());
     } else if !giving.is_empty() {
         return Ok(moves.into_iter().map(|(node, to)| Step::Move { node, to }).collect());
     }
@@ -168,7 +177,7 @@ impl Step {
     }
 
     pub fn begin(&self, map: &mut Map) -> Result<()> {
-        assert!(map.recut.is_none(), "an open recut has the next node ids");
+        assert!(map.recut.is_none() || matches!(self, Step::Recut { .. }), "an open recut has the next node ids");
         match self {
             Step::Start { role, machine } => {
                 let hubs = nodes::living(map, HUB).count();
@@ -225,9 +234,10 @@ impl Step {
 fn open_recut(map: &mut Map, sources: &[Shard], firsts: &[Partition]) -> Result<()> {
     let layout = map.layout();
     let (replicas, end) = (layout.replicas(sources[0]).len(), layout.span(sources[sources.len() - 1]).end);
+    let first_id = map.nodes.len() + map.open_recuts().map(|open| open.nodes.len()).sum::<usize>();
     let heir = |(index, &first): (usize, &Partition)| Heir {
         first,
-        replicas: ((map.nodes.len() + index * replicas) as NodeId..).take(replicas).collect(),
+        replicas: ((first_id + index * replicas) as NodeId..).take(replicas).collect(),
     };
     // A sliver that is on its way to a merge may have fewer partitions than a shard has groups.
     let shortest =
@@ -237,7 +247,12 @@ fn open_recut(map: &mut Map, sources: &[Shard], firsts: &[Partition]) -> Result<
     let orders = orders_of(map, &layout, sources);
     let recut = Recut { attempt: since, sources: sources.into(), heirs, groups, votes: Vec::new(), orders };
     layout.after(&recut).map_err(|why| anyhow!(why))?;
-    map.recut = Some(OpenRecut { since, recut: recut.clone(), nodes: Vec::new(), rounds: 0, is_closing: false });
+    let open =
+        OpenRecut { since, recut: recut.clone(), nodes: Vec::new(), rounds: 0, is_closing: false, queued: Vec::new() };
+    match &mut map.recut {
+        Some(first) => first.queued.push(open),
+        None => map.recut = Some(open),
+    }
     for (heir, index) in (0..firsts.len()).flat_map(|heir| (0..replicas).map(move |index| (heir, index))) {
         let replica = |shard: &Shard| &map.nodes[layout.replicas(*shard)[recut.index_in(*shard, index)] as usize];
         let source = replica(&sources[0]);
@@ -246,7 +261,8 @@ fn open_recut(map: &mut Map, sources: &[Shard], firsts: &[Partition]) -> Result<
         let http = sources.get(heir).map_or(node.http, |shard| replica(shard).http);
         let name = nodes::new_name(nodes::all(map), &node.role);
         let node = Node { name, http, generation: Generation::OF_AN_HEIR, ..node };
-        map.recut.as_mut().expect("it was just opened").nodes.push(node);
+        let OpenRecut { nodes, queued, .. } = map.recut.as_mut().expect("it was just opened");
+        queued.last_mut().map_or(nodes, |last| &mut last.nodes).push(node);
     }
     Ok(())
 }
@@ -261,12 +277,15 @@ fn orders_of(map: &Map, layout: &Layout, sources: &[Shard]) -> Vec<Vec<usize>> {
     machines.iter().map(|own| machines[0].iter().map(|machine| index_of(own, machine)).collect()).collect()
 }
 
-/// Commits the open recut, which is `decided` with its votes.
+/// Commits the first open recut, which is `decided` with its votes. The next takes its place.
 pub fn commit_recut(map: &mut Map, decided: Recut) {
     for id in Estate::all(map, &decided).into_iter().flat_map(|estate| estate.sources) {
         map.nodes[id as usize].is_retired = true;
     }
-    map.nodes.extend(map.recut.take().expect("a recut is open").nodes);
+    let OpenRecut { nodes, queued, .. } = map.recut.take().expect("a recut is open");
+    let mut queued = queued.into_iter();
+    map.recut = queued.next().map(|next| OpenRecut { queued: queued.collect(), ..next });
+    map.nodes.extend(nodes);
     map.recuts.push(decided);
 }
 

@@ -78,7 +78,8 @@ impl Survey {
             Step::Recut { .. } | Step::Finish => self.unfinished_step(map),
             Step::Stop(_) => None,
         };
-        self.obstacle_at(map, &nodes).or(other)
+        // A held shard may need an upgrade before it is resumed, and no upgrade begins during a change.
+        self.obstacle_among(map, &nodes, *step == Step::Finish).or(other)
     }
 
     /// The gateways and hubs that the map has placed, and that do not run.
@@ -107,12 +108,16 @@ impl Survey {
 
     /// Says why not, unless all of these nodes are healthy, and every node has an agent to tell it of the next map.
     pub fn obstacle_at(&self, map: &Map, nodes: &[NodeId]) -> Option<String> {
+        self.obstacle_among(map, nodes, false)
+    }
+
+    fn obstacle_among(&self, map: &Map, nodes: &[NodeId], may_be_held: bool) -> Option<String> {
         let unattended = self.absent().find(|host| super::nodes::load(map, host) > 0);
         let name = |id: NodeId| &map.nodes[id as usize].name;
         // A node that is down is also why its peers are not ready, or see one lag. So causes rank before effects.
         let troubles = nodes.iter().filter_map(|&id| match self.standing(map, id) {
             None => Some((0, id, "is down")),
-            Some(standing) if standing.is_held => Some((1, id, "is held after a forced recovery")),
+            Some(standing) if standing.is_held && !may_be_held => Some((1, id, "is held after a forced recovery")),
             Some(standing) if !standing.is_ready => Some((2, id, "is not ready")),
             Some(standing) => standing.lagging.first().map(|&peer| (3, peer, "lags behind its peers")),
         });

@@ -147,6 +147,27 @@ fn a_machine_that_takes_in_the_data_of_others_gathers_one_merge_at_a_time() {
 }
 
 #[test]
+fn the_shards_of_different_machines_are_copied_side_by_side_and_committed_in_turn() {
+    let mut map =
+        Wish { shards: vec![(None, 12)], ..Wish::default() }.apply(&founded_on(&with_cores(&[4, 4, 4]))).unwrap();
+    next_steps(&map).unwrap().iter().for_each(|step| step.begin(&mut map).unwrap());
+    let planned = Vec::from_iter(map.open_recuts().flat_map(|open| open.nodes.clone()));
+    let machines =
+        |open: &becalm_cluster::OpenRecut| BTreeSet::from_iter(open.nodes.iter().map(|it| it.machine.clone()));
+    assert_eq!(map.open_recuts().flat_map(machines).count(), 9, "each machine takes part in one");
+    assert_eq!(BTreeSet::from_iter(planned.iter().map(|node| &node.machine)).len(), 9);
+    let first_id = map.nodes.len();
+    for left in (0..3).rev() {
+        let open = map.recut.clone().unwrap();
+        let ids = Vec::from_iter(open.recut.heirs.iter().flat_map(|heir| heir.replicas.clone()));
+        commit_recut(&mut map, open.recut);
+        assert!(ids.iter().map(|&id| &map.nodes[id as usize]).eq(&open.nodes));
+        assert_eq!(map.open_recuts().count(), left);
+    }
+    assert_eq!(map.nodes[first_id..], planned);
+}
+
+#[test]
 fn naming_a_spare_moves_no_gateway_and_no_replica() {
     let mut lopsided = founded(3, 3, 1);
     let gateways = lopsided.nodes.iter_mut().filter(|node| node.is_gateway());
@@ -337,6 +358,17 @@ fn a_dead_machine_of_a_held_shard_is_replaced_if_an_operator_removes_it() {
     let mut map = wish(&list([0, 2, 4], 3)).apply(&founded(3, 3, 1)).unwrap();
     held(&mut map).unwrap();
     assert_eq!(Vec::from_iter(replicas_by_machine(&map).into_keys()), ["m0", "m2", "m4"]);
+}
+
+/// `resume` may need an upgrade first, and that waits for the change to end.
+#[test]
+fn a_change_whose_steps_are_done_ends_although_shards_are_held() {
+    let (map, standing) = (founded(3, 3, 1), Standing { is_ready: true, is_held: true, ..Standing::default() });
+    let nodes = (0..map.nodes.len() as u32).map(|id| (id, standing.clone())).collect();
+    let report = Report { stamp: Stamp::of(Some(&map)), is_tidy: true, nodes, ..Report::default() };
+    let survey = Survey(hosts(&map).into_iter().map(|host| (host.name, Ok(report.clone()))).collect());
+    assert_eq!(survey.obstacle_to(&map, &Step::Finish), None);
+    assert!(survey.obstacle_to(&map, &Step::Move { node: 0, to: "m1".into() }).unwrap().contains("is held"));
 }
 
 #[test]

@@ -11,13 +11,16 @@ use super::replacement::{is_leaving, replace_the_ailing, replace_the_dead};
 use super::{Fitness, Survey, next_steps, ports, record_verdicts};
 use crate::heirs::Estate;
 
-/// The least time between two attempts, in which the groups work off what has waited.
+/// The least time between two attempts, in which the groups work off what has waited, or the last recut's heirs start.
 const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(3);
 /// What the sources have written since the last round began is copied while requests wait. So they vote after a round this quick,
 /// or else once rounds have ceased to get much quicker.
 const QUICK_ROUND: Duration = Duration::from_millis(250);
-/// A longer round than this has probably met a compaction. Each round allows a fifth more, so a slow disk puts the vote off but not for ever.
+/// A longer round than this has probably met a compaction. Each that fails to shorten allows a fifth more, so
+/// a slow disk puts the vote off but not for ever.
 const SLOW_ROUND: Duration = Duration::from_millis(700);
+/// The machines' builds are checked between rounds, but no more often than this, since each check lengthens the next round.
+const BETWEEN_CHECKS: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Timers {
@@ -38,6 +41,8 @@ pub struct Timers {
     slow_rounds: (u64, i32),
     /// Whether some machine could not have run its heirs, when that was last checked.
     has_unfit_heirs: bool,
+    /// The recut for which that was, and the time.
+    checked: Option<(u64, Instant)>,
 }
 
 impl Timers {
@@ -49,6 +54,11 @@ impl Timers {
             layout.shards().map(|it| layout.replicas(it)).flat_map(|all| all.iter().map(move |&id| (all, id)));
         let leavers = replicas.filter(|&(_, id)| is_leaving(map, &map.nodes[id as usize].machine));
         time(&mut self.ailing_since, leavers.filter(|&(all, id)| survey.is_ailing(map, all, id)).map(|it| it.1), now);
+    }
+
+    /// Whether a recut is about to be voted on. What is written from the end of a round until the vote is copied while requests wait.
+    pub fn has_brief_rounds(&self, map: &Map) -> bool {
+        map.recut.as_ref().is_some_and(|open| open.rounds > 0) && self.last_round <= SLOW_ROUND
     }
 
     /// An agent that leaves the planning to another does not hear who comes back meanwhile.
@@ -89,8 +99,11 @@ impl Turn {
             let rounds = open.rounds;
             pace_recut(map, &mut open, survey, timers, now);
             // A check just before the vote would leave more to be copied while requests wait, and the last round was brief.
-            if open.rounds > rounds || timers.has_unfit_heirs {
-                let unfitness = fitness.check_builds(&Map { recut: None, ..map.clone() }, map).err();
+            let is_stale = timers.checked.is_none_or(|(since, at)| since != open.since || now - at > BETWEEN_CHECKS);
+            if open.rounds > rounds && is_stale || timers.has_unfit_heirs {
+                timers.checked = Some((open.since, now));
+                let first = Map { recut: Some(OpenRecut { queued: Vec::new(), ..open.clone() }), ..map.clone() };
+                let unfitness = fitness.check_builds(&Map { recut: None, ..map.clone() }, &first).err();
                 timers.has_unfit_heirs = unfitness.is_some();
                 hindrances.extend(unfitness);
             }
@@ -138,7 +151,10 @@ fn pace_recut(map: &Map, open: &mut OpenRecut, survey: &Survey, timers: &mut Tim
             || has_levelled_off && age <= SLOW_ROUND.mul_f64(1.2f64.powi(timers.slow_rounds.1.min(99)))
         {
             true => (open.is_closing, open.recut.attempt) = (true, map.version + 1),
-            false => (open.rounds, timers.slow_rounds.1) = (open.rounds + 1, timers.slow_rounds.1 + 1),
+            false => {
+                (open.rounds, timers.slow_rounds.1) =
+                    (open.rounds + 1, timers.slow_rounds.1 + i32::from(has_levelled_off))
+            }
         }
     }
 }
