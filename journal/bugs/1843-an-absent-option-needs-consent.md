@@ -13,4 +13,7 @@
 **Sets, maps and options.** Their loops and counts, and the patterns of an option, went by all the fields of their records too. They now go by their place, and for a set or a map by the fields that decide its order. A field that is always absent decides nothing.
 `so_does_one_in_a_set` failed before.
 
-**Left.** An option that is compared, or unwrapped with `??`, still goes by all its fields. So does a set whose items have such a record inside a collection. `so_does_one_behind_a_default` is expected to fail.
+**Defaults and comparisons.** An option that was compared, or unwrapped with `??`, went by all its fields. Each field of `option ?? default` now has its own digest, and a comparison goes by the fields that can differ.
+`an_absent_option_behind_a_default_or_in_a_comparison_needs_no_consent` failed before. It also checks that an edit which reads another field or another option is still refused.
+
+**Left.** A set whose items have such a record inside a collection still goes by all of its fields.

@@ -10,7 +10,7 @@ A machine died between a restore and `resume`. `resume` waited for its replica, 
 A held replica counted as unhealthy, so that no spare is called up in the middle of a recovery. That also applied when an operator had asked for the machine's removal.
 
 ## Fix
-For such a removal a majority must be ready, held or not. The new replica catches up, and is held like its peers. Spares still wait for `resume`, and so do moves. `scale` itself ends only then, and says so.
+For such a removal a majority must be ready, held or not. The new replica catches up, and is held like its peers. Spares still wait for `resume`, and so do moves.
 
 ## Test
 `a_dead_machine_of_a_held_shard_is_replaced_if_an_operator_removes_it` failed before. In the tester's script the machine was then replaced, and `resume` succeeded.
@@ -18,4 +18,7 @@ For such a removal a majority must be ready, held or not. The new replica catche
 ## Cost
 None.
 
-**What is left.** Independent testing of this fix replaced a machine before it repeated a later edit. `scale` then waits for `resume`, that for `upgrade`, and that for `scale`. `scale --cancel` gets out, and no message names it. A removal whose steps are done should end. That was not tried.
+## A change that could not end
+Independent testing of this fix replaced a machine before it repeated a later edit. `scale` then waited for `resume`, that for `upgrade`, and that for `scale`.
+A change whose steps are all done now ends while its shards are held, provided that they are ready. Ending moves no data, and every step that does still waits for `resume`.
+`a_change_whose_steps_are_done_ends_although_shards_are_held` is its test.

@@ -477,7 +477,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1900 | [After a merge of shards, `reconcile list` missed workflows](1900-one-workflow-hides-another.md) | Fixed |
 | 1901 | [A barred booking stayed booked, although its seats were counted as unsold](1901-barred-booking-stays-booked.md) | Fixed |
 | 1902 | [A shard that 0.1.0 had forced to recover was not held after the upgrade](1902-old-recovery-is-not-held.md) | Fixed, but for [a limit](../known-faults.md#the-limits-of-060) |
-| 1903 | [A machine that died while its shard was held could not be removed](1903-held-shard-keeps-a-dead-machine.md) | Partly fixed |
+| 1903 | [A machine that died while its shard was held could not be removed](1903-held-shard-keeps-a-dead-machine.md) | Fixed |
 | 1904 | [A forgotten transfer keeps its credit in a shard that was not recovered](1904-barred-transfer-keeps-its-credit.md) | Fixed |
 | 1920 | [The first of two repeated upgrades hid the second from `resume`](1920-first-upgrade-hides-the-second.md) | Fixed |
 | 1921 | [A restore was resumed with a route that an edit had removed](1921-restore-reopens-a-removed-route.md) | Fixed |
