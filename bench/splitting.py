@@ -81,6 +81,12 @@ def switches(cell: Cell) -> list[Switch]:
     return found
 
 
+def worst_second(report: Report, switch: Switch) -> float:
+    """The highest p99.9 of the seconds around a switch, in ms."""
+    first = int(switch.called - report["started_unix_s"])
+    return max((second["p999_ms"] or 0 for second in report["timeline"][first : first + 3]), default=0)
+
+
 def play(cell: Cell, rate: float, seconds: int) -> tuple[Report, str, list[str]]:
     """Gives the run's report, its figures, and the limits on time that it missed."""
     start_agents(cell)
@@ -91,4 +97,5 @@ def play(cell: Cell, rate: float, seconds: int) -> tuple[Report, str, list[str]]
     took = [end - report["started_unix_s"] for end in ends]
     misses += ["the traffic ended first"] * (took[-1] > CALM + seconds)
     figures = f"longest {'/'.join(f'{ms:.0f}' for ms in longest.values())}; done at {took[0]:.0f} and {took[1]:.0f} s"
-    return report, f"{figures}; vote+finish+start+lead {' '.join(map(str, switches(cell)))}", misses
+    phases = [f"{switch} ({worst_second(report, switch):.0f})" for switch in switches(cell)]
+    return report, f"{figures}; vote+finish+start+lead (p99.9) {', '.join(phases)}", misses

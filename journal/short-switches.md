@@ -57,9 +57,13 @@ These are single runs on a shared, busy host that played three machines of four 
 | Before, with the data in memory | 170,000 | 700,000 | 29,583 | 3,260, 4,047, 1,139, 2,376 | 86+292+212, 105+225+231+414 |
 | Requests wait, and heirs start sooner | 170,000 | 700,000 | 0 | 664, 664, 1,278, 1,548 | 102+272+97, 145+350+190+330 |
 | And the agent's changes | 170,000 | 700,000 | 0 | 815, 831, 1,065, 1,270 | 80+303+121, 123+330+142+218 |
+| And the oldest first | 170,000 | 700,000 | 0 | 799, 745, 1,036, 1,573 | 85+284+120, 148+350+148+192 |
 
-The traffic of the last three ended before the merges. So waiting unsent gained nearly all, and the start fell by up to a half. The agent's changes gained nothing that this host could show.
-In the last, a merge's rounds stayed at 5 s on machines that were 92% busy, with a head start that only doubled, and working off took 350 ms. That led to the fourfold growth, and to sending the oldest first.
+The traffic of the last four ended before the merges switched. So waiting unsent gained nearly all, and the start fell by up to a half. The agent's changes gained nothing that this host could show.
+Sending the oldest first took the worst p99.9 of the carts' split to 620 ms, and gained nothing at the other tier's.
+
+Four shards of each tier kept these machines 92% busy, where one had kept them half busy. A merge's rounds then stayed at 4 to 5 s, even at full speed, and slowed requests by themselves.
+We had guessed that a longer head start would end that. But one thread copies all four sources, and each round first waited for a checkpoint that was spread over a third of the round before.
 
 An agent's `fork` takes 15 to 45 ms for each heir. It could be avoided if a node gave itself its session. That was written and dropped, since the binaries of an earlier release would then stay in reach of the terminal.
 
