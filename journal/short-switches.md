@@ -69,3 +69,5 @@ An agent's `fork` takes 15 to 45 ms for each heir. It could be avoided if a node
 
 ## What is left
 Heirs are not started, connected or warm before the switch. Reads of cold keys are 40% of their CPU while they work off what has waited. To start them early, a node would have to open its store after its ports, and take over its sources' ports.
+
+The row has not been run with ten million carts, nor on a quiet host. So nothing shows yet that the pause does not grow with the data.
