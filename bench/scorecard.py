@@ -125,7 +125,7 @@ def play(args: argparse.Namespace, setup: Setup, stages: dict[bool, Stage], row:
     is_apart = row.endswith(THROUGH_HAPROXY)
     if is_apart not in stages:
         setup, rate = (behind_haproxy(setup), args.haproxy_rate) if is_apart else (setup, args.rate)
-        stages[is_apart] = Stage(setup, rate or search(setup, max(6, args.seconds // 3)), args.seconds)
+        stages[is_apart] = Stage(setup, rate or search(setup, max(6, args.seconds // 3)), args.seconds, args.carts)
     return ROWS[row](stages[is_apart])
 
 

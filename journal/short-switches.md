@@ -21,7 +21,7 @@ So the pause itself was under half a second, and the callers made it several. We
 **Requests wait unsent** (`caller/switches.rs`). A node that learns of an heir sends it nothing until it has heard from it. The heir remembers who pinged it, and answers the moment that it serves, or that one of its groups has a leader.
 Nothing times out meanwhile, so no window shrinks. What has waited is then sent oldest first, with about 2,048 credits in flight. After 1.5 s an heir is treated like any silent shard, so a write is still refused in time if it never starts.
 
-**Heirs start sooner.** They use small pages for their first 3 s, grow the file table before they have threads, and do not sync the parents of a folder whose name is durable.
+**Heirs start sooner.** They use small pages for their first 3 s, and grow the file table before they have threads.
 
 **They are finished sooner.** An heir gathers its last changes into one table. A source's tables are opened once for all of its heirs, and an agent keeps its connections to the admin ports.
 
@@ -41,7 +41,6 @@ No rule of [the model](resharding.md) changed, so it was not extended. At most o
 | An heir is held, or on probation | A gateway still probes a shard before it begins a write. An heir greets only once it serves. |
 | The heirs never start | The wait ends after 1.5 s, and the heirs are then suspected at once. |
 | An agent is killed, or loses power, with changes gathered in memory | An unfinished heir was always begun again. The gathered changes are written before the mark and the anchor. |
-| A power cut after an heir has started | Its folder's parents were synced when it was finished. Each subfolder's own parent is still synced. |
 | An old disk | Anchors, incarnations and probation are as they were. |
 | A workflow or an erasure is in flight | The builder sees the gathered changes in every read and scan, so it builds the same store. |
 | The first recut is aborted or cancelled | An aborted attempt keeps the queue. A cancelled recut drops it, since the queued nodes' ids follow its own, and their folders are swept. |
@@ -64,6 +63,8 @@ Sending the oldest first took the worst p99.9 of the carts' split to 620 ms, and
 
 Four shards of each tier kept these machines 92% busy, where one had kept them half busy. A merge's rounds then stayed at 4 to 5 s, even at full speed, and slowed requests by themselves.
 We had guessed that a longer head start would end that. But one thread copies all four sources, and each round first waited for a checkpoint that was spread over a third of the round before.
+
+The runs after the first two also skipped the syncs of all but a subfolder's own parent. We had reasoned that the other names were durable already. Four crash tests then failed, in one run on an overloaded host. Their messages were lost, and those that were run alone passed, so the cause is not known. The syncs were put back.
 
 An agent's `fork` takes 15 to 45 ms for each heir. It could be avoided if a node gave itself its session. That was written and dropped, since the binaries of an earlier release would then stay in reach of the terminal.
 

@@ -10,7 +10,7 @@ use std::path::Path;
 use becalm_node::Position;
 
 use super::errors::damage;
-use super::files::create_subfolder;
+use super::files::create_folder;
 use super::segment::Segment;
 use super::store::Tree;
 
@@ -70,7 +70,7 @@ pub struct Chain {
 impl Chain {
     /// Follows the chain from `checkpoint`, as far as it goes.
     pub fn follow(folder: &Path, checkpoint: Mark) -> io::Result<Chain> {
-        create_subfolder(folder)?;
+        create_folder(folder)?;
         let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
         let mut kept: Vec<_> = names.iter().filter_map(|name| Segment::parse(name.to_str()?)).collect();
         kept.sort();

@@ -46,12 +46,6 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
     sync_parents(path)
 }
 
-/// Creates a folder durably, in one whose own name is durable already.
-pub fn create_subfolder(path: &Path) -> io::Result<()> {
-    fs::create_dir_all(path)?;
-    sync(&std::path::absolute(path)?.with_file_name("."))
-}
-
 /// Makes the name of a file or folder durable. That it exists proves nothing: whoever made it may not have synced it.
 pub fn sync_parents(path: &Path) -> io::Result<()> {
     let (path, device) = (std::path::absolute(path)?, fs::metadata(path)?.dev());

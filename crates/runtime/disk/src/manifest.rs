@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::contents;
 use super::errors::{damage, of_reading};
-use super::files::{create_subfolder, free_name, paths_in, read_from_disk, sync, unless_missing, write_durably};
+use super::files::{create_folder, free_name, paths_in, read_from_disk, sync, unless_missing, write_durably};
 
 /// The folder in the store where files that are not in use wait until they are [settled](super::leftovers). It is
 /// always there, so that moving them needs no space.
@@ -44,7 +44,7 @@ pub fn check(store: &Path) -> io::Result<Option<Manifest>> {
 /// with them, since one of those may list them.
 pub fn make_safe_to_open(store: &Path) -> io::Result<()> {
     let unlisted = store.join(UNLISTED);
-    create_subfolder(&unlisted)?;
+    create_folder(&unlisted)?;
     let Some(manifest) = check(store)? else { return Ok(()) };
     let listed = manifest.tables().ok_or_else(|| io::Error::other("the store's manifest has another format"))?;
     let mut strays = Vec::new();

@@ -23,7 +23,7 @@ use lsm_tree::{
 
 use super::errors::{damage, is_damage, is_full, of_reading, of_writing};
 use super::fetch::Misses;
-use super::files::{create_subfolder, sync};
+use super::files::{create_folder, sync};
 use super::gate::{Gate, Merge};
 use super::manifest::Manifest;
 use super::reaper::Reaper;
@@ -87,7 +87,7 @@ impl Tree {
 
     /// Opens a store that keeps about `open_tables` files open at most.
     pub fn open_within(path: &Path, memory: usize, open_tables: usize) -> io::Result<Tree> {
-        create_subfolder(path)?;
+        create_folder(path)?;
         sync(path)?;
         manifest::make_safe_to_open(path)?;
         let compaction_rate = Arc::<AtomicU64>::default();
