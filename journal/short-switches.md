@@ -64,7 +64,7 @@ Sending the oldest first took the worst p99.9 of the carts' split to 620 ms, and
 Four shards of each tier kept these machines 92% busy, where one had kept them half busy. A merge's rounds then stayed at 4 to 5 s, even at full speed, and slowed requests by themselves.
 We had guessed that a longer head start would end that. But one thread copies all four sources, and each round first waited for a checkpoint that was spread over a third of the round before.
 
-The runs after the first two also skipped the syncs of all but a subfolder's own parent. We had reasoned that the other names were durable already. Four crash tests then failed, in one run on an overloaded host. Their messages were lost, and those that were run alone passed, so the cause is not known. The syncs were put back.
+The runs after the first two also skipped the syncs of all but a subfolder's own parent. We had reasoned that the other names were durable already. Four crash tests then failed, in one run on an overloaded host. Their messages were lost, and those that were run alone passed, so the cause is not known. The syncs were put back, and all passed.
 
 An agent's `fork` takes 15 to 45 ms for each heir. It could be avoided if a node gave itself its session. That was written and dropped, since the binaries of an earlier release would then stay in reach of the terminal.
 
