@@ -34,7 +34,7 @@ The first merge lacked the rule that hurries a recut's last checkpoints. No run 
 | The audit's usual faults, with two tiers, full carts and HTTP/2 | Second, 5001 | Timed: three adds took 1.03 s or just under, beside syncs of 0.7 s. 170,244 attempts |
 
 A source's copy begins again when that source restarts, and the drivers kill some node about every 7 s. Rounds of copying took up to 7 s on this host, so one attempt after another was cut short.
-On 49f1eb608, at a load of about 100, such steps had taken 5 to 17 s. **Whether the load or the new code makes the difference was not separated.**
+On 49f1eb608, at a load of about 100, such steps had taken 5 to 33 s. **Whether the load or the new code makes the difference was not separated.**
 
 ## The independent check, with batches and two tiers
 **`verify/check 92000`** ran in part on 2ee0dfb5, by a checker who wrote none of it. Of 48 runs, **45 held, three were timed, and none had a wrong answer,** in 4,119,009 attempts. Every seeded violation that had a place was found.
