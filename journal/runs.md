@@ -36,6 +36,15 @@ The first merge lacked the rule that hurries a recut's last checkpoints. No run 
 A source's copy begins again when that source restarts, and the drivers kill some node about every 7 s. Rounds of copying took up to 7 s on this host, so one attempt after another was cut short.
 On 49f1eb608, at a load of about 100, such steps had taken 5 to 33 s. **Whether the load or the new code makes the difference was not separated.**
 
+**On d86bb5639,** which has all that work except the splits', built likewise, at a load of about 80:
+
+| Run | Seed | Outcome |
+| --- | --- | --- |
+| `_rows.py`, with seven steps and no restore | 6000 | Held, in 1,187,983 attempts. Its split and its merge took 26 and 30 s |
+| `_loans.py` | 4000 | Held, with 2,620 loans. Its merge took 4 s |
+| `_calls.py` | 6000 | Held, with 24,000 payments |
+| The audit, with two tiers, HTTP/2, and six kinds of kills, pauses and bad disks | 6000 | Timed: `status` said twice that disks were slow. No wrong answer in 268,139 attempts. It was stopped for time before it had tried its seeded violations |
+
 ## The independent check, with batches and two tiers
 **`verify/check 92000`** ran in part on 2ee0dfb5, by a checker who wrote none of it. Of 48 runs, **45 held, three were timed, and none had a wrong answer,** in 4,119,009 attempts. Every seeded violation that had a place was found.
 Each ran once, with the seed that it has in the whole check. They shared 32 cores with builds, and at the end with CI, at loads of up to 135.
