@@ -34,7 +34,7 @@ The first merge lacked the rule that hurries a recut's last checkpoints. No run 
 | The audit's usual faults, with two tiers, full carts and HTTP/2 | Second, 5001 | Timed: three adds took 1.03 s or just under, beside syncs of 0.7 s. 170,244 attempts |
 
 A source's copy begins again when that source restarts, and the drivers kill some node about every 7 s. Rounds of copying took up to 7 s on this host, so one attempt after another was cut short.
-On 49f1eb608, at a load of about 100, such steps had taken 5 to 33 s. **Whether the load or the new code makes the difference was not separated.**
+On 49f1eb608, at a load of about 100, such steps had taken 5 to 33 s. The last runs below suggest that the load made the difference, but the two builds were not run side by side.
 
 **On d86bb5639,** which has all that work except the splits', built likewise, at a load of about 80:
 
@@ -44,6 +44,8 @@ On 49f1eb608, at a load of about 100, such steps had taken 5 to 33 s. **Whether 
 | `_loans.py` | 4000 | Held, with 2,620 loans. Its merge took 4 s |
 | `_calls.py` | 6000 | Held, with 24,000 payments |
 | The audit, with two tiers, HTTP/2, and six kinds of kills, pauses and bad disks | 6000 | Timed: `status` said twice that disks were slow. No wrong answer in 268,139 attempts. It was stopped for time before it had tried its seeded violations |
+
+**On 86caeb14e,** which has the splits' work too, `_rows.py 6000` and `_loans.py 4000` each took only a split and a merge, at a load of about 85. Both held, in 529,913 attempts and 733 loans. Those steps took 16 and 17 s, and 3 and 5 s.
 
 ## The independent check, with batches and two tiers
 **`verify/check 92000`** ran in part on 2ee0dfb5, by a checker who wrote none of it. Of 48 runs, **45 held, three were timed, and none had a wrong answer,** in 4,119,009 attempts. Every seeded violation that had a place was found.
