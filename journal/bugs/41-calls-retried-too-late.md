@@ -1,6 +1,6 @@
 # 41. After an outage, calls were retried far too late
 
-**Part of this is still open.**
+**What is left is [a limit](../judging-known-issues.md#true-limits).**
 
 ## How it showed
 The provider was down until 200,000 checkouts waited for it. Seventy seconds after it was back, many had not been retried, on a leader that was nearly idle.

@@ -57,7 +57,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 38 | [A cart stays frozen after its checkout was rejected](38-rejected-checkout-leaves-its-cart-frozen.md) | **Partly open** |
 | 39 | [A leader whose checkpoint was stuck refused all checkouts, and `status` said healthy](39-stuck-checkpoint-at-a-leader.md) | Fixed |
 | 40 | [A payment that was seconds old was not retried](40-recent-payment-is-not-retried.md) | Fixed |
-| 41 | [After an outage, calls were retried far too late](41-calls-retried-too-late.md) | **Partly open** |
+| 41 | [After an outage, calls were retried far too late](41-calls-retried-too-late.md) | Fixed in part; the rest is [a limit](../judging-known-issues.md#true-limits) |
 | 42 | [A provider's outage exhausted all three Cart replicas](42-frozen-keys-exhaust-replicas.md) | Fixed |
 | 43 | [No leader was elected while syncs took 0.6 s](43-no-leader-on-slow-disks.md) | Fixed |
 | 44 | [A follower with a slow disk never trimmed its Raft log](44-slow-follower-never-trims-its-log.md) | Fixed |
