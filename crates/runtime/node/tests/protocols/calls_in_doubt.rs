@@ -111,7 +111,7 @@ fn the_list_and_the_log_say_why_the_last_attempt_did_not_count_and_only_the_list
     assert_eq!(cluster.status(leader).stuck_calls[0].body, None);
 }
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: see docs/limits.md.
 #[test]
 #[should_panic(expected = "the call waits for an operator")]
 fn a_workflow_ends_if_its_service_refuses_every_retry_and_saves_no_refusal() {

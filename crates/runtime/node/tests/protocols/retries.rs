@@ -122,7 +122,7 @@ static LABORIOUS: Program = role(
     })],
 );
 
-// Expected to fail: see docs/known-issues.md.
+// Expected to fail: see docs/limits.md.
 #[test]
 #[should_panic(expected = "some calls wait for over a minute")]
 fn every_call_is_retried_within_a_minute_while_its_service_is_down() {
