@@ -48,3 +48,38 @@ At first all of its replicas had equal logs, and it passed although the founder 
 
 ## What nothing lists
 Units that a wholly forgotten checkout held stay held, as [the manual](../docs/operations/recovery.md#when-two-replicas-are-lost) says. No request waits for them, and no command shows or frees them. An operator can only add as many again.
+
+## A new service, from the manual alone
+Release 0.6.0 was tried as a new user would, with only the README and `docs/`. The service was a tool library of about 100 lines: loans with a due date, a waiting list, and late fees billed through a mock provider.
+It had a Stripe webhook, a paged history, a live read, `from now`, a `wait` and a shared flow. The checker stopped it twice, and warned once.
+
+| Tried | Result |
+| --- | --- |
+| Five business tests | All passed, in 500 orders each. |
+| A CSV of tools in 61 variants, sent to `becalm run` | None was seen to be misread. 18 were rejected, in whole or in part, and each message that was read named its line or its column. One of those is an ordinary form: `3.00E+02`. |
+| `up`, the webhook and its replay, pages, the live read, `show`, `export` | As the manual says. |
+| A new field and a new request, by `upgrade` and then `rollback` on three loopback machines, while one client made 212 loans | Each late loan was billed once, and no other. 34 attempts found no connection or a broken one. The slowest request took 0.5 s with its retries. No node was killed. |
+| A backup, a drill and a restore under `up` | The keys that were looked at were as at the backup. See below. |
+| `becalm sim`, with its defaults | **One seed of 1,000 failed.** |
+
+### What the manual lacked, and now says
+- **A restore can fine a loan that came back in time.** The flag that ends a `wait` was set after the backup, so it was forgotten. `reconcile list` said that nothing was left, `resume` asked for nothing, and the wait ended late.
+  The steps spoke only of sending prices again. A flag that was sent again while the shard was held did prevent the fine. One that a `once` request sets cannot be sent until `resume`, and then races with a deadline that has passed.
+- Each loan that was open at the backup is halted at its call, when it falls due. The restore's steps ended after a healthy minute, and only the page on workflows said more.
+- A restore under `up` made new secrets for those that `becalm.toml` generates, the webhook's among them, and `restore folder` named none. A drill also needs the address of a stub service, which only `up` asks for.
+- `up` has no rollback. The old text is refused until it keeps the new field and retires the new request. Its errors say how.
+- A `wait` takes a whole `Flag` state, although the grammar allows a path.
+- A merge that may be dropped when its key is full needs an `early` answer before it.
+
+### What was open in the product at the end of the trial
+- `sim` reports `requests finish` as broken for a program with `from now`. In both failures a `ClockJump` puts the only gateway 30 hours ahead, and its documented 503 goes on to the end. That looks like a fault of the simulator, but its source was not read. This program fails at seed 294:
+  ```text
+  role Desk by loan: Text, replicas 3
+  request lend(loan: Text, at: Int from now ordered "a minute either way will do") = PUT "/{loan}"
+  lend |> once loan at Desk[loan] |> reply { at }
+  ```
+- `reconcile list` and `resume` do not mention workflows that are at a `wait`.
+- On a cluster that is down, `reconcile calls` goes on saying that it waits for the quiet time, whose seconds do not fall.
+- `rollback` of a folder under `up` writes `serve` into its cluster file before it fails. The next `up` serves the newest version again.
+- For a `wait` on a path, the help says to pick the part out afterwards, which a `wait` cannot do.
+- `workflows` shows the keys of a restored folder in hex without `--program`, although `show` reads them.
