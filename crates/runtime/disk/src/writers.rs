@@ -85,10 +85,8 @@ impl DiskState {
         };
         let mut last_checkpoint = Arc::<Pressure>::default();
         loop {
-            let first = if log.has_surplus() { None } else { jobs.recv().ok() };
-            if first.is_none() && !log.has_surplus() {
-                return Ok(());
-            }
+            // Another thread can end a surplus at any time, by bringing a lapsed lease back.
+            let Ok(first) = (!log.has_surplus()).then(|| jobs.recv()).transpose() else { return Ok(()) };
             let (began, mut latest) = (Instant::now(), None);
             for job in first.into_iter().chain(jobs.try_iter()) {
                 match job {
