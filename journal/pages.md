@@ -12,6 +12,8 @@
 | The element's stored bytes | Nearly. But an element of 8 KB would pass the limit on a request's head, and end the paging for good. It also puts users' text in URLs and so in logs, which no erasure reaches. |
 | The shortest start of those bytes that is above the next element's | Chosen. It is as long as two neighbours are alike, which is at most 9 bytes if they begin with different times. It is compared and never decoded, so any hexadecimal is safe. It serves for both directions. |
 
+A client that makes up cursors can find every byte of an element by bisection, even of a field that the reply omits. The manual says so.
+
 The price is that a late arrival between two pages' edges may be missed, as one behind the cursor is in any case.
 Two neighbours that are alike for 8 KB still give a cursor that no URL can hold, and then need a route with a body.
 
