@@ -9,12 +9,13 @@
 
 ## The rules
 1. **A gateway pings every shard once, and then four at a time,** at gaps that grow from 0.1 to 0.4 s. One that may be cut off pings four at a time from the start.
-2. **A round of a probation repeats at most 32 questions,** and those to the replica's peers. Every fourth round and the last ask all who are silent.
+2. **A round of a probation after its 14th repeats at most 32 questions,** and those to the replica's peers. Every fourth round and the last ask all who are silent.
 3. **A leaf with over 64 peers beyond its cell has a budget for going around the hubs:** 8 links, and then ten a second.
    - It dials none for 0.1 s after any late answer, since that shows the hubs to be slow and not broken.
    - A dial that nobody takes up costs nothing.
    - The limit is lifted for a second once a link has been open that long, and a probe through the hubs is still unanswered.
    - There is none while neither of the leaf's own hubs takes connections. A slow process still takes them, and a dead one does not.
+   - There is none from 0.1 s before a probation would end, until it has.
 4. **A link that opens carries the last packet that wanted it,** so that nobody must repeat a question to use it.
 5. **A peer that refuses is dialed ever more rarely,** up to once in 0.8 s. A leaf's own hubs and a shard's own replicas are exempt.
 6. **`becalm start` starts a machine's hub first,** and `routes --follow` keeps its connections. It made a handshake with every gateway twice a second.
@@ -32,8 +33,8 @@ It guards against an old disk: any node that remembers more of the replica, and 
 | The hubs are broken for hundreds of witnesses, and the budget spaces their answers | A probation lasts 150 ms past each answer, and links open every 100 ms |
 | The hubs are slow, so nothing is dialed, and their answers stop for a while | The hold lasts 100 ms, which is less than those 150 |
 
-It is weaker in two cases, each of which needs over 32 silent nodes. A witness is then asked 6 times and not 15, which matters if most packets to it are lost above TCP.
-And a *paused* process takes connections, so a zone of those can use up the budget, and hide a witness that is cut from both of its hubs.
+At first it was weaker in two cases, each of which needed over 32 silent nodes. A witness was asked 6 times and not 15, and a paused zone could use up the budget.
+That was [bug 2380](bugs/2380-probation-ends-before-a-witness-is-dialed.md), whose fix gave rule 2 its first 14 rounds, and rule 3 its last exception. **The measurements below are from before that.**
 
 ## What it costs
 Among over 64 such peers, hubs that hang or are cut from each other are now bypassed after about 1.6 s, and not 0.6 s, for all but 8 of them. A stalled hub cannot be told from a slow one any sooner.

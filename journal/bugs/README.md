@@ -509,4 +509,6 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 2245 | [A machine with a wrong clock gave its time to `from now`](2245-machine-confirms-its-own-clock.md) | Fixed |
 | 2246 | [The simulated operator does not vouch for a disk after a mount](2246-simulated-operator-misses-a-mount.md) | Fixed, in the simulator |
 | 2370 | [A new leader queued first calls as retries](2370-new-leader-queues-first-calls-as-retries.md) | Fixed |
+| 2380 | [A probation could end before a witness was dialed](2380-probation-ends-before-a-witness-is-dialed.md) | Fixed |
+| 2381 | [The log's thread could end when a lease came back](2381-log-thread-ends-at-a-revived-lease.md) | Fixed |
 | | [A reconciliation took any well-formed key on trust](reconcile-takes-any-key.md) | Fixed |

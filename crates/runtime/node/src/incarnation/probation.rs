@@ -30,8 +30,8 @@ const ROUNDS_AFTER_AN_ANSWER: u32 = 3;
 const HINTS_OF_DEATH: u8 = 2;
 /// After the probation, a silent witness is asked this often, in case it was only cut off.
 const ASK_AGAIN_EVERY: Micros = SECOND;
-/// A round repeats at most this many questions, in turn. More are silent when a zone is down or the hubs are slow, and
-/// repeats would slow those further.
+/// After the first [`ROUNDS`] of a probation, and outside one, a round repeats at most this many questions, in turn. More are
+/// silent when a zone is down or the hubs are slow, and repeats would slow those further.
 const MOST_REPEATS: usize = 32;
 /// All are asked in the last round, and once in so many. That is still as often as the host probes a way through the hubs,
 /// so it goes around dead ones no later.
@@ -56,6 +56,8 @@ pub(super) struct Witnesses {
     /// The questions that have been sent in turn, or `None` until every witness has been asked once.
     repeats: Option<usize>,
     padding: usize,
+    /// Whether the last round has been the next, as it is once answers stop coming.
+    has_neared_its_end: bool,
     /// Whether the questions have been sent anew since the replica began to serve.
     pub have_seen_it_serve: bool,
 }
@@ -70,8 +72,17 @@ impl Witnesses {
         // The host dials in this order. Gateways go first, and no run of dead neighbours may look like the list's end.
         let shuffled = |node: NodeId| xxh3_64_with_seed(&node.to_le_bytes(), nonce.into());
         silent.sort_by_key(|&(node, _)| (env.shard_and_index(node).is_some(), shuffled(node)));
-        let (round, last_round, ask_at) = (0, ROUNDS, env.now);
-        Witnesses { nonce, silent, round, last_round, ask_at, repeats: None, padding: 0, have_seen_it_serve: false }
+        Witnesses {
+            nonce,
+            silent,
+            round: 0,
+            last_round: ROUNDS,
+            ask_at: env.now,
+            repeats: None,
+            padding: 0,
+            has_neared_its_end: false,
+            have_seen_it_serve: false,
+        }
     }
 
     fn are_awaited(&self) -> bool {
@@ -86,8 +97,10 @@ impl Witnesses {
     }
 
     /// The witnesses to ask in this round. The replica's `peers` are the likeliest to remember, and are always among them.
-    fn take_turn(&mut self, peers: &[(usize, NodeId)]) -> impl Iterator<Item = NodeId> {
+    fn take_turn(&mut self, peers: &[(usize, NodeId)], is_on_probation: bool) -> impl Iterator<Item = NodeId> {
+        self.has_neared_its_end |= self.round.saturating_add(1) >= self.last_round;
         let asks_all = self.repeats.is_none()
+            || is_on_probation && self.round <= ROUNDS
             || self.round > ALL_EVERY && self.round % ALL_EVERY == 1
             || self.round == self.last_round;
         let (count, repeats) = (self.silent.len(), self.repeats.get_or_insert(0));
@@ -108,13 +121,15 @@ impl Lifecycle {
             self.call_the_roll(env);
         }
         if env.now >= self.witnesses.next_timer() {
-            let pause = if self.is_on_probation() { ROUND } else { ASK_AGAIN_EVERY };
+            let is_on_probation = self.is_on_probation();
+            let pause = if is_on_probation { ROUND } else { ASK_AGAIN_EVERY };
             let Witnesses { round, ask_at, .. } = &mut self.witnesses;
             // The questions wait for the disk, so until its first sync none has gone out.
             *round = round.saturating_add(u32::from(disk.synced() > self.start));
             *ask_at = env.now + pause;
             let question = self.witnesses.question();
-            self.witnesses.take_turn(&self.peers).for_each(|node| env.outbox.send_durably(node, &question));
+            let asked = self.witnesses.take_turn(&self.peers, is_on_probation);
+            asked.for_each(|node| env.outbox.send_durably(node, &question));
         }
         self.end_probation_if_due(env, disk);
     }
@@ -174,6 +189,11 @@ impl Lifecycle {
 
     pub fn is_on_probation(&self) -> bool {
         matches!(self.startup_state, StartupState::Probation)
+    }
+
+    /// See [`crate::Node::needs_every_link`].
+    pub fn needs_every_link(&self) -> bool {
+        self.is_on_probation() && self.witnesses.has_neared_its_end
     }
 
     fn end_probation_if_due(&mut self, env: &Env, disk: &mut Disk) {

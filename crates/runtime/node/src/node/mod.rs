@@ -305,6 +305,11 @@ impl Node {
         self.env.groups > 0
     }
 
+    /// Whether the host must hold back no dial, because the replica is about to serve without having heard every witness.
+    pub fn needs_every_link(&self) -> bool {
+        self.storage_node.as_ref().is_some_and(|it| it.needs_every_link())
+    }
+
     pub fn has_several_groups(&self) -> bool {
         self.env.groups > 1
     }

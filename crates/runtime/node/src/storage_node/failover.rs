@@ -23,6 +23,10 @@ impl StorageNode {
         self.lifecycle.is_on_probation()
     }
 
+    pub fn needs_every_link(&self) -> bool {
+        self.lifecycle.needs_every_link()
+    }
+
     pub fn drain(&mut self, env: &Env) {
         self.lifecycle.drain(env);
     }

@@ -21,19 +21,34 @@ fn sent_by(cluster: &Cluster, from: NodeId) -> Vec<usize> {
 }
 
 #[test]
-fn a_probation_asks_every_witness_several_times_but_not_in_every_round() {
+fn a_replica_asks_every_witness_in_each_round_of_its_probation_and_then_in_turn() {
     let mut cluster = Cluster::new();
     add_silent_gateways(&mut cluster);
     cluster.start(SETS[0]);
     cluster.wait(690 * MILLISECOND);
     cluster.drain();
     let sent = sent_by(&cluster, SETS[0]);
-    assert!(sent.iter().all(|count| (4..=7).contains(count)), "{sent:?}");
+    assert!(sent.iter().all(|count| (13..=15).contains(count)), "{sent:?}");
     cluster.wait(5 * SECOND);
     cluster.history.clear();
     cluster.wait(20 * SECOND);
     let sent = sent_by(&cluster, SETS[0]);
     assert!(sent.iter().all(|count| (4..=9).contains(count)), "{sent:?}");
+}
+
+#[test]
+fn a_replica_needs_every_link_for_the_last_two_rounds_of_a_probation_with_silent_witnesses() {
+    let mut cluster = Cluster::new();
+    add_silent_gateways(&mut cluster);
+    cluster.start(SETS[0]);
+    let needs = [(); 100].map(|()| {
+        cluster.wait(10 * MILLISECOND);
+        let mut needs = false;
+        crate::cells::tell(&mut cluster, SETS[0], |node| needs = node.needs_every_link());
+        needs
+    });
+    assert!(!needs[..55].contains(&true) && !needs[80..].contains(&true), "{needs:?}");
+    assert!(needs.iter().filter(|&&it| it).count() >= 10, "{needs:?}");
 }
 
 #[test]

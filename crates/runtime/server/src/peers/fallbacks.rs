@@ -5,6 +5,7 @@
 //! until one proves to be needed: a probe that was sent through the hubs when it opened is still unanswered after a second.
 //!
 //! A dial that nobody takes up is cheap, and costs nothing of the budget. So a dead zone hides no peer that is alive.
+//! A paused zone would, so there is no budget once a replica's probation has neared its end.
 //! `journal/slowness-adds-no-traffic.md` has the reasons.
 
 use std::collections::VecDeque;
@@ -25,6 +26,8 @@ const PROOF: Micros = SECOND;
 pub struct Fallbacks {
     /// Whether the peers are few, or neither of this leaf's hubs even takes connections.
     pub is_exempt: bool,
+    /// Whether the node [needs every link](becalm_node::Node::needs_every_link).
+    pub is_waived: bool,
     links: TokenBucket,
     /// When the latest dials began, and how many they are. They have yet to connect, and so to be paid for.
     latest: (Time, usize),
@@ -38,6 +41,7 @@ impl Fallbacks {
     pub fn new() -> Fallbacks {
         Fallbacks {
             is_exempt: false,
+            is_waived: false,
             links: TokenBucket::new(GAP, BURST),
             latest: (Time::MIN, 0),
             held_until: Time::MIN,
@@ -47,7 +51,7 @@ impl Fallbacks {
     }
 
     fn is_limited(&self, now: Time) -> bool {
-        !self.is_exempt && now >= self.unlimited_until
+        !self.is_exempt && !self.is_waived && now >= self.unlimited_until
     }
 
     pub fn next_dial(&self, now: Time) -> Time {

@@ -232,6 +232,11 @@ impl Peers {
         self.router.send(now, to, &packet);
     }
 
+    /// Says whether to go around silent hubs with no [budget](fallbacks).
+    pub fn waive_budget(&mut self, is_waived: bool) {
+        self.router.fallbacks.is_waived = is_waived;
+    }
+
     pub fn flush(&mut self, now: Time, registry: &Registry) {
         self.next_attempt = Time::MAX;
         self.announce_activation(now);
