@@ -1580,3 +1580,38 @@ These were read, and not run.
 | `a_backup_of_every_earlier_format_…` also reads `status` | Stricter | The shard must be held, and `up` must not ask about rollbacks. |
 | P390 † | Stronger | It covers versions that may have been rolled back, and data that shows none. |
 | The rest of bug 2030 is a limit again | **The argument now holds** | No node can tell such data from that of a cluster which never had the edit, and `status` fails until the operator answers. One case is not loud, as the row says: data that 0.5.0 has opened in between. There the repeat could already count twice under 0.5.0. Bug 1001 stays among the wrong answers. |
+
+## The independent check after 49f1eb608
+This covers the cheaper commit, the order of old values, slow hubs, resends, epochs, shorter switches, webhooks, pages and live reads. The authors' accounts are merged here with the verdicts of a reader who wrote none of it.
+The verdicts rest on the diff, with the unit tests inside source files. A † marks a change that no account had. No seed was dropped.
+
+### Looser
+| Change | Was the old test wrong? | Verdict |
+| --- | --- | --- |
+| `a_surge_of_chat_leaves_most_of_each_kind_of_request` is expected to fail again. **Changed after it failed** | No | **Looser.** Its seed kept 71.0% before the new rules for resends and admission, and keeps 69.3%, where 70% is asked. Nobody found out whether a rule or only the timing moved it. Its seed and limit stand, and it still fails outright below 45%. Only a fix of [bug 92](bugs/92-surge-starves-some-requests.md) can restore it, and the known issues name it |
+| `the_followers_of_a_slow_leader_do_not_multiply_its_load` demands more resends with the planted bug, where it demanded half as many again. **Changed after it failed** | In part: it measured the planted bug's harm, which fell when all resends began to back off. Seed 98 has 913 and 1,227 | **Looser.** If the bug came back the two runs would be the same, so that is still caught. A return of most of it would not be. The old ratio cannot be met, and planting a worse bug to meet it would let the real one pass |
+| `a_checkout_sends_and_logs_no_more_bytes_than_it_did` allows 5,900 bytes sent, and not 5,890. **Changed after it failed** | No | Looser by ten bytes, for [a checksum](epochs.md#checksums-in-place-of-decoding) that was meant. It is no fault test, and its limit is still the measured 5,892, rounded up |
+| The script `scale_upgrade_and_resume_wait_for_each_other.py` is deleted, since bug 1903 is fixed | No | Its successor, `a_change_whose_steps_are_done_ends_although_shards_are_held`, tests the planner's rule. Nothing tests that sequence on real processes any more |
+| `a_busy_replica_is_not_left_with_the_groups_of_two_that_lag` and `with_a_zone_cut_off_a_gateway_is_the_witness_…` have a third machine that is `Busy`, and was `Well` | No: [the rule](admitting-workflows.md#the-rules) was replaced | Their times and assertions are the same. The old case now has the opposite outcome, which `a_replica_leads_the_groups_of_two_that_lag_…` demands, with the way back. No promise had the old rule |
+
+### As strict, or stricter
+| Change | Verdict | Why |
+| --- | --- | --- |
+| The simulated operator also vouches for a replica whose older anchor has been mounted. **Changed after random program 20 failed at seed 402** | As strict, and the old test was wrong | The manual has an operator act there: see [bug 2246](bugs/2246-simulated-operator-misses-a-mount.md). It applies only where the data is intact, and no check changed |
+| The simulator's targeted faults keep epochs in a shard of several groups, where they spaced its proposals | As strict | No draw or limit changed, though those seeds' schedules did. Such a shard is no longer simulated with spaced proposals there, but still is in overloads |
+| A simulated machine's recorded inputs include its pace † | As strict | A replay without it was another run |
+| `Bug::FixedTimeout` is left out of `every_bug_planted_…`, and `trials` and `bundles` out of the tests of all programs † | As strict | All three are new, and each has a test of its own |
+| `a_maximum_keeps_its_value_when_a_lesser_…`, `a_seal_ends_on_a_path_…`, `a_roll_call_finds_a_link_…` † and `so_does_one_behind_a_default` were expected to fail, and must pass | Stricter | The last is renamed `an_absent_option_behind_a_default_…`, and adds four edits that must be refused. The first now merges in its state's order, as a replica does |
+| The tests of `Throttle` give the rate to `spend`; the log's model and its fuzz target delete the surplus after `release` | As strict | The rates, bytes and limits are the same, and the same files go at the same point |
+| The disk's crash tests also run with `Mount::Joint`, and `faults/disk.c` and `bench/troubled_disk.c` also catch `io_submit` | Stricter | Only cases were added. A joint write would otherwise escape the faults |
+| The snapshot of an emitted program, `format.txt` †, the layers in `tidy` †, the typing in `hostile` †, and `becalm fuzz` from program 32 on † | As strict | They know the new routes, messages, modules and built-ins, and are compared whole |
+| `every_command_of_the_recipes_…` fills a key with records; `round_trips` also pages; `storefront` also waits for a stream | As strict | The recipe still expects 413 for the 1,001st element, and nothing was taken out |
+| The agent's fixture `recut` commits every open recut; the drivers' rig takes a `memory`; `cluster`'s test of hubs adds a case † | As strict | No assertion or default changed |
+| `verify/overloads` and `verify/upgrade/standard` take `live` off Quillmart's view † | As strict | Both compilers get the text that they had before |
+| `a_probation_asks_every_witness_several_times_…` demands 13 to 15 questions, where it demanded 4 to 7, and is renamed | Stricter for old disks, looser for traffic | It was new, and asserted [bug 2380](bugs/2380-probation-ends-before-a-witness-is-dialed.md). This reader made the change, and nobody else has checked it |
+
+### The oracle and fast clocks
+The rule "no call is abandoned" lets a call be reported early by as much as a reachable clock has jumped, if fewer than two healthy clocks are reachable. It allows nothing for a clock that runs fast.
+**That is a fault of the oracle, and not of the product.** With one replica away and one of the other two clocks fast, a leader sees two ages that differ. It would see the same if the other clock were slow, and a retry could then charge twice.
+So it must report the call, as [the guarantees](../docs/guarantees.md#when-a-call-is-reported-and-not-retried) say. The oracle errs towards a false alarm, and can hide no bug.
+No seed is known to raise one, so it is unchanged. If one does, add what that clock has gained since the call began, and no more.
