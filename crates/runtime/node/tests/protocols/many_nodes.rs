@@ -41,14 +41,15 @@ fn a_replica_needs_every_link_for_the_last_two_rounds_of_a_probation_with_silent
     let mut cluster = Cluster::new();
     add_silent_gateways(&mut cluster);
     cluster.start(SETS[0]);
-    let needs = [(); 100].map(|()| {
-        cluster.wait(10 * MILLISECOND);
-        let mut needs = false;
-        crate::cells::tell(&mut cluster, SETS[0], |node| needs = node.needs_every_link());
-        needs
+    let [from, span] = [true, false].map(|awaited| {
+        let (began, mut needs) = (cluster.now, !awaited);
+        while needs != awaited && cluster.now < began + SECOND {
+            cluster.wait(1);
+            crate::cells::tell(&mut cluster, SETS[0], |node| needs = node.needs_every_link());
+        }
+        (cluster.now - began) / MILLISECOND
     });
-    assert!(!needs[..55].contains(&true) && !needs[80..].contains(&true), "{needs:?}");
-    assert!(needs.iter().filter(|&&it| it).count() >= 10, "{needs:?}");
+    assert!((600..=660).contains(&from) && (100..=110).contains(&span), "from {from} ms, for {span}");
 }
 
 #[test]

@@ -353,13 +353,16 @@ fn dead_peers_do_not_keep_a_probation_from_one_that_only_a_direct_link_reaches()
 /// A paused process takes connections, so each uses up a link of the budget.
 #[test]
 fn paused_peers_do_not_keep_a_probation_from_one_that_only_a_direct_link_reaches() {
-    let (mut net, witness) = (Net::of(CROWD.end), CROWD.start + 80);
-    net.paused = CROWD.filter(|&id| id != witness).collect();
-    net.muted = vec![(B1, witness), (B2, witness)];
-    net.received.clear();
-    assert_eq!(net.ask_the_crowd(600 * MILLISECOND), [].into());
-    net.peers(A).waive_budget(true);
-    assert_eq!(net.ask_the_crowd(100 * MILLISECOND), [witness].into());
+    let is_heard = |is_waived| {
+        let (mut net, witness) = (Net::of(CROWD.end), CROWD.start + 80);
+        net.paused = CROWD.filter(|&id| id != witness).collect();
+        net.muted = vec![(B1, witness), (B2, witness)];
+        net.received.clear();
+        assert_eq!(net.ask_the_crowd(600 * MILLISECOND), [].into());
+        net.peers(A).waive_budget(is_waived);
+        net.ask_the_crowd(100 * MILLISECOND).contains(&witness)
+    };
+    assert_eq!([false, true].map(is_heard), [false, true]);
 }
 
 #[test]
