@@ -1615,3 +1615,7 @@ The rule "no call is abandoned" lets a call be reported early by as much as a re
 **That is a fault of the oracle, and not of the product.** With one replica away and one of the other two clocks fast, a leader sees two ages that differ. It would see the same if the other clock were slow, and a retry could then charge twice.
 So it must report the call, as [the guarantees](../docs/guarantees.md#when-a-call-is-reported-and-not-retried) say. The oracle errs towards a false alarm, and can hide no bug.
 No seed is known to raise one, so it is unchanged. If one does, add what that clock has gained since the call began, and no more.
+
+## A gateway's clock that leaps
+`becalm sim` failed one seed in a thousand of any program with `from now`. Gateways judge their clocks only in worlds whose clocks are true, since nobody sets a simulated one right, and that test overlooked `ClockJump`.
+A world whose jumps add up to half of the tolerance no longer counts as true. No seed, fault or assertion has changed.

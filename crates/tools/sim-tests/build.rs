@@ -34,8 +34,12 @@ const PROGRAMS: [(&str, &str); 22] = [
 ];
 
 /// Correct programs that the simulator once failed. The tests of all programs leave them out.
-const FALSE_ALARMS: [(&str, &str); 3] =
-    [("many_steps", "many_steps.calm"), ("many_checks", "many_checks.calm"), ("first_erase", "first_erase.calm")];
+const FALSE_ALARMS: [(&str, &str); 4] = [
+    ("many_steps", "many_steps.calm"),
+    ("many_checks", "many_checks.calm"),
+    ("first_erase", "first_erase.calm"),
+    ("stamps", "stamps.calm"),
+];
 
 /// Programs that have a test of their own, and that the tests of all programs leave out too.
 const APART: [(&str, &str); 2] = [("trials", "../../../examples/trials/trials.calm"), ("bundles", "bundles.calm")];

@@ -1,4 +1,4 @@
-//! Runs in which waits have deadlines.
+//! Runs in which waits have deadlines, or requests are given the time.
 
 use becalm_node::sim_hooks::Bug;
 use becalm_sim::{Options, run, survey};
@@ -34,4 +34,10 @@ fn every_bug_planted_in_deadlines_is_caught() {
         assert!(violation.promise.starts_with("a wait is late only"), "{bug:?}: seed {seed}, {violation}");
         assert_eq!(run(&under_test, *seed, &Options::default()).violation, None, "seed {seed} fails without {bug:?}");
     }
+}
+
+/// The only gateway's clock leaps 30 hours, and nobody sets it right.
+#[test]
+fn a_leap_of_a_gateways_clock_raises_no_alarm_about_a_parameter_from_now() {
+    assert_eq!(run(&programs::stamps(), 294, &Options::default()).violation, None);
 }

@@ -58,8 +58,11 @@ impl Clock {
 /// So gateways judge their clocks only in a world where all are true, and must then never refuse.
 pub(super) fn tuning_for(scenario: &Scenario) -> Tuning {
     let upsets = |phase: &FaultPhase| phase.faults.iter().any(|it| matches!(it.kind, FaultKind::WrongClock(..)));
-    let are_true =
-        scenario.targeted.iter().chain([&scenario.fault_phase]).all(|it| it.profile.skew == 0 && !upsets(it));
+    let phases = || scenario.targeted.iter().chain([&scenario.fault_phase]);
+    let jumps =
+        phases().flat_map(|it| &it.faults).map(|it| if let FaultKind::ClockJump(_, by) = it.kind { by } else { 0 });
+    let are_true = phases().all(|it| it.profile.skew == 0 && !upsets(it))
+        && jumps.sum::<Micros>() < scenario.tuning.clock_tolerance / 2;
     let clock_tolerance = if are_true { scenario.tuning.clock_tolerance } else { Micros::MAX };
     Tuning { clock_tolerance, ..scenario.tuning.clone() }
 }
