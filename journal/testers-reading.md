@@ -12,6 +12,7 @@ A reader who wrote none of it attacked these changes on paper. Only the fixes we
 ## Promises that are weaker
 - **P64.** Among over 64 peers beyond a cell, hubs that hang are bypassed after 1.6 s and not 0.6 s, for all but 8 peers. That is past the 0.9 s after which a gateway refuses a write, so it costs 503s, and no right answer. P500 states it.
 - **P205** says that work which cannot begin within 0.9 s gets 503. A request now first waits for up to 1.5 s if its shard is a new heir, so that a switch refuses nothing. No document said so; the manual and P205 now do.
+- **P292** now assumes at most about 100,000 waiting calls at a leader, where it named an open bug. The behaviour is the same. [The argument](judging-known-issues.md#true-limits) was not checked here.
 - No promise had it, but a release build no longer decodes a Raft entry whose checksum is its leader's. A leader that encoded wrongly would now stop its followers.
 
 `docs/guarantees.md` only gained lines.
