@@ -1619,3 +1619,5 @@ No seed is known to raise one, so it is unchanged. If one does, add what that cl
 ## A gateway's clock that leaps
 `becalm sim` failed one seed in a thousand of any program with `from now`. Gateways judge their clocks only in worlds whose clocks are true, since nobody sets a simulated one right, and that test overlooked `ClockJump`.
 A world whose jumps add up to half of the tolerance no longer counts as true. No seed, fault or assertion has changed.
+
+**A reader's verdict: the old test was wrong, and the new one is a little looser.** P451 demands the refusal that it flagged. But gateways now also go unjudged where the jumps were harmless, such as one at a single replica, so a false refusal there would pass. Only programs with `from now` are affected.
