@@ -83,3 +83,5 @@ It had a Stripe webhook, a paged history, a live read, `from now`, a `wait` and 
 - `rollback` of a folder under `up` writes `serve` into its cluster file before it fails. The next `up` serves the newest version again.
 - For a `wait` on a path, the help says to pick the part out afterwards, which a `wait` cannot do.
 - `workflows` shows the keys of a restored folder in hex without `--program`, although `show` reads them.
+
+The first was the simulator's fault, and [is fixed](test-changes.md#a-gateways-clock-that-leaps).

@@ -12,7 +12,13 @@
 | The element's stored bytes | Nearly. But an element of 8 KB would pass the limit on a request's head, and end the paging for good. It also puts users' text in URLs and so in logs, which no erasure reaches. |
 | The shortest start of those bytes that is above the next element's | Chosen. It is as long as two neighbours are alike, which is at most 9 bytes if they begin with different times. It is compared and never decoded, so any hexadecimal is safe. It serves for both directions. |
 
-A client that makes up cursors can find every byte of an element by bisection, even of a field that the reply omits. The manual says so.
+A client that makes up cursors can find every byte of an element by bisection. So the checker requires that some reply show all of a page's items, whole.
+
+| Another cure for that leak | Why not |
+| --- | --- |
+| A digest of the element as the cursor | A field with few values can be guessed from it, and the element may have left a derived set |
+| Comparing only as many bytes as tell neighbours apart | Elements that tie in what is shown still leak, and one whose neighbour has left may be skipped |
+| Sealing cursors with a key of the cluster | It would hide them. But the reference interpreter would need that key, and a map already keeps private fields out of its keys |
 
 The price is that a late arrival between two pages' edges may be missed, as one behind the cursor is in any case.
 Two neighbours that are alike for 8 KB still give a cursor that no URL can hold, and then need a route with a body.

@@ -7,7 +7,7 @@ A reader who wrote none of it attacked these changes on paper. Only the fixes we
 | --- | --- | --- |
 | [2380](bugs/2380-probation-ends-before-a-witness-is-dialed.md) | Among many nodes, a replica with an old disk could serve although a reachable node remembered more | Fixed, and not measured at that size |
 | [2381](bugs/2381-log-thread-ends-at-a-revived-lease.md) | A race of nanoseconds could end the log's thread with no error | Fixed, with no test |
-| [Pages](pages.md) | Made-up cursors reveal, by bisection, the fields of an element that a reply omits | The manual says so. To prevent it, cursors would have to be sealed with a key that outlasts a restore |
+| [Pages](pages.md) | Made-up cursors reveal, by bisection, the fields of an element that a reply omits | Fixed: the checker rejects such a reply |
 
 ## Promises that are weaker
 - **P64.** Among over 64 peers beyond a cell, hubs that hang are bypassed after 1.6 s and not 0.6 s, for all but 8 peers. That is past the 0.9 s after which a gateway refuses a write, so it costs 503s, and no right answer. P500 states it.

@@ -6,6 +6,7 @@
 
 mod answer;
 mod coordination;
+mod cursors;
 mod erasure;
 mod expiry;
 mod finiteness;

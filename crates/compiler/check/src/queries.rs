@@ -2,8 +2,10 @@
 //!
 //! A cursor of `page` is kept out of stored data and of workflows, so that a later release is free to spell it otherwise.
 
-use becalm_ir::{Builtin, Expr, ExprKind, Method, Program, Span, StateKind, expressions};
+use becalm_ir::{Expr, Method, Program, StateKind, expressions};
 use becalm_syntax::Diagnostic;
+
+use crate::cursors;
 
 pub(crate) fn errors(program: &Program) -> Vec<Diagnostic> {
     let mut errors = Vec::new();
@@ -12,14 +14,17 @@ pub(crate) fn errors(program: &Program) -> Vec<Diagnostic> {
             let error = Diagnostic::new("a live request must be a GET", request.span, "");
             errors.push(error.explain("A browser's `EventSource` sends no other."));
         }
-        let Some(effect) = request.flow.all_steps().into_iter().find(|step| !step.op.only_reads()) else { continue };
+        let pages = pages(expressions(&request.flow.steps, &request.flow.end));
+        let Some(effect) = request.flow.all_steps().into_iter().find(|step| !step.op.only_reads()) else {
+            errors.extend(cursors::errors(&request.flow, pages).into_iter().map(|it| it.in_flows(&request.uses)));
+            continue;
+        };
         if request.is_live {
             let error =
                 Diagnostic::new("a live request may only read", effect.span, "this is no `read`, `let` or `if`")
                     .also(request.span, "this is made again at every change");
             errors.push(error.in_flows(&request.uses));
         }
-        let pages = pages(expressions(&request.flow.steps, &request.flow.end));
         errors.extend(pages.map(|at| misplaced(at).also(effect.span, "this is no read").in_flows(&request.uses)));
     }
     errors.extend(pages(outside_requests(program)).map(misplaced));
@@ -43,12 +48,11 @@ fn outside_requests(program: &Program) -> Vec<&Expr> {
     all
 }
 
-fn pages(within: Vec<&Expr>) -> impl Iterator<Item = Span> {
-    let is_page = |it: &&Expr| matches!(it.kind, ExprKind::Builtin(Builtin::Page | Builtin::PageAscending, _));
-    within.into_iter().flat_map(Expr::subexpressions).filter(is_page).map(|it| it.span)
+fn pages(within: Vec<&Expr>) -> impl Iterator<Item = &Expr> {
+    within.into_iter().flat_map(Expr::subexpressions).filter(|it| cursors::is_page(it))
 }
 
-fn misplaced(page: Span) -> Diagnostic {
-    Diagnostic::new("a page can be taken only by a request that just reads", page, "")
+fn misplaced(page: &Expr) -> Diagnostic {
+    Diagnostic::new("a page can be taken only by a request that just reads", page.span, "")
         .hint("write it in the steps of a request that has only `read`, `let` and `if`, or of a flow that ends one")
 }

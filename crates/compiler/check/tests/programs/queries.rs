@@ -20,6 +20,34 @@ fn a_page_needs_a_marked_read_since_later_items_push_others_off_it() {
 }
 
 #[test]
+fn a_reply_may_hide_nothing_that_cursors_would_reveal() {
+    let with = |steps: &str| {
+        errors(&format!(
+            r#"state users at Desk: Set<{{ name: Text, private: {{ mail: Text, pin: Int }} }}>
+            go |> read users[id] as all ordered "one moment" |> let found = page(all, cursor, 5) |> {steps}"#
+        ))
+    };
+    for steps in [
+        "reply found",
+        "reply { users: found.items, more: found.next }",
+        "reply [{ user, length: count(user.name) } for user in found.items]",
+        "reply [{ a: user.name, b: user.private.mail, c: user.private.pin } for user in found.items]",
+        r#"if count(found.items) == 0 => error 404 "none" "" |> let list = found.items |> reply list"#,
+    ] {
+        assert_eq!(with(steps), "", "{steps}");
+    }
+    for steps in [
+        "reply { names: [user.name for user in found.items], next: found.next }",
+        "reply [{ a: user.name, b: user.private.mail } for user in found.items]",
+        "reply [user for user in found.items if user.private.pin == 0]",
+        "reply count(found.items)",
+        "reply found.next",
+    ] {
+        assert_eq!(with(steps), "a reply must show every item of a page, whole", "{steps}");
+    }
+}
+
+#[test]
 fn no_cursor_can_be_stored() {
     for items in [
         r#"go |> once id, cursor at Desk[id] |> read notes[id] as all ordered "a race" |> reply page(all, cursor, 1)"#.to_owned(),
