@@ -460,7 +460,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 1643 | [Intact data was of no use without the file of secrets](1643-data-is-useless-without-the-seed.md) | Fixed |
 | 1680 | [A key with no `limit` took facts until no request could return them](1680-large-key-cannot-be-returned.md) | Fixed |
 | 1681 | [A blank line at the end of a file became part of its setting](1681-blank-line-joins-a-setting.md) | Fixed |
-| 1720 | [A snapshot never ended on a disk whose syncs were slow](1720-snapshot-waits-for-each-slow-sync.md) | Partly fixed |
+| 1720 | [A snapshot never ended on a disk whose syncs were slow](1720-snapshot-waits-for-each-slow-sync.md) | Fixed |
 | 1721 | [A replica whose clock had stopped never caught up](1721-stopped-clock-never-catches-up.md) | Partly fixed |
 | 1722 | [Under the default layout, adds went down with checkout and stock](1722-default-layout-shares-faults.md) | Fixed |
 | 1723 | [A rule that joined a key with itself did not come to rest](1723-rule-saves-each-fact-in-every-slice.md) | Fixed |

@@ -96,6 +96,10 @@ impl Log {
         raft::Storage::term(self, self.applied).expect("the last applied entry's term is kept")
     }
 
+    pub fn mean_entry_size(&self) -> usize {
+        self.bytes / self.entries.len().max(1)
+    }
+
     pub fn count(&self) -> usize {
         self.entries.len()
     }
