@@ -86,6 +86,20 @@ nothing can show that the call is young. It waits, and `status` reports it. The 
 but the same observations fit a leader whose clock stood still, where a retry charges twice. The simulator's rule against stranded calls
 now exempts that case, and [a little more](test-changes.md); 14 of 5,000 seeds of `shop` failed without the exemption, before readings were passed on.
 
+## Certificates while a replica is away
+Of two clocks the later counts, or one that is slow would let an expired certificate pass. So a leader whose clock was fast failed every call over HTTPS while a replica was away, even if it had been outvoted until then.
+
+Now each heartbeat at which three clocks are reachable notes how far this one is ahead of their median (`clocks/outvoted.rs`). With only two, that much is taken off this one's reading, and the later still counts.
+
+| Danger | What prevents it |
+| --- | --- |
+| The remaining peer's clock goes back | The lead is remembered, and not merely whose clock was wrong. The corrected clock is then the later. |
+| After a pause, old readings make this clock look fast | The least of ten comparisons counts, and a silent peer is reachable for only five. |
+| An operator sets the fast clock right | A clock that is set back by a second or more voids the comparisons. |
+
+The lead is not stored, so a restart forgets it. Nor can anything tell which of two clocks has leapt while the third is away. In both cases calls wait, as before.
+The tests show the time at which certificates are checked, and make no call. One older test [had to change](test-changes.md#with-the-fixes-of-1720-and-k85). The last two dangers have only unit tests.
+
 ## What cannot be done
 With one replica away and the other two in disagreement, nothing can tell "this clock jumped a day" from "we were both
 suspended for a day, and that clock stood still". Retries then wait for the third replica, and `status` says that they have

@@ -94,3 +94,17 @@ Lines 3 to 9 would close seven rows. To reach 25 takes those, the fair queue, an
 
 ## A wrong guess
 38 was first accepted here, as the problem of the two generals: however many rounds a seal has, its last acknowledgement can be lost. But no promise makes a workflow say `unavailable` then. It may wait.
+
+## What came of lines 3 to 9
+Only the two fixes were built. The rest was judged on paper, against the code and the tests.
+
+| Row | Outcome |
+| --- | --- |
+| [1720](bugs/1720-snapshot-waits-for-each-slow-sync.md#falling-behind-again) | Fixed, which leaves 45 rows. A window in bytes was not enough: the old one overflowed the link's queue. |
+| HTTPS and a fast clock | [Fixed](clocks.md#certificates-while-a-replica-is-away), where the clock had been outvoted. |
+| `Retry-After` | Open. A follower can learn of the pause only by a new message or a stored type. |
+| [1724](bugs/1724-slow-failure-counts-as-a-hang.md) | Open. The fix above breaks P309, which allows a service that is down 64 retries in flight after early answers. Calls that hang for 30 s then get 128 attempts a minute, and P292 asks for one each. Both tests have more such calls than the places can reach, and a good call looks like a bad one until it is tried. So this may be a true limit, which an independent reader has yet to check. |
+| `status` | Open. Its test needs pings on idle links, which would change the timing of every simulated run, and the traffic of large clusters. |
+| [1602](bugs/1602-recut-hides-a-forgotten-take.md) | Open. Its test needs the split to succeed, so a refusal cannot pass it. An heir that listed the take without asking its siblings could let an operator release units that are sold. |
+| [248](bugs/248-pipelined-requests-pass-the-deadline.md) | Open. Noting when bytes came would pass the test, but the view would still get its 503 only after the checkout. To close the row, a checkout that would have succeeded must be told 504. |
+| [1960](bugs/1960-accepted-program-takes-long-to-build.md) | Open, and not tried. |

@@ -124,10 +124,10 @@ Numbers are those of [the bugs](bugs/README.md). Each verdict is its author's. A
 | K79 | A recursive rule that joins a key with itself had not come to rest after 750 s. It has not been shown that it ends. | Fixed | 1723 |
 | K80 | One round of a rule that is over its budget stalls that key's derived facts for good, and rules cannot be edited. A restart can cause a false stall. A long round blocks the node, and may cost it an election. | Open | Not attempted. |
 | K81 | A step for one key that is never answered waits without a bound, with its holds, while its shard answers others late. So does one on a path that loses only long packets. | Open | No fix was tried. `a_seal_ends_on_a_path_…` is expected to fail. |
-| K82 | A replica whose snapshot is always slower than the writes never catches up. | Open | In part: 1720 ends the snapshot if only its syncs are slow. |
+| K82 | A replica whose snapshot is always slower than the writes never catches up. | Fixed in part; rest Impossible | 1720: it catches up, and keeps up, if only its syncs are slow. A disk that stores less than its shard writes is [a limit](judging-known-issues.md#true-limits). |
 | K83 | If all syncs of a shard take much over 3 s, it elects no leader. After failed elections, the next may begin 19 s later. | Fixed | 1429. The back-off of up to 19 s after several failed elections is deliberate and stays. |
 | K84 | A replica whose clock has stopped cannot fetch a snapshot or catch up. If a peer is away too, it does not notice that its disk hangs. | Open | In part: 1721 lets it catch up. With a peer away too, it still waits. |
-| K85 | All calls over HTTPS fail while one replica is away and the leader's clock is past the certificate's end. | Open | No fix was tried. `a_leaders_fast_clock_fails_no_…` is expected to fail. It shows the time at which certificates are checked, and makes no call. |
+| K85 | All calls over HTTPS fail while one replica is away and the leader's clock is past the certificate's end. | Fixed in part | [A clock that was outvoted stays so](clocks.md#certificates-while-a-replica-is-away). Of two clocks that this process has not compared with a third, the later still counts. |
 | K86 | A rejected checkout's cart stays frozen if its shard and its gateway go down together. Adds get 504 although all of the cart's replicas are up. | Impossible | The cart's replicas hold the very same bytes as after a seal that was paid for, and all who know otherwise are down; to take adds could lose them. `status` fails, since the deciding shard is down. |
 | K87 | A workflow that merges several facts into a key that fills waits for a silent replica, and cannot be cancelled. | Open | To refuse several facts once a majority is wholly full passed its test. But it says `full` in `an_inherited_merge_is_not_called_full_…`, and leaves a key with room for fewer, so it was dropped. |
 | K88 | An add waits if a key's replicas are cut from each other, and a workflow that has reserved the last place cannot reach them. | Open | No fix was tried. `an_add_ends_although_the_last_place_…` is expected to fail. |

@@ -1621,3 +1621,12 @@ No seed is known to raise one, so it is unchanged. If one does, add what that cl
 A world whose jumps add up to half of the tolerance no longer counts as true. No seed, fault or assertion has changed.
 
 **A reader's verdict: the old test was wrong, and the new one is a little looser.** P451 demands the refusal that it flagged. But gateways now also go unjudged where the jumps were harmless, such as one at a single replica, so a false refusal there would pass. Only programs with `from now` are affected.
+
+## With the fixes of 1720 and K85
+
+No independent reader has checked these yet.
+
+| Test | What changed | Why it is as strict |
+| --- | --- | --- |
+| `certificates_are_checked_at_the_right_time_whichever_one_clock_is_wrong` | With a replica away, it asserted that a slow clock gives the right time and a fast one the wrong time. It now asserts the right time for both | Its second case asserted K85 itself, the opposite of the next row's first test. That the later of two clocks counts is now asserted by `the_later_of_two_clocks_counts_…` and `a_clock_that_goes_back_while_…` |
+| `a_leaders_fast_clock_fails_no_…` and `a_member_whose_syncs_take_seconds_…` | They are no longer expected to fail | Their bodies are the same |

@@ -335,7 +335,7 @@ impl Node {
 
     /// The time by the clocks of this node's shard, which one wrong clock cannot set back.
     pub fn shard_time(&self) -> Time {
-        self.env.clocks.reachable(self.env.now).median().expect("a node can read its own clock")
+        self.env.clocks.shard_time(self.env.now)
     }
 
     /// Whether the host should read more long responses to calls. If it reads on regardless, some may be dropped.

@@ -427,16 +427,43 @@ fn certificates_are_checked_at_the_right_time_whichever_one_clock_is_wrong() {
         cluster.wait(5 * SECOND);
         assert!(FLOWS.iter().all(|&node| is_right(&cluster, node)));
 
-        // The last reading of a replica that is away does not count, and of two clocks the later does.
+        // The last reading of a replica that is away does not count, and a clock that was outvoted stays so.
         cluster.kill(FLOWS[2]);
         cluster.wait(10 * SECOND);
-        assert_eq!(is_right(&cluster, FLOWS[0]), wrong < HOURS);
+        assert!(is_right(&cluster, FLOWS[0]));
     }
 }
 
-// Expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "certificates are checked by the wrong clock")]
+fn a_clock_that_goes_back_while_a_replica_is_away_lets_no_expired_certificate_pass() {
+    for was_fast_by in [0, HOURS] {
+        let mut cluster = Cluster::new();
+        cluster.fast.extend(FLOWS.into_iter().zip([HOURS + was_fast_by, HOURS, HOURS]));
+        cluster.wait(5 * SECOND);
+        cluster.kill(FLOWS[2]);
+        cluster.wait(5 * SECOND);
+        cluster.kill(FLOWS[1]);
+        cluster.fast.insert(FLOWS[1], 0);
+        cluster.start(FLOWS[1]);
+        cluster.wait(10 * SECOND);
+        assert!((cluster.now + HOURS).abs_diff(cluster.shard_time(FLOWS[0]).0) < SECOND);
+    }
+}
+
+#[test]
+fn the_later_of_two_clocks_counts_if_it_leaps_while_a_replica_is_away() {
+    for leaps in [FLOWS[0], FLOWS[1]] {
+        let mut cluster = Cluster::new();
+        cluster.wait(5 * SECOND);
+        cluster.kill(FLOWS[2]);
+        cluster.wait(5 * SECOND);
+        cluster.fast.insert(leaps, HOURS);
+        cluster.wait(5 * SECOND);
+        assert!((cluster.now + HOURS).abs_diff(cluster.shard_time(FLOWS[0]).0) < SECOND);
+    }
+}
+
+#[test]
 fn a_leaders_fast_clock_fails_no_certificate_while_a_replica_is_away() {
     let mut cluster = Cluster::new();
     let leader = cluster.leader(FLOWS);
