@@ -163,16 +163,29 @@ fn the_lead_moves_at_most_once_while_every_disk_is_slow() {
     assert!(UNITS.iter().all(|&node| cluster.status(node).disk_slow && term(&cluster, node).0 <= before.0 + 1));
 }
 
-#[test]
-fn a_stall_of_a_disk_that_all_replicas_share_moves_no_leader() {
+/// Stalls every replica's disk for 650 ms, beginning `after` the cluster has settled.
+fn check_that_a_shared_stall_moves_no_leader(after: Micros) {
     let mut cluster = settled();
+    cluster.wait(after);
     let before = term(&cluster, UNITS[0]);
     UNITS.into_iter().for_each(|node| _ = cluster.hung_logs.entry(node).or_default());
     cluster.send("increment u more");
     cluster.wait(650 * MILLISECOND);
     mend_disks(&mut cluster);
     cluster.wait(10 * SECOND);
-    assert_eq!(UNITS.map(|node| term(&cluster, node)), [before; 3]);
+    assert_eq!(UNITS.map(|node| term(&cluster, node)), [before; 3], "the lead has moved");
+}
+
+#[test]
+fn a_stall_of_a_disk_that_all_replicas_share_moves_no_leader() {
+    check_that_a_shared_stall_moves_no_leader(0);
+}
+
+/// Bug 2390.
+#[test]
+#[should_panic(expected = "the lead has moved")]
+fn a_shared_stall_moves_no_leader_wherever_it_falls_between_heartbeats() {
+    (0..50).for_each(|step| check_that_a_shared_stall_moves_no_leader(step * 10 * MILLISECOND));
 }
 
 #[test]
