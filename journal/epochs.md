@@ -78,7 +78,7 @@ So over a slow network, an entry in every epoch shortened a checkout but doubled
 ## Under faults
 At 130,000/s, one node of the tier was killed for 3 s and another later paused for 2. Of 3,376,615 attempts none broke a promise. That build lacked the checksums and rule 5's skipping.
 The simulator keeps epochs in its seeds that aim a fault at a step. With epochs forced on every node, Quillmart's seed 509 stopped at `only a checkpoint that was handed over can end`.
-By our reading that is the simulator's: it rolls a machine's memory back by replaying its inputs, which did not include its pace. They now do, but that run was not repeated.
+That was the simulator's: it rolls a machine's memory back by replaying its inputs, which did not include its pace. They now do, and [the seed passes](testers-epochs.md).
 
 ## Checksums in place of decoding
 A follower decoded every journal, record and answer in an entry before it logged that, so that a damaged packet could not stop it later. [Dropping that check](fewer-copies.md#not-built) had been rejected.

@@ -2,6 +2,33 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## Epochs and the send thread
+These are of `86caeb14e`, on two to five cores of a host with a load of 45 to 120, so no time is claimed. [The tester's account](testers-epochs.md) describes the forced build, and the clients of HTTPS that ran beside the generator.
+The first table's runs had three machines, or six where it says so. **No history of the generator's broke a promise.** A *boot* kills a machine's nodes and deletes their anchors in memory.
+
+| Faults | Build | Seed | Requests | Outcome |
+| --- | --- | --- | --- | --- |
+| Leaders killed and paused, gateways killed, boots | Usual | 1 | 638,308 | **The new clients' check failed,** 290 times. It held a pipelined view to lines that a live stream had shown after that view was sent. That was mended |
+| The same | Usual | 2, 3 | 1,564,723 | Held. Epochs were off in the first, and on for part of the time in the second |
+| The same | Forced | 13 | 415,024 | Held |
+| Drains of gateways, a leader and whole machines | Forced | 4 | 207,177 | Held, with none refused |
+| One to three cart nodes killed, and started at once | Forced | 5, 10 | 430,486 | Held. Starts were refused until the old process had gone |
+| Splits and merges, cancelled and with agents killed | Forced | 6; 7 and 12 on six machines | 735,392 | Held. Seed 12 did both while a recut was queued, and had 43 refusals. The traffic ended during or before the merges |
+| `hubs_within_cells`, with hubs killed and paused, carts paused, and a boot | Forced | 8 | 167,114 | Held |
+| Three backups, one with a leader killed; a drill from the last | Forced | 9 | 143,327 | Held. The drill had all of an earlier export, and nothing that a later one lacked |
+| A surge to 150,000/s over HTTP/1.1 | Usual | 11 | 1,556,680 | Held, but **no overload:** the generator was the limit |
+| Surges over HTTP/2, with the service on one core | Usual | 11, 11, 14 | 3,563,527 | Held, with 28,536 refusals. They offered 72,000/s, and then twice 150,000, and about 40,000 to 50,000 were served |
+
+| Other runs | Outcome |
+| --- | --- |
+| The audit's `power_cuts`, with two tiers and three groups, seed 2390 | **No verdict:** a volume stayed shut down after it was mounted again, so no replica could start. Another mount namespace on the host had a copy of the mount |
+| The same in a mount namespace of its own, with the forced build | Held, in 69,589 attempts |
+| `verify/upgrade/standard` from `49f1eb608` and from `beb76120`, to today's Quillmart, at 400/s | Held, in 82,898 and 78,182 attempts |
+| `verify/upgrade/run up` from both, seed 2390 | Held, in 14,732 and 15,893 attempts, with two suspended payments and one |
+| `_live.py` with tokens of 4 to 60 s, seed 3: a split, an upgrade and a merge | Held, with 8,487 events. 385 streams ended with 401, and none showed a line from after its token's end. Python itself aborted as it exited, after the verdict |
+| The simulator's Quillmart with epochs in every node | Held, in 1,446 runs: plain, combined, in groups, in cells, with recuts and with backups. Seed 509 **failed** as expected with the simulator's fix left out |
+| `lag.rs`, `failover.rs` and `recovery_under_traffic.rs` in epochs | **Seven tests failed.** [Each was traced](testers-epochs.md#the-scripted-tests-that-failed-in-epochs). Without epochs, one control that lost two disks 40 packets into a checkout gave its repeat 500, as [the limits](../docs/limits.md) allow |
+
 ## New drivers, and the scripts of earlier bugs
 These shared 32 cores with builds, at loads of 70 to 155. [The tester's account](testers-processes.md) says what each tries.
 

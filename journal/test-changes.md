@@ -1630,3 +1630,11 @@ No independent reader has checked these yet.
 | --- | --- | --- |
 | `certificates_are_checked_at_the_right_time_whichever_one_clock_is_wrong` | With a replica away, it asserted that a slow clock gives the right time and a fast one the wrong time. It now asserts the right time for both | Its second case asserted K85 itself, the opposite of the next row's first test. That the later of two clocks counts is now asserted by `the_later_of_two_clocks_counts_…` and `a_clock_that_goes_back_while_…` |
 | `a_leaders_fast_clock_fails_no_…` and `a_member_whose_syncs_take_seconds_…` | They are no longer expected to fail | Their bodies are the same |
+
+## After epochs were forced on
+No second reader has checked these two.
+
+| Change | Why it is as strict |
+| --- | --- |
+| `verify/upgrade/standard` gives the new compiler today's Quillmart, with `live` | The old one's text, the traffic and the faults are the same. The run now has that edit too, as a user's upgrade would |
+| The body of `a_stall_of_a_disk_that_all_replicas_share_…` is a function that takes the stall's start | That test passes zero. The other starts are [bug 2390](bugs/2390-shared-stall-moves-the-leader.md) |
