@@ -2,6 +2,26 @@
 
 These accounts were moved here from `docs/guarantees.md` and the audit's README, in the words of their time. Each speaks only for the commit that it names.
 
+## The independent check, with epochs and live reads
+**`verify/check 94000`** ran in part on 86caeb14e, by a checker who wrote none of it. Of 21 runs, **20 held, `rush` is broken, and none had a wrong answer,** in 1,325,290 attempts. Every seeded violation that had a place was found.
+Each ran once, with the seed that it has in the whole check. They shared 32 cores with builds and simulations, at loads of 33 to 113. The other 76 were not begun.
+
+These held: `auction`, `basket`, `chat`, `edits-and-backups`, `hubs`, `language`, `ledger`, `parcels-recuts`, `passes`, `poll`, `power-cuts`, `reach`, `recuts-after`, `restores-machines`, `roads`, `seats`, `surges`, `trials`, `two-tiers`, `two-tiers-recuts`.
+
+**`rush`, seed 94014, missed its time.** Of 300,514 payments, 30,124 were left after 70 s, and under 1,000 after 88 s. It needs eight cores of its own, and the load was 50 to 78, so want of CPU is the likely cause.
+From 69 s on, two replicas each judged themselves to lag, and passed the lead back and forth four times in 10 s. That began too late to cause the miss, and has not been traced.
+
+| Also run | Seeds | Outcome |
+| --- | --- | --- |
+| `verify/upgrade/run up` and `cluster-file`, from 49f1eb608 | 94100, 94101 | Both held, in 43,591 and 49,259 attempts |
+| The same, from 901701b5, which is 0.4.0 | 94102, 94103 | Both held, in 40,062 and 44,714 attempts |
+| The audit at the end of `.ci/run` | Its default | Held, in 44,210 attempts |
+| `test_recorder.py`, `test_expiry.py`, `test_cuts.py` | | All passed |
+
+Those upgrades stand in for `old-release-up` and `old-release-file`, which start from 0.1.0. No build of that was at hand.
+
+[The list of promises](../verify/promises.md) lacked P490, P501 and P524 to P526. It also did not say that the manual has weakened P300 and P301.
+
 ## Epochs and the send thread
 These are of `86caeb14e`, on two to five cores of a host with a load of 45 to 120, so no time is claimed. [The tester's account](testers-epochs.md) describes the forced build, and the clients of HTTPS that ran beside the generator.
 The first table's runs had three machines, or six where it says so. **No history of the generator's broke a promise.** A *boot* kills a machine's nodes and deletes their anchors in memory.
