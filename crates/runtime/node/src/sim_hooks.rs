@@ -107,6 +107,7 @@ bugs! {
     NoEviction,
     ForwarderResends,
     FixedTimeout,
+    WindowsShedApart,
     BackupOfOneReplica,
     CutAtLastCheckpoint,
     CutIsNotLogged,

@@ -78,6 +78,8 @@ fn every_bug_planted_in_the_runtime_is_caught() {
             Bug::CutTellsClients | Bug::GatewayDropsCut => continue,
             // This only adds to the load of a slow shard, which `overload.rs` measures.
             Bug::ForwarderResends | Bug::FixedTimeout => continue,
+            // This only shares a surge unevenly, which `overload.rs` measures too.
+            Bug::WindowsShedApart => continue,
             // This shows only when ids are used again, which has a test of its own.
             Bug::NewcomerInheritsRpc => continue,
             // So do these, with leaders near the end of their numbers, and with keys that are pushed past their limits.

@@ -5,7 +5,7 @@
 
 use super::debts::{EXPENSIVE, class_of};
 use super::peers::Need;
-use super::window::{URGENT, Window};
+use super::window::{URGENT, Window, is_same_window};
 use super::work::{Exchange, SubRequest};
 use super::{Caller, ENOUGH_TRIES, Owner, RESEND_DELAY, RpcId, WAIT_LEASE};
 use crate::env::Env;
@@ -83,7 +83,7 @@ impl Sending {
 }
 
 /// A request's rank in the queue of every window. Ids are spread evenly over 16 ranks, by Fibonacci hashing.
-fn rank_of(request: RequestId) -> usize {
+pub fn rank_of(request: RequestId) -> usize {
     (request.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 60) as usize
 }
 
@@ -227,7 +227,8 @@ impl Caller {
                 && let Some((_, id)) = self.windows.of(target).queue.pop(env.now)
             {
                 if self.dequeue(id) {
-                    self.send(env, id);
+                    let is_own = self.rpcs.sub_request(id).is_some_and(|it| is_same_window(it.target, target));
+                    if is_own { self.send(env, id) } else { self.offer(env, id) }
                 }
             }
             if !self.windows.of(target).queue.is_empty() {

@@ -9,13 +9,14 @@
 use super::debts::{is_cheap, steps_back};
 use super::peers::Need;
 use super::sending::LONGEST_BACKOFF;
+use super::shedding::Demand;
 use super::timeout::Timeout;
 use super::{ENOUGH_TRIES, RESEND_DELAY, Target, WAIT_LEASE};
 use crate::env::Env;
 use crate::flow_control::{LONGEST_WAIT, Queue};
 use crate::sim_hooks::{Bug, planted};
 use crate::wire::CorrelationId;
-use crate::{Credits, MAX_GROUPS, Micros, SECOND, Shard, Time};
+use crate::{Credits, MAX_GROUPS, Micros, SECOND, Time};
 
 /// The class of settlements and overdue steps. They come before all other work, which may be waiting for what they hold.
 pub const URGENT: usize = 0;
@@ -44,6 +45,8 @@ pub struct Window {
     rest_until: Option<Time>,
     pub queue: Queue<CorrelationId>,
     pub answers: crate::flow_control::Throughput,
+    /// In the window of a shard's replicas, what clients ask of that shard's leaders.
+    pub for_leaders: Demand,
     /// When the newest of the answered sub-requests was sent, and when it was answered.
     newest: (Time, Time),
     pub timeout: Timeout,
@@ -101,8 +104,7 @@ impl Windows {
     }
 
     pub fn enqueue(&mut self, now: Time, target: Target, class: usize, rank: Option<usize>, id: CorrelationId) {
-        let is_same = |other: &(Shard, Need)| other.0 == target.0 && index(other.1) == index(target.1);
-        if self.of(target).queue.is_empty() && !self.backlogged.iter().any(is_same) {
+        if self.of(target).queue.is_empty() && !self.backlogged.iter().any(|&other| is_same_window(other, target)) {
             self.backlogged.push(target);
         }
         let window = self.of(target);
@@ -123,6 +125,10 @@ impl Windows {
     }
 }
 
+pub fn is_same_window(one: Target, other: Target) -> bool {
+    one.0 == other.0 && index(one.1) == index(other.1)
+}
+
 fn index(need: Need) -> usize {
     match need {
         Need::Majority => 0,
@@ -135,6 +141,10 @@ impl Window {
     /// Whether work of this class may be sent now, ahead of all that is queued.
     pub fn admits(&self, class: usize) -> bool {
         self.has_room(class) && self.queue.first_class().is_none_or(|first| first > class)
+    }
+
+    pub fn has_shrunk(&self) -> bool {
+        self.size < self.greatest
     }
 
     pub fn may_dequeue(&self) -> bool {

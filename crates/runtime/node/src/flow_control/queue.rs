@@ -96,6 +96,10 @@ impl<T> Queue<T> {
         self.classes.iter().filter_map(|class| Some(class.oldest()?.0)).min()
     }
 
+    pub fn oldest_of(&self, class: usize) -> Option<Time> {
+        Some(self.classes.get(class)?.oldest()?.0)
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }
