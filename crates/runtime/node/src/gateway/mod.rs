@@ -95,6 +95,14 @@ struct Task {
     waits: TaskWait,
 }
 
+/// How far a request's present step has got.
+enum Stage {
+    Queued,
+    Sent,
+    /// Its receiver has told it to wait: at a threshold, a frozen key or a running workflow.
+    Parked,
+}
+
 enum TaskWait {
     Nothing,
     Read(RpcId),
@@ -389,17 +397,17 @@ impl Gateway {
     fn evict(&mut self, env: &mut Env, caller: &mut Caller) {
         let mut oldest_first = Vec::from_iter(self.tasks.iter().map(|(&id, (_, task))| (task.arrived, id, &**task)));
         oldest_first.sort_unstable_by_key(|&(arrived, id, _)| (arrived, id));
-        // Of the requests that are queued and those that have been sent, the more numerous go first. Otherwise a long
-        // queue would push out the few on which work has been spent.
-        let mut stages = [0; 2];
-        oldest_first.iter().for_each(|(.., task)| stages[usize::from(task.is_sent(caller))] += 1);
+        // Of the requests at each stage, the more numerous go first. Otherwise a long queue, or a crowd that has been told
+        // to wait, would push out the few that a shard is working on.
+        let mut stages = [0; 3];
+        oldest_first.iter().for_each(|(.., task)| stages[task.stage(caller) as usize] += 1);
         // A request is blamed for what its key will still hold when its turn comes, and so not for later requests. That
         // is counted in whole tasks, or the few bytes that a flow gains on its way would make it the first to go.
         let mut shares: HashMap<_, u64> = env.new_map();
         let blame = |(arrived, id, task): (Time, RequestId, &Task)| {
             let share = shares.entry(task.account).or_default();
             *share += (task.memory / TASK_BYTES) as u64;
-            let weight = (1 + env.now.since(arrived) / SECOND) * stages[usize::from(task.is_sent(caller))];
+            let weight = (1 + env.now.since(arrived) / SECOND) * stages[task.stage(caller) as usize];
             ((*share * weight, arrived), id)
         };
         let mut worst: BinaryHeap<_> = oldest_first.into_iter().map(blame).collect();
@@ -540,8 +548,12 @@ impl Task {
             .unwrap_or(Reachability::Yes)
     }
 
-    fn is_sent(&self, caller: &mut Caller) -> bool {
-        self.rpc().is_some_and(|rpc| caller.was_sent(rpc))
+    fn stage(&self, caller: &mut Caller) -> Stage {
+        match self.rpc() {
+            Some(rpc) if caller.is_parked(rpc) => Stage::Parked,
+            Some(rpc) if caller.was_sent(rpc) => Stage::Sent,
+            _ => Stage::Queued,
+        }
     }
 
     /// Frees the task's memory and cancels its step. Returns whether it may have written anything.
