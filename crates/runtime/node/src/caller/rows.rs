@@ -156,6 +156,7 @@ impl Caller {
             || self.must_await_heir(env, op.target())
             || !self.windows.of(op.target()).admits(class_of(1, 0))
             || op.facts.is_some() && self.peers.overlaps.get(env, op.table, op.key).is_some()
+            || self.window_to_pass(env, op.target(), request).is_some()
         {
             return None;
         }
@@ -179,6 +180,7 @@ impl Caller {
         row.bytes.reserve_exact(op.key.len() + facts.bytes().len());
         [op.key, facts.bytes()].into_iter().for_each(|part| row.bytes.extend_from_slice(part));
         self.rpcs.schedule(id, env.now + sending.backoff);
+        self.count_demand(env, op.target(), request);
         env.counts.rows += 1;
         Some(id.rpc)
     }

@@ -1,30 +1,45 @@
-//! A surge is shed evenly over the windows of a shard.
+//! A surge is shed evenly between a shard's leaders and its replicas.
 //!
-//! A shard's leaders run on its replicas, and each window has the same grant however much is asked of it. So the one window
-//! of the replicas fills long before those of the groups, whose requests would all get through and take the replicas' time.
-//! While that window has a standing queue, a request for a leader therefore waits for a turn there first, by its rank. That
-//! takes no credit. Requests for leaders are spared if they have not surged themselves, so a flood of reads or merges
-//! holds up no workflow. See `journal/bugs/92-surge-starves-some-requests.md`.
+//! They are the same nodes, and each window has the same grant however much is asked of it. So one window fills first, and
+//! the requests of the others would all get through and take its share of the nodes' time. While one side is overloaded, a
+//! request for the other therefore waits for a turn in that queue first, by its rank, which takes no credit there.
+//!
+//! A side whose requests have not surged is spared, so a flood of reads or merges holds up no workflow.
+//! See `journal/bugs/92-surge-starves-some-requests.md`.
 
 use super::debts::class_of;
 use super::peers::Need;
-use super::{Caller, Owner};
+use super::sending::rank_of;
+use super::{Caller, Owner, Target};
 use crate::env::Env;
-use crate::flow_control::{STANDING, Throughput};
+use crate::flow_control::Throughput;
 use crate::sim_hooks::{Bug, covered, planted};
 use crate::wire::CorrelationId;
-use crate::Time;
+use crate::{RequestId, Time};
 
 /// What is usual is an average over about this many periods of [`Throughput`].
 const USUAL_OVER: f64 = 32.0;
 /// So many more requests in one period may be chance.
 const CHANCE: f64 = 4.0;
 
-/// How many new requests there are for the leaders of one shard.
+/// What clients ask of each side of one shard.
+pub struct Demands {
+    of_leaders: Demand,
+    /// `None` in a tier with an uncoordinated role. Workflows give way to that, so it never waits for them.
+    of_replicas: Option<Demand>,
+}
+
+impl Demands {
+    pub fn new(are_all_roles_coordinated: bool) -> Demands {
+        Demands { of_leaders: Demand::default(), of_replicas: are_all_roles_coordinated.then(Demand::default) }
+    }
+}
+
+/// How many new requests there are for one side.
 #[derive(Default)]
-pub struct Demand {
+struct Demand {
     recent: Throughput,
-    /// The count of a period in which the shard's replicas had no standing queue, and the last period that has been judged.
+    /// The count of a period in which the other side was not overloaded, and the last period that has been judged.
     usual: (f64, u64),
 }
 
@@ -46,27 +61,50 @@ impl Demand {
 }
 
 impl Caller {
-    /// Puts a client's new request for a leader in the queue of the shard's replicas, if it must wait for a turn there.
-    /// Returns whether it did.
-    pub(super) fn await_turn_at_replicas(&mut self, env: &mut Env, id: CorrelationId) -> bool {
-        let Some(rpc) = self.rpcs.get(id.rpc) else { return false };
-        let sub_request = &mut rpc.work.sub_requests[id.sub_request as usize];
-        let (Some(Owner::Request(request)), (shard, Need::Leader(_) | Need::NewWorkflow(_))) =
-            (rpc.owner, sub_request.target)
-        else {
-            return false;
-        };
-        let (replicas, ordinary) = (self.windows.of((shard, Need::Majority)), class_of(1, 0));
-        let is_overloaded = replicas.has_shrunk()
-            && replicas.queue.oldest_of(ordinary).is_some_and(|since| env.now >= since + STANDING);
-        replicas.for_leaders.count(env.now, is_overloaded);
-        if !is_overloaded || !replicas.for_leaders.has_surged(env.now) || planted(Bug::WindowsShedApart) {
-            return false;
+    /// Counts a client's new sub-request, or row.
+    #[inline]
+    pub(super) fn count_demand(&mut self, env: &Env, target: Target, request: RequestId) {
+        if self.demand_for(target).is_some() {
+            let is_overloaded = self.overloaded_beside(env, target, request).is_some();
+            self.demand_for(target).expect("it is there").count(env.now, is_overloaded);
         }
-        covered("request for a leader waited for a turn at its replicas");
-        (sub_request.sending.is_queued, sub_request.sending.due) = (true, Time::MAX);
-        self.windows.enqueue(env.now, (shard, Need::Majority), ordinary, Some(super::sending::rank_of(request)), id);
+    }
+
+    /// The window in whose queue a client's new sub-request must wait for a turn before it goes to `target`, if there is one.
+    #[inline]
+    pub(super) fn window_to_pass(&mut self, env: &Env, target: Target, request: RequestId) -> Option<Target> {
+        let has_surged = self.demand_for(target)?.has_surged(env.now) && !planted(Bug::WindowsShedApart);
+        if has_surged { self.overloaded_beside(env, target, request) } else { None }
+    }
+
+    /// Counts a sub-request that has just begun, and queues it if it must wait for such a turn. Returns whether it did.
+    pub(super) fn await_turn(&mut self, env: &mut Env, owner: Owner, id: CorrelationId) -> bool {
+        let Owner::Request(request) = owner else { return false };
+        let Some(target) = self.rpcs.sub_request(id).map(|it| it.target) else { return false };
+        self.count_demand(env, target, request);
+        let Some(other) = self.window_to_pass(env, target, request) else { return false };
+        covered("request waited for a turn in another window of its shard");
+        let sending = &mut self.rpcs.sub_request(id).expect("it has a target").sending;
+        (sending.is_queued, sending.due) = (true, Time::MAX);
+        self.windows.enqueue(env.now, other, class_of(1, 0), Some(rank_of(request)), id);
         true
+    }
+
+    /// A window of the shard's other side, if that is overloaded. One slow leader among several holds up only its own group.
+    fn overloaded_beside(&mut self, env: &Env, (shard, need): Target, request: RequestId) -> Option<Target> {
+        let mut is_overloaded = |need| self.windows.of((shard, need)).is_overloaded(env.now);
+        if !matches!(need, Need::Majority) {
+            return is_overloaded(Need::Majority).then_some((shard, Need::Majority));
+        }
+        let leaders = || env.config.layout.groups(shard).map(|(group, _)| Need::Leader(group.index));
+        leaders().all(is_overloaded).then_some(())?;
+        Some((shard, leaders().nth((request as usize).checked_rem(leaders().count())?)?))
+    }
+
+    #[inline]
+    fn demand_for(&mut self, (shard, need): Target) -> Option<&mut Demand> {
+        let Demands { of_leaders, of_replicas } = self.windows.demands(shard);
+        if matches!(need, Need::Majority) { of_replicas.as_mut() } else { Some(of_leaders) }
     }
 }
 

@@ -6,17 +6,17 @@
 //! A receiver that is short of time is divided equally between its callers. All the replicas of a shard run the same rules
 //! and write the same facts, so they then count as one caller, and each uses only its share of the rules' window.
 
-use super::debts::{is_cheap, steps_back};
+use super::debts::{class_of, is_cheap, steps_back};
 use super::peers::Need;
 use super::sending::LONGEST_BACKOFF;
-use super::shedding::Demand;
+use super::shedding::Demands;
 use super::timeout::Timeout;
 use super::{ENOUGH_TRIES, RESEND_DELAY, Target, WAIT_LEASE};
 use crate::env::Env;
-use crate::flow_control::{LONGEST_WAIT, Queue};
+use crate::flow_control::{LONGEST_WAIT, Queue, STANDING};
 use crate::sim_hooks::{Bug, planted};
 use crate::wire::CorrelationId;
-use crate::{Credits, MAX_GROUPS, Micros, SECOND, Time};
+use crate::{Credits, MAX_GROUPS, Micros, SECOND, Shard, Time};
 
 /// The class of settlements and overdue steps. They come before all other work, which may be waiting for what they hold.
 pub const URGENT: usize = 0;
@@ -28,6 +28,7 @@ const SAVED_REPEATS: u32 = 256;
 pub struct Windows {
     /// The windows of each shard, by role and shard: that of its replicas, that for rules, and those of its groups' leaders.
     all: Vec<Vec<[Window; 2 + MAX_GROUPS]>>,
+    demands: Vec<Vec<Demands>>,
     /// The windows whose queues may have entries.
     pub backlogged: Vec<Target>,
 }
@@ -45,8 +46,6 @@ pub struct Window {
     rest_until: Option<Time>,
     pub queue: Queue<CorrelationId>,
     pub answers: crate::flow_control::Throughput,
-    /// In the window of a shard's replicas, what clients ask of that shard's leaders.
-    pub for_leaders: Demand,
     /// When the newest of the answered sub-requests was sent, and when it was answered.
     newest: (Time, Time),
     pub timeout: Timeout,
@@ -72,7 +71,7 @@ pub struct Window {
 
 impl Windows {
     pub fn new(env: &Env) -> Windows {
-        let mut windows = Windows { all: Vec::new(), backlogged: Vec::new() };
+        let mut windows = Windows { all: Vec::new(), demands: Vec::new(), backlogged: Vec::new() };
         windows.follow_layout(env);
         windows
     }
@@ -89,6 +88,16 @@ impl Windows {
         for (windows, shards) in self.all.iter_mut().zip(&env.config.layout.tiers) {
             windows.resize_with(shards.len(), || std::array::from_fn(window));
         }
+        self.demands.resize_with(self.all.len(), Vec::new);
+        for ((demands, windows), tier) in self.demands.iter_mut().zip(&self.all).zip(0..) {
+            let is_coordinated = |role| env.schema.roles.get(usize::from(role)).is_some_and(|it| it.coordinated);
+            let are_all_coordinated = env.config.layout.roles_in(tier).all(is_coordinated);
+            demands.resize_with(windows.len(), || Demands::new(are_all_coordinated));
+        }
+    }
+
+    pub fn demands(&mut self, shard: Shard) -> &mut Demands {
+        &mut self.demands[shard.tier as usize][shard.index as usize]
     }
 
     pub fn of(&mut self, (shard, need): Target) -> &mut Window {
@@ -143,8 +152,9 @@ impl Window {
         self.has_room(class) && self.queue.first_class().is_none_or(|first| first > class)
     }
 
-    pub fn has_shrunk(&self) -> bool {
-        self.size < self.greatest
+    /// Whether the receiver has shrunk its grant, and ordinary work has a standing queue.
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.size < self.greatest && self.queue.oldest_of(class_of(1, 0)).is_some_and(|since| now >= since + STANDING)
     }
 
     pub fn may_dequeue(&self) -> bool {
@@ -310,7 +320,6 @@ impl Window {
 mod tests {
     use super::*;
     use crate::MILLISECOND;
-    use crate::caller::debts::class_of;
 
     const ORDINARY: usize = 1;
 

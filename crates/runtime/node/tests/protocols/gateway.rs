@@ -66,6 +66,19 @@ fn repeats_of_one_request_are_dropped_for_memory_and_other_requests_keep_their_r
 }
 
 #[test]
+fn requests_that_were_told_to_wait_are_dropped_for_memory_before_those_in_flight() {
+    let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 400_000);
+    cluster.ask("add k a");
+    for n in 0..250 {
+        cluster.send(&format!("ship k{n}"));
+        cluster.wait(SECOND / 200);
+    }
+    // These need more than the eighth of the memory that is freed at once.
+    let adds = Vec::from_iter((0..30).map(|n| cluster.send(&format!("add busy{} a{n}", n % 10))));
+    assert_eq!(Vec::from_iter(adds.into_iter().map(|add| cluster.answer(add))), ["Done"; 30]);
+}
+
+#[test]
 fn heavy_requests_on_many_keys_leave_room_for_a_light_one() {
     let mut cluster = Cluster::tuned(|tuning| tuning.flow_bytes = 3 * 10_000);
     (0..20).for_each(|n| _ = cluster.send(&format!("ship k{n} {}", "x".repeat(2000))));
