@@ -1,6 +1,6 @@
 # 92. A surge leaves some kinds of request far less than their share
 
-**Part of this is still open**: workflows can take a shard from requests. No answer is wrong, and the shards stay fully used.
+**Part of this is still open**: [a request that waits for a workflow can be starved](#what-is-left). No answer is wrong, and the shards stay fully used.
 
 ## How it showed
 In the simulator's surges, each kind of request must keep 30% of its rate, and all together 70%, counting none for more than its rate before.
@@ -16,7 +16,7 @@ There were three.
 - A request queued anew at each step, and a surge lets only some through at each.
 - A key had one debt for its replicas and for its leader. The first three steps of `mark` put its key in debt, and its fourth then waited behind every new workflow at that leader.
 - A shard grants the same credits to each caller, whatever it stands for. In `limits.calm` most of them went to the rules of eight replicas, which [152](152-revived-shard-stays-slow.md) has cured: its two seeds now keep over 70%.
-  But a leader of workflows is a caller too, and its steps never expire, so workflows can still triple their rate in a surge. In seed 7001 of `shop`, requests keep 65% in all. **That is open.**
+  But a leader of workflows is a caller too, and its steps never expire, so workflows can still triple their rate in a surge. In seed 7001 of `shop`, requests kept 65% in all. Most of that turned out to be [2330](2330-waiting-requests-push-out-those-in-flight.md).
 
 ## Fix
 Each request has one of 16 ranks, the same at all of its steps, as in DAGOR. Where a standing queue would serve its newest entry, it serves the best rank that came within 50 ms of that one (`flow_control/queue.rs`).
@@ -34,7 +34,7 @@ In Quillmart's seed 24, `item` keeps 65% of its rate, and not 33%. In `oddments`
 
 ## Test
 These are in `sim-tests/tests/overload.rs`. `a_request_of_several_steps_keeps_its_share_in_a_surge` was expected to fail, and now passes. `a_request_that_has_passed_one_queue_is_not_lost_in_the_next` asks that `item` keep half of its rate.
-`requests_keep_their_share_of_a_shard_that_rules_and_workflows_use_too` has the seeds of `limits.calm`, and passes. `requests_keep_their_share_of_a_shard_that_workflows_use_too` has seeds 7001 and 7025 of `shop`, and is expected to fail.
+`requests_keep_their_share_of_a_shard_that_rules_and_workflows_use_too` has the seeds of `limits.calm`, and passes. `requests_keep_their_share_of_a_shard_that_workflows_use_too` has ten seeds of `shop`, and passes.
 
 ## Cost
 What a request of several steps gains, those of one step lose: in seed 24, `restock` keeps 55% and not 80%. No format changes.
@@ -45,4 +45,44 @@ By reading, a workflow's step at a node that also serves HTTP now has a smaller 
 
 ## A further case
 The last search of fresh seeds found one of 66 overload seeds of `chat`, 246678, that keeps 67% of the capacity, where 70% is asked. Two kinds of request fall to just over half of their rate, while the other two double.
-A later search found 253337, which keeps 64%. It is filed here for its symptom: its cause is unknown, and no fix has been tried. `a_surge_of_chat_leaves_most_of_each_kind_of_request`, in `sim-tests/tests/overload.rs`, is expected to fail.
+A later search found 253337, which kept 64%. The example `seats` kept two thirds in many surges too.
+
+**The cause was that each window shed a surge by itself.** A gateway has one window for a shard's replicas and one for each group's leader, all with the same grant, although they are the same three nodes.
+In those seeds of `chat`, the one window of the replicas had to carry some seven times the requests of each leader's. So only it had a queue, and nearly every request for a leader was served.
+In `seats` it was the other way round: the one leader's window was full, while confirmations, which ask the replicas, got through at five times their rate.
+
+**The fix is in `caller/shedding.rs`.** While one side has a shrunken grant and a standing queue, a new request for the other takes a turn in that queue first, and no credit. Ranks then give both the same cut-off, as in DAGOR, with no change of protocol.
+- A side is spared unless its requests have more than doubled since the other became overloaded. Otherwise a flood of reads would shed workflows that had no part in it.
+- Leaders count as overloaded only if all of the shard's are, so one slow leader still binds only its own group.
+- The replicas of a tier with an uncoordinated role never wait for its leaders, since workflows give way there.
+- A request that has stored something does not wait again.
+
+| Capacity kept, % | `chat` 246678 | 253337 | 500004, with one group | `seats`, four seeds | Quillmart 0, 6 and 24 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 68 | 69 | 78 | Under 70 | 85, 90, 88 |
+| Leaders' requests wait at the replicas | 100 | 100 | 78 | Not run | 85, 89, 91 |
+| And the fix of 2330 | Not run | Not run | Not run | 67 to 70 | 85, 89, 91 |
+| And replicas' requests wait at the leaders | 100 | Not run | 89 | 87 to 93 | 95, 94, 96 |
+
+Then 194 seeds that had not been used, from 700002 on, were run before and after. The last exemption came afterwards, and was run only on those of `seats`, where it left 2 seeds that miss a target.
+
+| | Surges | Least and mean kept before, % | After | Seeds that miss any target, before and after |
+| --- | --- | --- | --- | --- |
+| `seats` | 25 | 66, 77 | 77, 90 | 7, 4 |
+| `chat` | 25 | 96, 99 | 100, 100 | 0, 0 |
+| Quillmart | 6 | 82, 86 | 82, 95 | 0, 0 |
+| `shop` | 6 | 79, 88 | 92, 94 | 0, 0 |
+| `limits` | 9 | 88, 96 | 88, 93 | 0, 0 |
+| `rules` | 9 | 56, 74 | 56, 74 | 1, 1 |
+| `auction`, `ledger` and `poll` | 24 | 94, 98 | 94, 99 | 0, 0 |
+
+**None of this has run on real processes.** It does nothing for [150](150-less-busy-keys-take-a-shard.md), where the keys share one window.
+
+Our wrong guess was that the steps of `seats` lacked credits at the other role. With half of the grant, all of it or twice as much, its seeds kept 67 to 71%.
+Sizing each window by its demand was not built: a grant of a few credits cannot be divided finely, and a request of two steps would lose at both.
+
+`a_surge_of_chat_leaves_most_of_each_kind_of_request` and `a_surge_of_seats_leaves_most_of_its_capacity` pass, and `a_surge_is_shed_evenly_…` asks for 90%.
+
+## What is left
+A confirmation in `seats` counts only if its reservation has been run too, so by our reading it must win twice. It used to make up for that by not being shed, and now keeps about half of its rate, and at times under 30%.
+`a_surge_of_seats_starves_no_kind_of_request` is expected to fail.

@@ -508,6 +508,7 @@ The fixes before 0.1.0 changed what nodes store and send, from format 12 to 18. 
 | 2244 | [A test saw a body that no client gets](2244-test-sees-the-body-of-a-204.md) | Fixed |
 | 2245 | [A machine with a wrong clock gave its time to `from now`](2245-machine-confirms-its-own-clock.md) | Fixed |
 | 2246 | [The simulated operator does not vouch for a disk after a mount](2246-simulated-operator-misses-a-mount.md) | Fixed, in the simulator |
+| 2330 | [Requests that waited pushed those in flight out of a gateway's memory](2330-waiting-requests-push-out-those-in-flight.md) | Fixed |
 | 2370 | [A new leader queued first calls as retries](2370-new-leader-queues-first-calls-as-retries.md) | Fixed |
 | 2380 | [A probation could end before a witness was dialed](2380-probation-ends-before-a-witness-is-dialed.md) | Fixed |
 | 2381 | [The log's thread could end when a lease came back](2381-log-thread-ends-at-a-revived-lease.md) | Fixed |

@@ -4,8 +4,8 @@
 //! the requests of the others would all get through and take its share of the nodes' time. While one side is overloaded, a
 //! request for the other therefore waits for a turn in that queue first, by its rank, which takes no credit there.
 //!
-//! A side whose requests have not surged is spared, so a flood of reads or merges holds up no workflow.
-//! See `journal/bugs/92-surge-starves-some-requests.md`.
+//! A side whose requests have not surged is spared, so a flood of reads or merges holds up no workflow. So is a request that
+//! has stored something. See `journal/bugs/92-surge-starves-some-requests.md`.
 
 use super::debts::class_of;
 use super::peers::Need;
@@ -82,7 +82,8 @@ impl Caller {
         let Owner::Request(request) = owner else { return false };
         let Some(target) = self.rpcs.sub_request(id).map(|it| it.target) else { return false };
         self.count_demand(env, target, request);
-        let Some(other) = self.window_to_pass(env, target, request) else { return false };
+        let may_be_refused = self.rpcs.get(id.rpc).is_some_and(|rpc| !rpc.work.follows_a_write);
+        let Some(other) = self.window_to_pass(env, target, request).filter(|_| may_be_refused) else { return false };
         covered("request waited for a turn in another window of its shard");
         let sending = &mut self.rpcs.sub_request(id).expect("it has a target").sending;
         (sending.is_queued, sending.due) = (true, Time::MAX);

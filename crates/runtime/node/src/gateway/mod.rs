@@ -373,6 +373,7 @@ impl Gateway {
         writes: bool,
     ) {
         work.reduce_with(task.code.flow().and_then(Coroutine::reducer));
+        work.follows_a_write = task.wrote;
         task.account = task.account.or(work.account());
         let reachability = if writes && (!task.wrote || task.time.is_some()) {
             task.reachability(env, caller, work.targets())
